@@ -55,6 +55,11 @@ public class ForwardingStore implements Store {
   }
 
   @Override
+  public boolean takesChains() {
+    return inner.takesChains();
+  }
+
+  @Override
   public Optional<RowHistory> history() {
     return inner.history();
   }

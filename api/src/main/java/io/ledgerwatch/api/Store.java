@@ -49,6 +49,14 @@ public interface Store extends AutoCloseable {
     return List.of(KeyRange.ALL);
   }
 
+  /**
+   * Whether {@link #commit} tries a batch in order, and tests a {@link Transactions#CHAINED} write
+   * by its expected value. Without chains, an account commits once for each read.
+   */
+  default boolean takesChains() {
+    return false;
+  }
+
   /** The copies' own record of changes. Without it, a run gets the snapshot checks only. */
   default Optional<RowHistory> history() {
     return Optional.empty();

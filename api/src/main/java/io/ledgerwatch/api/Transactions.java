@@ -11,6 +11,12 @@ package io.ledgerwatch.api;
  * @param values for each write, the new value; absent deletes the row
  */
 public record Transactions(Longs ends, Longs keys, Longs stamps, Values expected, Values values) {
+  /**
+   * The stamp of a write that replaces what an earlier transaction of its batch writes. It holds
+   * only if the row has the expected value. Only a store that {@link Store#takesChains} gets one.
+   */
+  public static final long CHAINED = -1;
+
   /** An empty batch with room for about this many writes. */
   public Transactions(int writes) {
     this(
@@ -39,6 +45,14 @@ public record Transactions(Longs ends, Longs keys, Longs stamps, Values expected
     keys.add(key);
     stamps.add(read.stamps().get(row));
     expected.add(read.values(), row);
+    values.add(value, 0, length);
+  }
+
+  /** Adds to the open transaction a write that replaces an earlier write of this batch. */
+  public void chain(int earlier, byte[] value, int length) {
+    keys.add(keys.get(earlier));
+    stamps.add(CHAINED);
+    expected.add(values, earlier);
     values.add(value, 0, length);
   }
 

@@ -81,6 +81,11 @@ public final class RefStore implements Store {
   }
 
   @Override
+  public boolean takesChains() {
+    return true;
+  }
+
+  @Override
   public Optional<RowHistory> history() {
     return layout.rowHistory() ? Optional.of(tables) : Optional.empty();
   }

@@ -49,6 +49,8 @@ public final class Doctor {
             check("exact versions", writes::exactVersions),
             check("conflicts", writes::conflicts),
             check("fencing", writes::fencing),
+            checkIfOffered(
+                "chains", Optional.of(store).filter(Store::takesChains), s -> writes.chains()),
             check("not yet", past::notYet),
             checkIfOffered("history", store.history(), past::history),
             checkIfOffered("change stream", store.changeStream(), past::changeStream),

@@ -109,8 +109,15 @@ final class Patient {
   }
 
   void add(Transactions batch, long key, LatestRows read, int row) {
-    byte[] value = Long.toString(++lastValue).getBytes(UTF_8);
+    byte[] value = nextValue();
     batch.write(key, read, row, value, value.length);
+  }
+
+  /** Adds a transaction that replaces the batch's last write. */
+  void chain(Transactions batch) {
+    byte[] value = nextValue();
+    batch.chain(batch.keys().size() - 1, value, value.length);
+    batch.end();
   }
 
   Commits commit(Transactions batch) {
@@ -172,6 +179,10 @@ final class Patient {
   /** The version of a fresh heartbeat, which is above that of every commit so far. */
   long now() {
     return write(HEARTBEAT).get(0).version();
+  }
+
+  private byte[] nextValue() {
+    return Long.toString(++lastValue).getBytes(UTF_8);
   }
 
   /** Steps back from a bound in growing strides, then closes in. */

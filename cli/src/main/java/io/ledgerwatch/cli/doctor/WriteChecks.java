@@ -9,6 +9,7 @@ import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.LatestRows;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Store;
+import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.Transactions;
 import java.util.ArrayList;
 import java.util.List;
@@ -190,6 +191,33 @@ final class WriteChecks {
           held);
     }
     return "one rival wins a slot, and a late one loses";
+  }
+
+  String chains() {
+    Transactions stale = new Transactions(2);
+    patient.prepare(stale, 500);
+    patient.chain(stale);
+    patient.write(500);
+    require(
+        patient.commit(stale).status(1) == Commits.Status.REFUSED,
+        "a write that was chained to a stale one was not refused");
+    return patient.until(
+        () -> {
+          Transactions batch = new Transactions(2);
+          patient.prepare(batch, 501);
+          patient.chain(batch);
+          Commits answers = patient.commit(batch);
+          List<Change> first = patient.changes(batch, answers, 0);
+          if (first.isEmpty()) {
+            throw new StoreException(StoreException.Kind.UNAVAILABLE, "a chain was refused whole");
+          }
+          List<Change> second = patient.changes(batch, answers, 1);
+          require(
+              !second.isEmpty() && second.get(0).version() > first.get(0).version(),
+              "a write that was chained to %s did not commit after it",
+              first);
+          return "a chained write commits after the one before it, and falls with it";
+        });
   }
 
   private List<Rows> scan(String copy, long version, KeyRange range) {

@@ -112,6 +112,33 @@ class TutorialIT {
   }
 
   @Test
+  void doctorSeesChainsThatAreOfferedAndRefused() {
+    assertThat(
+            failures(
+                store ->
+                    new ForwardingStore(store) {
+                      @Override
+                      public boolean takesChains() {
+                        return true;
+                      }
+
+                      @Override
+                      public CompletableFuture<Commits> commit(Transactions batch) {
+                        return super.commit(batch)
+                            .thenApply(
+                                answers -> {
+                                  if (batch.stamps().size() == 2
+                                      && batch.stamps().get(1) == Transactions.CHAINED) {
+                                    answers.set(1, Commits.Status.REFUSED, 0);
+                                  }
+                                  return answers;
+                                });
+                      }
+                    }))
+        .containsExactly("chains");
+  }
+
+  @Test
   void doctorSeesAFutureVersionCalledCollected() {
     assertThat(
             failures(

@@ -9,6 +9,9 @@ import java.util.concurrent.TimeUnit;
  * credit at the share of them that has lately committed. The attempts in flight are also limited.
  * The limit grows while rounds press against it, and shrinks while the store is slow or next to
  * nothing commits.
+ *
+ * <p>In a small bank, a round of chained transfers commits nearly whole or hardly at all. There a
+ * node draws just what it is owed, one round at a time, and after a win it lets the others go.
  */
 final class Pacer {
   /** What {@link #nanosUntilDue} gives when it is not time that is lacking. */
@@ -40,27 +43,13 @@ final class Pacer {
   /** Makes up for the transfers that are still owed or in flight when the load ends. */
   private static final double HEAD_START_SECONDS = 0.1;
 
-  /** A round takes at most this part of the limit, so the log and the store can work at once. */
-  private static final int DEPTH = 2;
-
-  private static final int MIN_LIMIT = 8;
-  private static final int FIRST_LIMIT = 256;
-  private static final int MAX_LIMIT = 8192;
-
-  /** In a small bank, this many attempts for each account leave hardly any account idle. */
-  private static final int MAX_LIMIT_PER_ACCOUNT = 2;
-
-  /**
-   * Up to this many accounts, one full round touches most of them, and a second one behind it only
-   * loses to it and delays it. Another node's round keeps the store busy while this one logs.
-   */
-  private static final int TINY_BANK = FIRST_LIMIT / DEPTH;
-
   private static final long SLOW_STORE_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
   private static final long REST_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long MAX_YIELD_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  private final int maxLimit;
-  private final boolean takesTurns;
+  private final Limit limit;
+  private final int otherNodes;
+  private final boolean winnerTakesAll;
   private double rate;
   private boolean hasRun;
   private long runUntil;
@@ -70,13 +59,12 @@ final class Pacer {
   private long notBefore;
   private double recentAttempts = 1;
   private double recentCommits = 1;
-  private int limit;
   private int inFlight;
 
-  Pacer(long accounts, int workerNodes, long now) {
-    takesTurns = accounts <= TINY_BANK && workerNodes > 1;
-    maxLimit = (int) Math.min(MAX_LIMIT, accounts * MAX_LIMIT_PER_ACCOUNT);
-    limit = Math.min(FIRST_LIMIT, maxLimit);
+  Pacer(long accounts, int workerNodes, boolean chains, long now) {
+    limit = new Limit(accounts, chains);
+    otherNodes = workerNodes - 1;
+    winnerTakesAll = chains && limit.coversBank();
     runUntil = now;
     earnedAt = now;
     startedAt = now;
@@ -102,7 +90,7 @@ final class Pacer {
   /** How long until the next round may start; 0 if it may now. */
   long nanosUntilDue(long now) {
     earn(now);
-    if (runUntil - now <= 0 || inFlight + roundSize() > mostInFlight()) {
+    if (runUntil - now <= 0 || !hasRoom()) {
       return NEVER;
     }
     long wait = notBefore - now;
@@ -115,7 +103,7 @@ final class Pacer {
   }
 
   int roundSize() {
-    double wanted = rate == 0 ? largestRound() : credit / share() - inFlight;
+    double wanted = rate == 0 ? largestRound() : credit / expectedShare() - inFlight;
     return (int) Math.max(1, Math.min(wanted, largestRound()));
   }
 
@@ -133,15 +121,22 @@ final class Pacer {
    * @param committed with those in doubt, until {@link #abortedAfterAll} says otherwise
    * @param storeNanos the time from its read to its outcomes
    */
-  void finished(int size, int committed, long storeNanos) {
+  void finished(int size, int committed, long storeNanos, long now) {
     inFlight -= size;
     credit -= rate == 0 ? 0 : committed;
-    recentAttempts = recentAttempts * MEMORY + size;
-    recentCommits = recentCommits * MEMORY + committed;
+    double memory = winnerTakesAll ? 0 : MEMORY;
+    recentAttempts = recentAttempts * memory + size;
+    recentCommits = recentCommits * memory + committed;
     if (storeNanos > SLOW_STORE_NANOS || recentCommits < recentAttempts * MIN_SHARE) {
-      shrink(size);
+      limit.shrink(size);
     } else if (committed > 0 && size * 2 > largestRound()) {
-      limit = Math.min(maxLimit, limit + Math.max(1, size / 2));
+      limit.grow(size);
+    }
+    if (winnerTakesAll && rate > 0) {
+      // Each of the others needs a turn, after the round that it has in flight and will lose.
+      long turns = otherNodes == 0 ? 0 : otherNodes + 1;
+      long yield = Math.min(MAX_YIELD_NANOS, storeNanos * turns) * committed / size;
+      notBefore = now + Math.max(notBefore - now, yield);
     }
   }
 
@@ -149,23 +144,32 @@ final class Pacer {
   void abandoned(int size, long now) {
     inFlight -= size;
     notBefore = now + REST_NANOS;
-    shrink(size);
+    limit.shrink(size);
   }
 
   void abortedAfterAll() {
     credit++;
   }
 
-  private void shrink(int size) {
-    limit = Math.max(MIN_LIMIT, limit - Math.max(1, size / 4));
-  }
-
-  private int mostInFlight() {
-    return takesTurns && rate > 0 ? largestRound() : limit;
+  private boolean hasRoom() {
+    if (rate > 0 && winnerTakesAll) {
+      return inFlight == 0;
+    }
+    // Another node's round keeps the store busy while this one logs.
+    boolean oneRound = rate > 0 && limit.coversBank() && otherNodes > 0;
+    return inFlight + roundSize() <= (oneRound ? largestRound() : limit.attempts(mostOwed()));
   }
 
   private int largestRound() {
-    return limit / DEPTH;
+    return limit.round(mostOwed());
+  }
+
+  private double mostOwed() {
+    return rate * MAX_CREDIT_SECONDS;
+  }
+
+  private double expectedShare() {
+    return winnerTakesAll ? 1 : share();
   }
 
   private double share() {
@@ -177,13 +181,13 @@ final class Pacer {
   }
 
   private long nanosToEarn(int attempts) {
-    return (long) Math.ceil(((attempts + inFlight) * share() - credit) / rate * NANOS_PER_SECOND);
+    return (long)
+        Math.ceil(((attempts + inFlight) * expectedShare() - credit) / rate * NANOS_PER_SECOND);
   }
 
   private void earn(long now) {
     long running = Math.max(0, Math.min(now - earnedAt, runUntil - earnedAt));
-    double most = Math.max(1, rate * MAX_CREDIT_SECONDS);
-    credit = Math.min(most, credit + rate * running / NANOS_PER_SECOND);
+    credit = Math.min(Math.max(1, mostOwed()), credit + rate * running / NANOS_PER_SECOND);
     earnedAt = now;
   }
 }

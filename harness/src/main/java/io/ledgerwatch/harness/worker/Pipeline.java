@@ -10,7 +10,7 @@ import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import org.agrona.collections.LongHashSet;
+import org.agrona.collections.Long2LongHashMap;
 
 /** Starts rounds when the pacer allows, and takes each through the log and the store. */
 final class Pipeline {
@@ -23,7 +23,7 @@ final class Pipeline {
   private final Vitals vitals;
   private final Intents intents;
   private final Runnable afterOutcomes;
-  private final LongHashSet accounts = new LongHashSet();
+  private final Long2LongHashMap accounts = new Long2LongHashMap(Batch.NONE);
   private final List<Round> logging = new ArrayList<>();
 
   /** The rounds that the store has not answered, oldest first. */
@@ -87,7 +87,7 @@ final class Pipeline {
 
   private boolean startRound() {
     int size = pacer.roundSize();
-    Round round = new Round(spec, size, loop.nanoTime());
+    Round round = new Round(spec, size, store.takesChains(), loop.nanoTime());
     for (int turns = 0; turns < streams.size() && round.size() < size; turns++) {
       WorkerStream stream = streams.takeTurn();
       if (stream != null) {
@@ -151,7 +151,8 @@ final class Pipeline {
 
   private void finish(Round round, long readAt) {
     logOutcomes(round);
-    pacer.finished(round.size(), round.committed() + round.doubtful(), loop.nanoTime() - readAt);
+    long now = loop.nanoTime();
+    pacer.finished(round.size(), round.committed() + round.doubtful(), now - readAt, now);
     startRounds();
   }
 

@@ -3,7 +3,6 @@ package io.ledgerwatch.harness.worker;
 import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.LatestRows;
 import io.ledgerwatch.api.Transactions;
-import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Receipt;
@@ -13,45 +12,35 @@ import io.ledgerwatch.harness.RunSpec;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.agrona.collections.LongHashSet;
+import org.agrona.collections.Long2LongHashMap;
 
 /**
  * Transfers that go together: to the log, through one read, and to the store in one batch. The
  * methods are in the order of those steps.
  */
 final class Round {
-  /** Debit, credit and slot. */
-  private static final int ROWS = 3;
-
-  private static final int NOT_SENT = -1;
-
-  private final long total;
   private final int slots;
   private final long drawnAt;
   private final List<Part> parts = new ArrayList<>();
   private final Receipt[] intents;
+  private final Batch batch;
 
-  /** For each transfer that is read, which intent it is. */
-  private final int[] candidates;
-
-  /** For each intent, its place in the batch. */
-  private final int[] transactions;
+  /** For each intent, its number in the batch. */
+  private final int[] transfers;
 
   private int size;
-  private long[] keys = {};
   private Commits answers = new Commits(0);
   private long floor;
   private int committed;
   private int doubtful;
 
-  Round(RunSpec spec, int capacity, long drawnAt) {
-    this.total = spec.bank().total();
+  Round(RunSpec spec, int capacity, boolean chains, long drawnAt) {
     this.slots = spec.slots();
     this.drawnAt = drawnAt;
     intents = new Receipt[capacity];
-    candidates = new int[capacity];
-    transactions = new int[capacity];
-    Arrays.fill(transactions, NOT_SENT);
+    batch = new Batch(capacity, spec.bank().total(), chains);
+    transfers = new int[capacity];
+    Arrays.fill(transfers, Batch.NONE);
   }
 
   /** Draws and appends up to this many intents of one stream, as far as its slots allow. */
@@ -72,39 +61,20 @@ final class Round {
     return parts.stream().allMatch(part -> part.recorded || !part.stream.isOpen());
   }
 
-  /**
-   * The rows to read. Only recorded intents go on. Of two that share an account only one could
-   * commit, so the later one is left out, except once in each round: at a low rate rounds seldom
-   * overlap, and the store would then never have a conflict to get wrong.
-   */
-  long[] keysToRead(LongHashSet accounts) {
-    accounts.clear();
-    long[] wanted = new long[size * ROWS];
-    int count = 0;
-    boolean rivalSent = false;
+  /** The rows to read. Only recorded intents go on. */
+  long[] keysToRead(Long2LongHashMap scratch) {
+    scratch.clear();
     for (Part part : parts) {
       if (!part.recorded || part.stream.isSealed()) {
         continue;
       }
       long id = part.stream.id();
       for (int i = part.first; i < part.end; i++) {
-        Receipt intent = intents[i];
-        if (accounts.contains(intent.from()) || !accounts.add(intent.to())) {
-          if (rivalSent) {
-            continue;
-          }
-          rivalSent = true;
-          accounts.add(intent.to());
-        }
-        accounts.add(intent.from());
-        wanted[count * ROWS] = intent.from();
-        wanted[count * ROWS + 1] = intent.to();
-        wanted[count * ROWS + 2] = Streams.slotKey(id, intent.sequence(), slots);
-        candidates[count++] = i;
+        long slotKey = Streams.slotKey(id, intents[i].sequence(), slots);
+        transfers[i] = batch.add(intents[i], slotKey, scratch);
       }
     }
-    keys = Arrays.copyOf(wanted, count * ROWS);
-    return keys;
+    return batch.keysToRead();
   }
 
   /**
@@ -114,24 +84,7 @@ final class Round {
    */
   Transactions batch(LatestRows read, long acknowledged) {
     floor = acknowledged;
-    Transactions batch = new Transactions(keys.length);
-    byte[] text = new byte[Receipt.MAX_LENGTH];
-    for (int row = 0; row < keys.length; row += ROWS) {
-      int i = candidates[row / ROWS];
-      Receipt intent = intents[i];
-      long from = Decimal.read(read.values(), row);
-      long to = Decimal.read(read.values(), row + 1);
-      long amount = intent.amount();
-      boolean payable = from >= amount && from <= total && to >= 0 && to <= total - amount;
-      if (payable && Slots.isOpenFor(intent.sequence(), read.values(), row + 2)) {
-        transactions[i] = batch.size();
-        batch.write(keys[row], read, row, text, Decimal.write(from - amount, text, 0));
-        batch.write(keys[row + 1], read, row + 1, text, Decimal.write(to + amount, text, 0));
-        batch.write(keys[row + 2], read, row + 2, text, intent.write(text));
-        batch.end();
-      }
-    }
-    return batch;
+    return batch.build(read);
   }
 
   void answered(Commits commits) {
@@ -171,7 +124,7 @@ final class Round {
     for (int i = part.first; i < part.end; i++) {
       if (status(i) == Commits.Status.COMMITTED) {
         doubts.add(doubt(part, i, Doubts.Kind.UNLOGGED, Outcome.COMMITTED));
-      } else if (status(i) == Commits.Status.REFUSED && transactions[i] != NOT_SENT) {
+      } else if (status(i) == Commits.Status.REFUSED && transaction(i) != Batch.NONE) {
         doubts.add(doubt(part, i, Doubts.Kind.UNLOGGED, Outcome.ABORTED));
       }
     }
@@ -202,17 +155,21 @@ final class Round {
   }
 
   private Commits.Status status(int i) {
-    if (transactions[i] == NOT_SENT) {
+    if (transaction(i) == Batch.NONE) {
       return Commits.Status.REFUSED;
     }
     // The ledger check may have passed the floor, so a version that low must be asked of the slot.
-    Commits.Status status = answers.status(transactions[i]);
+    Commits.Status status = answers.status(transaction(i));
     boolean impossible = status == Commits.Status.COMMITTED && version(i) <= floor;
     return impossible ? Commits.Status.COMMITTED_BY : status;
   }
 
+  private int transaction(int i) {
+    return batch.transaction(transfers[i]);
+  }
+
   private long version(int i) {
-    return answers.version(transactions[i]);
+    return answers.version(transaction(i));
   }
 
   private Doubts.Doubt doubt(Part part, int i, Doubts.Kind kind, Outcome outcome) {

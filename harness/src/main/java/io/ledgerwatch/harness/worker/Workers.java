@@ -42,7 +42,8 @@ public final class Workers implements Load {
     this.log = log;
     markedAt = loop.nanoTime();
     streams = new WorkerStreams(spec, node, loop, log);
-    pacer = new Pacer(spec.bank().accounts(), spec.workerNodes().size(), markedAt);
+    pacer =
+        new Pacer(spec.bank().accounts(), spec.workerNodes().size(), store.takesChains(), markedAt);
     vitals = new Vitals(loop);
     doubts = new Doubts(loop, new Fencer(spec, store, loop), pacer, vitals);
     pipeline =

@@ -38,6 +38,9 @@ abstract class Schedule implements Faults.Machines {
     if (world.chance(0.2)) {
       store.beVague();
     }
+    if (seed % 2 == 0) {
+      store.takeChains();
+    }
     truth = new Truth(world, spec);
     store.watch(truth);
     spec.logGroups().forEach(group -> group.forEach(node -> disks.put(node, new SimDisk(world))));

@@ -47,6 +47,11 @@ final class SimConnection implements Store, Pins {
   }
 
   @Override
+  public boolean takesChains() {
+    return store.takesChains();
+  }
+
+  @Override
   public CompletableFuture<Void> fill(KeyRange range, byte[] value) {
     return call(
         () -> {

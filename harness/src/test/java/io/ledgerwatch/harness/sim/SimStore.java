@@ -11,6 +11,7 @@ import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Decimal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +49,7 @@ public final class SimStore {
   private long collectedBelow;
   private double staleShare;
   private boolean vague;
+  private boolean chains;
 
   public SimStore(World world) {
     this.world = world;
@@ -70,6 +72,14 @@ public final class SimStore {
   /** From now on versions are sparse, reads give none, and some commits give only a bound. */
   public void beVague() {
     vague = true;
+  }
+
+  public void takeChains() {
+    chains = true;
+  }
+
+  boolean takesChains() {
+    return chains;
   }
 
   public void open(Bank bank) {
@@ -199,7 +209,12 @@ public final class SimStore {
 
   private boolean conflicts(Transactions batch, int transaction) {
     for (int i = batch.firstWrite(transaction); i < batch.endWrite(transaction); i++) {
-      if (batch.stamps().get(i) != stampOf(rows.get(batch.keys().get(i)))) {
+      Write row = rows.get(batch.keys().get(i));
+      boolean holds =
+          batch.stamps().get(i) == Transactions.CHAINED
+              ? chains && Arrays.equals(valueOf(row), batch.expected().get(i))
+              : batch.stamps().get(i) == stampOf(row);
+      if (!holds) {
         return true;
       }
     }

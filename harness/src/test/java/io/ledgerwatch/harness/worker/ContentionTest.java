@@ -48,6 +48,22 @@ class ContentionTest {
     assertThat(shareCommitted(1000, 1.1, 1500, 3, 100)).isBetween(0.8, 1.02);
   }
 
+  /** Without chains, none of these reaches a quarter of its rate. */
+  @ParameterizedTest
+  @CsvSource({
+    "8, 0, 80, 2, 150",
+    "8, 1.1, 80, 3, 150",
+    "8, 0.9, 2000, 3, 40",
+    "100, 0.9, 1000, 3, 150",
+    "100, 1.1, 1000, 2, 150",
+    "100, 0.6, 10000, 1, 40"
+  })
+  void chainsHoldTheRateOnASlowStore(
+      long accounts, double skew, long rate, int nodes, long commitMillis) {
+    store.takeChains();
+    assertThat(shareCommitted(accounts, skew, rate, nodes, commitMillis)).isBetween(0.9, 1.02);
+  }
+
   private double shareCommitted(
       long accounts, double skew, long rate, int nodes, long commitMillis) {
     RunSpec spec = Specs.of(new Bank(1, accounts, accounts * 100, skew, 5), 16, rate, nodes, 1, 1);

@@ -47,10 +47,10 @@ final class CommitBugs {
   }
 
   /** Commits or refuses, rightly or not. Returns the version that the client is told, or 0. */
-  long commit(Attempt attempt, RecentWrites recent, Draft draft) {
+  long commit(Attempt attempt, Draft draft) {
     Entry.Writes writes = draft.writes();
     int firstNew = writes.keys().size();
-    long told = decide(attempt, recent, draft);
+    long told = decide(attempt, draft);
     for (int i = firstNew; i < writes.keys().size(); i++) {
       long number = Attempt.number(writes.values(), i);
       current.remove(writes.keys().get(i));
@@ -61,11 +61,11 @@ final class CommitBugs {
     return told;
   }
 
-  private long decide(Attempt attempt, RecentWrites recent, Draft draft) {
+  private long decide(Attempt attempt, Draft draft) {
     if (attempt.leg(1) >= 0 && attempt.leg(-1) >= 0) {
       for (Switches.Order order : switches.orders()) {
         boolean applies = attempt.conflict() == (order.bug() == Bug.LOST_UPDATE);
-        long told = applies ? strike(order.bug(), attempt, recent, draft) : PASSED_OVER;
+        long told = applies ? strike(order.bug(), attempt, draft) : PASSED_OVER;
         if (told != PASSED_OVER) {
           switches.strike(order, draft.version());
           return told;
@@ -75,12 +75,12 @@ final class CommitBugs {
     return attempt.conflict() ? REFUSED : draft.add(attempt.batch(), attempt.transaction());
   }
 
-  private long strike(Bug bug, Attempt attempt, RecentWrites recent, Draft draft) {
+  private long strike(Bug bug, Attempt attempt, Draft draft) {
     int credit = attempt.leg(1);
     int debit = attempt.leg(-1);
     return switch (bug) {
       case LOST_UPDATE ->
-          losesAnUpdate(attempt, recent, draft)
+          losesAnUpdate(attempt, draft)
               ? draft.add(attempt.batch(), attempt.transaction())
               : PASSED_OVER;
       case LOST_ACKED_COMMIT -> attempt.heard() ? draft.end() : PASSED_OVER;
@@ -101,11 +101,10 @@ final class CommitBugs {
   }
 
   /** Only legs may conflict, and one of them must overwrite a number that it never saw. */
-  private boolean losesAnUpdate(Attempt attempt, RecentWrites recent, Draft draft) {
+  private boolean losesAnUpdate(Attempt attempt, Draft draft) {
     boolean overwrites = false;
     for (int write = attempt.first(); write < attempt.end(); write++) {
-      long stamp = attempt.batch().stamps().get(write);
-      if (stamp > draft.version() || recent.changedSince(attempt.key(write), stamp)) {
+      if (draft.conflictsWith(attempt.batch(), write)) {
         Long now = current.get(attempt.key(write));
         if (now == null || attempt.difference(write) == 0) {
           return false;

@@ -28,6 +28,18 @@ final class Draft {
     return base + writes.versions();
   }
 
+  /**
+   * Whether a client's write may replace something that the client has not seen. A stamp from
+   * beyond the log shows that another leader has gone on, or that the log was lost.
+   */
+  boolean conflictsWith(Transactions batch, int write) {
+    long key = batch.keys().get(write);
+    long stamp = batch.stamps().get(write);
+    return stamp == Transactions.CHAINED
+        ? !holds(key, batch.expected(), write)
+        : stamp > base || recent.changedSince(key, stamp);
+  }
+
   /** Adds a whole transaction as its client sent it, and returns its version. */
   long add(Transactions batch, int transaction) {
     for (int i = batch.firstWrite(transaction); i < batch.endWrite(transaction); i++) {
@@ -50,6 +62,21 @@ final class Draft {
   long end() {
     writes.ends().add(writes.keys().size());
     return version();
+  }
+
+  /** The leader knows a row's value only if this entry writes it. */
+  private boolean holds(long key, Values expected, int i) {
+    long transaction = recent.lastWrittenBy(key) - base - 1;
+    if (transaction < 0) {
+      return false;
+    }
+    int first = transaction == 0 ? 0 : (int) writes.ends().get((int) transaction - 1);
+    for (int write = (int) writes.ends().get((int) transaction) - 1; write >= first; write--) {
+      if (writes.keys().get(write) == key) {
+        return writes.values().same(write, expected, i);
+      }
+    }
+    return false;
   }
 
   private void note(long key) {

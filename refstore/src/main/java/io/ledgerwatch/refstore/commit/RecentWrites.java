@@ -38,12 +38,17 @@ final class RecentWrites {
 
   /** Whether a row that was read as of this version may have been written since. */
   boolean changedSince(long key, long stamp) {
+    return stamp < lastWrittenBy(key);
+  }
+
+  /** A version no lower than that of the row's last write. */
+  long lastWrittenBy(long key) {
     int at = bucket(key);
     int last = at + BUCKET_LONGS - 2;
     while (at < last && slots[at] != key) {
       at += 2;
     }
-    return stamp < slots[at + 1] || stamp < horizon;
+    return Math.max(slots[at + 1], horizon);
   }
 
   /** Notes a write at a version no lower than any before it. */

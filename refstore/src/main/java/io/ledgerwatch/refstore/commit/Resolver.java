@@ -75,11 +75,11 @@ final class Resolver {
       if (request.loses(t, LostReplies.Loss.REQUEST)) {
         continue;
       }
-      boolean conflict = conflicts(batch, t);
+      boolean conflict = conflicts(batch, t, draft);
       boolean heard = !request.loses(t, LostReplies.Loss.REPLY);
       long told =
           bugs.watching()
-              ? bugs.commit(new Attempt(batch, t, conflict, heard), recent, draft)
+              ? bugs.commit(new Attempt(batch, t, conflict, heard), draft)
               : conflict ? 0 : draft.add(batch, t);
       if (heard) {
         answer.set(t, told == 0 ? Status.REFUSED : Status.COMMITTED, told);
@@ -88,11 +88,9 @@ final class Resolver {
     return answer;
   }
 
-  /** A stamp from beyond this log shows that another leader has gone on, or that it was lost. */
-  private boolean conflicts(Transactions batch, int transaction) {
+  private static boolean conflicts(Transactions batch, int transaction, Draft draft) {
     for (int i = batch.firstWrite(transaction); i < batch.endWrite(transaction); i++) {
-      long stamp = batch.stamps().get(i);
-      if (stamp > version || recent.changedSince(batch.keys().get(i), stamp)) {
+      if (draft.conflictsWith(batch, i)) {
         return true;
       }
     }

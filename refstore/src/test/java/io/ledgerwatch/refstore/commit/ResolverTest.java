@@ -13,6 +13,7 @@ import io.ledgerwatch.refstore.Bug;
 import io.ledgerwatch.refstore.feed.Chunk;
 import io.ledgerwatch.refstore.feed.Entry;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -80,6 +81,51 @@ class ResolverTest {
     apply(resolver.append(new Entry.Fill(new KeyRange(0, 9), new byte[] {'1'})));
     assertThat(commit(transfer(1, 3, 10, 4, 10)).status(0)).isEqualTo(Status.REFUSED);
     assertThat(commit(transfer(2, 3, 10, 4, 10)).version(0)).isEqualTo(3);
+  }
+
+  /** With a record that forgets within a batch, and with one that never does. */
+  @ParameterizedTest
+  @CsvSource({"1", "10"})
+  void aChainedWriteCommitsOnlyOverTheValueThatItExpects(int bucketBits) {
+    resolver = new Resolver(1, state, new RecentWrites(bucketBits));
+    SplittableRandom random = new SplittableRandom(bucketBits);
+    Map<Long, String> rows = new HashMap<>();
+    List<Status> ofChained = new ArrayList<>();
+    for (int round = 0; round < 500; round++) {
+      Transactions batch = new Transactions(16);
+      for (int t = 0; t < 8; t++) {
+        long key = random.nextInt(20);
+        long stamp = random.nextInt(3) == 0 ? Transactions.CHAINED : state.version();
+        Rows.write(batch, key, stamp, "" + random.nextInt(2), "" + random.nextInt(2));
+        batch.end();
+      }
+      Commits answer = commit(batch);
+      for (int t = 0; t < batch.size(); t++) {
+        long key = batch.keys().get(t);
+        boolean chained = batch.stamps().get(t) == Transactions.CHAINED;
+        if (chained) {
+          ofChained.add(answer.status(t));
+        }
+        if (answer.status(t) == Status.COMMITTED) {
+          String was = rows.put(key, new String(batch.values().get(t), US_ASCII));
+          if (chained) {
+            assertThat(was).isEqualTo(new String(batch.expected().get(t), US_ASCII));
+          }
+        }
+      }
+    }
+    assertThat(Collections.frequency(ofChained, Status.COMMITTED)).isGreaterThan(20);
+    assertThat(Collections.frequency(ofChained, Status.REFUSED)).isGreaterThan(20);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"LOST_ACKED_COMMIT", "TORN_COMMIT", "APPLIED_TWICE"})
+  void aChainDoesNotBuildOnWhatABugLeftUnwritten(Bug bug) {
+    arm(bug);
+    Transactions batch = transfer(1, 1, 10, 2, 10);
+    batch.chain(1, "11".getBytes(US_ASCII), 2);
+    batch.end();
+    assertThat(commit(batch).status(1)).isEqualTo(Status.REFUSED);
   }
 
   @Test
