@@ -1,5 +1,6 @@
 """The runs behind docs/performance.md. Each is an example plan with some keys overridden."""
 
+from itertools import product
 from typing import NamedTuple
 
 BUGS = (
@@ -69,17 +70,18 @@ def thirds() -> list[Case]:
 
 
 def worst_thirds() -> list[Case]:
+    """Each bug under each action. The audit's delay makes sure that the log is gone before it."""
     cases = []
-    for target, fault_after, delay, names in (
-        ("auditor", -1, 0, ("lost-update", "skipped-stream-entry", "bit-rot")),
-        ("auditor", 0.4, 0, ("lost-acked-commit", "silent-corruption", "torn-replication")),
-        ("leader", 0.4, 0, ("duplicated-stream-entry", "lost-acked-commit", "lost-update")),
-        ("log", 1.2, 2, ("lost-acked-commit", "lost-update", "aborted-but-applied")),
+    for label, target, fault_after, delay in (
+        ("auditors-before", "auditor", -1, 0),
+        ("auditors", "auditor", 0.4, 0),
+        ("leader", "leader", 0.4, 0),
+        ("logs", "log", 1.2, 2),
     ):
-        for action, name in zip(ACTIONS, names):
+        for action, name in product(ACTIONS, BUGS):
             hit = faults(fault(action, target, STRIKE_SECONDS + fault_after, FAULT_SECONDS))
             behind = f"harness.audit_delay={delay}s"
-            cases.append(naming(f"worst/{target}/{action}/{name}", bug(name), hit, behind))
+            cases.append(naming(f"worst/{label}/{action}/{name}", bug(name), hit, behind))
     return cases
 
 
@@ -138,6 +140,10 @@ def speeds() -> list[Case]:
         Case("max/0.9", "steady", ["load.skew=0.9"], benchmark),
         Case("audit/2m", "steady", ["duration=30s"]),
         Case("audit/20m", "steady", ["duration=30s", *large]),
+        *(
+            Case(f"hot/{n}", "steady", ["duration=30s", f"bank.accounts={n}", f"bank.total={n}000"])
+            for n in (8, 100, 10_000)
+        ),
         Case("commands/small", "commands", [*kept, *small]),
         Case("commands/full", "commands", kept),
     ]
