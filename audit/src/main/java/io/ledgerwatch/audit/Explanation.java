@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -22,10 +23,20 @@ public final class Explanation {
     lines.add(commit(finding));
     list(finding.transfers(), Explanation::transfer, "transfers", lines);
     list(finding.accounts(), Explanation::account, "accounts", lines);
+    unexamined(finding).ifPresent(lines::add);
     if (finding.count() > 1) {
       lines.add("It was seen " + finding.count() + " times; this is the first.");
     }
     return List.copyOf(lines);
+  }
+
+  /** A sentence on the copies that may share the fault, if some could not be read. */
+  public static Optional<String> unexamined(Finding finding) {
+    return finding.unexamined().isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "The fault at version %d was not examined on %s, which could not be read."
+                .formatted(finding.badAt(), names(finding.unexamined())));
   }
 
   /** Names in running text, such as {@code primary, replica-1 and follower}. */

@@ -3,6 +3,7 @@ package io.ledgerwatch.audit;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param badAt the first version at which they are known to be wrong
  * @param count how many times the fault was seen
  * @param steps the search, one line a step
+ * @param unexamined the copies that were out of reach, and so are neither blamed nor cleared
+ * @param joined the ids of former entries that turned out to be part of this one
  */
 public record Finding(
     String id,
@@ -33,7 +36,14 @@ public record Finding(
     List<Account> accounts,
     List<String> steps,
     Instant reportedAt,
-    Instant namedAt) {
+    Instant namedAt,
+    List<String> unexamined,
+    List<String> joined) {
+  /** A saved finding may lack the last two. */
+  public Finding {
+    unexamined = Objects.requireNonNullElse(unexamined, List.of());
+    joined = Objects.requireNonNullElse(joined, List.of());
+  }
 
   /**
    * One account at the bad version.

@@ -22,6 +22,7 @@ public final class Findings {
       Comparator.comparingLong(Finding::badAt)
           .thenComparing(finding -> finding.firstBadCommit() == null)
           .thenComparing(finding -> !finding.firstProven())
+          .thenComparingInt(finding -> finding.unexamined().size())
           .thenComparingInt(finding -> -finding.copies().size())
           .thenComparing(Finding::id)
           .thenComparing(finding -> finding.copies().toString())
@@ -67,7 +68,8 @@ public final class Findings {
   public static boolean follows(Finding first, Finding later) {
     boolean sameCopies = !Collections.disjoint(first.copies(), later.copies());
     boolean unproven = later.firstBadCommit() != null && !later.firstProven();
-    return (sameCopies && first.badAt() == later.badAt())
+    return first.joined().contains(later.id())
+        || (sameCopies && first.badAt() == later.badAt())
         || (sameCopies && !Collections.disjoint(ids(first), ids(later)))
         || (unproven && onSomeAccount(first, later, (one, other) -> true))
         || makesUpFor(first, later)
@@ -76,6 +78,15 @@ public final class Findings {
 
   /** An entry that has taken another finding in: it has this count, and the earlier times. */
   public static Finding absorb(Finding entry, Finding other, long count) {
+    return absorb(entry, other, count, Stream.empty());
+  }
+
+  /** The same, for a finding that was an entry itself: no merge will list it beside this one. */
+  public static Finding takeBack(Finding entry, Finding former, long count) {
+    return absorb(entry, former, count, Stream.of(former.id()));
+  }
+
+  private static Finding absorb(Finding entry, Finding other, long count, Stream<String> ids) {
     // A commit was not named before the search that found this very commit.
     boolean sameCommit = entry.badAt() == other.badAt();
     return new Finding(
@@ -93,7 +104,13 @@ public final class Findings {
         entry.accounts(),
         entry.steps(),
         earlier(entry.reportedAt(), other.reportedAt()),
-        sameCommit ? earlier(entry.namedAt(), other.namedAt()) : entry.namedAt());
+        sameCommit ? earlier(entry.namedAt(), other.namedAt()) : entry.namedAt(),
+        entry.unexamined(),
+        Stream.of(entry.joined().stream(), other.joined().stream(), ids)
+            .flatMap(some -> some)
+            .distinct()
+            .sorted()
+            .toList());
   }
 
   private static boolean isPart(Finding part, Finding whole) {

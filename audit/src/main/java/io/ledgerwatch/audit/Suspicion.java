@@ -55,4 +55,12 @@ public sealed interface Suspicion {
 
   /** The store told a worker one thing, and the transfer's slot says another. */
   record Dispute(Transfer told, Transfer settled) implements Suspicion {}
+
+  /**
+   * The run's entries may be incomplete, or one may be the effect of another.
+   *
+   * @param cases those that other leaders found
+   * @param returned the copies that some entry was made without, and that answer again
+   */
+  record Review(List<Investigator.Case> cases, Set<String> returned) implements Suspicion {}
 }

@@ -99,6 +99,8 @@ class FindingsTest {
         List.of(new Finding.Account(version, 1L, read)),
         List.of(),
         Instant.ofEpochSecond(second),
-        Instant.ofEpochSecond(second + 1));
+        Instant.ofEpochSecond(second + 1),
+        List.of(),
+        List.of());
   }
 }

@@ -104,6 +104,8 @@ final class FakeRun {
         List.of(new Finding.Account(99, 104L, rows)),
         List.of("Split the window 16 ways.", summary),
         START.plusSeconds(20),
-        START.plusMillis(20_300));
+        START.plusMillis(20_300),
+        List.of(),
+        List.of());
   }
 }

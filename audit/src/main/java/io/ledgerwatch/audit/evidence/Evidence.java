@@ -11,6 +11,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.module.SimpleModule;
+import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.databind.ser.std.ToStringSerializer;
 
 /**
@@ -47,6 +48,11 @@ public record Evidence(int format, Finding reported, Setting setting, List<Exhib
       if (format.intValue() != FORMAT) {
         throw new UnreadableEvidenceException(
             "its evidence has format " + format + ", and this Ledgerwatch reads format " + FORMAT);
+      }
+      if (tree.path("reported") instanceof ObjectNode reported) {
+        // These two are optional in this format, and all other fields are required.
+        reported.withArrayProperty("unexamined");
+        reported.withArrayProperty("joined");
       }
       return MAPPER.treeToValue(tree, Evidence.class);
     } catch (JacksonException e) {

@@ -21,10 +21,7 @@ public record Replay(List<Finding> findings, Finding reported) {
     Finding reported = evidence.reported();
     try {
       Casebook casebook = new Casebook(evidence.setting());
-      Casebook.Origin origin =
-          new Casebook.Origin(
-              reported.check(), reported.steps(), reported.reportedAt(), reported.namedAt());
-      evidence.exhibits().forEach(exhibit -> casebook.file(exhibit, origin));
+      casebook.adopt(new Casebook.Entry(reported, evidence.exhibits()));
       return new Replay(
           casebook.entries().stream().map(Casebook.Entry::finding).toList(), reported);
     } catch (RuntimeException e) {

@@ -10,9 +10,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /** Judges exhibits, and joins their faults into entries. One thread uses it. */
 public final class Casebook {
@@ -36,12 +39,19 @@ public final class Casebook {
 
   private final Map<String, Integer> repeats = new HashMap<>();
 
+  /** The ids that have been entries, here or under another leader. */
+  private final Set<String> published = new HashSet<>();
+
   /**
    * How an exhibit was come by.
    *
    * @param reportedAt when the search for it began
    */
-  public record Origin(Check check, List<String> steps, Instant reportedAt, Instant namedAt) {}
+  public record Origin(Check check, List<String> steps, Instant reportedAt, Instant namedAt) {
+    static Origin of(Finding finding, List<String> steps) {
+      return new Origin(finding.check(), steps, finding.reportedAt(), finding.namedAt());
+    }
+  }
 
   /** One fault of the store, and the exhibits of its first occurrences. */
   public record Entry(Finding finding, List<Exhibit> exhibits) {}
@@ -102,7 +112,7 @@ public final class Casebook {
   public Ruling file(Exhibit exhibit, Origin origin) {
     Ruling ruling = judge.rule(exhibit);
     for (Fault fault : ruling.faults()) {
-      Filed next = new Filed(finding(fault, origin), exhibit);
+      Filed next = new Filed(finding(fault, exhibit, origin), exhibit);
       String subject = subject(exhibit, fault);
       List<Filed> known = filed.get(subject);
       if (known != null) {
@@ -115,13 +125,45 @@ public final class Casebook {
     return ruling;
   }
 
-  /** The entries so far, the earliest first. */
+  /** Judges the exhibits of an entry that was made elsewhere. */
+  public void adopt(Entry entry) {
+    published.add(entry.finding().id());
+    Origin origin = Origin.of(entry.finding(), entry.finding().steps());
+    entry.exhibits().forEach(exhibit -> file(exhibit, origin));
+  }
+
+  /**
+   * Judges an entry's first exhibit anew, with more copies in it. The faults that it shows now
+   * replace those that it showed before. If it shows none, those stay until their cause is filed.
+   */
+  public Ruling widen(Entry entry, Exhibit wider, String step) {
+    Ruling ruling = judge.rule(wider);
+    if (ruling.faults().isEmpty()) {
+      return ruling;
+    }
+    Exhibit narrow = entry.exhibits().get(0);
+    filed.values().forEach(known -> known.removeIf(one -> one.exhibit().equals(narrow)));
+    Finding old = entry.finding();
+    Origin origin = Origin.of(old, Stream.concat(old.steps().stream(), Stream.of(step)).toList());
+    boolean overturned =
+        ruling.faults().stream().allMatch(one -> Collections.disjoint(one.copies(), old.copies()));
+    for (Fault fault : ruling.faults()) {
+      Finding now = finding(fault, wider, origin);
+      revise(
+          filed.computeIfAbsent(subject(wider, fault), none -> new ArrayList<>()),
+          new Filed(overturned ? Findings.takeBack(now, old, 1) : now, wider));
+    }
+    return ruling;
+  }
+
+  /** The entries so far, the earliest first. One that later joins another is taken back by it. */
   public List<Entry> entries() {
     List<Group> groups = new ArrayList<>();
     filed.values().stream()
         .flatMap(List::stream)
         .sorted(Comparator.comparing(Filed::finding, Findings.ORDER))
         .forEachOrdered(next -> join(groups, next));
+    groups.forEach(group -> published.add(group.finding.id()));
     return groups.stream().map(Group::entry).toList();
   }
 
@@ -144,7 +186,7 @@ public final class Casebook {
     known.add(next);
   }
 
-  private static void join(List<Group> groups, Filed next) {
+  private void join(List<Group> groups, Filed next) {
     for (Group group : groups) {
       if (group.leadsTo(next)) {
         // Rows that are wrong at one version, with no commit to tie them, each count.
@@ -152,6 +194,10 @@ public final class Casebook {
             next.exhibit() instanceof Exhibit.Row
                 && Findings.repeats(group.finding, next.finding());
         group.add(next, again ? 1 : 0);
+        if (published.contains(next.finding().id())
+            && !Findings.repeats(group.finding, next.finding())) {
+          group.finding = Findings.takeBack(group.finding, next.finding(), group.finding.count());
+        }
         return;
       }
     }
@@ -178,7 +224,7 @@ public final class Casebook {
         : "version " + fault.badAt();
   }
 
-  private Finding finding(Fault fault, Origin origin) {
+  private Finding finding(Fault fault, Exhibit exhibit, Origin origin) {
     boolean commit = fault.blame() != Fault.Blame.NO_COMMIT;
     String summary =
         "On %s, at version %d, %s. %s"
@@ -209,7 +255,22 @@ public final class Casebook {
         fault.accounts(),
         origin.steps(),
         origin.reportedAt(),
-        origin.namedAt());
+        origin.namedAt(),
+        unexamined(exhibit),
+        List.of());
+  }
+
+  /** A listing and a dispute are about one copy, and the opening audit waits for all. */
+  private List<String> unexamined(Exhibit exhibit) {
+    List<String> copies = new ArrayList<>(setting.copies());
+    if (exhibit instanceof Exhibit.Commit commit) {
+      commit.copies().forEach(view -> copies.remove(view.copy()));
+    } else if (exhibit instanceof Exhibit.Row row && !row.opening()) {
+      row.copies().forEach(view -> copies.remove(view.copy()));
+    } else {
+      copies.clear();
+    }
+    return List.copyOf(copies);
   }
 
   /** The faults that make one entry. */

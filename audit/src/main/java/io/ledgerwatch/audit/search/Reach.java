@@ -47,6 +47,11 @@ final class Reach {
     return patience;
   }
 
+  /** Notes that some copies answer again, so that they are worth the full wait. */
+  void expect(Collection<String> returned) {
+    absent.removeAll(returned);
+  }
+
   /** Starts a search, with the copies that have reached a version or soon do. */
   void open(long through, Collection<String> suspected) {
     version = through;

@@ -62,14 +62,8 @@ final class RowInspector {
 
   private void inspectHistory(Sighting row, Map<String, Claim> now) {
     long key = row.key();
-    Map<String, LastChange> trails =
-        reach.askAny(
-            copy ->
-                sources.changes(
-                    copy, KeyRange.single(key), inquiry.verified, row.version(), new LastChange()));
-    Map<String, Claim> recorded = new HashMap<>(read(key, inquiry.verified, Source.EARLIER_READ));
-    recorded.keySet().retainAll(trails.keySet());
-    trails.forEach((copy, trail) -> trail.claim().ifPresent(claim -> recorded.put(copy, claim)));
+    Map<String, LastChange> trails = trails(key, inquiry.verified, row.version());
+    Map<String, Claim> recorded = recorded(key, inquiry.verified, trails);
     recorded.forEach(row::add);
     now.forEach(row::add);
 
@@ -89,6 +83,35 @@ final class RowInspector {
       }
     }
     file(row);
+  }
+
+  /** What the copies within reach now say of the row of an earlier exhibit. */
+  List<Exhibit.RowView> views(Exhibit.Row old) {
+    Sighting row = new Sighting(old.key(), old.version());
+    Map<String, Claim> now = read(old.key(), old.version(), Source.READ);
+    if (sources.hasHistory() && old.version() > old.verified()) {
+      Map<String, LastChange> trails = trails(old.key(), old.verified(), old.version());
+      Map<String, Claim> recorded = recorded(old.key(), old.verified(), trails);
+      recorded.keySet().retainAll(now.keySet());
+      now.keySet().retainAll(recorded.keySet());
+      recorded.forEach(row::add);
+    }
+    now.forEach(row::add);
+    boolean summed = old.copies().stream().anyMatch(view -> view.snapshotSum() != null);
+    return exhibit(row, summed ? sums(old.version()) : Map.of()).copies();
+  }
+
+  private Map<String, LastChange> trails(long key, long after, long through) {
+    return reach.askAny(
+        copy -> sources.changes(copy, KeyRange.single(key), after, through, new LastChange()));
+  }
+
+  /** What each copy's history makes of a row: its last change, or else its verified value. */
+  private Map<String, Claim> recorded(long key, long verified, Map<String, LastChange> trails) {
+    Map<String, Claim> recorded = new HashMap<>(read(key, verified, Source.EARLIER_READ));
+    recorded.keySet().retainAll(trails.keySet());
+    trails.forEach((copy, trail) -> trail.claim().ifPresent(claim -> recorded.put(copy, claim)));
+    return recorded;
   }
 
   /** Whether reads of a row turn wrong at a commit for which the copy lists no change to it. */
@@ -150,20 +173,21 @@ final class RowInspector {
                 .thenApply(rows -> new Claim(source, version, Text.of(rows.values(), 0))));
   }
 
+  private Map<String, Long> sums(long version) {
+    KeyRange accounts = KeyRange.table(Keys.ACCOUNTS);
+    return reach.askAny(
+        copy ->
+            sources
+                .tally(Shard.snapshot(copy, accounts, version))
+                .thenApply(tally -> tally.rows().sum()));
+  }
+
   private void file(Sighting row) {
     Exhibit.Row exhibit = exhibit(row, Map.of());
     // After another fault, a total that comes out right may do so because two errors cancel.
     if (inquiry.casebook.isEmpty() && inquiry.casebook.needsTotals(exhibit)) {
       inquiry.step("Summed each copy's snapshot at version " + row.version() + ".");
-      KeyRange accounts = KeyRange.table(Keys.ACCOUNTS);
-      exhibit =
-          exhibit(
-              row,
-              reach.askAny(
-                  copy ->
-                      sources
-                          .tally(Shard.snapshot(copy, accounts, row.version()))
-                          .thenApply(tally -> tally.rows().sum())));
+      exhibit = exhibit(row, sums(row.version()));
     }
     if (!inquiry.file(exhibit).faults().isEmpty()) {
       inquiry.remember(row.key(), row.values());

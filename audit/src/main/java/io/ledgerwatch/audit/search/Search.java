@@ -1,6 +1,7 @@
 package io.ledgerwatch.audit.search;
 
 import io.ledgerwatch.api.Store;
+import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.audit.Auditors;
 import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Check;
@@ -10,11 +11,14 @@ import io.ledgerwatch.audit.Ledger;
 import io.ledgerwatch.audit.Shard;
 import io.ledgerwatch.audit.Suspicion;
 import io.ledgerwatch.audit.evidence.Evidence;
+import io.ledgerwatch.audit.evidence.UnreadableEvidenceException;
 import io.ledgerwatch.audit.judge.Casebook;
+import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.audit.judge.Setting;
 import java.time.Clock;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -45,6 +49,10 @@ public final class Search implements Investigator {
 
   @Override
   public Result investigate(Suspicion suspicion, long verified) {
+    if (suspicion instanceof Suspicion.Review review) {
+      String trouble = review(review, verified);
+      return new Result(Conclusion.VIOLATION, changes(), trouble);
+    }
     // A store that is wrong everywhere must not keep its run from ending.
     if (faultNanos > reach.patience().flood().toNanos()
         && casebook.hasFaultIn(Long.MIN_VALUE, lastCleanVersion(suspicion))) {
@@ -62,6 +70,45 @@ public final class Search implements Investigator {
     // Damage is carried from snapshot to snapshot, and fails their checks with no new fault.
     boolean carried = otherwise.conclusion() == Conclusion.UNEXPLAINED && !casebook.isEmpty();
     return carried ? new Result(Conclusion.VIOLATION, changes(), "") : otherwise;
+  }
+
+  /** Returns what kept a copy unexamined, if anything did. Its entry still lists it as such. */
+  private String review(Suspicion.Review review, long verified) {
+    String trouble = "";
+    review.cases().forEach(this::adopt);
+    reach.expect(review.returned());
+    for (Casebook.Entry entry : casebook.entries()) {
+      Finding finding = entry.finding();
+      if (!Collections.disjoint(finding.unexamined(), review.returned())) {
+        Inquiry inquiry = new Inquiry(sources, reach, casebook, damage, clock, verified);
+        try {
+          inquiry.open(finding.check(), finding.badAt(), review.returned());
+          new SecondLook(inquiry, entry).take();
+        } catch (StoreException e) {
+          trouble = String.valueOf(e.getMessage());
+        }
+      }
+    }
+    return trouble;
+  }
+
+  private void adopt(Case found) {
+    try {
+      List<Exhibit> exhibits = Evidence.parse(found.evidence()).exhibits();
+      casebook.adopt(new Casebook.Entry(found.finding(), exhibits));
+      for (Exhibit exhibit : exhibits) {
+        if (exhibit instanceof Exhibit.Row row) {
+          damage.add(
+              row.key(),
+              row.copies().stream()
+                  .flatMap(view -> view.claims().stream())
+                  .map(Exhibit.Claim::value)
+                  .toList());
+        }
+      }
+    } catch (UnreadableEvidenceException e) {
+      throw new IllegalStateException("a node handed over evidence that it cannot have made", e);
+    }
   }
 
   private Result search(Suspicion suspicion, Inquiry inquiry) {

@@ -49,6 +49,16 @@ final class Tracer {
     drain();
   }
 
+  /** Follows up an exhibit that has been judged already. */
+  void trace(Exhibit.Commit exhibit, Ruling ruling) {
+    followUp(exhibit, ruling);
+    drain();
+  }
+
+  RowInspector inspector() {
+    return inspector;
+  }
+
   private void drain() {
     while (!waiting.isEmpty() && inquiry.hasTime()) {
       Sighting next = waiting.remove();
@@ -71,20 +81,21 @@ final class Tracer {
           "Read the rows at version %d and just before it, on %d copies."
               .formatted(exhibit.version(), exhibit.copies().size()));
       Ruling ruling = inquiry.file(exhibit);
-      faulty |= !ruling.faults().isEmpty();
-      for (Ruling.Doubt doubt : ruling.doubts()) {
-        if (waiting.size() < MAX_WAITING) {
-          waiting.add(sighting(exhibit, doubt));
-        }
-      }
-      if (ruling.doubts().stream().noneMatch(doubt -> doubt.version() == exhibit.version())) {
-        remember(exhibit);
-      }
-      if (ruling.faults().isEmpty()) {
-        faulty |= judgeLater(exhibit);
-      }
+      followUp(exhibit, ruling);
+      faulty |= !ruling.faults().isEmpty() || judgeLater(exhibit);
     }
     return faulty;
+  }
+
+  private void followUp(Exhibit.Commit exhibit, Ruling ruling) {
+    for (Ruling.Doubt doubt : ruling.doubts()) {
+      if (waiting.size() < MAX_WAITING) {
+        waiting.add(sighting(exhibit, doubt));
+      }
+    }
+    if (ruling.doubts().stream().noneMatch(doubt -> doubt.version() == exhibit.version())) {
+      remember(exhibit);
+    }
   }
 
   /** A transfer that shows before the version that its client was told may be applied there too. */

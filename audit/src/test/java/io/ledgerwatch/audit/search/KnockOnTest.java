@@ -2,12 +2,14 @@ package io.ledgerwatch.audit.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ledgerwatch.audit.Hash;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.search.ModelLoad.Attempt;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,8 +31,34 @@ class KnockOnTest {
     for (int seed :
         IntStream.concat(IntStream.of(10, 39), IntStream.range(0, ModelRun.SEEDS)).toArray()) {
       ModelRun run = new ModelRun(seed * 4, 8);
-      long first = strike(run, bug);
+      long first = strike(run, bug, () -> {});
       run.only(List.of("primary"), bug == ModelBug.BIT_ROT ? null : first);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"LATE_LEG", "TORN_REPLICATION", "SILENT_CORRUPTION"})
+  void effectsThatAreFoundBeforeTheirCauseAreTakenBack(ModelBug bug) {
+    for (int seed = 0; seed < ModelRun.SEEDS; seed++) {
+      ModelRun run = new ModelRun(seed * 4, 8);
+      Random faults = new Random(Hash.mix(seed, 1));
+      long first = strike(run, bug, () -> disturb(run, faults));
+      run.load.store.silent.clear();
+      run.audit.unchecked.clear();
+      run.audit.recheck();
+      run.audit.review();
+      assertThat(run.only(List.of("primary"), first).unexamined()).isEmpty();
+    }
+  }
+
+  /** One copy, mostly the primary, is cut off or checked late, and the leader may change. */
+  private static void disturb(ModelRun run, Random faults) {
+    run.load.store.silent.clear();
+    run.audit.unchecked.clear();
+    String copy = ModelStore.COPIES.get(faults.nextBoolean() ? 0 : faults.nextInt(4));
+    (faults.nextInt(3) == 0 ? run.load.store.silent : run.audit.unchecked).add(copy);
+    if (faults.nextInt(3) == 0) {
+      run.audit.changeLeader();
     }
   }
 
@@ -57,7 +85,7 @@ class KnockOnTest {
   }
 
   /** Returns the first version that was struck. */
-  private static long strike(ModelRun run, ModelBug bug) {
+  private static long strike(ModelRun run, ModelBug bug, Runnable beforeWindow) {
     ModelLoad load = run.load;
     List<Flight> flights = new ArrayList<>();
     Map<Long, Long> writtenAt = new HashMap<>();
@@ -96,6 +124,7 @@ class KnockOnTest {
       attempt.writes().keySet().forEach(key -> writtenAt.put(key, version));
       first = Math.min(first, version);
       if (++commits % 13 == 0) {
+        beforeWindow.run();
         run.audit.window(load.random.nextBoolean());
       }
     }

@@ -2,6 +2,7 @@ package io.ledgerwatch.audit.search;
 
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Findings;
@@ -36,6 +37,9 @@ final class ModelAudit {
   /** Whether it only takes snapshots: no probes, no point reads and no ledger check. */
   boolean snapshotsOnly;
 
+  /** Copies that a search reaches, though the checks have not got to them yet. */
+  final Set<String> unchecked = new HashSet<>();
+
   /** How long the next leader spends on faults after the first. */
   Duration flood = Duration.ofHours(1);
 
@@ -43,6 +47,7 @@ final class ModelAudit {
   private final ModelStore store;
   private final Probes probes;
   private final List<Suspicion> waiting = new ArrayList<>();
+  private final List<Suspicion> interrupted = new ArrayList<>();
   private final Map<String, Tally> expected = new HashMap<>();
   private Search search;
   private Map<Shard, ShardTally> sinceSnapshot = new HashMap<>();
@@ -99,9 +104,12 @@ final class ModelAudit {
     if (snapshot) {
       checkSnapshot();
     }
-    waiting.forEach(this::investigate);
-    waiting.clear();
-    if (snapshot && conclusions.isEmpty() && store.silent.isEmpty() && load.ledger.inReach) {
+    searchWaiting();
+    if (snapshot
+        && conclusions.isEmpty()
+        && interrupted.isEmpty()
+        && inReach().equals(ModelStore.COPIES)
+        && load.ledger.inReach) {
       verified = checked;
     }
     store.dropFirstAnswers();
@@ -110,17 +118,41 @@ final class ModelAudit {
   /** Checks the history from the verified version again, as for a copy that was out of reach. */
   void recheck() {
     checkHistory(verified);
-    waiting.forEach(this::investigate);
+    searchWaiting();
+  }
+
+  /** A search that cannot reach a copy which it needs is made again when every copy answers. */
+  private void searchWaiting() {
+    if (store.silent.isEmpty()) {
+      interrupted.forEach(this::investigate);
+      interrupted.clear();
+    }
+    for (Suspicion suspicion : waiting) {
+      try {
+        investigate(suspicion);
+      } catch (StoreException e) {
+        if (store.silent.isEmpty()) {
+          throw e;
+        }
+        interrupted.add(suspicion);
+      }
+    }
     waiting.clear();
+  }
+
+  /** Reviews the entries as a leader does, with the copies that answer now. */
+  void review() {
+    List<Investigator.Case> cases =
+        findings.stream().map(one -> new Investigator.Case(one, evidence.get(one.id()))).toList();
+    investigate(new Suspicion.Review(cases, Set.copyOf(inReach())));
   }
 
   void investigate(Suspicion suspicion) {
     Investigator.Result result = search.investigate(suspicion, verified);
     conclusions.add(result.conclusion());
-    for (Investigator.Case one : result.cases()) {
-      findings = Findings.merge(findings, List.of(one.finding()));
-      evidence.put(one.finding().id(), one.evidence());
-    }
+    findings =
+        Findings.merge(findings, result.cases().stream().map(Investigator.Case::finding).toList());
+    result.cases().forEach(one -> evidence.put(one.finding().id(), one.evidence()));
   }
 
   private void checkHistory(long after) {
@@ -179,7 +211,9 @@ final class ModelAudit {
   }
 
   private List<String> inReach() {
-    return ModelStore.COPIES.stream().filter(copy -> !store.silent.contains(copy)).toList();
+    return ModelStore.COPIES.stream()
+        .filter(copy -> !store.silent.contains(copy) && !unchecked.contains(copy))
+        .toList();
   }
 
   private boolean anyCopy(Predicate<String> test) {

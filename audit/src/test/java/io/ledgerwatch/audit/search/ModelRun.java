@@ -69,7 +69,7 @@ final class ModelRun {
       assertThat(again).as(name).isNotEmpty();
       assertThat(again.get(0))
           .usingRecursiveComparison()
-          .ignoringFields("count", "reportedAt", "namedAt", "steps", "check")
+          .ignoringFields("count", "reportedAt", "namedAt", "steps", "check", "joined")
           .isEqualTo(finding);
     } catch (UnreadableEvidenceException e) {
       throw new AssertionError(e);

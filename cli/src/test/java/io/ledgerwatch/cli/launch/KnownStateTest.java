@@ -59,6 +59,8 @@ class KnownStateTest {
             List.of(),
             List.of(),
             Instant.EPOCH,
-            Instant.EPOCH));
+            Instant.EPOCH,
+            List.of(),
+            List.of()));
   }
 }

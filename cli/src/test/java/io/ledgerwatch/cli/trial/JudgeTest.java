@@ -140,7 +140,9 @@ class JudgeTest {
             List.of(),
             List.of(),
             at,
-            at));
+            at,
+            List.of(),
+            List.of()));
   }
 
   private Judgement judged() {

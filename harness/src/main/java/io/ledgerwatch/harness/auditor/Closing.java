@@ -30,6 +30,7 @@ final class Closing {
   private final Loop loop;
   private final Parts parts;
   private final LogWatch log;
+  private final Reviews reviews;
   private final long startedAt;
 
   /** The last marker; 0 until there is one. */
@@ -40,10 +41,11 @@ final class Closing {
   /** The transfers that the log had when the last marker was sent; -1 if a stream was open. */
   private long recordedAtLast = -1;
 
-  Closing(Loop loop, Parts parts, LogWatch log) {
+  Closing(Loop loop, Parts parts, LogWatch log, Reviews reviews) {
     this.loop = loop;
     this.parts = parts;
     this.log = log;
+    this.reviews = reviews;
     startedAt = loop.nanoTime();
   }
 
@@ -86,7 +88,8 @@ final class Closing {
   /** The ending, if the time has come for one. */
   Optional<Ending> ending(Audit audit) {
     Facts facts = parts.keeper().facts();
-    boolean checked = last > 0 && audit.finishedThrough(last) && !parts.searches().owing();
+    boolean checked =
+        last > 0 && audit.finishedThrough(last) && !parts.searches().owing() && reviews.done();
     // The census must be newer than the marker, or a stream opened in between would go unread.
     boolean counted =
         logIsClosed() && recorded() == recordedAtLast && log.censusAskedAt() - lastAt > 0;

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -61,6 +62,13 @@ public final class FactKeeper {
     return facts;
   }
 
+  /** The run's entries, each with its evidence. */
+  List<Case> cases() {
+    return facts.findings().stream()
+        .map(finding -> Objects.requireNonNull(cases.get(finding.id())))
+        .toList();
+  }
+
   LeaderView view() {
     return view;
   }
@@ -94,7 +102,7 @@ public final class FactKeeper {
   }
 
   void found(List<Case> found) {
-    found.forEach(one -> cases.put(one.finding().id(), one));
+    found.forEach(one -> cases.merge(one.finding().id(), one, FactKeeper::fuller));
     learn(Facts.NONE.with(found.stream().map(Case::finding).toList()));
   }
 
@@ -111,6 +119,11 @@ public final class FactKeeper {
     } else {
       suspect(merged.get(0).badAt());
     }
+  }
+
+  /** The newer case, unless it was made from fewer copies. */
+  private static Case fuller(Case held, Case next) {
+    return held.finding().unexamined().size() < next.finding().unexamined().size() ? held : next;
   }
 
   private boolean lacksEvidence(Finding finding) {

@@ -39,6 +39,7 @@ final class Leader {
   private final LogWatch log;
   private final Pacing pacing;
   private final Prober prober;
+  private final Reviews reviews;
   private final Viewer viewer;
   private final List<Beat.Mark> inherited;
   private @Nullable Opening opening;
@@ -60,6 +61,7 @@ final class Leader {
     log = new LogWatch(scope, parts);
     pacing = new Pacing(scope, parts, workers);
     prober = new Prober(scope, parts);
+    reviews = new Reviews(scope, parts);
     viewer = new Viewer(parts, workers, log);
     boolean wide = parts.store().partitions().size() > WIDE_PARTITIONS;
     scope.every(wide ? WINDOW.multipliedBy(2) : WINDOW, this::mark);
@@ -153,6 +155,7 @@ final class Leader {
     if (parts.pin().version() > 0) {
       parts.ledger().trim(parts.pin().version());
     }
+    reviews.round();
     if (closing == null) {
       log.round(false);
     }
@@ -201,7 +204,7 @@ final class Leader {
 
   private void close(Audit current, long millis, long stalled) {
     if (closing == null) {
-      Closing begun = new Closing(scope, parts, log);
+      Closing begun = new Closing(scope, parts, log, reviews);
       closing = begun;
       running = false;
       keeper.learn(Facts.NONE.with(Phase.CLOSING));

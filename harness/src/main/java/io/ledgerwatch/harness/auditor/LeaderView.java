@@ -2,11 +2,13 @@ package io.ledgerwatch.harness.auditor;
 
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Counts;
+import io.ledgerwatch.audit.Explanation;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.RunState.Gauges;
 import io.ledgerwatch.audit.RunState.Waits;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** What one leader sees beside the facts. The next leader works it out again. */
 record LeaderView(
@@ -40,7 +42,10 @@ record LeaderView(
         progress == null ? 0 : progress.transfers(),
         facts.findings(),
         facts.clock().pauses(),
-        notChecked,
+        Stream.concat(
+                notChecked.stream(),
+                facts.findings().stream().flatMap(one -> Explanation.unexamined(one).stream()))
+            .toList(),
         gauges,
         facts.verdict());
   }

@@ -18,9 +18,11 @@ public final class RunObserver {
   static final Method STATE = new Method("audit.state");
   private static final Duration TIMEOUT = Duration.ofMillis(500);
   private static final Comparator<RunState> FURTHER =
-      Comparator.<RunState>comparingInt(state -> state.findings().size())
+      Comparator.<RunState, Boolean>comparing(state -> !state.findings().isEmpty())
           .thenComparing(state -> state.ending() != null)
           .thenComparing(RunState::reachesStore)
+          // Not before those: a node that is cut off may list an entry that has been taken back.
+          .thenComparingInt(state -> state.findings().size())
           .thenComparing(RunState::phase)
           .thenComparingLong(RunState::loadMillis);
 

@@ -38,6 +38,10 @@ final class Searches {
   private final FactKeeper keeper;
   private final List<Search> waiting = new ArrayList<>();
   private final Set<Suspicion.Dispute> disputes = new HashSet<>();
+
+  /** The ids of the findings that the investigator has made or been given. */
+  private final Set<String> onFile = new HashSet<>();
+
   private @Nullable Search running;
   private boolean deposed;
   private long finished;
@@ -75,6 +79,22 @@ final class Searches {
     }
   }
 
+  /** Whether the run has an entry that another leader made, and the investigator has not seen. */
+  boolean lacksEntries() {
+    return keeper.facts().findings().stream().anyMatch(one -> !onFile.contains(one.id()));
+  }
+
+  /** Adds a review of the run's entries, after all other searches that are certain. */
+  void review(Set<String> returned) {
+    List<Investigator.Case> cases =
+        keeper.cases().stream().filter(one -> onFile.add(one.finding().id())).toList();
+    enqueue(new Search(new Suspicion.Review(cases, returned), Long.MAX_VALUE, false));
+  }
+
+  boolean reviewing() {
+    return (running != null && running.isReview()) || waiting.stream().anyMatch(Search::isReview);
+  }
+
   /** Whether a check that failed for certain has no explanation yet. */
   boolean owing() {
     return (running != null && !running.tentative)
@@ -92,7 +112,7 @@ final class Searches {
 
   void depose() {
     deposed = true;
-    waiting.removeIf(search -> search.tentative);
+    waiting.removeIf(search -> search.tentative || search.isReview());
   }
 
   private void enqueue(Search search) {
@@ -144,7 +164,12 @@ final class Searches {
   private void conclude(Search search, Investigator.Result result) {
     LOG.info("Search of {}: {} {}", search, result.conclusion(), result.note());
     if (!result.cases().isEmpty()) {
+      result.cases().forEach(one -> onFile.add(one.finding().id()));
       keeper.found(result.cases());
+    }
+    // A copy that answers but has lost the version is reviewed again and again. That is no headway.
+    if (search.isReview()) {
+      return;
     }
     switch (result.conclusion()) {
       case VIOLATION -> finished++;
@@ -198,6 +223,10 @@ final class Searches {
       this.tentative = tentative;
     }
 
+    boolean isReview() {
+      return suspicion instanceof Suspicion.Review;
+    }
+
     /** A later suspicion of the same window and kind holds all that the earlier one did. */
     boolean replaces(Search earlier) {
       boolean ofWindow =
@@ -209,7 +238,9 @@ final class Searches {
 
     @Override
     public String toString() {
-      return suspicion.getClass().getSimpleName() + " at " + version;
+      return suspicion instanceof Suspicion.Review review
+          ? "the entries, with " + review.returned()
+          : suspicion.getClass().getSimpleName() + " at " + version;
     }
   }
 }

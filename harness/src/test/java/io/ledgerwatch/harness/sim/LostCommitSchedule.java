@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The store acknowledges one transfer and applies nothing, at the worst time for its worker. */
-final class LostCommitSchedule extends RunSchedule {
+class LostCommitSchedule extends RunSchedule {
   private static final long FAULTS_WITHIN_MILLIS = 3000;
 
   /** The process that the store's answer reached. */
@@ -67,6 +67,9 @@ final class LostCommitSchedule extends RunSchedule {
     if (suspicion instanceof Suspicion.Receipts window && truth.showsLoss(window)) {
       return found("caught by the ledger");
     }
+    if (suspicion instanceof Suspicion.Review review) {
+      return new Investigator.Result(Conclusion.VIOLATION, review.cases(), "");
+    }
     return super.investigate(suspicion, verified);
   }
 
@@ -86,13 +89,22 @@ final class LostCommitSchedule extends RunSchedule {
 
   private Investigator.Result found(String how) {
     world.mark(how);
+    return new Investigator.Result(Conclusion.VIOLATION, List.of(lost(unexamined())), "");
+  }
+
+  /** The copies that a search made now would miss. */
+  List<String> unexamined() {
+    return List.of();
+  }
+
+  static Investigator.Case lost(List<String> unexamined) {
     Finding finding =
         new Finding(
             "lost",
             "lost",
             Check.LEDGER,
             "",
-            List.of(),
+            List.of("primary"),
             1L,
             true,
             0,
@@ -102,8 +114,9 @@ final class LostCommitSchedule extends RunSchedule {
             List.of(),
             List.of(),
             Instant.EPOCH,
-            Instant.EPOCH);
-    return new Investigator.Result(
-        Conclusion.VIOLATION, List.of(new Investigator.Case(finding, "{}")), "");
+            Instant.EPOCH,
+            unexamined,
+            List.of());
+    return new Investigator.Case(finding, "{}");
   }
 }

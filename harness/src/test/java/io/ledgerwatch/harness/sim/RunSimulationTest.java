@@ -31,6 +31,12 @@ class RunSimulationTest {
   }
 
   @Test
+  void aCopyThatASearchMissedIsExaminedOnItsReturnAndNotWaitedForForEver() {
+    assertThat(Schedules.requireAllHold(40, ReturningCopySchedule::new))
+        .containsKeys("examined on its return", "never examined", "new leader");
+  }
+
+  @Test
   void aWrongReadBarsAPassEvenIfItsLeaderNeverFinishesTheSearch() {
     assertThat(Schedules.requireAllHold(20, WrongReadSchedule::new)).containsKeys("new leader");
   }
