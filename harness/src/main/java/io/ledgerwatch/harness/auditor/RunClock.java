@@ -27,8 +27,11 @@ record RunClock(
     List<Pause> pauses) {
   static final RunClock ZERO = new RunClock(0, null, 0, 0, 0, 0, List.of());
 
-  /** Of two leaders' clocks, the one that saw more load is the truer. */
+  /** Of two leaders' clocks, the one that saw load start, or saw more of it, is the truer. */
   RunClock later(RunClock other) {
+    if ((loadStartedAt == null) != (other.loadStartedAt == null)) {
+      return loadStartedAt == null ? other : this;
+    }
     boolean mine =
         loadMillis != other.loadMillis
             ? loadMillis > other.loadMillis
