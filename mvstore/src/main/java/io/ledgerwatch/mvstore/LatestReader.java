@@ -1,5 +1,8 @@
 package io.ledgerwatch.mvstore;
 
+import io.ledgerwatch.api.Longs;
+import io.ledgerwatch.api.Values;
+import io.ledgerwatch.wire.Columns;
 import io.ledgerwatch.wire.In;
 import io.ledgerwatch.wire.Network;
 import io.ledgerwatch.wire.Out;
@@ -20,22 +23,30 @@ final class LatestReader {
   private final Network network;
 
   /** Nodes that failed, each with the latest call that tests whether it is back. */
-  private final Map<String, CompletableFuture<In>> away = new ConcurrentHashMap<>();
+  private final Map<String, CompletableFuture<?>> away = new ConcurrentHashMap<>();
+
+  private volatile long lastStamp;
+
+  /** The rows of one shard, and the version that their node had applied. */
+  record Latest(long stamp, Values values, Longs writtenAt) {
+    static final Latest NONE = new Latest(0, new Values(0), new Longs(0));
+  }
 
   LatestReader(Network network) {
     this.network = network;
   }
 
-  CompletableFuture<In> read(List<String> nodes, Out request) {
+  CompletableFuture<Latest> read(List<String> nodes, Out request) {
     String node = nodes.get(0);
     if (nodes.size() == 1) {
-      return TableCalls.call(network, node, TableCalls.LATEST, request);
+      return TableCalls.call(network, node, TableCalls.LATEST, request).thenApply(this::decode);
     }
     List<String> others = nodes.subList(1, nodes.size());
     if (away.computeIfPresent(node, this::probe) != null) {
       return read(others, request);
     }
-    CompletableFuture<In> reply = network.call(node, TableCalls.LATEST, request, PATIENCE);
+    CompletableFuture<Latest> reply =
+        network.call(node, TableCalls.LATEST, request, PATIENCE).thenApply(this::decode);
     return reply.exceptionallyCompose(
         failure -> {
           away.put(node, reply);
@@ -43,10 +54,27 @@ final class LatestReader {
         });
   }
 
-  /** The call to wait for now, or null if the last one was answered. */
-  private @Nullable CompletableFuture<In> probe(String node, CompletableFuture<In> last) {
+  private Latest decode(In reply) {
+    Latest latest = new Latest(reply.unsigned(), Columns.values(reply), Columns.longs(reply));
+    lastStamp = latest.stamp;
+    return latest;
+  }
+
+  /**
+   * The call to wait for now, or null if the last one was answered. A node is back only when it has
+   * the version that its stand-in had: until then, writes based on its rows would be refused.
+   */
+  private @Nullable CompletableFuture<?> probe(String node, CompletableFuture<?> last) {
     if (last.isCompletedExceptionally()) {
-      return network.call(node, TableCalls.NEWEST, new Out().unsigned(0), PATIENCE);
+      long wanted = lastStamp;
+      return network
+          .call(node, TableCalls.NEWEST, new Out().unsigned(wanted), PATIENCE)
+          .thenAccept(
+              reply -> {
+                if (reply.unsigned() < wanted) {
+                  throw TableService.unavailable(node + " is behind");
+                }
+              });
     }
     return last.isDone() ? null : last;
   }

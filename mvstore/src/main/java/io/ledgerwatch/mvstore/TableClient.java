@@ -8,7 +8,7 @@ import io.ledgerwatch.api.Pins;
 import io.ledgerwatch.api.RowHistory;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.StoreException;
-import io.ledgerwatch.api.Values;
+import io.ledgerwatch.mvstore.LatestReader.Latest;
 import io.ledgerwatch.wire.Columns;
 import io.ledgerwatch.wire.In;
 import io.ledgerwatch.wire.Method;
@@ -33,14 +33,6 @@ public final class TableClient implements RowHistory, AutoCloseable {
   private final Map<String, Routes> routes = new LinkedHashMap<>();
   private final PinClient pins;
   private final LatestReader latest;
-
-  private record Latest(long stamp, Values values, Longs writtenAt) {
-    static final Latest NONE = new Latest(0, new Values(0), new Longs(0));
-
-    static Latest read(In in) {
-      return new Latest(in.unsigned(), Columns.values(in), Columns.longs(in));
-    }
-  }
 
   /**
    * Makes a client, and calls nobody yet.
@@ -83,7 +75,7 @@ public final class TableClient implements RowHistory, AutoCloseable {
         route -> {
           Routes.Split split = route.split(keys);
           BiFunction<Integer, Out, CompletableFuture<Latest>> send =
-              (shard, body) -> latest.read(holders(route, shard), body).thenApply(Latest::read);
+              (shard, body) -> latest.read(holders(route, shard), body);
           return ask(split, 0, send, Latest.NONE)
               .thenApply(replies -> latestRows(split.nodeOfKey(), replies));
         });

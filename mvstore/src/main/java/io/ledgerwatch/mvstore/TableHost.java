@@ -99,6 +99,11 @@ public final class TableHost implements AutoCloseable {
     return share() >= 1;
   }
 
+  /** Whether a writer has lately read its newest rows. */
+  public boolean isReadForWriting() {
+    return service.isReadForWriting();
+  }
+
   /** The version of the checkpoint on disk; 0 if there is none. */
   public long checkpointed() {
     return checkpointer.version();

@@ -15,6 +15,7 @@ import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
@@ -23,6 +24,7 @@ import java.util.function.Supplier;
  */
 final class TableService {
   private static final int MAX_REQUESTS = 8192;
+  private static final long WRITER_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final Network network;
   private final Loop loop;
@@ -31,6 +33,8 @@ final class TableService {
   private final Semaphore slots = new Semaphore(MAX_REQUESTS);
   private final PriorityQueue<Request> waiting =
       new PriorityQueue<>(Comparator.comparingLong(Request::version));
+
+  private long readForWritingUntil;
 
   private record Request(long version, Supplier<Out> answer, CompletableFuture<Out> reply) {}
 
@@ -44,6 +48,7 @@ final class TableService {
     this.loop = loop;
     this.table = table;
     this.owner = owner;
+    readForWritingUntil = loop.nanoTime();
   }
 
   void start() {
@@ -64,6 +69,10 @@ final class TableService {
 
   boolean isReady() {
     return owner.isCaughtUp() && table.applied() >= table.floor();
+  }
+
+  boolean isReadForWriting() {
+    return loop.nanoTime() - readForWritingUntil < 0;
   }
 
   void serve(Method method, Answer answer) {
@@ -118,6 +127,7 @@ final class TableService {
     if (!owner.offersLatest()) {
       throw unavailable("offers no rows for writing");
     }
+    readForWritingUntil = loop.nanoTime() + WRITER_NANOS;
     Out out = new Out(16 * keys.size() + 32).unsigned(table.applied());
     Values values = new Values(3 * keys.size());
     Longs writtenAt = new Longs(keys.size());

@@ -13,12 +13,20 @@ final class FeedTree {
   private static final int FAN_OUT = 8;
   private static final int PARENTS = 3;
 
+  /** Whichever commit node leads. */
+  static final List<Source> LEADER = commitNodes(true);
+
   private FeedTree() {}
 
   /** A node to pull from; {@code leaderOnly} is as in the feed's pull. */
   record Source(String node, boolean leaderOnly) {
     boolean isCommitNode() {
       return RefStoreLayout.COMMIT_NODES.contains(node);
+    }
+
+    /** Whether it answers only while it has the end of the log. Any commit node may be behind. */
+    boolean isCurrent() {
+      return leaderOnly || !isCommitNode();
     }
   }
 
@@ -37,7 +45,7 @@ final class FeedTree {
     int index = nodes.indexOf(node);
     List<Source> usual =
         index < FAN_OUT
-            ? commitNodes(true)
+            ? LEADER
             : parents(index).mapToObj(parent -> new Source(nodes.get(parent), false)).toList();
     boolean relays =
         IntStream.range(FAN_OUT, nodes.size()).flatMap(FeedTree::parents).anyMatch(i -> i == index);

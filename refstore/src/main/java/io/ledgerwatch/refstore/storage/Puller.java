@@ -53,6 +53,9 @@ final class Puller {
 
     boolean hasRoom();
 
+    /** Whether writers read from it now, as they do from a replica while the primary is away. */
+    boolean isReadForWriting();
+
     /** Takes chunks, which may start with versions that it has. */
     void take(List<Chunk> chunks, boolean newest);
 
@@ -128,6 +131,9 @@ final class Puller {
     if (source == null && (trimmed || now - heardAt > FALLBACK_NANOS)) {
       place.fallbacks().forEach(this::ask);
     }
+    if (source != null && !source.isCurrent()) {
+      FeedTree.LEADER.forEach(this::ask);
+    }
     if (source != null) {
       ask(source);
     }
@@ -182,12 +188,14 @@ final class Puller {
         relay.add(chunk);
       }
     }
-    boolean newest = bytes <= Feed.REPLY_BYTES && trimmedAfter != position;
+    boolean newest = from.isCurrent() && bytes <= Feed.REPLY_BYTES && trimmedAfter != position;
     sink.take(chunks, newest);
+    if (newest) {
+      currentUntil = loop.nanoTime() + SILENT_NANOS;
+    }
     if (from.equals(source)) {
       heardAt = loop.nanoTime();
-      currentUntil = newest ? heardAt + SILENT_NANOS : currentUntil;
-      if (place.urgent() || bytes > Feed.REPLY_BYTES / 2) {
+      if (place.urgent() || sink.isReadForWriting() || bytes > Feed.REPLY_BYTES / 2) {
         ask(from);
       } else {
         loop.schedule(LEISURE, () -> ask(from));

@@ -163,6 +163,11 @@ public final class StorageNode implements AutoCloseable {
       return !rebuilding && !host.isFull();
     }
 
+    @Override
+    public boolean isReadForWriting() {
+      return host.isReadForWriting();
+    }
+
     /** A node whose history is full must answer, or the pins would never move. */
     @Override
     public void take(List<Chunk> chunks, boolean newest) {

@@ -2,6 +2,8 @@ package io.ledgerwatch.refstore.storage;
 
 import static io.ledgerwatch.refstore.storage.StorageRig.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.ledgerwatch.api.LatestRows;
 import io.ledgerwatch.api.StoreException;
@@ -10,6 +12,7 @@ import io.ledgerwatch.refstore.RefStoreLayout;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.AfterEach;
@@ -95,6 +98,40 @@ class StorageNodeTest {
   }
 
   @Test
+  void anEmptyNodeDoesNotTakeAFollowersWordThatItHasCaughtUp() {
+    rig = new StorageRig(dir, 1, Long.MAX_VALUE);
+    rig.layout.storageNodes().forEach(rig::stop);
+    rig.leaderless = true;
+    rig.start("primary-1");
+    eventually(() -> rig.pullsOfFollowers.get() > 10);
+    assertThatThrownBy(rig.client.newest("primary")::join).hasMessageContaining("catching up");
+
+    rig.leaderless = false;
+    rig.awaitCopy("primary");
+  }
+
+  @Test
+  void writersReturnToThePrimaryOnlyOnceItHasCaughtUp() {
+    rig = new StorageRig(dir, 1, Long.MAX_VALUE);
+    rig.cutOff.add("primary-1");
+    rig.unfed.add("primary-1");
+    rig.transfer(10);
+    rig.awaitCopy("replica-1");
+    assertThat(stampForWriting()).isEqualTo(rig.version);
+    rig.transfer(10);
+    rig.awaitCopy("replica-1");
+    rig.cutOff.clear();
+    await().during(Duration.ofSeconds(1)).until(this::stampForWriting, at -> at == rig.version);
+
+    rig.unfed.clear();
+    rig.unfed.addAll(List.of("replica-1-1", "replica-2-1", "follower-1"));
+    rig.transfer(10);
+    rig.awaitCopy("primary");
+    rig.transfer(10);
+    eventually(() -> stampForWriting() == rig.version);
+  }
+
+  @Test
   void stopsApplyingAtTheBudgetUntilThePinMoves() {
     rig = new StorageRig(dir, 1, 1 << 20);
     rig.pin("audit", 1);
@@ -129,6 +166,10 @@ class StorageNodeTest {
     rig.transfer(100);
     rig.awaitCopy("follower");
     assertThat(rig.wrongInHistory("follower", 0)).isEmpty();
+  }
+
+  private long stampForWriting() {
+    return rig.client.readLatest("primary", new long[] {3}).join().stamps().get(0);
   }
 
   private boolean isCollected(String copy, long version) {

@@ -36,6 +36,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 
 /** Storage nodes on loopback sockets, below commit nodes that serve whatever the test appends. */
@@ -48,6 +49,14 @@ final class StorageRig implements AutoCloseable {
   final Map<String, Long> retained = new ConcurrentHashMap<>();
   final Set<String> pullingCommitNodes = ConcurrentHashMap.newKeySet();
   volatile long trimmedThrough;
+
+  /** Makes the commit nodes act as if just restarted: none leads, or knows what is committed. */
+  volatile boolean leaderless;
+
+  /** Storage nodes that clients reach, but that get nothing of the log. */
+  final Set<String> unfed = ConcurrentHashMap.newKeySet();
+
+  final AtomicInteger pullsOfFollowers = new AtomicInteger();
   long version;
 
   private final Path dir;
@@ -212,6 +221,13 @@ final class StorageRig implements AutoCloseable {
         (caller, body) -> {
           long after = body.unsigned();
           pullingCommitNodes.add(caller);
+          if (unfed.contains(caller) || (leaderless && body.flag())) {
+            throw CallException.refusal(Feed.NOT_LEADER, "it does not lead");
+          }
+          if (leaderless) {
+            pullsOfFollowers.incrementAndGet();
+            return CompletableFuture.completedFuture(Feed.reply(List.of()));
+          }
           if (after < trimmedThrough) {
             throw CallException.refusal(Feed.TRIMMED, "trimmed");
           }
