@@ -118,6 +118,7 @@ public final class CommitNode implements AutoCloseable {
       return null;
     }
     if (sequencer == null || !sequencer.isFor(server, term)) {
+      LOG.info("Leading in term {}, after version {}", term, applied.state().version());
       Resolver resolver = new Resolver(term, applied.state(), new RecentWrites(RECENT_BUCKET_BITS));
       sequencer = new Sequencer(loop, server, resolver, planted, seed);
     }

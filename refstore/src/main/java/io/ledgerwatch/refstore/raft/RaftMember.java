@@ -39,6 +39,7 @@ public final class RaftMember<M extends StateMachine> implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RaftMember.class);
   private static final Method STANDING = new Method("raft.standing");
   private static final Duration PERIOD = Duration.ofMillis(50);
+  private static final Duration WATCH_PERIOD = Duration.ofMillis(20);
   private static final Duration ASK_TIMEOUT = Duration.ofMillis(1500);
   private static final Duration RESTART_PAUSE = Duration.ofMillis(500);
   private static final int FAILED_STARTS_OF_A_DAMAGED_DISK = 3;
@@ -48,7 +49,9 @@ public final class RaftMember<M extends StateMachine> implements AutoCloseable {
   private final List<String> peers;
   private final RaftDisk disk;
   private final Function<Runnable, M> machines;
+  private final Succession succession;
   private final ThreadLoop keeper = new ThreadLoop("raft-keeper");
+  private final ThreadLoop watcher = new ThreadLoop("raft-watcher");
 
   /** One at a time, so that a repeated append is not acknowledged before the first is synced. */
   private final ExecutorService inbound =
@@ -74,6 +77,7 @@ public final class RaftMember<M extends StateMachine> implements AutoCloseable {
     this.peers = members.stream().filter(name -> !name.equals(network.self())).toList();
     this.disk = new RaftDisk(dataDir);
     this.machines = machines;
+    this.succession = new Succession(network, peers, this::leads);
     serve(STANDING, (running, body) -> new Out().json(running.standing()));
     serve(Transport.VOTE, RaftMember::vote);
     serve(
@@ -91,6 +95,7 @@ public final class RaftMember<M extends StateMachine> implements AutoCloseable {
                     .installSnapshot(
                         Transport.decode(InstallSnapshotRequestProto.parser(), body))));
     keeper.execute(this::keep);
+    watcher.every(WATCH_PERIOD, this::watch);
   }
 
   /** The server, or null while none runs. */
@@ -105,6 +110,7 @@ public final class RaftMember<M extends StateMachine> implements AutoCloseable {
       stop();
     }
     keeper.close();
+    watcher.close();
     inbound.shutdownNow();
   }
 
@@ -123,6 +129,25 @@ public final class RaftMember<M extends StateMachine> implements AutoCloseable {
       askPeers(running);
     }
     keeper.schedule(server == null ? RESTART_PAUSE : PERIOD, this::keep);
+  }
+
+  private boolean leads() {
+    Server<M> running = server;
+    return running != null && !writeFailed && running.leads();
+  }
+
+  private void watch() {
+    Server<M> running = server;
+    if (running == null || writeFailed) {
+      succession.forget();
+      return;
+    }
+    try {
+      succession.watch(running);
+    } catch (IOException | IllegalStateException | IllegalArgumentException e) {
+      LOG.warn("Raft cannot stand for election: {}", e.toString());
+      running.abandon();
+    }
   }
 
   private void start() {

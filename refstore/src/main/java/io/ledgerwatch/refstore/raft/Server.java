@@ -9,10 +9,12 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
@@ -33,6 +35,7 @@ import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.StateMachine;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.ProtoUtils;
+import org.jspecify.annotations.Nullable;
 
 /** One Ratis server with its state machine, from its start to its end. */
 public final class Server<M extends StateMachine> {
@@ -49,6 +52,7 @@ public final class Server<M extends StateMachine> {
   private final boolean startedEmpty;
   private volatile boolean abandoned;
   private volatile CompletableFuture<?> appending = new CompletableFuture<>();
+  private volatile long leaderHeardAtNanos = System.nanoTime();
   private int idleChecks;
 
   Server(Network network, List<String> members, Path dir, M machine) throws IOException {
@@ -148,7 +152,39 @@ public final class Server<M extends StateMachine> {
     if (abandoned) {
       reply.cancel(false);
     }
-    return reply.join();
+    AppendEntriesReplyProto answer = reply.join();
+    if (answer.getResult() != AppendResult.NOT_LEADER) {
+      leaderHeardAtNanos = System.nanoTime();
+    }
+    return answer;
+  }
+
+  /** Takes no lock. */
+  boolean leads() {
+    return !abandoned && division.getInfo().isAlive() && division.getInfo().isLeader();
+  }
+
+  /** The leader that it follows, or null. */
+  @Nullable String followed() {
+    RaftPeerId leader = division.getInfo().getLeaderId();
+    return leader == null || leader.equals(ratis.getId()) ? null : leader.toString();
+  }
+
+  long leaderHeardAtNanos() {
+    return leaderHeardAtNanos;
+  }
+
+  /**
+   * Stands for election at once. Ratis does that only on the word of the leader that it follows.
+   */
+  void succeed(String leader) throws IOException {
+    if (admission.caughtUp()) {
+      ratis.startLeaderElection(
+          StartLeaderElectionRequestProto.newBuilder()
+              .setServerRequest(headerFrom(leader))
+              .setLeaderLastEntry(last().toProto())
+              .build());
+    }
   }
 
   RequestVoteReplyProto vote(RequestVoteRequestProto request) throws IOException {
@@ -180,17 +216,20 @@ public final class Server<M extends StateMachine> {
     if (term > division.getInfo().getCurrentTerm()) {
       ratis.requestVote(
           RequestVoteRequestProto.newBuilder()
-              .setServerRequest(
-                  RaftRpcRequestProto.newBuilder()
-                      .setRequestorId(ByteString.copyFromUtf8(peer))
-                      .setReplyId(ratis.getId().toByteString())
-                      .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(GROUP)))
+              .setServerRequest(headerFrom(peer))
               .setCandidateTerm(term)
               .build());
     }
     if (term > division.getInfo().getCurrentTerm()) {
       throw new IOException("Ratis did not move to term " + term);
     }
+  }
+
+  private RaftRpcRequestProto.Builder headerFrom(String peer) {
+    return RaftRpcRequestProto.newBuilder()
+        .setRequestorId(ByteString.copyFromUtf8(peer))
+        .setReplyId(ratis.getId().toByteString())
+        .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(GROUP));
   }
 
   private TermIndex last() {

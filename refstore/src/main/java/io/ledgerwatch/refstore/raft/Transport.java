@@ -11,6 +11,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -21,6 +22,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -50,9 +52,11 @@ final class Transport implements ServerFactory, RaftServerRpc {
 
   private final Network network;
   private final Admission admission;
-  private final Map<String, FollowerInfo> followers = new ConcurrentHashMap<>();
+  private final Map<String, Led> followers = new ConcurrentHashMap<>();
   private final Map<String, CompletableFuture<In>> preVotes = new ConcurrentHashMap<>();
   private final AtomicBoolean askedForVotes = new AtomicBoolean();
+
+  private record Led(FollowerInfo follower, LeaderState by) {}
 
   Transport(Network network, Admission admission) {
     this.network = network;
@@ -96,14 +100,16 @@ final class Transport implements ServerFactory, RaftServerRpc {
   public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
       throws IOException {
     RaftRpcRequestProto header = request.getServerRequest();
-    FollowerInfo follower = followers.get(addressee(header));
+    Led led = led(header);
     AppendEntriesReplyProto reply = call(APPEND, header, request, AppendEntriesReplyProto.parser());
-    if (follower != null
-        && reply.getResult() == AppendResult.INCONSISTENCY
-        && reply.getNextIndex() <= follower.getMatchIndex()) {
+    if (reply.getResult() == AppendResult.NOT_LEADER) {
+      throw deposed(led, reply.getTerm());
+    }
+    if (reply.getResult() == AppendResult.INCONSISTENCY
+        && reply.getNextIndex() <= led.follower.getMatchIndex()) {
       // The follower has lost entries that it once acknowledged. Ratis would go on counting them,
       // and never send them again; this is its only call that lowers a match index.
-      follower.setSnapshotIndex(RaftLog.INVALID_LOG_INDEX);
+      led.follower.setSnapshotIndex(RaftLog.INVALID_LOG_INDEX);
     }
     return reply;
   }
@@ -111,9 +117,15 @@ final class Transport implements ServerFactory, RaftServerRpc {
   @Override
   public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
       throws IOException {
+    RaftRpcRequestProto header = request.getServerRequest();
+    Led led = led(header);
     try {
-      return call(
-          SNAPSHOT, request.getServerRequest(), request, InstallSnapshotReplyProto.parser());
+      InstallSnapshotReplyProto reply =
+          call(SNAPSHOT, header, request, InstallSnapshotReplyProto.parser());
+      if (reply.getResult() == InstallSnapshotResult.NOT_LEADER) {
+        throw deposed(led, reply.getTerm());
+      }
+      return reply;
     } catch (Unanswered e) {
       // Ratis pauses after a failed append, but repeats a failed snapshot at once.
       LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
@@ -130,7 +142,7 @@ final class Transport implements ServerFactory, RaftServerRpc {
   @Override
   public LogAppender newLogAppender(
       RaftServer.Division server, LeaderState state, FollowerInfo follower) {
-    followers.put(follower.getId().toString(), follower);
+    followers.put(follower.getId().toString(), new Led(follower, state));
     return ServerFactory.super.newLogAppender(server, state, follower);
   }
 
@@ -177,6 +189,20 @@ final class Transport implements ServerFactory, RaftServerRpc {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException(method.name());
     }
+  }
+
+  private Led led(RaftRpcRequestProto header) {
+    return Objects.requireNonNull(followers.get(addressee(header)));
+  }
+
+  /**
+   * Has the leader step down. Given the reply, the sending thread would take the server's lock for
+   * that. A leader that is stepping down already holds this lock while it waits for that thread to
+   * end, and the whole member would stand still until Ratis gave up, 5 s later.
+   */
+  private static Unanswered deposed(Led led, long term) {
+    led.by.onFollowerTerm(led.follower, term);
+    return new Unanswered(led.follower.getId() + " has moved on to term " + term);
   }
 
   private static String addressee(RaftRpcRequestProto header) {

@@ -1,0 +1,115 @@
+package io.ledgerwatch.refstore.raft;
+
+import io.ledgerwatch.refstore.raft.Admission.Standing;
+import io.ledgerwatch.wire.Method;
+import io.ledgerwatch.wire.Network;
+import io.ledgerwatch.wire.Out;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Starts an election sooner than Ratis, which takes up to two of its random timeouts to miss a
+ * leader. A follower that hears nothing for a moment asks the leader whether it still leads. Once
+ * both followers have had no for an answer, or none, the one with the better log stands.
+ *
+ * <p>Raft is safe whenever a member stands, so a mistake here costs only an election. In every case
+ * that this does not cover, Ratis's own timer still runs.
+ */
+final class Succession {
+  private static final Method PULSE = new Method("raft.pulse");
+  private static final long QUIET_NANOS = Duration.ofMillis(60).toNanos();
+  private static final Duration PATIENCE = Duration.ofMillis(400);
+
+  private final Network network;
+  private final List<String> peers;
+  private volatile @Nullable Standing orphaned;
+  private @Nullable Silence silence;
+
+  /**
+   * What a member says at once, however busy its disk and its other threads are.
+   *
+   * @param orphaned where it stands, if it has lost its leader
+   */
+  record Pulse(boolean leads, @Nullable Standing orphaned) {
+    static final Pulse NONE = new Pulse(false, null);
+  }
+
+  /** The questions asked since the leader was last heard. */
+  private record Silence(long sinceNanos, Question leader, Question fellow) {}
+
+  Succession(Network network, List<String> peers, BooleanSupplier leads) {
+    this.network = network;
+    this.peers = peers;
+    network.serve(
+        PULSE,
+        (caller, body) ->
+            CompletableFuture.completedFuture(
+                new Out().json(new Pulse(leads.getAsBoolean(), orphaned))));
+  }
+
+  /** To be called many times a second, by one thread. It waits for no peer. */
+  void watch(Server<?> server) throws IOException {
+    String leader = server.followed();
+    long heardAt = server.leaderHeardAtNanos();
+    if (leader == null || System.nanoTime() - heardAt < QUIET_NANOS) {
+      forget();
+      return;
+    }
+    String fellow = peers.get(1 - peers.indexOf(leader));
+    if (silence == null || silence.sinceNanos != heardAt) {
+      silence = new Silence(heardAt, new Question(leader), new Question(fellow));
+    }
+    Pulse ofLeader = silence.leader.repeat();
+    Standing own = ofLeader == null || ofLeader.leads ? null : server.standing();
+    orphaned = own;
+    if (own != null) {
+      Pulse ofFellow = silence.fellow.repeat();
+      if (ofFellow != null
+          && ofFellow.orphaned != null
+          && outranks(own, fellow, ofFellow.orphaned)) {
+        forget();
+        server.succeed(leader);
+      }
+    }
+  }
+
+  /** Ends the watch over a silence, as when the server stops. */
+  void forget() {
+    silence = null;
+    orphaned = null;
+  }
+
+  /** True of one of the two at most, so that they do not split the vote. */
+  private boolean outranks(Standing own, String fellow, Standing theirs) {
+    int order = own.last().compareTo(theirs.last());
+    return own.term() == theirs.term()
+        && (order == 0 ? network.self().compareTo(fellow) < 0 : order > 0);
+  }
+
+  private final class Question {
+    private final String peer;
+    private @Nullable CompletableFuture<Pulse> open;
+    private @Nullable Pulse answer;
+
+    Question(String peer) {
+      this.peer = peer;
+    }
+
+    /** Asks again unless a call is open, and gives the latest answer; null before the first. */
+    @Nullable Pulse repeat() {
+      if (open == null || open.isDone()) {
+        answer = open == null ? null : open.join();
+        open =
+            network
+                .call(peer, PULSE, new Out(0), PATIENCE)
+                .thenApply(reply -> reply.json(Pulse.class))
+                .exceptionally(failure -> Pulse.NONE);
+      }
+      return answer;
+    }
+  }
+}
