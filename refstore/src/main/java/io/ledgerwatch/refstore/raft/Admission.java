@@ -7,7 +7,8 @@ import org.apache.ratis.server.protocol.TermIndex;
 /**
  * Decides what a member may do after a start. Raft assumes that a member remembers its votes and
  * its acknowledgements, but none can know whether its disk is an old one. So after every start it
- * takes no part until <em>both</em> peers have said where they stand:
+ * takes no part until <em>both</em> peers have said where they stand, or one that can speak for
+ * both (see {@link Pledges}):
  *
  * <ul>
  *   <li>Any term in which it voted or led is known to a peer. It moves to their highest term, and
@@ -49,8 +50,9 @@ final class Admission {
   }
 
   /**
-   * Takes the answers of both peers. The caller has raised this member's term to theirs. A later
-   * round replaces the floor, since the unsynced end of a peer's log may vanish in a crash.
+   * Takes the answers that stand for both peers. The caller has raised this member's term to
+   * theirs. A later round replaces the floor, since the unsynced end of a peer's log may vanish in
+   * a crash.
    */
   synchronized void heard(Standing own, List<Standing> peers) {
     if (!admitted) {

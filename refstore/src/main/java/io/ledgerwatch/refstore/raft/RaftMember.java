@@ -1,6 +1,5 @@
 package io.ledgerwatch.refstore.raft;
 
-import io.ledgerwatch.refstore.raft.Admission.Standing;
 import io.ledgerwatch.wire.CallException;
 import io.ledgerwatch.wire.In;
 import io.ledgerwatch.wire.Method;
@@ -11,11 +10,9 @@ import io.ledgerwatch.wire.Threads;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -37,16 +34,14 @@ public final class RaftMember<M extends StateMachine> implements AutoCloseable {
   public static final int MAX_ENTRY_BYTES = 8 << 20;
 
   private static final Logger LOG = LoggerFactory.getLogger(RaftMember.class);
-  private static final Method STANDING = new Method("raft.standing");
   private static final Duration PERIOD = Duration.ofMillis(50);
   private static final Duration WATCH_PERIOD = Duration.ofMillis(20);
-  private static final Duration ASK_TIMEOUT = Duration.ofMillis(1500);
   private static final Duration RESTART_PAUSE = Duration.ofMillis(500);
   private static final int FAILED_STARTS_OF_A_DAMAGED_DISK = 3;
 
   private final Network network;
   private final List<String> members;
-  private final List<String> peers;
+  private final Witnesses witnesses;
   private final RaftDisk disk;
   private final Function<Runnable, M> machines;
   private final Succession succession;
@@ -74,23 +69,27 @@ public final class RaftMember<M extends StateMachine> implements AutoCloseable {
       Network network, List<String> members, Path dataDir, Function<Runnable, M> machines) {
     this.network = network;
     this.members = members;
-    this.peers = members.stream().filter(name -> !name.equals(network.self())).toList();
+    List<String> peers = members.stream().filter(name -> !name.equals(network.self())).toList();
     this.disk = new RaftDisk(dataDir);
     this.machines = machines;
-    this.succession = new Succession(network, peers, this::leads);
-    serve(STANDING, (running, body) -> new Out().json(running.standing()));
-    serve(Transport.VOTE, RaftMember::vote);
-    serve(
+    this.succession = new Succession(network, peers);
+    this.witnesses = new Witnesses(network, peers, this::warn);
+    network.serve(
+        Pulse.METHOD, (caller, body) -> CompletableFuture.completedFuture(new Out().json(pulse())));
+    serve(Witnesses.STANDING, (running, caller, body) -> witnesses.testify(running, caller));
+    serve(Witnesses.PLEDGE, Witnesses::take);
+    serve(Witnesses.WITHDRAW, (running, caller, body) -> Witnesses.letGo(running, caller));
+    serveRaft(Transport.VOTE, RaftMember::vote);
+    serveRaft(
         Transport.APPEND,
-        (running, body) ->
+        (running, caller, body) ->
             Transport.encode(
-                admitted(running)
-                    .append(Transport.decode(AppendEntriesRequestProto.parser(), body))));
-    serve(
+                running.append(Transport.decode(AppendEntriesRequestProto.parser(), body))));
+    serveRaft(
         Transport.SNAPSHOT,
-        (running, body) ->
+        (running, caller, body) ->
             Transport.encode(
-                admitted(running)
+                running
                     .ratis()
                     .installSnapshot(
                         Transport.decode(InstallSnapshotRequestProto.parser(), body))));
@@ -125,15 +124,17 @@ public final class RaftMember<M extends StateMachine> implements AutoCloseable {
       warn("Raft has failed here, and will start again from the disk");
       troubled = true;
       stop();
-    } else if (!running.admission().caughtUp()) {
-      askPeers(running);
+    } else {
+      consultPeers(running);
     }
     keeper.schedule(server == null ? RESTART_PAUSE : PERIOD, this::keep);
   }
 
-  private boolean leads() {
+  private Pulse pulse() {
     Server<M> running = server;
-    return running != null && !writeFailed && running.leads();
+    return running == null || writeFailed
+        ? Pulse.NONE
+        : new Pulse(running.admission().admitted(), running.leads(), succession.orphaned());
   }
 
   private void watch() {
@@ -186,35 +187,21 @@ public final class RaftMember<M extends StateMachine> implements AutoCloseable {
     }
   }
 
-  private void askPeers(Server<M> running) {
+  private void consultPeers(Server<M> running) {
     try {
-      running.admission().progressed(running.standing());
-      List<Standing> theirs =
-          peers.stream()
-              .map(peer -> network.call(peer, STANDING, new Out(0), ASK_TIMEOUT))
-              .toList()
-              .stream()
-              .map(reply -> reply.join().json(Standing.class))
-              .toList();
-      List<Standing> all = new ArrayList<>(theirs);
-      all.add(running.standing());
-      if (Admission.lostTwoDisks(all)) {
-        warn("Two commit nodes have no log; this one waits, rather than risk losing a commit");
-        return;
+      if (!running.admission().caughtUp()) {
+        witnesses.hear(running);
       }
-      if (!running.admission().admitted()) {
-        running.raiseTerm(all.stream().mapToLong(Standing::term).max().orElseThrow(), peers.get(0));
+      if (running.admission().admitted()) {
+        witnesses.tendPledge(running);
       }
-      running.admission().heard(running.standing(), theirs);
-    } catch (CompletionException e) {
-      LOG.debug("Waiting to hear from both peers: {}", e.getMessage());
     } catch (IOException | IllegalStateException | IllegalArgumentException e) {
       warn("Raft cannot join its peers: " + e);
       running.abandon();
     }
   }
 
-  private static Out vote(Server<?> running, In body) throws IOException {
+  private static Out vote(Server<?> running, String caller, In body) throws IOException {
     RequestVoteRequestProto request = Transport.decode(RequestVoteRequestProto.parser(), body);
     if (!running.admission().mayVoteFor(request)) {
       throw new IOException("it has not caught up, so it does not vote");
@@ -222,11 +209,25 @@ public final class RaftMember<M extends StateMachine> implements AutoCloseable {
     return Transport.encode(running.vote(request));
   }
 
-  private static Server<?> admitted(Server<?> running) throws IOException {
+  /** Checks again before the reply leaves, since a pledge may have been given meanwhile. */
+  private void serveRaft(Method method, Answer answer) {
+    serve(
+        method,
+        (running, caller, body) -> {
+          checkDealsWith(running, caller);
+          Out reply = answer.to(running, caller, body);
+          checkDealsWith(running, caller);
+          return reply;
+        });
+  }
+
+  private static void checkDealsWith(Server<?> running, String peer) throws IOException {
     if (!running.admission().admitted()) {
       throw new IOException("it has not heard from both peers since it started");
     }
-    return running;
+    if (!running.pledges().allow(peer)) {
+      throw new IOException("it is pledged to the other peer");
+    }
   }
 
   private void serve(Method method, Answer answer) {
@@ -234,20 +235,20 @@ public final class RaftMember<M extends StateMachine> implements AutoCloseable {
         method,
         (caller, body) -> {
           try {
-            return CompletableFuture.supplyAsync(() -> answer(answer, body), inbound);
+            return CompletableFuture.supplyAsync(() -> answer(answer, caller, body), inbound);
           } catch (RejectedExecutionException e) {
             throw CallException.refusal(0, network.self() + " is not keeping up");
           }
         });
   }
 
-  private Out answer(Answer answer, In body) {
+  private Out answer(Answer answer, String caller, In body) {
     Server<M> running = server;
     if (running == null || writeFailed) {
       throw CallException.refusal(0, network.self() + " is not running Raft");
     }
     try {
-      return answer.to(running, body);
+      return answer.to(running, caller, body);
     } catch (IOException | RuntimeException e) {
       throw CallException.refusal(0, network.self() + ": " + e.getMessage());
     }
@@ -261,6 +262,6 @@ public final class RaftMember<M extends StateMachine> implements AutoCloseable {
   }
 
   private interface Answer {
-    Out to(Server<?> running, In body) throws IOException;
+    Out to(Server<?> running, String caller, In body) throws IOException;
   }
 }

@@ -44,6 +44,7 @@ public final class Server<M extends StateMachine> {
   private static final int IDLE_CHECKS_OF_A_DEAD_ELECTION = 80;
 
   private final Admission admission = new Admission();
+  private final Pledges pledges = new Pledges();
   private final ClientId client = ClientId.randomId();
   private final Transport transport;
   private final M machine;
@@ -57,7 +58,7 @@ public final class Server<M extends StateMachine> {
 
   Server(Network network, List<String> members, Path dir, M machine) throws IOException {
     this.machine = machine;
-    this.transport = new Transport(network, admission);
+    this.transport = new Transport(network, admission, pledges);
     boolean formatted = Files.exists(dir.resolve(GROUP.getUuid().toString()));
     List<RaftPeer> peers =
         members.stream().map(name -> RaftPeer.newBuilder().setId(name).build()).toList();
@@ -200,6 +201,10 @@ public final class Server<M extends StateMachine> {
 
   Admission admission() {
     return admission;
+  }
+
+  Pledges pledges() {
+    return pledges;
   }
 
   Standing standing() {

@@ -1,14 +1,11 @@
 package io.ledgerwatch.refstore.raft;
 
 import io.ledgerwatch.refstore.raft.Admission.Standing;
-import io.ledgerwatch.wire.Method;
 import io.ledgerwatch.wire.Network;
-import io.ledgerwatch.wire.Out;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,35 +17,24 @@ import org.jspecify.annotations.Nullable;
  * that this does not cover, Ratis's own timer still runs.
  */
 final class Succession {
-  private static final Method PULSE = new Method("raft.pulse");
   private static final long QUIET_NANOS = Duration.ofMillis(60).toNanos();
-  private static final Duration PATIENCE = Duration.ofMillis(400);
 
   private final Network network;
   private final List<String> peers;
   private volatile @Nullable Standing orphaned;
   private @Nullable Silence silence;
 
-  /**
-   * What a member says at once, however busy its disk and its other threads are.
-   *
-   * @param orphaned where it stands, if it has lost its leader
-   */
-  record Pulse(boolean leads, @Nullable Standing orphaned) {
-    static final Pulse NONE = new Pulse(false, null);
-  }
-
   /** The questions asked since the leader was last heard. */
   private record Silence(long sinceNanos, Question leader, Question fellow) {}
 
-  Succession(Network network, List<String> peers, BooleanSupplier leads) {
+  Succession(Network network, List<String> peers) {
     this.network = network;
     this.peers = peers;
-    network.serve(
-        PULSE,
-        (caller, body) ->
-            CompletableFuture.completedFuture(
-                new Out().json(new Pulse(leads.getAsBoolean(), orphaned))));
+  }
+
+  /** Where this member stands, if it has lost its leader. Any thread may ask. */
+  @Nullable Standing orphaned() {
+    return orphaned;
   }
 
   /** To be called many times a second, by one thread. It waits for no peer. */
@@ -64,13 +50,13 @@ final class Succession {
       silence = new Silence(heardAt, new Question(leader), new Question(fellow));
     }
     Pulse ofLeader = silence.leader.repeat();
-    Standing own = ofLeader == null || ofLeader.leads ? null : server.standing();
+    Standing own = ofLeader == null || ofLeader.leads() ? null : server.standing();
     orphaned = own;
     if (own != null) {
       Pulse ofFellow = silence.fellow.repeat();
       if (ofFellow != null
-          && ofFellow.orphaned != null
-          && outranks(own, fellow, ofFellow.orphaned)) {
+          && ofFellow.orphaned() != null
+          && outranks(own, fellow, ofFellow.orphaned())) {
         forget();
         server.succeed(leader);
       }
@@ -103,11 +89,7 @@ final class Succession {
     @Nullable Pulse repeat() {
       if (open == null || open.isDone()) {
         answer = open == null ? null : open.join();
-        open =
-            network
-                .call(peer, PULSE, new Out(0), PATIENCE)
-                .thenApply(reply -> reply.json(Pulse.class))
-                .exceptionally(failure -> Pulse.NONE);
+        open = Pulse.of(network, peer).exceptionally(failure -> Pulse.NONE);
       }
       return answer;
     }

@@ -52,15 +52,17 @@ final class Transport implements ServerFactory, RaftServerRpc {
 
   private final Network network;
   private final Admission admission;
+  private final Pledges pledges;
   private final Map<String, Led> followers = new ConcurrentHashMap<>();
   private final Map<String, CompletableFuture<In>> preVotes = new ConcurrentHashMap<>();
   private final AtomicBoolean askedForVotes = new AtomicBoolean();
 
   private record Led(FollowerInfo follower, LeaderState by) {}
 
-  Transport(Network network, Admission admission) {
+  Transport(Network network, Admission admission, Pledges pledges) {
     this.network = network;
     this.admission = admission;
+    this.pledges = pledges;
   }
 
   static Out encode(MessageLite message) {
@@ -177,6 +179,9 @@ final class Transport implements ServerFactory, RaftServerRpc {
   private <T> T call(
       Method method, RaftRpcRequestProto header, MessageLite request, Parser<T> parser)
       throws IOException {
+    if (!pledges.allow(addressee(header))) {
+      throw new Unanswered(network.self() + " is pledged to the other peer");
+    }
     CompletableFuture<In> reply = network.call(addressee(header), method, encode(request), TIMEOUT);
     if (request instanceof RequestVoteRequestProto vote && vote.getPreVote()) {
       preVotes.put(addressee(header), reply);

@@ -91,9 +91,10 @@ class CommitTierTest {
     write(1);
     tier.stop(leader);
     tier.stop(forgetful);
-    tier.wipe(forgetful);
     if (disk.equals("old")) {
-      Tier.copy(dir.resolve("backup"), tier.disk(forgetful));
+      tier.restore(forgetful, dir.resolve("backup"));
+    } else {
+      tier.wipe(forgetful);
     }
     tier.start(forgetful);
     tier.cutOff().clear();
@@ -102,6 +103,82 @@ class CommitTierTest {
     tier.start(leader);
     write(1);
     assertEveryNodeHasWhatWasAcknowledged(0);
+  }
+
+  /**
+   * Ratis ignores the vote of an empty log only at a candidate that knows of a commit, and no
+   * commit index is kept on disk. So here nothing but admission keeps the last commit.
+   */
+  @Test
+  void aRestartedCandidateIsNotElectedByAnEmptyDisk() throws IOException {
+    String leader = tier.leader();
+    List<String> followers = tier.followers();
+    assertEveryNodeHasWhatWasAcknowledged(0);
+    tier.cutOff().add(followers.get(0));
+    write(1);
+    followers.forEach(tier::stop);
+    tier.reduceToWitness(leader);
+    tier.wipe(followers.get(1));
+    tier.cutOff().clear();
+    followers.forEach(tier::start);
+    await().during(SEVERAL_ELECTIONS).until(tier::leaderNow, Optional::isEmpty);
+
+    tier.replaceWitness(leader);
+    write(1);
+    assertEveryNodeHasWhatWasAcknowledged(0);
+  }
+
+  /** To the old leader, this looks just like a follower that returns with an intact disk. */
+  @Test
+  void aLeaderThatWasCutOffDoesNotSpeakForBothPeers() throws IOException {
+    String leader = tier.leader();
+    List<String> followers = tier.followers();
+    assertEveryNodeHasWhatWasAcknowledged(0);
+    Tier.copy(tier.disk(followers.get(0)), dir.resolve("backup"));
+    tier.cutOff().add(leader);
+    write(1);
+    followers.forEach(tier::stop);
+    tier.restore(followers.get(0), dir.resolve("backup"));
+    tier.start(followers.get(0));
+    tier.cutOff().clear();
+    await()
+        .atMost(Tier.PATIENCE)
+        .during(SEVERAL_ELECTIONS)
+        .until(tier::leaderNow, Optional::isEmpty);
+
+    tier.start(followers.get(1));
+    write(1);
+    assertEveryNodeHasWhatWasAcknowledged(0);
+  }
+
+  @Test
+  void aLeaderWithAPledgeGoesOnWithWhicheverPeerReturnsFirst() throws IOException {
+    String leader = tier.leader();
+    String giver = tier.followers().get(0);
+    String third = tier.followers().get(1);
+    assertEveryNodeHasWhatWasAcknowledged(0);
+    Tier.copy(tier.disk(giver), dir.resolve("backup"));
+    tier.stop(third);
+    tier.awaitPledge(leader, giver);
+    write(1);
+    tier.stop(giver);
+    tier.restore(giver, dir.resolve("backup"));
+    tier.start(giver);
+    write(1);
+
+    tier.cutOff().add(giver);
+    tier.start(third);
+    write(1);
+
+    // The leader still believes that every majority includes it, so these two must form none.
+    tier.cutOff().add(third);
+    tier.cutOff().add("test");
+    await().during(SEVERAL_ELECTIONS).until(() -> !tier.leads(giver) && !tier.leads(third));
+    tier.cutOff().clear();
+    tier.awaitPledge(leader, "");
+    assertEveryNodeHasWhatWasAcknowledged(0);
+    tier.stop(leader);
+    write(1);
   }
 
   @Test

@@ -6,6 +6,7 @@ import io.ledgerwatch.refstore.RefStoreLayout;
 import io.ledgerwatch.refstore.Sockets;
 import io.ledgerwatch.refstore.feed.Chunk;
 import io.ledgerwatch.refstore.feed.Feed;
+import io.ledgerwatch.wire.Method;
 import io.ledgerwatch.wire.Network;
 import io.ledgerwatch.wire.Out;
 import java.io.IOException;
@@ -21,11 +22,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
+import tools.jackson.databind.JsonNode;
 
 /** Three commit nodes in this process, on real sockets and disks. */
 final class Tier implements AutoCloseable {
   static final Duration PATIENCE = Duration.ofSeconds(60);
   static final RefStoreLayout LAYOUT = RefStoreLayout.of(1, 100, 1, 0, true, 1 << 20, 1);
+
+  private static final Method STANDING = new Method("raft.standing");
 
   private final Path dir;
   private final long logBudgetBytes;
@@ -67,6 +71,11 @@ final class Tier implements AutoCloseable {
     FileUtils.deleteFully(disk(name));
   }
 
+  void restore(String name, Path backup) throws IOException {
+    wipe(name);
+    copy(backup, disk(name));
+  }
+
   static void copy(Path from, Path to) throws IOException {
     try (Stream<Path> files = Files.walk(from)) {
       for (Path file : files.toList()) {
@@ -82,12 +91,13 @@ final class Tier implements AutoCloseable {
   Optional<String> leaderNow() {
     return nodes.keySet().stream()
         .filter(name -> !cutOff().contains(name))
-        .filter(
-            name ->
-                succeeds(
-                    network("test")
-                        .call(name, CommitCalls.READY, new Out(), Duration.ofSeconds(1))))
+        .filter(this::leads)
         .findAny();
+  }
+
+  boolean leads(String name) {
+    return succeeds(
+        network("test").call(name, CommitCalls.READY, new Out(), Duration.ofSeconds(1)));
   }
 
   String leader() {
@@ -97,6 +107,32 @@ final class Tier implements AutoCloseable {
   List<String> followers() {
     String leader = leader();
     return RefStoreLayout.COMMIT_NODES.stream().filter(name -> !name.equals(leader)).toList();
+  }
+
+  /** What a node tells a peer that starts. */
+  JsonNode testimony(String node) {
+    return network("test").call(node, STANDING, new Out(), PATIENCE).join().json(JsonNode.class);
+  }
+
+  void awaitPledge(String holder, String giver) {
+    await()
+        .atMost(PATIENCE)
+        .until(() -> testimony(holder).at("/offer/heldFrom").asString("").equals(giver));
+  }
+
+  /** Stops a node, and leaves in its place one that says where it stood and does nothing else. */
+  void reduceToWitness(String name) {
+    JsonNode testimony = testimony(name);
+    stop(name);
+    network(name)
+        .serve(
+            STANDING,
+            (caller, body) -> CompletableFuture.completedFuture(new Out().json(testimony)));
+  }
+
+  void replaceWitness(String name) {
+    sockets.unplug(name);
+    start(name);
   }
 
   /** The log of one node, between two versions. Waits until the node has it. */

@@ -1,0 +1,25 @@
+package io.ledgerwatch.refstore.raft;
+
+import io.ledgerwatch.refstore.raft.Admission.Standing;
+import io.ledgerwatch.wire.Method;
+import io.ledgerwatch.wire.Network;
+import io.ledgerwatch.wire.Out;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a member says at once, however busy its disk and its other threads are. It is only ever a
+ * hint: no commit depends on its being true.
+ *
+ * @param orphaned where it stands, if it has lost its leader
+ */
+record Pulse(boolean admitted, boolean leads, @Nullable Standing orphaned) {
+  static final Method METHOD = new Method("raft.pulse");
+  static final Pulse NONE = new Pulse(false, false, null);
+  static final Duration PATIENCE = Duration.ofMillis(400);
+
+  static CompletableFuture<Pulse> of(Network network, String peer) {
+    return network.call(peer, METHOD, new Out(0), PATIENCE).thenApply(in -> in.json(Pulse.class));
+  }
+}
