@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from checks import CHECKS
-from driver import Driver, build_recorder
+from driver import build_recorder, drive
 from run import Run
 from scenarios import ALL, SHORT, Scenario, drawn
 
@@ -34,6 +34,8 @@ def _summary(run: Run) -> str:
     transfers, seen = run.record.transfers, run.observed
     doubtful = sum(sent.status == "UNKNOWN" for sent in transfers)
     text = f"{run.report['verdict']}; {len(transfers):,} sent, {doubtful:,} unanswered"
+    if run.scenario.needs_chains:
+        text += f", {sum(sent.chained for sent in transfers):,} chained"
     if run.strikes and seen.named_at:
         visible = datetime.fromisoformat(run.strikes[0]["visible_at"]).timestamp()
         text += f"; named in {max(seen.named_at.values()) - visible:.1f} s"
@@ -48,7 +50,7 @@ def _try(options: argparse.Namespace, scenario: Scenario) -> Result:
     folder = options.out / scenario.name
     try:
         if not options.again:
-            Driver(scenario, folder, options.command, options.out / "recorder.jar").drive()
+            drive(scenario, folder, options.command, options.out / "recorder.jar")
         run = Run(scenario, folder)
         broken = {column: list(check(run)) for column, _, check in CHECKS}
     except Exception:
@@ -61,7 +63,7 @@ def _try(options: argparse.Namespace, scenario: Scenario) -> Result:
 
 def _row(name: str, cells: list[str], summary: str) -> None:
     columns = (cell.ljust(max(2, len(check[0]))) for cell, check in zip(cells, CHECKS))
-    print(f"{name:36}{' '.join(columns)} {summary}".rstrip(), flush=True)
+    print(f"{name:44}{' '.join(columns)} {summary}".rstrip(), flush=True)
 
 
 def _options() -> argparse.Namespace:
@@ -80,7 +82,7 @@ def _options() -> argparse.Namespace:
         help="a new folder for the runs",
     )
     parser.add_argument("--again", action="store_true", help="judge the runs in --out once more")
-    jobs = max(1, (os.cpu_count() or 1) // CORES_FOR_A_RUN)
+    jobs = max(1, len(os.sched_getaffinity(0)) // CORES_FOR_A_RUN)
     parser.add_argument("--jobs", type=int, default=jobs, help="runs at once")
     parser.add_argument("--api", type=Path, help="the api module's jar or classes")
     parser.add_argument("command", nargs="*", help="after --, what stands for ./ledgerwatch")

@@ -15,6 +15,7 @@ EXIT_STATUS = {"pass": 0, "fail": 1, "inconclusive": 3}
 
 def recorded_first(run: Run) -> Iterator[str]:
     yield from run.log.forks
+    yield from run.record.loose_links
     seen = set()
     for sent in run.record.transfers:
         if sent.disks < 2:
@@ -101,6 +102,27 @@ def nothing_lost(run: Run) -> Iterator[str]:
     bank.advance(run.honest_through(None))
     for version, sent in bank.stale:
         yield f"{sent.id} committed at {version} on balances that earlier commits do not give"
+    yield from _slots_replaced_as_expected(run)
+
+
+def _slots_replaced_as_expected(run: Run) -> Iterator[str]:
+    """A fence that got no answer may have won, so what it would have left is allowed too."""
+    fences = run.record.fences
+    unanswered = {fence.slot for fence in fences if fence.status == "UNKNOWN"}
+    won = [(fence.version, fence) for fence in fences if fence.status == "COMMITTED"]
+    through = run.honest_through(None)
+    held: dict[int, str] = {}
+    may_follow: dict[tuple[int, str], set[str]] = {}
+    for key, expected, value in unanswered:
+        may_follow.setdefault((key, expected), set()).add(value)
+    for version, sent in sorted(run.commits + won, key=lambda commit: commit[0]):
+        key, expected, value = sent.slot
+        possible = [held.get(key, "")]
+        for text in possible:
+            possible += may_follow.get((key, text), set()).difference(possible)
+        if version <= through and expected not in possible:
+            yield f"{sent.id} committed at {version} on a slot that earlier commits do not give"
+        held[key] = value
 
 
 def named_in_time(run: Run) -> Iterator[str]:
@@ -118,7 +140,7 @@ def named_in_time(run: Run) -> Iterator[str]:
         yield f"{violation['copies']} are blamed, and {strike['copy'] or 'every copy'} was struck"
     visible = datetime.fromisoformat(strike["visible_at"]).timestamp()
     for what, seen, limit in (
-        ("reported", run.observed.reported_at, REPORT_SECONDS),
+        ("reported", run.observed.reported_at, REPORT_SECONDS + run.scenario.blind_seconds),
         ("named", run.observed.named_at.get(str(commit)), NAME_SECONDS),
     ):
         if seen is None or seen - visible > limit:
@@ -211,6 +233,10 @@ def right_verdict(run: Run) -> Iterator[str]:
         yield f"{verdict}, where {run.scenario.verdict} is due: {reasons}"
     elif any(reason["code"] == "internal-error" for reason in reasons):
         yield f"Ledgerwatch crashed: {reasons}"
+    elif (due := run.scenario.reasons) and not any(reason["code"] in due for reason in reasons):
+        yield f"the verdict does not say {' or '.join(due)}: {reasons}"
+    if run.report["transfers"]["committed"] and not run.report["load_started_at"]:
+        yield "the report counts commits, and says that load never started"
     if status is not None and status != EXIT_STATUS[verdict] and not run.scenario.kills_launcher:
         yield f"exit status {status} for the verdict {verdict}"
 
@@ -225,7 +251,7 @@ def ends_cleanly(run: Run) -> Iterator[str]:
 def exercised(run: Run) -> Iterator[str]:
     """Not a promise: a scenario in which nothing happened must not count as proof."""
     scenario = run.scenario
-    if not run.commits:
+    if not run.commits and "opening-incomplete" not in scenario.reasons:
         yield "no transfer committed"
     if run.observed.steps_done < len(scenario.steps):
         yield f"the run ended before {scenario.steps[run.observed.steps_done]}"
@@ -235,6 +261,11 @@ def exercised(run: Run) -> Iterator[str]:
         yield "the bug never struck"
     if scenario.needs_unknowns and all(one.status != "UNKNOWN" for one in run.record.transfers):
         yield "no outcome was unknown"
+    if scenario.needs_chains and not any(sent.chained for _, sent in run.commits):
+        yield "no chained transfer committed"
+    for node in scenario.small_disks:
+        if node not in run.observed.met_full_disk:
+            yield f"{node} never said that its disk was full"
     paused_for = {pause["reason"]["code"] for pause in run.report["pauses"]}
     if scenario.needs_pause and scenario.needs_pause not in paused_for:
         yield f"load never paused for {scenario.needs_pause}"

@@ -5,6 +5,7 @@ import os
 import re
 import signal
 import subprocess
+import sys
 import tempfile
 import threading
 import time
@@ -12,17 +13,43 @@ import zipfile
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
-from typing import Any
+from typing import Any, Callable
 
+import small_disks
 from outside import Outside, processes_of
 from run import COPIES, Observed
-from scenarios import BASE, Scenario
+from scenarios import ALL, BASE, Scenario
 
 RUN_SECONDS = 300
 COMMAND_SECONDS = 120
 BALANCES_SECONDS = 30
 ORPHAN_SECONDS = 10  # for nodes to notice that their launcher was killed
 POLL_SECONDS = 0.1
+
+
+def _has_lines(file: Path) -> bool:
+    return file.exists() and file.stat().st_size > 0
+
+
+def _launched(folder: Path) -> bool:
+    file = folder / "nodes.json"
+    return file.exists() and all(node["alive"] for node in json.loads(file.read_text()))
+
+
+def _millis_left(report: Any) -> int:
+    return int(report["progress"]["planned_millis"] - report["progress"]["load_millis"])
+
+
+# What a step can wait for, told from report.json and the run's folder.
+MOMENTS: dict[str, Callable[[Any, Path], Any]] = {
+    "launch": lambda _, folder: _launched(folder),
+    "leader": lambda report, _: report["progress"]["leader"],
+    "load": lambda report, _: report["transfers"]["committed"],
+    "strike": lambda _, folder: _has_lines(folder / "planted.jsonl"),
+    "alarm": lambda report, _: report["violations"],
+    "last-seconds": lambda report, _: _millis_left(report) <= 2500,
+    "closing": lambda report, _: report["progress"]["phase"] == "closing",
+}
 
 
 def build_recorder(api: Path, jar: Path) -> None:
@@ -54,7 +81,6 @@ class Driver:
         self.jar = jar
         self.environment = os.environ | {"PROMISES_RUN": str(folder)}
         self.observed = Observed()
-        self.loading = threading.Event()
         self.ended = threading.Event()
 
     def drive(self) -> None:
@@ -64,6 +90,10 @@ class Driver:
         file = self.folder / "plan.toml"
         file.write_text("".join(f"{key} = {_toml(value)}\n" for key, value in plan.items()))
         self._run(file)
+        for node in self.scenario.small_disks:
+            small_disks.keep(self.folder, node)
+            if small_disks.was_full(self.folder, node):
+                self.observed.met_full_disk.append(node)
         with (self.folder / "record/history.jsonl").open("w") as out:
             self.observed.history_status = self._call("history", self.folder, out=out).returncode
         report = json.loads((self.folder / "report.json").read_text())
@@ -91,7 +121,6 @@ class Driver:
                 self._watch()
             finally:
                 self.ended.set()
-                self.loading.set()
                 launcher.kill()
                 launcher.wait()
                 self._clear_away()
@@ -114,8 +143,6 @@ class Driver:
         report, seen = json.loads(file.read_text()), self.observed
         seen.load_average = max(seen.load_average, os.getloadavg()[0])
         seen.early_pass |= report["verdict"] == "pass" and not report["ended"]
-        if report["transfers"]["committed"]:
-            self.loading.set()
         for copy, version in report["verified_through"].items():
             if int(version) and int(version) not in seen.verified.setdefault(copy, []):
                 seen.verified[copy].append(int(version))
@@ -126,26 +153,31 @@ class Driver:
 
     def _meddle(self, launcher: int) -> None:
         outside = Outside(self.folder, launcher, self.environment)
-        self.loading.wait()
+        if not self._await(self.scenario.steps_from):
+            return
         # A node that is gone ends the steps, and the checks say which of them were left.
         with suppress(ProcessLookupError):
             for step in self.scenario.steps:
                 if self.ended.wait(step.after_seconds):
                     return
-                outside.take(step)
+                if step.action != "await":
+                    outside.take(step)
+                elif not self._await(step.nodes):
+                    return
                 self.observed.steps_done += 1
-            if self.scenario.verdict == "pass" and self._await_last_seconds():
+            if self.scenario.verdict == "pass" and self._await("last-seconds"):
                 # The launcher would stop the store as soon as there is a verdict.
                 outside.stop("launcher")
                 with ThreadPoolExecutor() as pool:
                     list(pool.map(self._read_balances, COPIES))
                 outside.resume("launcher")
 
-    def _await_last_seconds(self) -> bool:
-        while not self.ended.wait(POLL_SECONDS):
-            progress = json.loads((self.folder / "report.json").read_text())["progress"]
-            if progress["planned_millis"] - progress["load_millis"] <= 2500:
+    def _await(self, moment: str) -> bool:
+        file = self.folder / "report.json"
+        while not self.ended.is_set():
+            if file.exists() and MOMENTS[moment](json.loads(file.read_text()), self.folder):
                 return True
+            time.sleep(POLL_SECONDS)
         return False
 
     def _read_balances(self, copy: str) -> None:
@@ -190,3 +222,16 @@ class Driver:
             text=True,
             timeout=COMMAND_SECONDS,
         )
+
+
+def drive(scenario: Scenario, folder: Path, command: list[str], jar: Path) -> None:
+    if scenario.small_disks:
+        words = [sys.executable, __file__, scenario.name, folder, jar, *command]
+        subprocess.run([*small_disks.NAMESPACE, *words], check=True)
+    else:
+        Driver(scenario, folder, command, jar).drive()
+
+
+if __name__ == "__main__":
+    named = next(scenario for scenario in ALL if scenario.name == sys.argv[1])
+    Driver(named, Path(sys.argv[2]), sys.argv[4:], Path(sys.argv[3])).drive()

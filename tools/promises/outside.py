@@ -9,11 +9,13 @@ import threading
 import time
 from contextlib import suppress
 from pathlib import Path
-from typing import Any
+from typing import Any, Callable
 
+import small_disks
 from scenarios import Step
 
 TORN_BYTES = 5
+LEAST_MAIN_BYTES = 32
 
 
 def belongs_to(pid: int, folder: Path) -> bool:
@@ -35,13 +37,16 @@ class Outside:
         self.folder = folder
         self.environment = environment
         self.pids = {"launcher": launcher}  # of nodes started here, ahead of nodes.json
+        self.leader = ""  # the lead auditor when a step last stopped or killed it
 
     def take(self, step: Step) -> None:
-        names = step.nodes.split()
-        if names == ["harness"]:
-            names = [name for name, node in self._nodes().items() if node["side"] == "harness"]
-        for name in names:
-            getattr(self, step.action)(name)
+        for word in step.nodes.split():
+            if word == "leader" and step.action in ("kill", "stop"):
+                report = json.loads((self.folder / "report.json").read_text())
+                self.leader = report["progress"]["leader"]
+            side = [name for name, node in self._nodes().items() if node["side"] == word]
+            for name in side or [self.leader if word == "leader" else word]:
+                getattr(self, step.action)(name)
 
     def kill(self, name: str) -> None:
         pid = self._signal(name, signal.SIGKILL)
@@ -78,10 +83,42 @@ class Outside:
         self._data(name).mkdir()
 
     def tear(self, name: str) -> None:
-        """Cuts a log node's last frame short, in a copy: the record links to the real file."""
+        """Cuts the last write to a node's main file short."""
+        self._damage(name, lambda content: content[:-TORN_BYTES])
+
+    def rot(self, name: str) -> None:
+        """Flips one bit in the middle of a node's main file."""
+
+        def flip(content: bytearray) -> bytearray:
+            content[len(content) // 2] ^= 1
+            return content
+
+        self._damage(name, flip)
+
+    def shrink(self, name: str) -> None:
+        small_disks.move(self.folder, name)
+
+    def fill(self, name: str) -> None:
+        small_disks.fill(self.folder, name)
+
+    def free(self, name: str) -> None:
+        small_disks.free(self.folder, name)
+
+    def interrupt(self, name: str) -> None:
+        self._signal(name, signal.SIGTERM)
+
+    def _damage(self, name: str, change: Callable[[bytearray], bytearray]) -> None:
+        """Works on a copy, since the record links to a log node's real files.
+
+        The main file is the one that holds most. Zeros at its end are room that was set aside.
+        """
         self._copy(name)
-        segment = max(self._saved(name).glob("intents/*.segment"))
-        os.truncate(segment, segment.stat().st_size - TORN_BYTES)
+        files = (file for file in self._saved(name).rglob("*") if file.is_file())
+        contents = {file: file.read_bytes().rstrip(b"\0") for file in files}
+        main = max(contents, key=lambda file: len(contents[file]))
+        if len(contents[main]) < LEAST_MAIN_BYTES:
+            raise ValueError(f"{name} has written nothing yet that could be damaged")
+        main.write_bytes(change(bytearray(contents[main])))
         self.restore(name)
 
     def _copy(self, name: str) -> None:

@@ -3,7 +3,8 @@
 Each line is the time in milliseconds, then one of:
 
     disk FILE LENGTH        the length of a log node's segment, seen before the next batch left
-    sent BATCH WRITES...    for each transaction: key,expected,value,key,... with %XX escapes
+    sent BATCH WRITES...    for each transaction: key,expected,value,key,... with %XX escapes,
+                            and + before the key of a chained write
     told BATCH STATUS:VERSION...
     scan|read|changes COPY RESULT AFTER VERSION FROM TO ODD_PAGES ACCOUNTS WEIGHTED_SUM
 """
@@ -11,7 +12,7 @@ Each line is the time in milliseconds, then one of:
 from bisect import bisect_right
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import NamedTuple
+from typing import Iterator, NamedTuple
 
 from segments import Log
 
@@ -31,6 +32,8 @@ class Sent:
     logged: tuple[int, ...] | None  # the intent of that id on the log's disks
     disks: int  # how many log nodes had written it before it left
     floor: int  # the highest version that its process had been told by then
+    slot: tuple[int, str, str]  # key, expected and new text of the receipt
+    chained: bool  # one of its writes expects what an earlier transaction of its batch writes
     status: str = "UNKNOWN"
     version: int = 0
 
@@ -55,6 +58,7 @@ class Record:
     fences: list[Sent] = field(default_factory=list)
     acknowledged: list[int] = field(default_factory=list)  # versions, the heartbeats' too
     reads: list[Read] = field(default_factory=list)
+    loose_links: list[str] = field(default_factory=list)  # chained writes that follow no other
 
 
 class Disks:
@@ -89,7 +93,7 @@ class Disks:
 
 def _transaction(text: str, disks: Disks, floor: int) -> Sent | None:
     """The last write is the receipt, "SEQUENCE FROM TO AMOUNT", in a slot of its stream."""
-    *rows, key, _, receipt = text.split(",")
+    *rows, key, before, receipt = text.split(",")
     if int(key) >= MARKERS and not rows:
         return None
     stream = (int(key) - RECEIPTS) >> SLOT_BITS
@@ -103,7 +107,20 @@ def _transaction(text: str, disks: Disks, floor: int) -> Sent | None:
         logged[:3] if logged else None,
         disks.holders(stream, logged.end) if logged else 0,
         floor,
+        (int(key), before, receipt),
+        "+" in text,
     )
+
+
+def _loose_links(batch: list[str]) -> Iterator[str]:
+    written: set[tuple[int, str]] = set()
+    for text in batch:
+        words = text.split(",")
+        writes = list(zip(words[::3], words[1::3], words[2::3]))
+        for key, expected, _ in writes:
+            if key.startswith("+") and (int(key), expected) not in written:
+                yield f"a chained write expects what nothing before it in its batch writes: {text}"
+        written.update((int(key), value) for key, _, value in writes)
 
 
 def _read_life(file: Path, log: Log, record: Record) -> None:
@@ -117,6 +134,8 @@ def _read_life(file: Path, log: Log, record: Record) -> None:
             disks.grew(name, int(words[0]))
         elif event == "sent":
             waiting[name] = [_transaction(word, disks, floor) for word in words]
+            if "+" in line:
+                record.loose_links += _loose_links(words)
             for sent in filter(None, waiting[name]):
                 (record.transfers if sent.rows else record.fences).append(sent)
         elif event == "told":

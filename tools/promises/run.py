@@ -29,6 +29,7 @@ class Observed:
     reported_at: float | None = None
     named_at: dict[str, float] = field(default_factory=dict)  # by commit
     balances: dict[str, int] = field(default_factory=dict)  # the version read, for each copy
+    met_full_disk: list[str] = field(default_factory=list)  # nodes whose log says so
     history_status: int = 0
     replays: list[dict[str, Any]] = field(default_factory=list)  # one for each violation
 

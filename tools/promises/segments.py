@@ -2,6 +2,7 @@
 
 import struct
 from dataclasses import dataclass, field
+from functools import lru_cache
 from pathlib import Path
 from typing import Iterator, NamedTuple
 
@@ -70,6 +71,7 @@ def _crc_of_byte(crc: int) -> int:
 _CRC_TABLE = [_crc_of_byte(byte) for byte in range(256)]
 
 
+@lru_cache(maxsize=1 << 14)  # The doctored runs read the same frames again and again.
 def crc32c(data: bytes) -> int:
     crc = 0xFFFFFFFF
     for byte in data:

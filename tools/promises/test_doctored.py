@@ -91,6 +91,10 @@ class Pass(Doctored):
         self.edit(CALLS, r"^\d+ sent .*\n", r"\g<0>\g<0>")
         self.breaks("1", "was sent twice")
 
+    def test_chain_that_follows_nothing(self) -> None:
+        self.edit(CALLS, r"^(\d+ sent \d+ )", r"\1+")
+        self.breaks("1", "a chained write expects")
+
     def test_missing_from_history(self) -> None:
         self.edit(HISTORY, f'.*"{self.transfer("REFUSED", "aborted").id}".*\n', "")
         self.breaks("1", "is not in history")
@@ -160,6 +164,10 @@ class Pass(Doctored):
         self.edit(CALLS, rf"COMMITTED:{second}\b", f"COMMITTED:{first}")
         self.breaks("saved", "was acknowledged 2 times")
 
+    def test_commit_on_a_slot_that_held_something_else(self) -> None:
+        self.edit(CALLS, r",,(\d+%20)", r",7,\1")
+        self.breaks("saved", "on a slot that earlier commits do not give")
+
     def test_one_wrong_balance(self) -> None:
         self.edit("record/replica-2.csv", r"^7,", "7,1")
         self.breaks("copies", "balances shows replica-2")
@@ -204,6 +212,10 @@ class Fail(Doctored):
         self.edit("planted.jsonl", r".*\n", "")
         self.breaks("6", "a false alarm")
         self.breaks("saved", "on balances that earlier commits do not give")
+
+    def test_reason_that_is_not_given(self) -> None:
+        self.scenario = replace(self.scenario, reasons=("load-lost",))
+        self.breaks("verdict", "does not say load-lost")
 
     def test_evidence_that_shows_nothing(self) -> None:
         self.put(OBSERVED, "replays.0.status", 0)

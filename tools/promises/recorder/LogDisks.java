@@ -48,7 +48,10 @@ final class LogDisks {
   private void keep(String node, Path segment) {
     try {
       Object inode = Files.getAttribute(segment, "unix:ino");
-      Path link = record.resolve(node + "." + inode + "." + segment.getFileName());
+      // A link cannot leave its file system, and a node may have been given one of its own.
+      Path disk = record.resolve("disks").resolve(node);
+      Path folder = Files.isDirectory(disk) ? disk : record;
+      Path link = folder.resolve(node + "." + inode + "." + segment.getFileName());
       if (lengths.putIfAbsent(link.toFile(), 0L) == null) {
         Files.createLink(link, segment);
       }

@@ -128,7 +128,9 @@ public final class Recorder implements StoreWrapper {
       for (int i = 0; i < batch.size(); i++) {
         char separator = ' ';
         for (int write = batch.firstWrite(i); write < batch.endWrite(i); write++) {
-          line.append(separator).append(batch.keys().get(write));
+          line.append(separator);
+          line.append(batch.stamps().get(write) == Transactions.CHAINED ? "+" : "");
+          line.append(batch.keys().get(write));
           escape(batch.expected(), write, line.append(','));
           escape(batch.values(), write, line.append(','));
           separator = ',';

@@ -1,79 +1,6 @@
-"""The runs that are made: a plan, the faults from outside, and the verdict that is due."""
+"""Each promise under plain faults, in the middle of the load."""
 
-from dataclasses import dataclass, field
-from random import Random
-from typing import Any, NamedTuple
-
-# Load is light and `min_load` low, so that a busy machine does not decide a verdict.
-BASE: dict[str, Any] = {
-    "seed": 1,
-    "duration": 12,
-    "bank.accounts": 5_000,
-    "bank.total": 100_003,
-    "load.workers": 12,
-    "load.rate": 1_000,
-    "load.skew": 0.9,
-    "harness.keep_log": True,
-    "pass.min_load": 0.05,
-}
-
-
-class Step(NamedTuple):
-    """An action of `outside.Outside` on some nodes, this long after the step before."""
-
-    after_seconds: float
-    action: str
-    nodes: str
-
-
-@dataclass(frozen=True)
-class Scenario:
-    name: str
-    verdict: str
-    plan: dict[str, Any] = field(default_factory=dict)  # over BASE; `duration` is in seconds
-    steps: tuple[Step, ...] = ()
-    needs_unknowns: bool = False
-    needs_pause: str = ""  # the reason for which load must have paused
-    loses_records: bool = False  # more log disks are lost than the log is built to bear
-    alone: bool = False  # it needs the machine to itself
-
-    def setting(self, key: str) -> Any:
-        return (BASE | self.plan)[key]
-
-    @property
-    def least_commits(self) -> int:
-        share, rate = self.setting("pass.min_load"), self.setting("load.rate")
-        return int(share * rate * self.setting("duration"))
-
-    @property
-    def kills_launcher(self) -> bool:
-        return any(step[1:] == ("kill", "launcher") for step in self.steps)
-
-
-def steps(script: str) -> tuple[Step, ...]:
-    """Reads "SECONDS ACTION NODE...; ..."."""
-    parts = (step.split(maxsplit=2) for step in script.split(";"))
-    return tuple(Step(float(after), action, nodes.strip()) for after, action, nodes in parts)
-
-
-def fault(at: int, action: str, target: str, lasts: int = 0, **more: str) -> dict[str, str]:
-    ending = {"for": f"{lasts}s"} if lasts else {}
-    return {"at": f"{at}s", "action": action, "target": target, **ending, **more}
-
-
-def bug(name: str, at: int, **more: Any) -> dict[str, Any]:
-    return {"name": name, "at": f"{at}s", **more}
-
-
-def caught(name: str, under: str, *faults: dict[str, str], script: str = "") -> Scenario:
-    plan = {"duration": 40, "bugs": [bug(name, 4)], "faults": list(faults)}
-    return Scenario(f"{name}-{under}", "fail", plan, steps(script) if script else ())
-
-
-def lost(name: str, script: str, **more: Any) -> Scenario:
-    plan = {"duration": 20, "pass.max_pause": "5s"}
-    return Scenario(name, "inconclusive", plan, steps(script), **more)
-
+from .shape import Scenario, bug, caught, fault, lost, steps
 
 SHORT = [
     Scenario(
@@ -215,21 +142,27 @@ BUGS = [
 ]
 
 LOSSES = [
-    lost("load-lost", "3 kill worker-1 worker-2"),
-    lost("log-quorum-lost", "3 kill log-1; 0 stop log-2"),
-    lost("store-quorum-lost", "3 kill commit-1 commit-2"),
-    lost("copy-lost", "3 kill replica-1-1"),
+    lost("load-lost", "load-lost", "3 kill worker-1 worker-2"),
+    lost("log-quorum-lost", "quorum-lost", "3 kill log-1; 0 stop log-2"),
+    lost("store-quorum-lost", "store-unavailable no-leader", "3 kill commit-1 commit-2"),
+    lost("copy-lost", "closing-incomplete", "3 kill replica-1-1"),
     lost(
         "log-disks-lost",
+        "records-lost",
         "2 stop log-3; 2 kill worker-1 log-1 log-2; 0 empty log-1 log-2; 0 start log-1 log-2;"
         "0 resume log-3",
         loses_records=True,
     ),
-    lost("launcher-killed", "2 kill log-1; 0 start log-1; 0 stop worker-1; 2 kill launcher"),
+    lost(
+        "launcher-killed",
+        "unfinished",
+        "2 kill log-1; 0 start log-1; 0 stop worker-1; 2 kill launcher",
+    ),
     Scenario(
         "history-lost",
         "inconclusive",
         {"harness.audit_delay": "4s", "bugs": [bug("history-collected", 3)]},
+        reasons=("history-lost",),
     ),
 ]
 
@@ -249,33 +182,3 @@ FULL_LOAD = Scenario(
     needs_unknowns=True,
     alone=True,
 )
-
-ALL = [*CLEAN, *LOSSES, *BUGS, *SHORT, FULL_LOAD]
-
-
-def drawn(seed: int) -> Scenario:
-    """Overlapping faults from outside that all end. Disks are lost only where the rest suffice."""
-    random = Random(seed)
-    copy = random.choice(["primary", "replica-1", "replica-2", "follower"])
-    frail = [f"log-{random.randint(1, 3)}", f"commit-{random.randint(1, 3)}", f"{copy}-1"]
-    frail += [f"auditor-{random.randint(1, 3)}", "worker-1"]
-    nodes = [f"{role}-{n}" for role in ("log", "commit", "auditor") for n in (1, 2, 3)]
-    nodes += ["worker-1", "worker-2", f"{copy}-1"]
-    events = []
-    for node in random.sample(nodes, random.randint(4, 9)):
-        down = random.uniform(1, 12)
-        up = down + random.choice([0.1, 1, 2.5, 5])
-        if random.random() < 0.35:
-            events += [(down, "stop", node), (up, "resume", node)]
-            continue
-        events += [(down, "kill", node), (up, "start", node)]
-        if node in frail:
-            disk = random.choice(["restore", "empty"])
-            events.append((down + 0.01, disk, node))
-            if disk == "restore":
-                events.append((random.uniform(0, down), "save", node))
-    events.sort()
-    before = [0.0, *(at for at, _, _ in events)]
-    script = (Step(round(at - last, 2), *rest) for last, (at, *rest) in zip(before, events))
-    plan = {"seed": seed, "duration": 22, "bugs": [bug("lost-replies", 1, count=2)]}
-    return Scenario(f"drawn-{seed}", "pass", plan, tuple(script), needs_unknowns=True)

@@ -1,0 +1,74 @@
+"""Old, torn, rotten and full disks, on each kind of node that has one."""
+
+from dataclasses import replace
+
+from .shape import Scenario, bug, caught, lost, steps
+
+_AUDITORS = "auditor-1 auditor-2 auditor-3"
+
+
+def _damaged(name: str, action: str) -> Scenario:
+    """The storage nodes' turn comes once they have a checkpoint."""
+    first, then = "log-2 commit-2 auditor-1", "primary-1 follower-1"
+    return Scenario(
+        f"disks-{name}",
+        "pass",
+        {"duration": 42, "bugs": [bug("lost-replies", 1)]},
+        steps(
+            f"3 stop log-1 commit-1; 2 kill {first} worker-1; 0 {action} {first};"
+            f"0 start {first} worker-1; 0 resume log-1 commit-1;"
+            f"30 kill {then}; 0 {action} {then}; 0 start {then}"
+        ),
+        needs_unknowns=True,
+    )
+
+
+def _on_small_disks(nodes: str, scenario: Scenario) -> Scenario:
+    moving = steps(f"0 kill {nodes}; 0 shrink {nodes}; 0 start {nodes}; 0 await load")
+    return replace(
+        scenario, steps=moving + scenario.steps, steps_from="launch", small_disks=(*nodes.split(),)
+    )
+
+
+def _full(name: str, nodes: str, seconds: int, pause: str = "") -> Scenario:
+    plan = {"duration": 12 if pause else seconds + 8, "load.rate": 3_000}
+    script = steps(f"2 fill {nodes}; {seconds} free {nodes}")
+    return _on_small_disks(
+        nodes, Scenario(f"filled-{name}", "pass", plan, script, needs_pause=pause)
+    )
+
+
+DISKS = [
+    _damaged("torn", "tear"),
+    _damaged("rotten", "rot"),
+    Scenario(
+        "disks-old",
+        "pass",
+        {"duration": 75, "load.rate": 500},
+        steps(
+            f"2 save {_AUDITORS} log-3 commit-3; 33 save primary-1 follower-1;"
+            f"33 kill {_AUDITORS} log-3 commit-3 primary-1 follower-1;"
+            f"0 restore {_AUDITORS} log-3 commit-3 primary-1 follower-1;"
+            f"0 start {_AUDITORS} log-3 commit-3 primary-1 follower-1"
+        ),
+    ),
+    lost(
+        "two-log-disks-old",
+        "records-lost unknown-outcomes",
+        "1 save log-1 log-2; 1 stop log-3; 3 kill worker-1 log-1 log-2; 0 restore log-1 log-2;"
+        "0 start log-1 log-2; 0 resume log-3",
+        loses_records=True,
+    ),
+    lost(
+        "two-commit-disks-empty",
+        "store-unavailable no-leader",
+        "2 stop commit-3; 3 kill commit-1 commit-2; 0 empty commit-1 commit-2;"
+        "0 start commit-1 commit-2; 0 resume commit-3",
+    ),
+    _full("log-disks", "log-1 log-2", 8, pause="quorum-lost"),
+    _full("commit-disks", "commit-1 commit-2", 25, pause="store-unavailable"),
+    _full("disk-of-each-kind", "log-3 commit-3 auditor-1 primary-1", 36),
+    _on_small_disks(
+        _AUDITORS, caught("torn-commit", "auditors-full", script=f"1 fill {_AUDITORS}")
+    ),
+]

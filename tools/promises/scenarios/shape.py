@@ -1,0 +1,90 @@
+"""What a scenario is: a plan, the faults from outside, and the verdict that is due."""
+
+from dataclasses import dataclass, field
+from typing import Any, NamedTuple, Sequence
+
+# Load is light and `min_load` low, so that a busy machine does not decide a verdict.
+BASE: dict[str, Any] = {
+    "seed": 1,
+    "duration": 12,
+    "bank.accounts": 5_000,
+    "bank.total": 100_003,
+    "load.workers": 12,
+    "load.rate": 1_000,
+    "load.skew": 0.9,
+    "harness.keep_log": True,
+    "pass.min_load": 0.05,
+}
+
+
+class Step(NamedTuple):
+    """An action of `outside.Outside` on some nodes, this long after the step before.
+
+    The action "await" names one of `driver.MOMENTS` in place of nodes.
+    """
+
+    after_seconds: float
+    action: str
+    nodes: str
+
+
+@dataclass(frozen=True)
+class Scenario:
+    name: str
+    verdict: str
+    plan: dict[str, Any] = field(default_factory=dict)  # over BASE; `duration` is in seconds
+    steps: tuple[Step, ...] = ()
+    steps_from: str = "load"  # the moment from which the first step counts
+    reasons: tuple[str, ...] = ()  # the verdict must give one of these
+    blind_seconds: int = 0  # for which the plan itself keeps the audit from seeing a bug
+    small_disks: tuple[str, ...] = ()  # nodes whose disks the steps fill
+    needs_chains: bool = False
+    needs_unknowns: bool = False
+    needs_pause: str = ""  # the reason for which load must have paused
+    loses_records: bool = False  # more log disks are lost than the log is built to bear
+    alone: bool = False  # it needs the machine to itself
+
+    def setting(self, key: str) -> Any:
+        return (BASE | self.plan)[key]
+
+    @property
+    def least_commits(self) -> int:
+        share, rate = self.setting("pass.min_load"), self.setting("load.rate")
+        return int(share * rate * self.setting("duration"))
+
+    @property
+    def kills_launcher(self) -> bool:
+        return any(step[1:] == ("kill", "launcher") for step in self.steps)
+
+
+def steps(script: str) -> tuple[Step, ...]:
+    """Reads "SECONDS ACTION NODE...; ..."."""
+    parts = (step.split(maxsplit=2) for step in script.split(";"))
+    return tuple(Step(float(after), action, nodes.strip()) for after, action, nodes in parts)
+
+
+def fault(at: int, action: str, target: str, lasts: int = 0, **more: str) -> dict[str, str]:
+    ending = {"for": f"{lasts}s"} if lasts else {}
+    return {"at": f"{at}s", "action": action, "target": target, **ending, **more}
+
+
+def bug(name: str, at: int, **more: Any) -> dict[str, Any]:
+    return {"name": name, "at": f"{at}s", **more}
+
+
+def caught(
+    name: str,
+    under: str,
+    *faults: dict[str, str],
+    script: str = "",
+    beside: Sequence[dict[str, Any]] = (),
+) -> Scenario:
+    plan = {"duration": 40, "bugs": [bug(name, 4), *beside], "faults": list(faults)}
+    return Scenario(f"{name}-{under}", "fail", plan, steps(script) if script else ())
+
+
+def lost(name: str, reasons: str, script: str, **more: Any) -> Scenario:
+    plan = {"duration": 20, "pass.max_pause": "5s"}
+    return Scenario(
+        name, "inconclusive", plan, steps(script), reasons=tuple(reasons.split()), **more
+    )
