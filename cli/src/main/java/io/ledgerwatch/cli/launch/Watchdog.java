@@ -6,7 +6,9 @@ import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.report.Words;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Ends a run that the harness cannot end, because it has no leader that reaches the store. */
 final class Watchdog {
@@ -19,11 +21,17 @@ final class Watchdog {
   static final Duration FLEET_START_UP = Duration.ofMinutes(10);
 
   private final Duration silenceUnderLoad;
+  private final Duration recent;
   private final Duration stallLimit;
   private Duration silenceLimit;
   private long workingAtNanos;
   private long movedAtNanos;
   private List<Object> position = List.of();
+
+  /** The last answer in which the run's clock had moved. Only a leader moves it. */
+  private @Nullable RunState led;
+
+  private long ledAtNanos;
 
   /**
    * Starts the clock.
@@ -33,7 +41,8 @@ final class Watchdog {
    */
   Watchdog(Plan plan, Duration pollPeriod, boolean loadBegan, long nowNanos) {
     Duration maxPause = plan.pass().maxPause();
-    silenceUnderLoad = maxPause.plus(GRACE).plus(pollPeriod.multipliedBy(2));
+    recent = GRACE.plus(pollPeriod.multipliedBy(2));
+    silenceUnderLoad = maxPause.plus(recent);
     silenceLimit = maxPause.plus(plan.fleet() == null || loadBegan ? START_UP : FLEET_START_UP);
     long slowestFill = plan.bank().accounts() / (plan.store().reference() ? 200_000 : 2_000);
     stallLimit =
@@ -49,6 +58,10 @@ final class Watchdog {
         silenceLimit = silenceUnderLoad;
       }
     }
+    if (state.elapsedMillis() > (led == null ? 0 : led.elapsedMillis())) {
+      led = state;
+      ledAtNanos = nowNanos;
+    }
     List<Object> reached = List.of(state.phase(), state.loadMillis(), state.verifiedTransfers());
     if (!reached.equals(position)) {
       position = reached;
@@ -59,11 +72,7 @@ final class Watchdog {
   /** Why the run must end now, if it must. */
   Optional<Reason> exhausted(long nowNanos) {
     if (nowNanos - workingAtNanos > silenceLimit.toNanos()) {
-      return Optional.of(
-          new Reason(
-              "no-leader",
-              "For %s no auditor that reaches the store has answered: the store, or the harness, is down or cut off."
-                  .formatted(Words.span(silenceLimit.toMillis()))));
+      return Optional.of(silence(nowNanos));
     }
     return nowNanos - movedAtNanos > stallLimit.toNanos()
         ? Optional.of(
@@ -71,5 +80,25 @@ final class Watchdog {
                 "stalled",
                 "The run has made no progress for " + Words.span(stallLimit.toMillis()) + "."))
         : Optional.empty();
+  }
+
+  private Reason silence(long nowNanos) {
+    String span = Words.span(silenceLimit.toMillis());
+    if (led == null || nowNanos - ledAtNanos > recent.toNanos()) {
+      return new Reason(
+          "no-leader",
+          "For %s no auditor that reaches the store has answered: the store, or the harness, is down or cut off."
+              .formatted(span));
+    }
+    return new Reason(
+        "store-unavailable",
+        String.format(
+            Locale.ROOT,
+            "For %s the store has committed nothing for any auditor, though %s is up and trying."
+                + " Every check had passed through version %d, with %,d transfers verified.",
+            span,
+            led.leader(),
+            led.verifiedThrough().values().stream().min(Long::compare).orElse(0L),
+            led.verifiedTransfers()));
   }
 }

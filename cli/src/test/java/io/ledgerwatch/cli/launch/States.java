@@ -11,18 +11,22 @@ final class States {
   private States() {}
 
   static RunState of(RunState.Phase phase, boolean reachesStore) {
+    return of(phase, reachesStore, 0);
+  }
+
+  static RunState of(RunState.Phase phase, boolean reachesStore, long elapsedMillis) {
     Instant started = phase == RunState.Phase.OPENING ? null : Instant.EPOCH;
     return new RunState(
         "auditor-1",
         reachesStore,
         phase,
         started,
-        0,
+        elapsedMillis,
         0,
         Counts.ZERO,
+        Map.of("primary", 1500L, "follower", 1400L),
         Map.of(),
-        Map.of(),
-        0,
+        1200,
         List.of(),
         List.of(),
         List.of(),

@@ -37,6 +37,26 @@ class WatchdogTest {
   }
 
   @Test
+  void aLeaderThatKeepsTryingShowsThatItIsTheStoreThatIsGone() {
+    for (long second = 10; second <= 19; second++) {
+      RunState state = States.of(RunState.Phase.LOAD, second == 10, second * 1000);
+      watchdog.saw(state, TimeUnit.SECONDS.toNanos(second));
+    }
+    Reason reason = watchdog.exhausted(TimeUnit.SECONDS.toNanos(19)).orElseThrow();
+    assertThat(reason.code()).isEqualTo("store-unavailable");
+    assertThat(reason.text()).contains("version 1400", "1,200 transfers");
+  }
+
+  @Test
+  void answersThatNoLeaderBringsUpToDateSayNothingOfTheStore() {
+    for (long second = 10; second <= 19; second++) {
+      RunState state = States.of(RunState.Phase.LOAD, second == 10, Math.min(second, 12) * 1000);
+      watchdog.saw(state, TimeUnit.SECONDS.toNanos(second));
+    }
+    assertThat(at(19)).contains("no-leader");
+  }
+
+  @Test
   void anOpeningThatNeverCompletesEndsTheRun() {
     see(1, RunState.Phase.OPENING, true);
     see(700, RunState.Phase.OPENING, true);
