@@ -1,6 +1,7 @@
 package io.ledgerwatch.audit;
 
 import java.util.List;
+import java.util.Set;
 
 /** Turns suspicions into findings. One thread calls it, with one suspicion at a time. */
 public interface Investigator {
@@ -31,8 +32,14 @@ public interface Investigator {
    *
    * @param cases the findings that are new or have changed
    * @param note for a conclusion other than a violation, what happened, for the report
+   * @param missed copies that raised the suspicion and then gave no answer. The violation that was
+   *     found without them may not be the first, so the search is owed again when they are back
    */
-  record Result(Conclusion conclusion, List<Case> cases, String note) {}
+  record Result(Conclusion conclusion, List<Case> cases, String note, Set<String> missed) {
+    public Result(Conclusion conclusion, List<Case> cases, String note) {
+      this(conclusion, cases, note, Set.of());
+    }
+  }
 
   /** A finding with its evidence, as JSON text of at most 4 MB. */
   record Case(Finding finding, String evidence) {}

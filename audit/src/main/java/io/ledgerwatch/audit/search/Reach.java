@@ -31,6 +31,7 @@ final class Reach {
   /** For each copy, a version that it had reached before the last pause for settling. */
   private final Map<String, Long> settled = new HashMap<>();
 
+  private final Set<String> missed = new HashSet<>();
   private final List<String> copies = new ArrayList<>();
   private Map<String, Long> newest = Map.of();
   private Collection<String> suspects = List.of();
@@ -57,6 +58,7 @@ final class Reach {
     version = through;
     suspects = suspected;
     suspectFailure = null;
+    missed.clear();
     copies.clear();
     copies.addAll(store.copies());
     long deadline = System.nanoTime() + patience.straggler().toNanos();
@@ -134,6 +136,11 @@ final class Reach {
     }
   }
 
+  /** The copies that raised the suspicion, left a question unanswered, and may yet answer it. */
+  Set<String> missed() {
+    return Set.copyOf(missed);
+  }
+
   private long grace(String copy) {
     long straggler = patience.straggler().toNanos();
     if (absent.contains(copy)) {
@@ -150,6 +157,9 @@ final class Reach {
     lastFailure = failure;
     if (suspects.contains(copy)) {
       suspectFailure = failure;
+      if (failure.kind() != StoreException.Kind.COLLECTED) {
+        missed.add(copy);
+      }
     }
   }
 

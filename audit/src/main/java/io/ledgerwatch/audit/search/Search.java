@@ -25,12 +25,16 @@ import java.util.Set;
 
 /** The investigator of one leader. It remembers what it has found, and joins repeats to it. */
 public final class Search implements Investigator {
+  /** How many entries one search traces back. The next search carries on. */
+  private static final int MAX_MISREADS = 32;
+
   private final Sources sources;
   private final Setting setting;
   private final Clock clock;
   private final Casebook casebook;
   private final Reach reach;
   private final KnownDamage damage = new KnownDamage();
+  private final Set<String> traced = new HashSet<>();
   private Set<Finding> handedOver = Set.of();
   private long faultNanos;
 
@@ -51,6 +55,7 @@ public final class Search implements Investigator {
   public Result investigate(Suspicion suspicion, long verified) {
     if (suspicion instanceof Suspicion.Review review) {
       String trouble = review(review, verified);
+      traceMisreads(verified);
       return new Result(Conclusion.VIOLATION, changes(), trouble);
     }
     // A store that is wrong everywhere must not keep its run from ending.
@@ -63,8 +68,10 @@ public final class Search implements Investigator {
     Inquiry inquiry = new Inquiry(sources, reach, casebook, damage, clock, verified);
     Result otherwise = inquiry.run(() -> search(suspicion, inquiry));
     if (inquiry.explained()) {
+      Set<String> missed = reach.missed();
+      traceMisreads(verified);
       faultNanos += afterFirst ? System.nanoTime() - startedAt : 0;
-      return new Result(Conclusion.VIOLATION, changes(), "");
+      return new Result(Conclusion.VIOLATION, changes(), "", missed);
     }
     reach.requireSuspects();
     // Damage is carried from snapshot to snapshot, and fails their checks with no new fault.
@@ -90,6 +97,24 @@ public final class Search implements Investigator {
       }
     }
     return trouble;
+  }
+
+  /** An entry that is traced to its cause joins it, and the next wrong amount takes its place. */
+  private void traceMisreads(long verified) {
+    for (int i = 0; i < MAX_MISREADS && sources.hasHistory(); i++) {
+      Finding next =
+          casebook.entries().stream()
+              .map(Casebook.Entry::finding)
+              .filter(one -> Misread.mayBe(one, setting) && !traced.contains(one.id()))
+              .findFirst()
+              .orElse(null);
+      if (next == null
+          || !new Misread(new Inquiry(sources, reach, casebook, damage, clock, verified), next)
+              .trace()) {
+        return;
+      }
+      traced.add(next.id());
+    }
   }
 
   private void adopt(Case found) {

@@ -6,14 +6,20 @@ import static io.ledgerwatch.audit.search.ModelRun.runs;
 import static io.ledgerwatch.audit.search.ModelStore.COPIES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Investigator.Conclusion;
 import io.ledgerwatch.audit.Kind;
 import io.ledgerwatch.audit.Outcome;
+import io.ledgerwatch.audit.Shard;
+import io.ledgerwatch.audit.ShardTally;
 import io.ledgerwatch.audit.Suspicion;
 import io.ledgerwatch.audit.Transfer;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -142,6 +148,37 @@ class BlameTest {
     run.load.commit(misledBy(run.load, late, late.receipt().to()));
     run.windows(2);
     assertThat(run.only(List.of("primary"), version).count()).isEqualTo(1);
+  }
+
+  @Test
+  void aKnockOnLeadsToItsCauseThoughNoCheckHasReadThePrimary() {
+    ModelRun run = new ModelRun(0);
+    run.audit.unchecked.add("primary");
+    ModelLoad.Attempt late = run.load.draw();
+    long version = run.load.store.newest + 1;
+    ModelLoad.Attempt misled = misledBy(run.load, late, late.receipt().to());
+    run.audit.window(false);
+    run.load.commit(misled);
+    run.audit.window(false);
+    run.only(List.of("primary"), version);
+  }
+
+  @Test
+  void aSearchThatLosesASuspectSaysSoThoughItFoundAnotherFault() {
+    ModelRun run = new ModelRun(7);
+    long after = run.load.store.newest;
+    Long torn = run.strike(ModelBug.TORN_REPLICATION);
+    Long lost = run.strike(ModelBug.LOST_UPDATE);
+    Map<Shard, ShardTally> tallies = new HashMap<>();
+    COPIES.forEach(
+        copy ->
+            tallies.putAll(run.load.store.audit(Shard.history(copy, KeyRange.ALL, after, lost))));
+    Suspicion window = new Suspicion.History(Set.of(Check.COMMITS), after, lost, tallies);
+    run.load.store.silent.add(run.copy);
+    assertThat(run.audit.investigate(window).missed()).containsExactly(run.copy);
+    run.load.store.silent.clear();
+    assertThat(run.audit.investigate(window).missed()).isEmpty();
+    assertThat(run.audit.findings).extracting(Finding::firstBadCommit).containsExactly(torn, lost);
   }
 
   @Test

@@ -147,12 +147,13 @@ final class ModelAudit {
     investigate(new Suspicion.Review(cases, Set.copyOf(inReach())));
   }
 
-  void investigate(Suspicion suspicion) {
+  Investigator.Result investigate(Suspicion suspicion) {
     Investigator.Result result = search.investigate(suspicion, verified);
     conclusions.add(result.conclusion());
     findings =
         Findings.merge(findings, result.cases().stream().map(Investigator.Case::finding).toList());
     result.cases().forEach(one -> evidence.put(one.finding().id(), one.evidence()));
+    return result;
   }
 
   private void checkHistory(long after) {

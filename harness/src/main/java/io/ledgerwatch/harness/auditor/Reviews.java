@@ -3,7 +3,7 @@ package io.ledgerwatch.harness.auditor;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.wire.Loop;
 import java.util.HashSet;
-import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -23,8 +23,7 @@ final class Reviews {
 
   /** Whether no entry is left to look at. */
   boolean done() {
-    return !parts.searches().lacksEntries()
-        && findings().stream().allMatch(finding -> finding.unexamined().isEmpty());
+    return !parts.searches().lacksEntries() && awaited().isEmpty();
   }
 
   void round() {
@@ -34,9 +33,7 @@ final class Reviews {
     if (parts.searches().lacksEntries()) {
       parts.searches().review(Set.of());
     }
-    for (Finding finding : findings()) {
-      finding.unexamined().forEach(copy -> await(copy, finding.badAt()));
-    }
+    awaited().forEach(this::await);
   }
 
   /** Asked from here, a silent copy holds up no search. */
@@ -53,7 +50,11 @@ final class Reviews {
     }
   }
 
-  private List<Finding> findings() {
-    return parts.keeper().facts().findings();
+  private Map<String, Long> awaited() {
+    Map<String, Long> versions = parts.searches().awaited();
+    for (Finding finding : parts.keeper().facts().findings()) {
+      finding.unexamined().forEach(copy -> versions.merge(copy, finding.badAt(), Math::min));
+    }
+    return versions;
   }
 }

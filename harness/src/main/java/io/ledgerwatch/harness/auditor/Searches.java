@@ -8,10 +8,13 @@ import io.ledgerwatch.wire.Loop;
 import io.ledgerwatch.wire.Threads;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +34,7 @@ final class Searches {
   private static final Duration RETRY = Duration.ofMillis(300);
   private static final int ATTEMPTS_WHEN_DEPOSED = 30;
   private static final int MAX_TENTATIVE = 64;
+  private static final int MAX_PARKED = 64;
 
   private final Loop loop;
   private final Investigator investigator;
@@ -41,6 +45,9 @@ final class Searches {
 
   /** The ids of the findings that the investigator has made or been given. */
   private final Set<String> onFile = new HashSet<>();
+
+  /** Searches that found a violation without some copy, and wait for that copy. */
+  private final List<Search> parked = new ArrayList<>();
 
   private @Nullable Search running;
   private boolean deposed;
@@ -84,11 +91,24 @@ final class Searches {
     return keeper.facts().findings().stream().anyMatch(one -> !onFile.contains(one.id()));
   }
 
-  /** Adds a review of the run's entries, after all other searches that are certain. */
+  /** Resumes the searches that waited for some copies, and then reviews the run's entries. */
   void review(Set<String> returned) {
+    for (Search search : List.copyOf(parked)) {
+      if (!Collections.disjoint(search.missed, returned)) {
+        parked.remove(search);
+        waiting.add(search);
+      }
+    }
     List<Investigator.Case> cases =
         keeper.cases().stream().filter(one -> onFile.add(one.finding().id())).toList();
     enqueue(new Search(new Suspicion.Review(cases, returned), Long.MAX_VALUE, false));
+  }
+
+  /** For each copy that a search is waiting for, the least version that it needs. */
+  Map<String, Long> awaited() {
+    Map<String, Long> versions = new TreeMap<>();
+    parked.forEach(one -> one.missed.forEach(copy -> versions.merge(copy, one.version, Math::min)));
+    return versions;
   }
 
   boolean reviewing() {
@@ -172,10 +192,19 @@ final class Searches {
       return;
     }
     switch (result.conclusion()) {
-      case VIOLATION -> finished++;
+      case VIOLATION -> finish(search, result.missed());
       case NOTHING_YET -> retry(search, result.note());
       case RECORDS_LOST -> giveUp(search, "records-lost", result.note());
       case UNEXPLAINED -> giveUp(search, "unexplained", result.note());
+    }
+  }
+
+  private void finish(Search search, Set<String> missed) {
+    // A copy that keeps coming and going must not look like headway for ever.
+    finished += search.missed.isEmpty() ? 1 : 0;
+    search.missed = missed;
+    if (!missed.isEmpty() && parked.size() < MAX_PARKED) {
+      parked.add(search);
     }
   }
 
@@ -214,6 +243,7 @@ final class Searches {
     final long version;
     final boolean tentative;
     final long verified = keeper.facts().verifiedThrough();
+    Set<String> missed = Set.of();
     long dueAt;
     int attempts;
 

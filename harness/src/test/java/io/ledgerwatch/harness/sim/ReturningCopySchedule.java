@@ -8,7 +8,9 @@ import io.ledgerwatch.audit.Investigator.Conclusion;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Suspicion;
 import io.ledgerwatch.harness.sim.Broken.Invariant;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -19,6 +21,11 @@ final class ReturningCopySchedule extends LostCommitSchedule {
   private static final String REPLICA = "replica-1";
 
   private final boolean returns = world.chance(0.7);
+  private final boolean leaderDies = world.chance(0.5);
+
+  /** The searches that were made without the replica, and not again with it. */
+  private final Set<Suspicion> owed = new HashSet<>();
+
   private boolean searched;
   private boolean back;
 
@@ -50,7 +57,16 @@ final class ReturningCopySchedule extends LostCommitSchedule {
       world.mark("examined on its return");
       return new Investigator.Result(Conclusion.VIOLATION, List.of(lost(List.of())), "");
     }
-    return super.investigate(suspicion, verified);
+    Investigator.Result result = super.investigate(suspicion, verified);
+    if (result.conclusion() != Conclusion.VIOLATION || suspicion instanceof Suspicion.Review) {
+      return result;
+    }
+    if (back) {
+      owed.remove(suspicion);
+      return result;
+    }
+    owed.add(suspicion);
+    return new Investigator.Result(result.conclusion(), result.cases(), "", Set.of(REPLICA));
   }
 
   @Override
@@ -58,7 +74,7 @@ final class ReturningCopySchedule extends LostCommitSchedule {
     if (!searched) {
       searched = true;
       world.after(world.nanosBetween(500, 8000), () -> back = returns);
-      if (world.chance(0.5)) {
+      if (leaderDies) {
         world.after(world.nanosBetween(300, 2000), world.node(spec.auditors().get(0))::kill);
       }
     }
@@ -71,6 +87,10 @@ final class ReturningCopySchedule extends LostCommitSchedule {
     boolean stated = state.notChecked().stream().anyMatch(gap -> gap.contains(REPLICA));
     if (!state.findings().isEmpty() && stated == returns) {
       throw new Broken(Invariant.SETTLES, "returns: " + returns + ", but " + state);
+    }
+    // A new leader makes the checks again, and so raises suspicions of its own.
+    if (returns && !leaderDies && !owed.isEmpty()) {
+      throw new Broken(Invariant.SETTLES, "never searched with the replica: " + owed);
     }
     if (stated) {
       world.mark("never examined");
