@@ -56,6 +56,7 @@ class CommitTierTest {
     tier = new Tier(dir, BUDGET_BYTES);
     client = new CommitClient(tier.network("client"));
     write(1);
+    awaitThreeFullMembers();
   }
 
   @AfterEach
@@ -85,7 +86,6 @@ class CommitTierTest {
     String leader = tier.leader();
     String forgetful = tier.followers().get(0);
     String behind = tier.followers().get(1);
-    assertEveryNodeHasWhatWasAcknowledged(0);
     Tier.copy(tier.disk(forgetful), dir.resolve("backup"));
     tier.cutOff().add(behind);
     write(1);
@@ -113,7 +113,6 @@ class CommitTierTest {
   void aRestartedCandidateIsNotElectedByAnEmptyDisk() throws IOException {
     String leader = tier.leader();
     List<String> followers = tier.followers();
-    assertEveryNodeHasWhatWasAcknowledged(0);
     tier.cutOff().add(followers.get(0));
     write(1);
     followers.forEach(tier::stop);
@@ -133,7 +132,6 @@ class CommitTierTest {
   void aLeaderThatWasCutOffDoesNotSpeakForBothPeers() throws IOException {
     String leader = tier.leader();
     List<String> followers = tier.followers();
-    assertEveryNodeHasWhatWasAcknowledged(0);
     Tier.copy(tier.disk(followers.get(0)), dir.resolve("backup"));
     tier.cutOff().add(leader);
     write(1);
@@ -156,7 +154,6 @@ class CommitTierTest {
     String leader = tier.leader();
     String giver = tier.followers().get(0);
     String third = tier.followers().get(1);
-    assertEveryNodeHasWhatWasAcknowledged(0);
     Tier.copy(tier.disk(giver), dir.resolve("backup"));
     tier.stop(third);
     tier.awaitPledge(leader, giver);
@@ -175,8 +172,7 @@ class CommitTierTest {
     tier.cutOff().add("test");
     await().during(SEVERAL_ELECTIONS).until(() -> !tier.leads(giver) && !tier.leads(third));
     tier.cutOff().clear();
-    tier.awaitPledge(leader, "");
-    assertEveryNodeHasWhatWasAcknowledged(0);
+    awaitThreeFullMembers();
     tier.stop(leader);
     write(1);
   }
@@ -206,7 +202,6 @@ class CommitTierTest {
   void waitsRatherThanGoOnAfterTwoDisksAreLost() throws IOException {
     String leader = tier.leader();
     List<String> followers = tier.followers();
-    assertEveryNodeHasWhatWasAcknowledged(0);
     tier.cutOff().add(followers.get(1));
     write(1);
     List<String> lost = List.of(leader, followers.get(0));
@@ -290,6 +285,11 @@ class CommitTierTest {
     assertThat(Files.readAllLines(tier.planted()).get(0))
         .startsWith(
             "{\"bug\":\"torn-commit\",\"copy\":null,\"version\":\"" + first + "\",\"visible_at\":");
+  }
+
+  private void awaitThreeFullMembers() {
+    assertEveryNodeHasWhatWasAcknowledged(0);
+    RefStoreLayout.COMMIT_NODES.forEach(node -> tier.awaitPledge(node, ""));
   }
 
   private long transfer() {
