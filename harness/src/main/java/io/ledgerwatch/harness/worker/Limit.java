@@ -17,26 +17,29 @@ final class Limit {
    */
   private static final int SMALL_FOR_A_WHOLE_BATCH = 2048;
 
+  /** A full round touches a fifth of this many accounts, even at no skew. */
+  private static final int SMALL_BANK_WITH_CHAINS = 1 << 15;
+
   private final boolean chains;
-  private final boolean coversBank;
+  private final boolean smallBank;
   private final int most;
   private int attempts;
 
   Limit(long accounts, boolean chains) {
     this.chains = chains;
-    coversBank = accounts <= (chains ? MOST : FIRST) / DEPTH;
+    smallBank = accounts <= (chains ? SMALL_BANK_WITH_CHAINS : FIRST / DEPTH);
     most = chains ? MOST : (int) Math.min(MOST, accounts * MOST_PER_ACCOUNT);
     attempts = Math.min(FIRST, most);
   }
 
-  /** Whether one full round touches most accounts, so that a second behind it only loses to it. */
-  boolean coversBank() {
-    return coversBank;
+  /** Whether a second full round behind the first would mostly lose to it. */
+  boolean isSmallBank() {
+    return smallBank;
   }
 
   /** The limit for a node that may owe this many commits; 0 if it runs as fast as it can. */
   int attempts(double mostOwed) {
-    double least = coversBank ? mostOwed * DEPTH : Math.min(mostOwed, SMALL_FOR_A_WHOLE_BATCH);
+    double least = smallBank ? mostOwed * DEPTH : Math.min(mostOwed, SMALL_FOR_A_WHOLE_BATCH);
     return chains ? (int) Math.max(attempts, Math.min(least, most)) : attempts;
   }
 

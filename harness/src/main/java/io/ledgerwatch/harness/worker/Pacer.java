@@ -49,7 +49,7 @@ final class Pacer {
 
   private final Limit limit;
   private final int otherNodes;
-  private final boolean winnerTakesAll;
+  private final boolean chains;
   private double rate;
   private boolean hasRun;
   private long runUntil;
@@ -61,14 +61,19 @@ final class Pacer {
   private double recentCommits = 1;
   private int inFlight;
 
-  Pacer(long accounts, int workerNodes, boolean chains, long now) {
-    limit = new Limit(accounts, chains);
+  Pacer(long accounts, int workerNodes, boolean storeTakesChains, long now) {
+    limit = new Limit(accounts, storeTakesChains);
     otherNodes = workerNodes - 1;
-    winnerTakesAll = chains && limit.coversBank();
+    chains = storeTakesChains && limit.isSmallBank();
     runUntil = now;
     earnedAt = now;
     startedAt = now;
     notBefore = now;
+  }
+
+  /** In a large bank only the hottest accounts would form chains, and most of those are stale. */
+  boolean chains() {
+    return chains;
   }
 
   /** Runs at this rate, where 0 is as fast as possible, for this long from now. */
@@ -124,7 +129,7 @@ final class Pacer {
   void finished(int size, int committed, long storeNanos, long now) {
     inFlight -= size;
     credit -= rate == 0 ? 0 : committed;
-    double memory = winnerTakesAll ? 0 : MEMORY;
+    double memory = chains ? 0 : MEMORY;
     recentAttempts = recentAttempts * memory + size;
     recentCommits = recentCommits * memory + committed;
     if (storeNanos > SLOW_STORE_NANOS || recentCommits < recentAttempts * MIN_SHARE) {
@@ -132,7 +137,7 @@ final class Pacer {
     } else if (committed > 0 && size * 2 > largestRound()) {
       limit.grow(size);
     }
-    if (winnerTakesAll && rate > 0) {
+    if (chains && rate > 0) {
       // Each of the others needs a turn, after the round that it has in flight and will lose.
       long turns = otherNodes == 0 ? 0 : otherNodes + 1;
       long yield = Math.min(MAX_YIELD_NANOS, storeNanos * turns) * committed / size;
@@ -152,11 +157,11 @@ final class Pacer {
   }
 
   private boolean hasRoom() {
-    if (rate > 0 && winnerTakesAll) {
+    if (rate > 0 && chains) {
       return inFlight == 0;
     }
     // Another node's round keeps the store busy while this one logs.
-    boolean oneRound = rate > 0 && limit.coversBank() && otherNodes > 0;
+    boolean oneRound = rate > 0 && limit.isSmallBank() && otherNodes > 0;
     return inFlight + roundSize() <= (oneRound ? largestRound() : limit.attempts(mostOwed()));
   }
 
@@ -169,7 +174,7 @@ final class Pacer {
   }
 
   private double expectedShare() {
-    return winnerTakesAll ? 1 : share();
+    return chains ? 1 : share();
   }
 
   private double share() {

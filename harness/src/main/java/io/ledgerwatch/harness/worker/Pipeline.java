@@ -87,7 +87,7 @@ final class Pipeline {
 
   private boolean startRound() {
     int size = pacer.roundSize();
-    Round round = new Round(spec, size, store.takesChains(), loop.nanoTime());
+    Round round = new Round(spec, size, pacer.chains(), loop.nanoTime());
     for (int turns = 0; turns < streams.size() && round.size() < size; turns++) {
       WorkerStream stream = streams.takeTurn();
       if (stream != null) {
