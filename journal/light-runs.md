@@ -61,4 +61,4 @@ took 34 to 35 s instead of 29 s, probably because code that only starts a node i
 
 The 3,568 of seed 1 is not explained. That run was slow from start to end, and its nodes got 63
 CPU-seconds where the others got 72 to 81, so other work may have shared its cores. The test of the first
-seeds stays strict all the same, so on two cores that other work shares it can fail for too little load.
+seeds stays strict all the same, and such runs got their slack later, from [chains](chained-transfers.md).

@@ -73,6 +73,7 @@ for each commit, and at two in flight for each account. In simulation, with thre
 | 1,000 | 1.1 | 100 ms | 1,500 | 90% | 31 |
 
 The last row is the limit. On real processes the run above now commits 2,298 a second, and passes.
+All this is for stores without [chains](chained-transfers.md), which lift the limit.
 
 ## Slow stores
 
