@@ -24,6 +24,22 @@ COMBINED = [
         needs_unknowns=True,
     ),
     Scenario(
+        "everything-pauses",
+        "pass",
+        {"duration": 14, "bugs": [bug("lost-replies", 1)]},
+        steps("3 stop store harness; 8 resume harness; 2 resume store"),
+        needs_unknowns=True,
+    ),
+    Scenario(
+        "copies-wiped-before-their-audit",
+        "pass",
+        {"duration": 44, "harness.audit_delay": "12s"},
+        steps(
+            "34 kill primary-1 follower-1 leader commit-1; 0 empty primary-1 follower-1 commit-1;"
+            "0 start primary-1 follower-1 commit-1"
+        ),
+    ),
+    Scenario(
         "faults-keep-coming",
         "pass",
         {
@@ -59,12 +75,18 @@ COMBINED = [
     Scenario(
         "too-little-load",
         "inconclusive",
-        {"load.rate": 1_000, "bank.accounts": 5_000, "bank.total": 1, "pass.min_load": 0.8},
+        {"bank.total": 1, "pass.min_load": 0.8},
         reasons=("too-little-load",),
     ),
     lost("interrupted", "interrupted", "2 stop worker-1 commit-1; 1 interrupt launcher"),
     caught("premature-snapshot", "no-auditors", fault(2, "kill", "auditor")),
     caught("collected-snapshot", "leader-killed", fault(4, "kill", "leader")),
+    Scenario(
+        "lost-acked-commit-no-log",
+        "fail",
+        {"duration": 40, "pass.max_pause": "15s", "bugs": [bug("lost-acked-commit", 4)]},
+        steps("0 await strike; 0 kill log-1 log-2 log-3"),
+    ),
     Scenario(
         "torn-replication-late-alarm",
         "fail",

@@ -30,8 +30,9 @@ def _on_small_disks(nodes: str, scenario: Scenario) -> Scenario:
     )
 
 
-def _full(name: str, nodes: str, seconds: int, pause: str = "") -> Scenario:
-    plan = {"duration": 12 if pause else seconds + 8, "load.rate": 3_000}
+def _full(name: str, nodes: str, seconds: int, duration: int, pause: str = "") -> Scenario:
+    """A commit node notices only when the room that it has set aside is used up."""
+    plan = {"duration": duration, "load.rate": 3_000}
     script = steps(f"2 fill {nodes}; {seconds} free {nodes}")
     return _on_small_disks(
         nodes, Scenario(f"filled-{name}", "pass", plan, script, needs_pause=pause)
@@ -65,9 +66,9 @@ DISKS = [
         "2 stop commit-3; 3 kill commit-1 commit-2; 0 empty commit-1 commit-2;"
         "0 start commit-1 commit-2; 0 resume commit-3",
     ),
-    _full("log-disks", "log-1 log-2", 8, pause="quorum-lost"),
-    _full("commit-disks", "commit-1 commit-2", 25, pause="store-unavailable"),
-    _full("disk-of-each-kind", "log-3 commit-3 auditor-1 primary-1", 36),
+    _full("log-disks", "log-1 log-2", seconds=8, duration=12, pause="quorum-lost"),
+    _full("commit-disks", "commit-1 commit-2", seconds=50, duration=48, pause="store-unavailable"),
+    _full("disk-of-each-kind", "log-3 commit-3 auditor-1 primary-1", seconds=36, duration=44),
     _on_small_disks(
         _AUDITORS, caught("torn-commit", "auditors-full", script=f"1 fill {_AUDITORS}")
     ),

@@ -3,7 +3,7 @@
 The opening and the closing are over in a moment, so a paused copy holds them open for the faults.
 """
 
-from .shape import Scenario, bug, caught, steps
+from .shape import Scenario, bug, caught, fault, steps
 
 _COMMITS = "commit-1 commit-2 commit-3"
 
@@ -28,6 +28,16 @@ MOMENTS = [
     _opening(
         "store-restarts",
         f"0.3 kill {_COMMITS} primary-1; 0 empty primary-1; 1 start {_COMMITS} primary-1",
+    ),
+    Scenario(
+        "opening-leader-wakes-under-load",
+        "pass",
+        {"duration": 10, "faults": [fault(4, "kill", "log-1", 1)]},
+        steps(
+            "0 stop follower-1; 0 await leader; 0 stop leader; 2 resume follower-1; 0 await load;"
+            "0 resume leader"
+        ),
+        steps_from="launch",
     ),
     Scenario(
         "opening-never-ends",
@@ -74,5 +84,16 @@ MOMENTS = [
         "misrouted-credit",
         "searcher-wiped",
         script="0 await strike; 0.3 kill leader; 0 empty leader",
+    ),
+    caught(
+        "torn-replication",
+        "struck-copy-restarts",
+        script="0 await strike; 0 kill replica-2-1; 5 start replica-2-1",
+    ),
+    # The launcher is paused, so only the other nodes can know of the finding.
+    caught(
+        "lost-update",
+        "finder-wiped",
+        script="0 await strike; 0 stop launcher; 4 kill leader; 0 empty leader; 0 resume launcher",
     ),
 ]
