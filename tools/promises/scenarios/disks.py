@@ -23,6 +23,12 @@ def _damaged(name: str, action: str) -> Scenario:
     )
 
 
+def _in_pairs(name: str, script: str) -> Scenario:
+    """Who leads cannot be seen from outside, so each commit node plays each part in turn."""
+    turns = (script.format(*(f"commit-{(n + k) % 3 + 1}" for k in range(3))) for n in range(3))
+    return Scenario(f"commit-pairs-{name}", "pass", {"duration": 60}, steps(";".join(turns)))
+
+
 def _on_small_disks(nodes: str, scenario: Scenario) -> Scenario:
     moving = steps(f"0 kill {nodes}; 0 shrink {nodes}; 0 start {nodes}; 0 await load")
     return replace(
@@ -52,6 +58,17 @@ DISKS = [
             f"0 restore {_AUDITORS} log-3 commit-3 primary-1 follower-1;"
             f"0 start {_AUDITORS} log-3 commit-3 primary-1 follower-1"
         ),
+    ),
+    # The first to go down lags, and the second forgets; the third is paused when they meet.
+    _in_pairs(
+        "second-returns-old",
+        "4 save {1}; 1 kill {0}; 2 kill {1}; 0 restore {1}; 0 start {1}; 5 stop {2}; 0 start {0};"
+        "5 resume {2}",
+    ),
+    _in_pairs(
+        "first-returns-old",
+        "4 save {0}; 1 kill {0}; 0 restore {0}; 2 kill {1}; 0 start {0}; 5 stop {2}; 0 start {1};"
+        "5 resume {2}",
     ),
     lost(
         "two-log-disks-old",
