@@ -16,6 +16,7 @@ from scenarios import Step
 
 TORN_BYTES = 5
 LEAST_MAIN_BYTES = 32
+PROGRESS = b'"progress":{"version":'
 
 
 def belongs_to(pid: int, folder: Path) -> bool:
@@ -91,6 +92,17 @@ class Outside:
 
         def flip(content: bytearray) -> bytearray:
             content[len(content) // 2] ^= 1
+            return content
+
+        self._damage(name, flip)
+
+    def misremember(self, name: str) -> None:
+        """Flips the one bit of an auditor's facts that raises its progress most."""
+
+        def flip(content: bytearray) -> bytearray:
+            at = content.index(PROGRESS) + len(PROGRESS)
+            flipped = (content[at] ^ bit for bit in (1, 2, 4, 8))
+            content[at] = max(digit for digit in flipped if digit <= ord("9"))
             return content
 
         self._damage(name, flip)

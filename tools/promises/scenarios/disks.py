@@ -49,6 +49,12 @@ DISKS = [
     _damaged("torn", "tear"),
     _damaged("rotten", "rot"),
     Scenario(
+        "auditor-misremembers",
+        "pass",
+        {"duration": 16, "pass.max_pause": "15s"},
+        steps("4 kill auditor-1; 0 misremember auditor-1; 0 start auditor-1"),
+    ),
+    Scenario(
         "disks-old",
         "pass",
         {"duration": 75, "load.rate": 500},
