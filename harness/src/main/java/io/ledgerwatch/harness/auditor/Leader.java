@@ -30,6 +30,12 @@ final class Leader {
   /** How long load waits for the last worker nodes once it could start without them. */
   private static final long STRAGGLER_MILLIS = 10_000;
 
+  /**
+   * How long a new leader holds its backlog. By then its rivals have heard it and stepped down, and
+   * it knows who is up. Otherwise each of them reads all of it alone, at the load's expense.
+   */
+  private static final Duration SETTLING_IN = Beat.PERIOD.multipliedBy(3);
+
   private final Scope scope;
   private final Parts parts;
   private final FactKeeper keeper;
@@ -45,6 +51,7 @@ final class Leader {
   private @Nullable Opening opening;
   private @Nullable Audit audit;
   private @Nullable Closing closing;
+  private boolean settledIn;
   private boolean running;
   private long headway;
 
@@ -63,6 +70,7 @@ final class Leader {
     prober = new Prober(scope, parts);
     reviews = new Reviews(scope, parts);
     viewer = new Viewer(parts, workers, log);
+    scope.schedule(SETTLING_IN, () -> settledIn = true);
     boolean wide = parts.store().partitions().size() > WIDE_PARTITIONS;
     scope.every(wide ? WINDOW.multipliedBy(2) : WINDOW, this::mark);
     scope.every(wide ? ROUND.multipliedBy(2) : ROUND, this::round);
@@ -101,7 +109,7 @@ final class Leader {
     } else {
       start(millis, stalled);
     }
-    current.advance();
+    advance(current);
   }
 
   Beat beat(Claim claim) {
@@ -140,9 +148,15 @@ final class Leader {
             } else {
               closing.mark(audit, version, last);
             }
-            audit.advance();
+            advance(audit);
           }
         });
+  }
+
+  private void advance(Audit current) {
+    if (settledIn) {
+      current.advance();
+    }
   }
 
   private void round() {
@@ -159,7 +173,7 @@ final class Leader {
     if (closing == null) {
       log.round(false);
     }
-    if (facts.phase() == Phase.LOAD && !parts.searches().owing()) {
+    if (settledIn && facts.phase() == Phase.LOAD && !parts.searches().owing()) {
       prober.probe(parts.pin().version(), audit.firstWindowEnd());
     }
   }
