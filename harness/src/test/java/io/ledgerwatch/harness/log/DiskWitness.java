@@ -18,8 +18,12 @@ public final class DiskWitness {
     this.outcomes = outcomes;
   }
 
-  /** Takes the bytes that were written at an offset of a segment. They may end in a torn frame. */
-  public void written(byte[] bytes, int offset) {
+  /**
+   * Takes the bytes that were written at an offset of a segment. They may end in a torn frame.
+   *
+   * @param refused whether the node was told that the write failed, even if every byte arrived
+   */
+  public void written(byte[] bytes, int offset, boolean refused) {
     In in = new In(bytes);
     for (boolean first = offset == 0; in.remaining() > Long.BYTES; first = false) {
       int length = (int) (in.fixed() >>> 32);
@@ -29,7 +33,7 @@ public final class DiskWitness {
       In body = new In(bytes, in.skip(length), length);
       // The first frame of a segment repeats what earlier ones hold.
       if (!first) {
-        Entry.readAll(body, this::take);
+        Entry.readAll(body, entry -> take(entry, refused));
       }
     }
   }
@@ -48,10 +52,10 @@ public final class DiskWitness {
         && streams.get(stream).open().stream().noneMatch(open -> open.sequence() == sequence);
   }
 
-  private void take(Entry entry) {
+  private void take(Entry entry, boolean refused) {
     begunLate |= !begun && !(entry instanceof Entry.Blank);
     if (entry instanceof Entry.Blank mark) {
-      begun |= !mark.blank();
+      begun |= !mark.blank() && !refused;
     } else if (entry instanceof Entry.Closure closure) {
       closure.settlements().forEach(outcomes);
     } else if (entry instanceof Entry.Piece piece) {

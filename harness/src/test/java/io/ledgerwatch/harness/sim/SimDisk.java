@@ -37,6 +37,10 @@ public final class SimDisk implements Disk {
     full = isFull;
   }
 
+  public boolean isFull() {
+    return full;
+  }
+
   public Map<Long, byte[]> backup() {
     return Map.copyOf(segments);
   }

@@ -52,7 +52,7 @@ final class Truth implements SimStore.Witness {
   void watch(SimDisk disk) {
     DiskWitness witness = new DiskWitness(this::logged);
     disks.add(witness);
-    disk.watch(witness::written);
+    disk.watch((bytes, offset) -> witness.written(bytes, offset, disk.isFull()));
   }
 
   boolean everyDiskHasBegun() {
