@@ -46,6 +46,15 @@ For the same reason a node that takes over while cut off claims term 0, so that 
   budget and pausing a healthy run. Search pins last 15 s and are renewed; the audit's own pin stands behind them.
 - **A close that never stalls.** A damaged copy fails every snapshot, each failure is a search, and each search looked like headway. With the log
   down as well, the run would never have ended. No window is cut after the last marker, and the close has a limit in all.
+- **Three leaders at once, each reading everything.** Killing the leader at the full load on 8 cores made transfers wait up to a second,
+  though none passes through it. The guesses were a cold catch-up, and log reads that block the log nodes. The logs showed two or three
+  nodes taking over within 0.35 s, one of them a worker. Ranks are 0.12 s apart, but a leader's first beat left only after it had begun
+  the backlog, on code that had never run there. Each knew no other auditor yet, so each read all unverified windows itself, on cores that
+  had under one to spare. In nine runs the longest wait was 172 to 1,130 ms in the eight with rivals, and 72 ms in the one without. A new leader now
+  reads nothing for three beats. In eight runs after that, one node took over each time, and the longest wait was 86 to 148 ms. The machine
+  was shared, so the runs alternated. The price is 0.6 s more to name a fault that coincides with the change.
+- **The older clock won.** Two leaders' clocks were compared by load and then by age. In the first tick of load neither has any, so a rival
+  that was still opening could erase the start time, and the plan's faults, which count from it, never came. A started clock now always wins.
 - **A failed check that only its leader knew of.** "The next leader reads the same windows" holds for damage that lasts, and not for a
   read that was wrong once. If the leader died, or was deposed before its search ended, the next one passed the run. Now the failure is a
   fact from the moment it is seen. It is not a doubt, which would stop the load and with it the chance to see the fault again. Differences

@@ -56,12 +56,44 @@ commit, bit rot gave a false second entry in 4 of 100 seeds, and in none of 600 
 call any wrong amount unproven if the primary differed before it. It would also hide a lost update after a torn leg, where history
 shows every value that could have been read.
 
+## Copies that come back, and entries taken back
+
+A copy that is wrong just as the others are fails no check when it returns. So a lost commit that was searched while the follower was
+cut off listed three copies for good. A campaign met this once in 600 runs; a plan that cuts the follower off for 7 s around the strike
+showed it at the first try.
+
+| option | why not, or why |
+|---|---|
+| Wait for every copy before naming | One dead copy would delay every name. Only reasoned about. |
+| Search the suspicion again at the close | This was the first idea. Suspicions live in one leader's memory, and the second search needs the log and the first three copies again. With copies that are never up together, no search ever sees all. Only reasoned about. |
+| Add the missing copy to the saved exhibit | Built. Every node that holds a finding holds its evidence, so what is owed follows from the facts, and any leader can do it. |
+
+The same review lets a new leader file the exhibits of the one before. That was needed for taking entries back. Facts only accumulate,
+so nothing can be deleted from them: a stale node would bring it back. An entry now carries the ids of former entries that it has
+taken in, and every merge drops those. A separate list of withdrawn ids was rejected, because two leaders could withdraw each other's
+only finding, and a fail would vanish. An id is recorded only for a knock-on effect, never for a repeat: a real lost update that was
+once counted under a false one must come out again when the false one goes.
+
+Two more holes showed in reading the code, and each has a model test:
+
+- A transfer that read a late leg looks like a lost update on all four copies, "proven first", until the primary's earlier window is
+  checked. If the primary dies before that, the name is wrong for good. A wrong amount is now traced through its accounts' last changes
+  before it is handed over.
+- A search that lost a suspect copy half way, but found some other fault, counted as done. It now waits for that copy and runs again.
+
+## A refusal that is applied after trimming
+
+This looked like a lost record, and so was inconclusive. The obstacle had seemed to be that a leader who is out of date sees the same.
+It does not: for that leader the window is below a trimmed commit, so the stream is not complete. The cursor at which a stream's
+records begin already said the rest: how many transfers went, all with outcomes, and the newest commit among them. The evidence holds
+that statement and the judge draws the conclusion, so no record is made up. Keeping aborts for longer was the other way; it only
+moves the limit, and half of all records are aborts.
+
 ## What is still weak
 
 - Kinds are shapes, so two bugs with one shape on the same copies are one entry. So are two copies that skip the same commit.
-- A knock-on effect joins its cause only if one leader has filed both, or the cause is the entry's first fault. An entry that was handed
-  over before its cause was found is not taken back.
+- A deposed leader whose search ends after the verdict can still add an entry that nobody reviews.
 - A wrong read whose rows were lost with their auditor is inconclusive. Two differing tallies would convict the store, but they would
   show an engineer nothing, so they are not taken as evidence.
-- A refused transfer that is applied only after its record was trimmed looks like a lost record. It is inconclusive, and never a pass:
-  a leader that is out of date would see the same.
+- A refused transfer that is applied after its whole stream has ended and been dropped still looks like a lost record. It is
+  inconclusive, and never a pass.

@@ -37,6 +37,8 @@ public interface Ledger {
    * Part of one stream.
    *
    * @param complete as in {@link StreamTally}
+   * @param trimmedBelow the transfers with lower sequence numbers got their outcomes and were
+   *     dropped. If the excerpt is complete, none of them committed in the window
    */
-  record Excerpt(long stream, boolean complete, List<Transfer> transfers) {}
+  record Excerpt(long stream, boolean complete, long trimmedBelow, List<Transfer> transfers) {}
 }

@@ -49,8 +49,13 @@ public record Evidence(int format, Finding reported, Setting setting, List<Exhib
         throw new UnreadableEvidenceException(
             "its evidence has format " + format + ", and this Ledgerwatch reads format " + FORMAT);
       }
+      // These three lists are optional in this format. All other fields are required.
+      for (JsonNode exhibit : tree.path("exhibits")) {
+        if (exhibit instanceof ObjectNode fields && fields.has("logged")) {
+          fields.withArrayProperty("trimmed");
+        }
+      }
       if (tree.path("reported") instanceof ObjectNode reported) {
-        // These two are optional in this format, and all other fields are required.
         reported.withArrayProperty("unexamined");
         reported.withArrayProperty("joined");
       }

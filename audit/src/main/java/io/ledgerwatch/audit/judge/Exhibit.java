@@ -19,8 +19,20 @@ public sealed interface Exhibit {
    * One version on every copy within reach.
    *
    * @param logged the log's records of the transfers that committed here, or whose receipts show
+   * @param trimmed what the log still says of the receipts whose records it has dropped
    */
-  record Commit(long version, List<CommitView> copies, List<Transfer> logged) implements Exhibit {}
+  record Commit(long version, List<CommitView> copies, List<Transfer> logged, List<Trimmed> trimmed)
+      implements Exhibit {}
+
+  /**
+   * The log's word that every transfer of a stream below a sequence number got its outcome, and
+   * that none of them committed at the exhibit's version.
+   */
+  record Trimmed(long stream, long below) {
+    public boolean covers(Shown shown) {
+      return shown.stream() == stream && shown.receipt().sequence() < below;
+    }
+  }
 
   /**
    * What one copy says of a version.

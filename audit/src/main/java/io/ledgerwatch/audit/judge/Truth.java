@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +34,7 @@ final class Truth {
     // A settled outcome was itself read from one copy, so it cannot decide between copies.
     boolean unanimous = sides.stream().map(Side::receipts).distinct().count() == 1;
     this.logged =
-        exhibit.logged().stream()
+        Stream.concat(exhibit.logged().stream(), refusals(exhibit))
             .filter(transfer -> unanimous || !transfer.settled())
             .sorted(Comparator.comparing(Transfer::settled))
             .toList();
@@ -103,6 +104,25 @@ final class Truth {
 
   @Nullable Transfer recordOf(Shown shown) {
     return logged.stream().filter(shown::isOf).findFirst().orElse(null);
+  }
+
+  /**
+   * The transfers that show here after the log verified and dropped them. One that had committed
+   * would be in its slot already, or be followed there by a later one. So these were aborted.
+   */
+  private Stream<Transfer> refusals(Exhibit.Commit exhibit) {
+    return sides.stream()
+        .flatMap(side -> side.receipts().stream())
+        .distinct()
+        .filter(shown -> exhibit.trimmed().stream().anyMatch(trimmed -> trimmed.covers(shown)))
+        .filter(shown -> exhibit.logged().stream().noneMatch(shown::isOf))
+        .filter(shown -> sides.stream().allMatch(side -> isNew(side, shown)))
+        .map(shown -> shown.as(Outcome.ABORTED, 0));
+  }
+
+  private boolean isNew(Side side, Shown shown) {
+    Receipt replaced = Text.receipt(shown.slot(), side.was(shown.slot()));
+    return shown.objection(version, replaced, null, intents).isEmpty();
   }
 
   private void addUnlogged() {

@@ -42,7 +42,8 @@ final class Examiner {
     Map<String, List<Listed>> listed =
         reach.ask(copy -> Futures.each(versions, v -> list(copy, v)));
     List<Transfer> log = new ArrayList<>(lead.transfers());
-    log.addAll(log(versions, listed));
+    List<Ledger.Excerpt> excerpts = log(versions, listed);
+    log.addAll(Excerpts.transfers(excerpts));
     List<Matter> matters = new ArrayList<>();
     for (int i = 0; i < versions.size(); i++) {
       Matter matter = new Matter(versions.get(i), lead.keys());
@@ -72,7 +73,9 @@ final class Examiner {
                   later.getOrDefault(copy, List.of())));
         }
       }
-      exhibits.add(new Exhibit.Commit(matter.version, views, List.copyOf(matter.logged)));
+      exhibits.add(
+          new Exhibit.Commit(
+              matter.version, views, List.copyOf(matter.logged), matter.trimmed(excerpts)));
     }
     return exhibits;
   }
@@ -104,7 +107,7 @@ final class Examiner {
     return new Listed(false, List.of(), receipts);
   }
 
-  private List<Transfer> log(List<Long> versions, Map<String, List<Listed>> listed) {
+  private List<Ledger.Excerpt> log(List<Long> versions, Map<String, List<Listed>> listed) {
     long after = versions.get(0) - 1;
     long through = versions.get(versions.size() - 1);
     Map<Long, Set<Long>> wanted = new HashMap<>();
@@ -121,9 +124,7 @@ final class Examiner {
           .filter(stream -> stream.getValue().committed().count() > 0)
           .forEach(stream -> wanted.putIfAbsent(stream.getKey(), Set.of()));
     }
-    List<Ledger.Excerpt> excerpts =
-        Futures.await(Excerpts.read(sources.ledger(), after, through, wanted));
-    return Excerpts.transfers(excerpts);
+    return Futures.await(Excerpts.read(sources.ledger(), after, through, wanted));
   }
 
   /** Reads the accounts of transfers that show here, where the log says that they committed. */
@@ -185,6 +186,12 @@ final class Examiner {
           addAccounts(transfer.from(), transfer.to());
         }
       }
+    }
+
+    List<Exhibit.Trimmed> trimmed(List<Ledger.Excerpt> excerpts) {
+      return Excerpts.trimmed(excerpts).stream()
+          .filter(trimmed -> receipts.stream().anyMatch(trimmed::covers))
+          .toList();
     }
 
     private void addAccounts(long from, long to) {

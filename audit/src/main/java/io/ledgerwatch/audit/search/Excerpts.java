@@ -4,6 +4,7 @@ import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.audit.Ledger;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.judge.Exhibit;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -49,6 +50,14 @@ final class Excerpts {
                   .sorted(Comparator.comparingLong(Transfer::version))
                   .toList();
             });
+  }
+
+  /** The dropped transfers that are known not to have committed in the excerpts' window. */
+  static List<Exhibit.Trimmed> trimmed(List<Ledger.Excerpt> excerpts) {
+    return excerpts.stream()
+        .filter(Ledger.Excerpt::complete)
+        .map(excerpt -> new Exhibit.Trimmed(excerpt.stream(), excerpt.trimmedBelow()))
+        .toList();
   }
 
   static List<Transfer> transfers(List<Ledger.Excerpt> excerpts) {

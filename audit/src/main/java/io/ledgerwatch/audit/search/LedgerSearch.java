@@ -15,6 +15,7 @@ import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Suspicion;
 import io.ledgerwatch.audit.Tally;
 import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.audit.judge.Shown;
 import io.ledgerwatch.audit.search.Bisector.Sounding;
 import io.ledgerwatch.audit.search.Bisector.Span;
@@ -114,10 +115,10 @@ final class LedgerSearch {
       }
     }
     Set<Long> complete = new HashSet<>(unlisted);
-    complete.addAll(
-        index(
-            Futures.await(Excerpts.read(sources.ledger(), leaf.low(), leaf.high(), wanted)),
-            records));
+    List<Ledger.Excerpt> asked =
+        Futures.await(Excerpts.read(sources.ledger(), leaf.low(), leaf.high(), wanted));
+    complete.addAll(index(asked, records));
+    List<Exhibit.Trimmed> trimmed = Excerpts.trimmed(asked);
 
     Set<Long> odd = new TreeSet<>();
     Map<Id, Transfer> unseen = new HashMap<>(records);
@@ -128,6 +129,9 @@ final class LedgerSearch {
       } else if (record != null && record.outcome() == Outcome.COMMITTED) {
         unseen.remove(one.id());
       } else if (complete.contains(one.id().stream())) {
+        if (trimmed.stream().anyMatch(dropped -> dropped.covers(one.shown()))) {
+          odd.add(one.version());
+        }
         lost =
             "The log has no outcome for transfer %s-%d, which committed at version %d."
                 .formatted(Streams.name(one.id().stream()), one.id().sequence(), one.version());

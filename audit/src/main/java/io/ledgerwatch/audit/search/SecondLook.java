@@ -48,7 +48,7 @@ final class SecondLook {
     List<String> copies = views.stream().map(CommitView::copy).toList();
     List<Transfer> logged =
         Stream.concat(old.logged().stream(), fresh.logged().stream()).distinct().toList();
-    Exhibit.Commit wider = new Exhibit.Commit(old.version(), views, logged);
+    Exhibit.Commit wider = new Exhibit.Commit(old.version(), views, logged, old.trimmed());
     if (isWider(copies, old.copies().stream().map(CommitView::copy).toList())) {
       tracer.trace(wider, judge(wider, copies));
     }

@@ -45,7 +45,7 @@ class ReplayTest {
                     new Exhibit.CommitView(
                         v.copy(), true, healthy.history(), healthy.reads(), List.of()))
             .toList();
-    Exhibit mended = new Exhibit.Commit(commit.version(), views, commit.logged());
+    Exhibit mended = new Exhibit.Commit(commit.version(), views, commit.logged(), List.of());
     String json = new Evidence(1, torn.reported(), torn.setting(), List.of(mended)).toJson();
     assertThat(Replay.of(zip(json)).findings()).isEmpty();
   }

@@ -242,6 +242,42 @@ class BlameTest {
   }
 
   @Test
+  void aRefusedTransferThatIsAppliedAfterItsRecordWasTrimmedIsAViolation() {
+    runs()
+        .forEach(
+            run -> {
+              ModelLoad.Attempt refused = run.load.draw();
+              run.load.log(refused, Outcome.ABORTED, 0);
+              run.windows(2);
+              run.load.ledger.trim();
+              long version = run.load.apply(run.load.prepare(refused).writes());
+              run.windows(2);
+              assertThat(run.only(COPIES, version).kind()).isEqualTo(Kind.ABORTED_COMMIT.label());
+            });
+  }
+
+  @Test
+  void aTrimmedCommitThatIsAppliedAgainIsARepeat() {
+    ModelRun run = new ModelRun(4);
+    ModelLoad.Attempt twice = run.load.draw();
+    run.load.commit(twice);
+    run.windows(2);
+    run.load.ledger.trim();
+    long version = run.load.apply(run.load.prepare(twice).writes());
+    run.windows(2);
+    assertThat(run.only(COPIES, version).kind()).isEqualTo(Kind.REPEATED_COMMIT.label());
+  }
+
+  @Test
+  void aLeaderThatIsBehindTheTrimmingAccusesNobody() {
+    ModelRun run = new ModelRun(4);
+    run.load.transfers(COMMITS);
+    run.load.ledger.trim();
+    run.windows(2);
+    assertThat(run.audit.findings).isEmpty();
+  }
+
+  @Test
   void aLogOutOfReachContradictsNothing() {
     ModelRun run = new ModelRun(0);
     run.load.ledger.inReach = false;

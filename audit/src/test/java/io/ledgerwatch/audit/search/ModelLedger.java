@@ -22,6 +22,8 @@ final class ModelLedger implements Ledger {
   final Map<Long, List<Transfer>> streams = new HashMap<>();
   boolean inReach = true;
   private final long hashKey;
+  private final Map<Long, Long> trimmedBelow = new HashMap<>();
+  private long trimmedThrough;
 
   ModelLedger(Bank bank) {
     hashKey = Hash.key(bank.seed());
@@ -29,6 +31,17 @@ final class ModelLedger implements Ledger {
 
   void add(Transfer transfer) {
     streams.computeIfAbsent(transfer.stream(), stream -> new ArrayList<>()).add(transfer);
+  }
+
+  /** Drops every record, as the log does with those that were verified. */
+  void trim() {
+    for (List<Transfer> transfers : streams.values()) {
+      for (Transfer one : transfers) {
+        trimmedBelow.merge(one.stream(), one.sequence() + 1, Math::max);
+        trimmedThrough = Math.max(trimmedThrough, one.version());
+      }
+      transfers.clear();
+    }
   }
 
   @Override
@@ -58,7 +71,12 @@ final class ModelLedger implements Ledger {
                     .filter(
                         one -> committedIn(one, after, through) || wanted.contains(one.sequence()))
                     .toList();
-            excerpts.add(new Excerpt(stream, true, transfers));
+            excerpts.add(
+                new Excerpt(
+                    stream,
+                    after >= trimmedThrough,
+                    trimmedBelow.getOrDefault(stream, 0L),
+                    transfers));
           }
         });
     return completedFuture(excerpts);

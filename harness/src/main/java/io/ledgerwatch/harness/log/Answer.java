@@ -118,7 +118,7 @@ record Answer<T>(boolean vouches, List<Part<T>> parts) {
           Ledger.Excerpt part =
               view.excerpt(after, through, wanted.getOrDefault(view.stream(), Set.of()));
           out.unsigned(view.stream()).unsigned(view.length()).flag(part.complete());
-          Codec.writeTransfers(out, part.transfers());
+          Codec.writeTransfers(out.unsigned(part.trimmedBelow()), part.transfers());
         });
   }
 
@@ -126,7 +126,8 @@ record Answer<T>(boolean vouches, List<Part<T>> parts) {
     long stream = in.unsigned();
     long length = in.unsigned();
     boolean complete = in.flag();
-    Ledger.Excerpt excerpt = new Ledger.Excerpt(stream, complete, Codec.transfers(in));
+    Ledger.Excerpt excerpt =
+        new Ledger.Excerpt(stream, complete, in.unsigned(), Codec.transfers(in));
     return new Part<>(stream, length, complete ? 1 : 0, excerpt);
   }
 }

@@ -122,7 +122,8 @@ final class StreamView {
     read.open().forEach(open -> filter.accept(settlements.getOrDefault(open.sequence(), open)));
     found.sort(Comparator.comparingLong(Transfer::sequence));
     boolean untrimmed = after >= read.newestUnseen() || after >= through;
-    return new Ledger.Excerpt(stream(), untrimmed && knowsThrough(through), found);
+    return new Ledger.Excerpt(
+        stream(), untrimmed && knowsThrough(through), records.base().nextSequence(), found);
   }
 
   /** The logged outcomes that contradict a settlement made without them. */

@@ -39,6 +39,7 @@ class WritingTest {
             new Ledger.Excerpt(
                 writer.stream(),
                 true,
+                0,
                 List.of(
                     rig.store.get(9),
                     Rig.as(refused, Outcome.ABORTED, 0, false),
@@ -132,6 +133,24 @@ class WritingTest {
     StreamWriter second = rig.open();
     assertThat(second.stream()).isNotEqualTo(first);
     rig.commit(second, 1);
+  }
+
+  @Test
+  void anExcerptSaysHowFarItWasTrimmedAndIsNotCompleteBelowThat() {
+    StreamWriter writer = rig.open();
+    Transfer refused = rig.draw(writer);
+    writer.outcome(refused.sequence(), Outcome.ABORTED, 0);
+    for (int round = 0; round < 10; round++) {
+      rig.commit(writer, 2);
+      rig.keeper.trim(rig.store.size());
+      rig.tend(0.5);
+    }
+    Map<Long, long[]> wanted = Map.of(writer.stream(), new long[] {refused.sequence()});
+    Ledger.Excerpt recent = rig.await(rig.keeper.excerpts(19, 20, wanted)).get(0);
+    assertThat(recent.complete()).isTrue();
+    assertThat(recent.transfers()).containsExactly(rig.store.get(19));
+    assertThat(recent.trimmedBelow()).isBetween(refused.sequence() + 1, 19L);
+    assertThat(rig.await(rig.keeper.excerpts(0, 20, wanted)).get(0).complete()).isFalse();
   }
 
   @Test
