@@ -33,9 +33,33 @@ each account is linear, so the model keeps it up to date with two multiplication
 Wiping one node of three proves little, since either peer has everything. The scenarios pause one peer so that it lags,
 wipe the second, pause the third, and wake the first. The two that can talk then both lack acknowledged data, and must wait.
 
+## Chains
+
+A chained write changes nothing in the model: in version order, each commit must have replaced exactly what it expected.
+That was already checked for balances, and is now checked for receipts too. The recorder marks chained writes, so that a
+hot scenario in which no chain committed does not count as tried. On 8 accounts, 98% of the transfers sent or more were chained.
+That bank holds 163 units, so chains meet overdrafts and a balance often returns to an earlier value, which is where a test by
+value differs from a test by stamp.
+
+## Hitting the opening and the closing
+
+| option | result |
+|---|---|
+| A fault at a fixed time | Reasoned only. Start-up took from a few seconds to over 20, and `report.json` is a second behind, while a closing can be shorter than that. |
+| Pause one copy, wait until the report shows the phase, then strike | Chosen. The phase cannot end without that copy. |
+
+## A disk that fills
+
+| option | result |
+|---|---|
+| A limit on file size for the process | Reasoned only. It gives another error than a full disk does, and small new files still succeed. |
+| A loop device | Reasoned only. It needs root. |
+| A tmpfs in a user namespace, mounted before the run | The launcher rightly refuses a folder that already has `data/`. |
+| The same, with the node stopped, moved onto it and started again | Chosen. The recorder's hard links go on that tmpfs too, and are copied out at the end. |
+
 ## What it found
 
-All on a 32-core machine with a load average of 120 to 223.
+All on a 32-core machine with a load average of 48 to 262.
 
 - 24 fixed scenarios and 24 drawn ones held every promise at the first try. Seven planted bugs were named in 1.0 to 7.3 s;
   the slowest had 6 s of `audit_delay`.
@@ -44,9 +68,24 @@ All on a 32-core machine with a load average of 120 to 223.
 - Wiping each log disk in turn, 8 s apart, passed rightly, but with `keep_log = true` `history` lacked 5,233 of the 29,285
   transfers that were sent. A wiped node took back only what was not yet verified. The drawn schedules could not find
   this, because they lose only one log disk in a run.
+- In 2 of 30 runs, four at a time on 8 cores, the report never learned that load had started. In the one whose plan had a
+  fault, it never came; the other passed. Three auditors had led at once at the end of the opening, and a clock that had not
+  started replaced one that had. Only `tried` noticed, and only in one of the two, so `verdict` now checks it in every run.
+- A copy that was away while a lost or a wrongly refused commit was searched was left out of the finding, though it came back
+  before the end. Both scenarios failed before the auditors learned to look again, and held afterwards.
+- A bit flipped in the middle of each node's main file did no harm. But the commit and storage nodes logged the damage and the
+  auditor did not: its facts had no checksum. A flip aimed at its progress turned version 3,858 into 7,858. Every copy was then
+  called verified through versions that nobody had read, and a clean store ended inconclusive.
+- With lost replies on a hot bank, most attempts abort: 37,476 of 447,880 committed on 8 accounts, and 77,485 of 641,349 on 100.
+  No answer was wrong. In a run on each bank without lost replies, 59% and 76% committed.
 
 ## Mistakes
 
 - The driver pauses the launcher while it reads `balances`, so that the store is still there. One scenario left it to the
   launcher to resume a copy at that very time, and load paused for 32 s. The `tried` column showed it. That fault now comes from outside.
 - The docs did not give the receipt's text or how a stream's number is packed into its slot's key. Both were read off a recording.
+- The first check of chains demanded the value of the *latest* earlier write to the row, and failed nearly every run. The contract
+  says *an* earlier write: a batch may hold a plain rival between two links. The check now says what the contract does.
+- Two commit disks were full for the last 10 s of a run and nothing happened, because the Raft log sets room aside ahead of
+  its writes. `tried` showed it. The scenario now lasts until both nodes have said that no space is left.
+- One scenario paused the launcher before the bug was due, and the bug never struck. It now waits for the strike first.
