@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
 record Pulse(boolean admitted, boolean leads, @Nullable Standing orphaned) {
   static final Method METHOD = new Method("raft.pulse");
   static final Pulse NONE = new Pulse(false, false, null);
-  static final Duration PATIENCE = Duration.ofMillis(400);
+  static final Duration TIMEOUT = Duration.ofMillis(400);
 
   static CompletableFuture<Pulse> of(Network network, String peer) {
-    return network.call(peer, METHOD, new Out(0), PATIENCE).thenApply(in -> in.json(Pulse.class));
+    return network.call(peer, METHOD, new Out(0), TIMEOUT).thenApply(in -> in.json(Pulse.class));
   }
 }

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
-import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
@@ -147,17 +146,14 @@ public final class Server<M extends StateMachine> {
 
   /** Returns once the entries are synced. After a failed write Ratis may never say either way. */
   AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws IOException {
+    leaderHeardAtNanos = System.nanoTime();
     CompletableFuture<AppendEntriesReplyProto> reply =
         ((RaftServerAsynchronousProtocol) division).appendEntriesAsync(request);
     appending = reply;
     if (abandoned) {
       reply.cancel(false);
     }
-    AppendEntriesReplyProto answer = reply.join();
-    if (answer.getResult() != AppendResult.NOT_LEADER) {
-      leaderHeardAtNanos = System.nanoTime();
-    }
-    return answer;
+    return reply.join();
   }
 
   /** Takes no lock. */

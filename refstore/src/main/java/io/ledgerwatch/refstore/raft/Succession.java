@@ -1,6 +1,7 @@
 package io.ledgerwatch.refstore.raft;
 
 import io.ledgerwatch.refstore.raft.Admission.Standing;
+import io.ledgerwatch.wire.CallException;
 import io.ledgerwatch.wire.Network;
 import java.io.IOException;
 import java.time.Duration;
@@ -11,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Starts an election sooner than Ratis, which takes up to two of its random timeouts to miss a
  * leader. A follower that hears nothing for a moment asks the leader whether it still leads. Once
- * both followers have had no for an answer, or none, the one with the better log stands.
+ * both followers have had no for an answer, or none within their {@link Patience}, the one with the
+ * better log stands.
  *
  * <p>Raft is safe whenever a member stands, so a mistake here costs only an election. In every case
  * that this does not cover, Ratis's own timer still runs.
@@ -21,6 +23,7 @@ final class Succession {
 
   private final Network network;
   private final List<String> peers;
+  private final Patience patience = new Patience();
   private volatile @Nullable Standing orphaned;
   private @Nullable Silence silence;
 
@@ -41,7 +44,11 @@ final class Succession {
   void watch(Server<?> server) throws IOException {
     String leader = server.followed();
     long heardAt = server.leaderHeardAtNanos();
-    if (leader == null || System.nanoTime() - heardAt < QUIET_NANOS) {
+    long now = System.nanoTime();
+    if (leader != null) {
+      patience.heard(leader, heardAt);
+    }
+    if (leader == null || now - heardAt < QUIET_NANOS) {
       forget();
       return;
     }
@@ -50,7 +57,11 @@ final class Succession {
       silence = new Silence(heardAt, new Question(leader), new Question(fellow));
     }
     Pulse ofLeader = silence.leader.repeat();
-    Standing own = ofLeader == null || ofLeader.leads() ? null : server.standing();
+    if (ofLeader != null && ofLeader.leads()) {
+      patience.heard(leader, silence.leader.answeredAtNanos);
+    }
+    boolean lost = (ofLeader != null && !ofLeader.leads()) || patience.isOver(now);
+    Standing own = lost ? server.standing() : null;
     orphaned = own;
     if (own != null) {
       Pulse ofFellow = silence.fellow.repeat();
@@ -80,18 +91,25 @@ final class Succession {
     private final String peer;
     private @Nullable CompletableFuture<Pulse> open;
     private @Nullable Pulse answer;
+    private long answeredAtNanos;
 
     Question(String peer) {
       this.peer = peer;
     }
 
-    /** Asks again unless a call is open, and gives the latest answer; null before the first. */
+    /** Asks again unless a call is open, and gives the answer to the last one, if there was any. */
     @Nullable Pulse repeat() {
       if (open == null || open.isDone()) {
-        answer = open == null ? null : open.join();
-        open = Pulse.of(network, peer).exceptionally(failure -> Pulse.NONE);
+        answer = open == null ? null : open.exceptionally(Succession::implied).join();
+        answeredAtNanos = System.nanoTime();
+        open = Pulse.of(network, peer);
       }
       return answer;
     }
+  }
+
+  /** A refused connection is a no. A timeout says nothing. */
+  private static @Nullable Pulse implied(Throwable failure) {
+    return CallException.of(failure).kind() == CallException.Kind.NOT_DELIVERED ? Pulse.NONE : null;
   }
 }

@@ -142,7 +142,7 @@ final class Witnesses {
       return !bounded(Pulse.of(network, peer)).join().admitted();
     } catch (CompletionException e) {
       return CallException.of(e).kind() == CallException.Kind.NOT_DELIVERED
-          && System.nanoTime() - askedAt < Pulse.PATIENCE.toNanos();
+          && System.nanoTime() - askedAt < Pulse.TIMEOUT.toNanos();
     }
   }
 
