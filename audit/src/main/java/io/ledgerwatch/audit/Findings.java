@@ -20,9 +20,9 @@ public final class Findings {
   /** The earliest first, then the better informed. The last keys only make the order total. */
   public static final Comparator<Finding> ORDER =
       Comparator.comparingLong(Finding::badAt)
+          .thenComparingInt(finding -> finding.unexamined().size())
           .thenComparing(finding -> finding.firstBadCommit() == null)
           .thenComparing(finding -> !finding.firstProven())
-          .thenComparingInt(finding -> finding.unexamined().size())
           .thenComparingInt(finding -> -finding.copies().size())
           .thenComparing(Finding::id)
           .thenComparing(finding -> finding.copies().toString())

@@ -142,16 +142,24 @@ public final class Casebook {
       return ruling;
     }
     Exhibit narrow = entry.exhibits().get(0);
+    List<Finding> former =
+        filed.values().stream()
+            .flatMap(List::stream)
+            .filter(one -> one.exhibit().equals(narrow))
+            .map(Filed::finding)
+            .toList();
     filed.values().forEach(known -> known.removeIf(one -> one.exhibit().equals(narrow)));
     Finding old = entry.finding();
     Origin origin = Origin.of(old, Stream.concat(old.steps().stream(), Stream.of(step)).toList());
-    boolean overturned =
-        ruling.faults().stream().allMatch(one -> Collections.disjoint(one.copies(), old.copies()));
+    List<String> ids = ruling.faults().stream().map(Casebook::id).toList();
     for (Fault fault : ruling.faults()) {
       Finding now = finding(fault, wider, origin);
+      for (Finding gone : former) {
+        now = ids.contains(gone.id()) ? now : replacing(now, gone);
+      }
       revise(
           filed.computeIfAbsent(subject(wider, fault), none -> new ArrayList<>()),
-          new Filed(overturned ? Findings.takeBack(now, old, 1) : now, wider));
+          new Filed(now, wider));
     }
     return ruling;
   }
@@ -171,19 +179,32 @@ public final class Casebook {
    * A second look that saw more, or earlier, replaces the first, and keeps its times. A fault of
    * other copies is no second look: both stay, since either may be what explains a later one.
    */
-  private static void revise(List<Filed> known, Filed next) {
+  private void revise(List<Filed> known, Filed next) {
     for (int i = 0; i < known.size(); i++) {
       Finding old = known.get(i).finding();
       Finding now = next.finding();
       if (!Collections.disjoint(old.copies(), now.copies())
           && (Findings.repeats(old, now) || Findings.follows(old, now))) {
         if (Findings.ORDER.compare(now, old) < 0) {
-          known.set(i, new Filed(Findings.absorb(now, old, 1), next.exhibit()));
+          known.set(i, new Filed(replacing(now, old), next.exhibit()));
+        } else if (wasAnotherEntry(now, old)) {
+          known.set(i, new Filed(replacing(old, now), known.get(i).exhibit()));
         }
         return;
       }
     }
     known.add(next);
+  }
+
+  /** One look at a fault in place of another, which may have been an entry under another id. */
+  private Finding replacing(Finding kept, Finding dropped) {
+    return wasAnotherEntry(dropped, kept)
+        ? Findings.takeBack(kept, dropped, 1)
+        : Findings.absorb(kept, dropped, 1);
+  }
+
+  private boolean wasAnotherEntry(Finding dropped, Finding kept) {
+    return published.contains(dropped.id()) && !dropped.id().equals(kept.id());
   }
 
   private void join(List<Group> groups, Filed next) {
@@ -239,9 +260,8 @@ public final class Casebook {
           " Ledgerwatch builds the follower from the store's change stream, so this is about the"
               + " stream as delivered.";
     }
-    String id = fault.kind().label() + "-" + fault.badAt() + "-" + String.join("-", fault.copies());
     return new Finding(
-        id.replaceAll("[^A-Za-z0-9-]", "-"),
+        id(fault),
         fault.kind().label(),
         origin.check(),
         summary,
@@ -258,6 +278,11 @@ public final class Casebook {
         origin.namedAt(),
         unexamined(exhibit),
         List.of());
+  }
+
+  private static String id(Fault fault) {
+    String id = fault.kind().label() + "-" + fault.badAt() + "-" + String.join("-", fault.copies());
+    return id.replaceAll("[^A-Za-z0-9-]", "-");
   }
 
   /** A listing and a dispute are about one copy, and the opening audit waits for all. */

@@ -111,16 +111,18 @@ final class Inquiry {
   }
 
   /** Notes the values that the copies hold for a row, if they cannot all be right. */
-  void remember(long key, Collection<@Nullable String> values) {
+  void remember(Sighting row) {
+    long key = row.key();
+    List<@Nullable String> values = row.values();
     if (new HashSet<>(values).size() > 1
         || !values.stream().allMatch(value -> Text.plausible(sources.bank(), key, value))) {
-      damage.add(key, values);
+      damage.add(key, row.version(), values);
     }
   }
 
-  /** Whether a fault that is known left a row with these values. */
-  boolean knows(long key, Collection<@Nullable String> values) {
-    return !casebook.isEmpty() && damage.contains(key, values);
+  /** Whether a fault that is known left a row with these values, by then. */
+  boolean knows(Sighting row) {
+    return !casebook.isEmpty() && damage.contains(row.key(), row.version(), row.values());
   }
 
   boolean explained() {

@@ -190,7 +190,7 @@ final class RowInspector {
       exhibit = exhibit(row, sums(row.version()));
     }
     if (!inquiry.file(exhibit).faults().isEmpty()) {
-      inquiry.remember(row.key(), row.values());
+      inquiry.remember(row);
     }
   }
 

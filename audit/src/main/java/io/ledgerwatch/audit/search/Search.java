@@ -125,6 +125,7 @@ public final class Search implements Investigator {
         if (exhibit instanceof Exhibit.Row row) {
           damage.add(
               row.key(),
+              row.version(),
               row.copies().stream()
                   .flatMap(view -> view.claims().stream())
                   .map(Exhibit.Claim::value)

@@ -62,7 +62,7 @@ final class Tracer {
   private void drain() {
     while (!waiting.isEmpty() && inquiry.hasTime()) {
       Sighting next = waiting.remove();
-      if ((next.contradictory() || !inquiry.knows(next.key(), next.values()))
+      if ((next.contradictory() || !inquiry.knows(next))
           && traced.add(new Ruling.Doubt(next.key(), next.version()))) {
         inspector.inspect(next);
       }
@@ -122,7 +122,7 @@ final class Tracer {
             .answer(view.copy(), read.after());
       }
     }
-    rows.forEach((key, row) -> inquiry.remember(key, row.values()));
+    rows.values().forEach(inquiry::remember);
   }
 
   private static Sighting sighting(Exhibit.Commit exhibit, Ruling.Doubt doubt) {

@@ -2,6 +2,7 @@ package io.ledgerwatch.audit.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Hash;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.search.ModelLoad.Attempt;
@@ -13,6 +14,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** A primary that is struck again and again, while several transfers are on their way at once. */
@@ -48,6 +50,36 @@ class KnockOnTest {
       run.audit.recheck();
       run.audit.review();
       assertThat(run.only(List.of("primary"), first).unexamined()).isEmpty();
+    }
+  }
+
+  /** Each seed once left an entry that blamed an innocent commit, or a stale second one. */
+  @ParameterizedTest
+  @CsvSource({"BIT_ROT, 39", "LATE_LEG, 47"})
+  void oneEntryIsLeftWhenUpToThreeCopiesComeAndGo(ModelBug bug, int seed) {
+    ModelRun run = new ModelRun(seed * 4, 8);
+    Random faults = new Random(Hash.mix(seed, 7));
+    long first = strike(run, bug, () -> silenceSome(run, faults));
+    run.load.store.silent.clear();
+    run.audit.review();
+    run.audit.recheck();
+    run.audit.window(true);
+    run.audit.review();
+    Finding entry = run.only(List.of("primary"), bug == ModelBug.BIT_ROT ? null : first);
+    assertThat(entry.unexamined()).isEmpty();
+  }
+
+  private static void silenceSome(ModelRun run, Random faults) {
+    int mask = faults.nextInt(15);
+    run.load.store.silent.clear();
+    IntStream.range(0, 4)
+        .filter(i -> (mask >> i & 1) == 1)
+        .forEach(i -> run.load.store.silent.add(ModelStore.COPIES.get(i)));
+    if (faults.nextInt(3) == 0) {
+      run.audit.changeLeader();
+    }
+    if (!run.audit.findings.isEmpty()) {
+      run.audit.review();
     }
   }
 

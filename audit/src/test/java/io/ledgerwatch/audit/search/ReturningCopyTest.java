@@ -84,6 +84,21 @@ class ReturningCopyTest {
   }
 
   @Test
+  void aCommitThatOneRottenCopyBlamedIsClearedByTheOthers() {
+    ModelRun run = new ModelRun(0);
+    run.load.store.hasHistory = false;
+    run.load.store.silent.addAll(COPIES.subList(1, 4));
+    ModelLoad.Attempt attempt = run.load.draw();
+    long version = run.load.commit(attempt);
+    run.load.store.copies.get("primary").rot(attempt.receipt().to(), "777");
+    run.audit.window(true);
+    run.only(List.of("primary"), version);
+    run.load.store.silent.clear();
+    run.audit.review();
+    run.only(List.of("primary"), null);
+  }
+
+  @Test
   void oneThatStaysAwayIsStatedAsNotExamined() {
     ModelRun run = new ModelRun(0);
     run.load.store.silent.add("follower");
