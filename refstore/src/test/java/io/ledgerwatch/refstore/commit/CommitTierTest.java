@@ -56,7 +56,6 @@ class CommitTierTest {
     tier = new Tier(dir, BUDGET_BYTES);
     client = new CommitClient(tier.network("client"));
     write(1);
-    awaitThreeFullMembers();
   }
 
   @AfterEach
@@ -86,6 +85,7 @@ class CommitTierTest {
     String leader = tier.leader();
     String forgetful = tier.followers().get(0);
     String behind = tier.followers().get(1);
+    assertEveryNodeHasWhatWasAcknowledged(0);
     Tier.copy(tier.disk(forgetful), dir.resolve("backup"));
     tier.cutOff().add(behind);
     write(1);
@@ -113,6 +113,7 @@ class CommitTierTest {
   void aRestartedCandidateIsNotElectedByAnEmptyDisk() throws IOException {
     String leader = tier.leader();
     List<String> followers = tier.followers();
+    assertEveryNodeHasWhatWasAcknowledged(0);
     tier.cutOff().add(followers.get(0));
     write(1);
     followers.forEach(tier::stop);
@@ -132,6 +133,7 @@ class CommitTierTest {
   void aLeaderThatWasCutOffDoesNotSpeakForBothPeers() throws IOException {
     String leader = tier.leader();
     List<String> followers = tier.followers();
+    assertEveryNodeHasWhatWasAcknowledged(0);
     Tier.copy(tier.disk(followers.get(0)), dir.resolve("backup"));
     tier.cutOff().add(leader);
     write(1);
@@ -154,6 +156,7 @@ class CommitTierTest {
     String leader = tier.leader();
     String giver = tier.followers().get(0);
     String third = tier.followers().get(1);
+    assertEveryNodeHasWhatWasAcknowledged(0);
     Tier.copy(tier.disk(giver), dir.resolve("backup"));
     tier.stop(third);
     tier.awaitPledge(leader, giver);
@@ -172,7 +175,8 @@ class CommitTierTest {
     tier.cutOff().add("test");
     await().during(SEVERAL_ELECTIONS).until(() -> !tier.leads(giver) && !tier.leads(third));
     tier.cutOff().clear();
-    awaitThreeFullMembers();
+    tier.awaitPledge(leader, "");
+    assertEveryNodeHasWhatWasAcknowledged(0);
     tier.stop(leader);
     write(1);
   }
@@ -202,6 +206,7 @@ class CommitTierTest {
   void waitsRatherThanGoOnAfterTwoDisksAreLost() throws IOException {
     String leader = tier.leader();
     List<String> followers = tier.followers();
+    assertEveryNodeHasWhatWasAcknowledged(0);
     tier.cutOff().add(followers.get(1));
     write(1);
     List<String> lost = List.of(leader, followers.get(0));
@@ -285,11 +290,6 @@ class CommitTierTest {
     assertThat(Files.readAllLines(tier.planted()).get(0))
         .startsWith(
             "{\"bug\":\"torn-commit\",\"copy\":null,\"version\":\"" + first + "\",\"visible_at\":");
-  }
-
-  private void awaitThreeFullMembers() {
-    assertEveryNodeHasWhatWasAcknowledged(0);
-    RefStoreLayout.COMMIT_NODES.forEach(node -> tier.awaitPledge(node, ""));
   }
 
   private long transfer() {
