@@ -29,8 +29,9 @@ final class Pledges {
    *
    * @param ticket what a pledge of that peer must quote
    * @param heldFrom whose pledge it holds, or null
+   * @param shutsOut whether its own pledge keeps it from dealing with that peer
    */
-  record Offer(long ticket, @Nullable String heldFrom) {}
+  record Offer(long ticket, @Nullable String heldFrom, boolean shutsOut) {}
 
   /** Whether Raft's messages may pass between this member and a peer. */
   synchronized boolean allow(String peer) {
@@ -51,7 +52,7 @@ final class Pledges {
     return true;
   }
 
-  /** To be called once the holder has let this member go. */
+  /** To be called once the holder has let this member go, or if it was never told. */
   synchronized void freed() {
     givenTo = null;
     tickets.clear();
@@ -60,7 +61,7 @@ final class Pledges {
   synchronized Offer offer(String peer) {
     long ticket = ThreadLocalRandom.current().nextLong();
     tickets.put(peer, ticket);
-    return new Offer(ticket, heldFrom);
+    return new Offer(ticket, heldFrom, !allow(peer));
   }
 
   /** The caller has checked that this member leads in the term that the giver was in once bound. */

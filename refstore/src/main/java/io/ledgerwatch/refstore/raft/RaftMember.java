@@ -134,7 +134,7 @@ public final class RaftMember<M extends StateMachine> implements AutoCloseable {
     Server<M> running = server;
     return running == null || writeFailed
         ? Pulse.NONE
-        : new Pulse(running.admission().admitted(), running.leads(), succession.orphaned());
+        : new Pulse(true, running.leads(), succession.orphaned());
   }
 
   private void watch() {

@@ -34,10 +34,14 @@ final class Witnesses {
   /** Fewer also happen when the connection to a paused peer is replaced. */
   private static final int REFUSALS_OF_A_MEMBER_THAT_IS_DOWN = 4;
 
+  /** A giver that cannot reach its holder must not keep a member out for good. */
+  private static final int ROUNDS_FOR_A_WITHDRAWAL = 60;
+
   private final Network network;
   private final List<String> peers;
   private final Consumer<String> warn;
   private int refusals;
+  private int roundsShutOut;
   private boolean pledgeTaken;
 
   /** A peer's answer. Its standing is read after its offer, so it covers the pledge. */
@@ -83,11 +87,14 @@ final class Witnesses {
     List<Standing> theirs = heard.stream().map(Testimony::standing).toList();
     List<Standing> all = new ArrayList<>(theirs);
     all.add(server.standing());
-    if (!vouched && Admission.lostTwoDisks(all)) {
+    if (Admission.lostTwoDisks(all)) {
       warn.accept("Two commit nodes have no log; this one waits, rather than risk losing a commit");
       return;
     }
     if (!server.admission().admitted()) {
+      if (awaitsWithdrawal(heard)) {
+        return;
+      }
       for (Testimony one : heard) {
         if (network.self().equals(one.offer.heldFrom())) {
           pledgeTaken = server.pledges().give(one.peer);
@@ -110,11 +117,12 @@ final class Witnesses {
       refusals = 0;
       return;
     }
-    boolean down = isDown(peers.get(1 - peers.indexOf(leader)));
+    String third = peers.get(1 - peers.indexOf(leader));
+    boolean down = isDown(third);
     refusals = down ? Math.min(refusals + 1, REFUSALS_OF_A_MEMBER_THAT_IS_DOWN) : 0;
     try {
       if (holder == null && refusals == REFUSALS_OF_A_MEMBER_THAT_IS_DOWN) {
-        pledge(server, leader);
+        pledge(server, leader, third);
       } else if (holder != null && (!down || !pledgeTaken || server.leads())) {
         pledgeTaken = false;
         call(holder, WITHDRAW, new Out(0)).join();
@@ -125,21 +133,33 @@ final class Witnesses {
     }
   }
 
-  private void pledge(Server<?> server, String leader) {
+  /** Joining only once the pledge is gone means that three members can always lose any one. */
+  private boolean awaitsWithdrawal(List<Testimony> heard) {
+    roundsShutOut = heard.stream().anyMatch(one -> one.offer.shutsOut()) ? roundsShutOut + 1 : 0;
+    return roundsShutOut > 0 && roundsShutOut <= ROUNDS_FOR_A_WITHDRAWAL;
+  }
+
+  private void pledge(Server<?> server, String leader, String third) {
     Pledges.Offer offer = ask(leader).join().offer;
     pledgeTaken = false;
-    if (offer.heldFrom() == null && server.pledges().give(leader)) {
-      Out body = new Out().fixed(offer.ticket()).unsigned(server.standing().term());
-      call(leader, PLEDGE, body).join();
-      pledgeTaken = true;
+    if (offer.heldFrom() != null || !server.pledges().give(leader)) {
+      return;
     }
+    // The third member may just have started, and have been told that there is no pledge.
+    if (!isDown(third)) {
+      server.pledges().freed();
+      return;
+    }
+    Out body = new Out().fixed(offer.ticket()).unsigned(server.standing().term());
+    call(leader, PLEDGE, body).join();
+    pledgeTaken = true;
   }
 
   /** A member that is merely silent may come back without a restart, so it does not count. */
   private boolean isDown(String peer) {
     long askedAt = System.nanoTime();
     try {
-      return !bounded(Pulse.of(network, peer)).join().admitted();
+      return !bounded(Pulse.of(network, peer)).join().runs();
     } catch (CompletionException e) {
       return CallException.of(e).kind() == CallException.Kind.NOT_DELIVERED
           && System.nanoTime() - askedAt < Pulse.TIMEOUT.toNanos();

@@ -182,6 +182,20 @@ class CommitTierTest {
   }
 
   @Test
+  void aPledgeIsGoneByTheTimeThatTheThirdNodeIsBack() {
+    String leader = tier.leader();
+    List<String> followers = tier.followers();
+    assertEveryNodeHasWhatWasAcknowledged(0);
+    tier.stop(followers.get(1));
+    tier.awaitPledge(leader, followers.get(0));
+    write(1);
+    tier.start(followers.get(1));
+    tier.log(followers.get(1), 0, acknowledged.lastKey());
+    tier.stop(leader);
+    write(1);
+  }
+
+  @Test
   void mendsATornAndThenARuinedDiskUnderOneLeader() throws IOException {
     String node = tier.followers().get(0);
     for (String file : List.of("log_inprogress", "raft-meta")) {
