@@ -23,9 +23,55 @@ vote only to a log that is. A first start and a restart of all three need no spe
 runs on our own transport, which is where votes are gated; it also gives Raft the secret, TLS and
 partitions.
 
-The price: a node that restarts while another is down does not count, even with an intact disk, so
-commits stall until all three are up. That is the same state that the bad schedule reaches, and
-nothing can tell the two apart. With two disks empty at once the store stalls for good.
+With two disks empty at once the store stalls for good.
+
+## A restart while another node is down
+
+Asking both peers has a price: a node that restarts while another is down does not count, even with
+an intact disk. Could the survivor speak for both? Call it L, the restarted node R and the absent one D.
+
+| option | verdict |
+|---|---|
+| L still leads, so it has every commit | Unsafe. Cut L off; R and D elect and commit; both die; R returns with a copy from before the cut. L saw just what it sees when R returns intact. A test runs this schedule. |
+| L remembers what R had acknowledged, and R still has it | Unsafe, by the same schedule. |
+| L saw D's connections refused, so D did nothing | Reasoned only. A firewall refuses connections too, so a commit would rest on a guess. |
+| Record each term on the storage nodes first | Reasoned only. Elections would wait for a second quorum, whose disks forget as well. |
+| R promises beforehand to deal with L alone | Built. |
+
+So no rule works after the fact, and one works if it is arranged in advance. While R is bound, R and D
+cannot form a majority, so L witnesses everything and may admit either of them.
+
+- **Safety does not rest on D being down.** R binds itself first, then reads its term, and L takes
+  the pledge only if it leads in that term. R is free only after L has dropped it. If R restarts it
+  has to ask L, which tells it that it is still bound. A ticket keeps a late message from making a
+  pledge that R no longer knows of.
+- **R pledges only when D's process looks down**, never when D is merely silent. A node that is down
+  needs L's word to return anyway, so the pledge rules out no majority. A pledge against a paused node
+  would: D wakes, L is cut off, and two good nodes could not go on.
+- **D joins only once R has withdrawn**, if R answers at all. The first version let D join at once,
+  which left a moment in which losing L stalled two healthy nodes. The tests were made to wait that
+  moment out, though none had failed; a review called that stepping round it, and the wait went again.
+
+On real processes, with D killed, then R, and one of them started again at once, commits stopped for
+3.2 to 4.0 s in three cases (R intact, R old, D first), though the other stayed down for 9 s.
+
+It helps only when the second node to fall is the follower. Both could pledge to each other, but then
+neither could admit D, and of two overlapping faults the first usually ends first. It does not help a
+node with an empty disk either, because L has to be elected again and Ratis ignores that vote.
+
+## Ratis's metadata entries stay off
+
+They record the commit index in the log, with one more entry after each commit. In the 3.3.0 source
+they have one effect: a restart begins with that index instead of the snapshot's. That matters twice.
+
+- A restarted node applies and serves nothing until a leader tells it the index. That costs time only.
+  It did expose a fault: a storage node took such a node's empty reply as proof of having caught up.
+- A candidate ignores votes from empty logs only if it knows of a commit. Without the entries, and
+  before the first snapshot, a restarted candidate that is behind can be elected by a wiped node.
+
+The second is the reason to keep them on in a plain Ratis group. It does nothing about an old disk,
+and admission covers both. A test restarts a lagging node beside a wiped one, with the only full log
+out of the election; with the floor on votes taken out, the lagging node wins.
 
 ## What reading the Ratis 3.3.0 source showed
 

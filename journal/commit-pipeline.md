@@ -35,16 +35,3 @@ of every snapshot. At the leader the record can be lossy: four writes to a bucke
 has dropped out is no newer than the oldest that is left. That thread took 0.38 cores for 1.1 million
 attempts a second. With each commit node pinned to one CPU, a run still verified 574,000 a second,
 against 784,000 unpinned, so one leader is not the ceiling on this machine.
-
-## Failover
-
-At 60,000 a second, six failovers by kill, pause and partition had a longest wait of 1.0 to 1.5 s,
-and one of 3.4 s. Clients first waited out their 3 s timeout on the old leader; they now give those
-calls up as unknown once another node answers as leader.
-
-In 40 partitions of the leader on a busy machine, 3 took 4 to 5 s. With a timeout of 250 ms on
-pre-votes, 1 of 40 did; that is too little to tell, and a short timeout would stop elections on a
-slow network, so it was not kept. The log of one slow election showed two delays. A candidate sent
-its vote for the other only when its own round had timed out on the silent peer, 0.7 s later; it now
-ends that round at once. And a follower that was still catching up answered no vote for 2.4 s,
-probably because votes queue behind appends. That one remains, and the tail was not measured again.
