@@ -81,6 +81,16 @@ Two more holes showed in reading the code, and each has a model test:
   before it is handed over.
 - A search that lost a suspect copy half way, but found some other fault, counted as done. It now waits for that copy and runs again.
 
+A second reader's fuzzing of the model, with up to three copies away and repeated strikes, then broke the first version in three ways:
+
+| case | what happened | the rule now |
+|---|---|---|
+| The same rot twice on the primary, which was away for the first | The later damage was known by its values, so the earlier was not traced, and an innocent commit stayed blamed. | Known damage has a version, and covers no earlier sighting. |
+| No row history, and only the rotten copy in reach | The wider look blamed no commit, and a finding with a commit outranked it. | At one version, the look at more copies comes first. |
+| A knock-on effect seen on one copy, then on four | Its id changed, and only the new one was taken back. | A look that replaces another carries the other's id. |
+
+After that, 800 of 800 such runs left the one right entry.
+
 ## A refusal that is applied after trimming
 
 This looked like a lost record, and so was inconclusive. The obstacle had seemed to be that a leader who is out of date sees the same.

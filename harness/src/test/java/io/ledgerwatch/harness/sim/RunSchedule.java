@@ -130,7 +130,7 @@ class RunSchedule extends Schedule {
             state.phase(), state.leader(), state.counts(), state.verifiedThrough(), state.ending());
   }
 
-  private List<RunState> states() {
+  final List<RunState> states() {
     return members.entrySet().stream()
         .filter(member -> world.node(member.getKey()).isAlive())
         .map(member -> member.getValue().state())

@@ -37,6 +37,11 @@ class RunSimulationTest {
   }
 
   @Test
+  void rivalsThatLeadForAMomentReadNothing() {
+    assertThat(Schedules.requireAllHold(20, RivalLeadersSchedule::new)).containsKeys("a rival led");
+  }
+
+  @Test
   void aWrongReadBarsAPassEvenIfItsLeaderNeverFinishesTheSearch() {
     assertThat(Schedules.requireAllHold(20, WrongReadSchedule::new)).containsKeys("new leader");
   }
