@@ -97,5 +97,11 @@ completed, so the new server could not answer its peers. Ending a server now can
 The first guess at that hang was wrong, but was a real fault as well: a candidate that cannot write
 its new term stays a candidate for ever. It is now noticed by its silence, and restarted.
 
+That test stops every disk at once. With only the leader's writes failing, under load, the process itself
+ended in 6 of about 20 tries: Ratis closes the log, the followers' acknowledgements still arrive, and the
+thread that counts them throws. An uncaught exception ends a node, and so the run. It showed in a run of
+random store faults, with writes refused by a limit on file size. Ratis's threads now have a group of
+their own, in which an exception ends only the server.
+
 Ratis also reads its storage folder as a list, split at commas. A run folder named `a,b` made it
 write outside the run folder. The path is now handed over as a file, not as text.

@@ -35,9 +35,12 @@ import org.apache.ratis.statemachine.StateMachine;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.ProtoUtils;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One Ratis server with its state machine, from its start to its end. */
 public final class Server<M extends StateMachine> {
+  private static final Logger LOG = LoggerFactory.getLogger(Server.class);
   private static final RaftGroupId GROUP = RaftGroupId.valueOf(new UUID(0, 1));
   private static final long SNAPSHOT_TIMEOUT_MILLIS = 5000;
   private static final int IDLE_CHECKS_OF_A_DEAD_ELECTION = 80;
@@ -69,6 +72,7 @@ public final class Server<M extends StateMachine> {
             .setProperties(RaftSettings.in(dir))
             .setParameters(WireRpcType.carrying(transport))
             .setStateMachine(machine)
+            .setThreadGroup(new RatisThreads(network.self()))
             .build();
     try {
       ratis.start();
@@ -243,5 +247,25 @@ public final class Server<M extends StateMachine> {
     return reply.isSuccess()
         ? CompletableFuture.completedFuture(reply.getMessage())
         : CompletableFuture.failedFuture(new IOException("not confirmed", reply.getException()));
+  }
+
+  /**
+   * After a failed write Ratis closes a leader's log under threads that still use it, and they
+   * throw. That must end this server, not the process: a full disk is waited out.
+   */
+  private final class RatisThreads extends ThreadGroup {
+    RatisThreads(String name) {
+      super(name);
+    }
+
+    @Override
+    public void uncaughtException(Thread thread, Throwable failure) {
+      if (failure instanceof RuntimeException) {
+        LOG.warn("Ratis has failed in thread {}", thread.getName(), failure);
+        abandon();
+      } else {
+        super.uncaughtException(thread, failure);
+      }
+    }
   }
 }

@@ -1,5 +1,6 @@
 package io.ledgerwatch.refstore.raft;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.ledgerwatch.refstore.Sockets;
@@ -10,15 +11,17 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class TransportTest {
+class RaftMemberTest {
   private static final List<String> NAMES = List.of("a", "b", "c");
   private static final Duration PATIENCE = Duration.ofSeconds(60);
 
@@ -50,15 +53,10 @@ class TransportTest {
   /** The test holds the lock that a leader holds while it waits for its senders to end. */
   @Test
   void theSendersOfADeposedLeaderDoNotWaitForItsLock() throws IOException {
-    await().atMost(PATIENCE).until(() -> servers().filter(s -> s.followed() != null).count() == 2);
-    Server<?> leader =
-        await()
-            .atMost(PATIENCE)
-            .until(() -> servers().filter(Server::leads).findAny(), Optional::isPresent)
-            .orElseThrow();
+    Server<?> leader = leader();
     RaftServer ratis = leader.ratis();
     long term = leader.standing().term();
-    synchronized (ratis.getDivision(ratis.getGroupIds().iterator().next())) {
+    synchronized (lockOf(leader)) {
       for (Server<?> follower : servers().filter(server -> server != leader).toList()) {
         follower.raiseTerm(term + 1, ratis.getId().toString());
       }
@@ -66,6 +64,45 @@ class TransportTest {
       await().during(Duration.ofSeconds(1)).until(() -> sendersBlockedBy(holder) == 0);
     }
     await().atMost(PATIENCE).until(() -> !leader.leadsIn(term));
+  }
+
+  /** After a failed write Ratis closes a leader's log, under a thread that may be about to read. */
+  @Test
+  void aLogThatClosesUnderItsLeaderRestartsTheServerAndNotTheProcess() throws IOException {
+    Server<?> leader = leader();
+    RaftServer.Division division = lockOf(leader);
+    synchronized (division) {
+      long index = leader.log().getNextIndex();
+      leader.propose(ByteString.copyFromUtf8("entry"));
+      await()
+          .atMost(PATIENCE)
+          .until(
+              () ->
+                  LongStream.of(division.getInfo().getFollowerMatchIndices())
+                      .allMatch(at -> at >= index));
+      sockets.cutOff().add(division.getId().toString());
+      leader.log().close();
+    }
+    await().atMost(PATIENCE).until(() -> servers().noneMatch(leader::equals));
+    sockets.cutOff().clear();
+    assertThat(leader()).isNotSameAs(leader);
+  }
+
+  private Server<?> leader() {
+    await().atMost(PATIENCE).until(() -> servers().filter(s -> s.followed() != null).count() == 2);
+    return await()
+        .atMost(PATIENCE)
+        .until(
+            () ->
+                servers()
+                    .filter(s -> s.leadsIn(s.machine().getLastAppliedTermIndex().getTerm()))
+                    .findAny(),
+            Optional::isPresent)
+        .orElseThrow();
+  }
+
+  private static RaftServer.Division lockOf(Server<?> server) throws IOException {
+    return server.ratis().getDivision(server.ratis().getGroupIds().iterator().next());
   }
 
   private Stream<Server<BaseStateMachine>> servers() {
