@@ -1,7 +1,6 @@
 package io.ledgerwatch.audit.judge;
 
 import io.ledgerwatch.audit.Check;
-import io.ledgerwatch.audit.Explanation;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Findings;
 import io.ledgerwatch.audit.Kind;
@@ -29,10 +28,10 @@ public final class Casebook {
   private static final int LOOK_BACK = 50;
 
   private static final String PRIMARY = "primary";
-  private static final String FOLLOWER = "follower";
 
   private final Setting setting;
   private final Judge judge;
+  private final Writeup writeup;
 
   /** By exhibit's subject, so that a second look at the same thing replaces the first. */
   private final Map<String, List<Filed>> filed = new HashMap<>();
@@ -90,6 +89,7 @@ public final class Casebook {
   public Casebook(Setting setting) {
     this.setting = setting;
     this.judge = new Judge(setting);
+    this.writeup = new Writeup(setting);
   }
 
   public boolean isEmpty() {
@@ -112,7 +112,7 @@ public final class Casebook {
   public Ruling file(Exhibit exhibit, Origin origin) {
     Ruling ruling = judge.rule(exhibit);
     for (Fault fault : ruling.faults()) {
-      Filed next = new Filed(finding(fault, exhibit, origin), exhibit);
+      Filed next = new Filed(writeup.finding(fault, exhibit, origin), exhibit);
       String subject = subject(exhibit, fault);
       List<Filed> known = filed.get(subject);
       if (known != null) {
@@ -151,9 +151,9 @@ public final class Casebook {
     filed.values().forEach(known -> known.removeIf(one -> one.exhibit().equals(narrow)));
     Finding old = entry.finding();
     Origin origin = Origin.of(old, Stream.concat(old.steps().stream(), Stream.of(step)).toList());
-    List<String> ids = ruling.faults().stream().map(Casebook::id).toList();
+    List<String> ids = ruling.faults().stream().map(Writeup::id).toList();
     for (Fault fault : ruling.faults()) {
-      Finding now = finding(fault, wider, origin);
+      Finding now = writeup.finding(fault, wider, origin);
       for (Finding gone : former) {
         now = ids.contains(gone.id()) ? now : replacing(now, gone);
       }
@@ -243,59 +243,6 @@ public final class Casebook {
                 .map(one -> one.expected() + " " + one.actual().get(copy))
                 .toList()
         : "version " + fault.badAt();
-  }
-
-  private Finding finding(Fault fault, Exhibit exhibit, Origin origin) {
-    boolean commit = fault.blame() != Fault.Blame.NO_COMMIT;
-    String summary =
-        "On %s, at version %d, %s. %s"
-            .formatted(
-                Explanation.names(fault.copies()),
-                fault.badAt(),
-                fault.kind().meaning(),
-                fault.remark())
-            .strip();
-    if (setting.streamFed() && fault.copies().equals(List.of(FOLLOWER))) {
-      summary +=
-          " Ledgerwatch builds the follower from the store's change stream, so this is about the"
-              + " stream as delivered.";
-    }
-    return new Finding(
-        id(fault),
-        fault.kind().label(),
-        origin.check(),
-        summary,
-        fault.copies(),
-        commit ? fault.badAt() : null,
-        fault.blame() == Fault.Blame.FIRST_BAD_COMMIT,
-        fault.goodThrough(),
-        fault.badAt(),
-        1,
-        fault.transfers(),
-        fault.accounts(),
-        origin.steps(),
-        origin.reportedAt(),
-        origin.namedAt(),
-        unexamined(exhibit),
-        List.of());
-  }
-
-  private static String id(Fault fault) {
-    String id = fault.kind().label() + "-" + fault.badAt() + "-" + String.join("-", fault.copies());
-    return id.replaceAll("[^A-Za-z0-9-]", "-");
-  }
-
-  /** A listing and a dispute are about one copy, and the opening audit waits for all. */
-  private List<String> unexamined(Exhibit exhibit) {
-    List<String> copies = new ArrayList<>(setting.copies());
-    if (exhibit instanceof Exhibit.Commit commit) {
-      commit.copies().forEach(view -> copies.remove(view.copy()));
-    } else if (exhibit instanceof Exhibit.Row row && !row.opening()) {
-      row.copies().forEach(view -> copies.remove(view.copy()));
-    } else {
-      copies.clear();
-    }
-    return List.copyOf(copies);
   }
 
   /** The faults that make one entry. */
