@@ -75,7 +75,7 @@ All on a 32-core machine with a load average of 48 to 262.
   before the end. Both scenarios failed before the auditors learned to look again, and held afterwards.
 - A bit flipped in the middle of each node's main file did no harm. But the commit and storage nodes logged the damage and the
   auditor did not: its facts had no checksum. A flip aimed at its progress turned version 3,858 into 7,858. Every copy was then
-  called verified through versions that nobody had read, and a clean store ended inconclusive.
+  called verified through versions that nobody had read, and a clean store ended inconclusive. With a checksum, it passes.
 - With lost replies on a hot bank, most attempts abort: 37,476 of 447,880 committed on 8 accounts, and 77,485 of 641,349 on 100.
   No answer was wrong. In a run on each bank without lost replies, 59% and 76% committed.
 
