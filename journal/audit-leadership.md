@@ -53,6 +53,10 @@ For the same reason a node that takes over while cut off claims term 0, so that 
   had under one to spare. In nine runs the longest wait was 172 to 1,130 ms in the eight with rivals, and 72 ms in the one without. A new leader now
   reads nothing for three beats. In eight runs after that, one node took over each time, and the longest wait was 86 to 148 ms. The machine
   was shared, so the runs alternated. The price is 0.6 s more to name a fault that coincides with the change.
+- **A woken leader made a name look late.** With every auditor paused for 13 s, `premature-snapshot` was once reported in 3.0 s and named in 13.7 s.
+  The guess was that the stand-in had waited for something. It had not: in forced runs with a shorter pause it named the fault in about 3 s. Then the
+  old leader woke and finished its own search, of a probe at an earlier version, and that finding took the entry over with its own time, in four runs of six.
+  That is right for a commit, which is not named until the first one is. Wrong reads have no first version to find, so the earlier time now stays.
 - **The older clock won.** Two leaders' clocks were compared by load and then by age. In the first tick of load neither has any, so a rival
   that was still opening could erase the start time, and the plan's faults, which count from it, never came. A started clock now always wins.
 - **A failed check that only its leader knew of.** "The next leader reads the same windows" holds for damage that lasts, and not for a

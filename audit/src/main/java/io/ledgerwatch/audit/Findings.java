@@ -87,8 +87,13 @@ public final class Findings {
   }
 
   private static Finding absorb(Finding entry, Finding other, long count, Stream<String> ids) {
-    // A commit was not named before the search that found this very commit.
-    boolean sameCommit = entry.badAt() == other.badAt();
+    // A commit was not named before the search that found this very commit. Wrong reads have no
+    // first version to find: the one given is only where a read happened to meet them.
+    boolean namedAlready =
+        entry.badAt() == other.badAt()
+            || (is(entry, Kind.WRONG_READ)
+                && is(other, Kind.WRONG_READ)
+                && entry.copies().equals(other.copies()));
     return new Finding(
         entry.id(),
         entry.kind(),
@@ -104,7 +109,7 @@ public final class Findings {
         entry.accounts(),
         entry.steps(),
         earlier(entry.reportedAt(), other.reportedAt()),
-        sameCommit ? earlier(entry.namedAt(), other.namedAt()) : entry.namedAt(),
+        namedAlready ? earlier(entry.namedAt(), other.namedAt()) : entry.namedAt(),
         entry.unexamined(),
         Stream.of(entry.joined().stream(), other.joined().stream(), ids)
             .flatMap(some -> some)

@@ -51,6 +51,15 @@ class FindingsTest {
   }
 
   @Test
+  void wrongReadsWereNamedWhenTheFirstOfThemWasFound() {
+    Finding first = finding("wrong-read", List.of("follower"), 50, 1, 10);
+    Finding fromAWokenLeader = finding("wrong-read", List.of("follower"), 40, 1, 20);
+    assertThat(Findings.merge(List.of(first), List.of(fromAWokenLeader)))
+        .extracting(Finding::namedAt)
+        .containsExactly(first.namedAt());
+  }
+
+  @Test
   void oneCopysFaultIsNotThatOfEveryCopy() {
     Finding one = finding("missing-leg", List.of("follower"), 50, 1, 10);
     Finding all = finding("missing-leg", ALL, 60, 1, 10);

@@ -70,7 +70,7 @@ final class Leader {
     prober = new Prober(scope, parts);
     reviews = new Reviews(scope, parts);
     viewer = new Viewer(parts, workers, log);
-    scope.schedule(SETTLING_IN, () -> settledIn = true);
+    scope.schedule(SETTLING_IN, this::settleIn);
     boolean wide = parts.store().partitions().size() > WIDE_PARTITIONS;
     scope.every(wide ? WINDOW.multipliedBy(2) : WINDOW, this::mark);
     scope.every(wide ? ROUND.multipliedBy(2) : ROUND, this::round);
@@ -173,7 +173,17 @@ final class Leader {
     if (closing == null) {
       log.round(false);
     }
-    if (settledIn && facts.phase() == Phase.LOAD && !parts.searches().owing()) {
+    probe();
+  }
+
+  private void settleIn() {
+    settledIn = true;
+    probe();
+  }
+
+  private void probe() {
+    boolean loading = keeper.facts().phase() == Phase.LOAD;
+    if (settledIn && loading && audit != null && !parts.searches().owing()) {
       prober.probe(parts.pin().version(), audit.firstWindowEnd());
     }
   }
