@@ -81,15 +81,16 @@ Two more holes showed in reading the code, and each has a model test:
   before it is handed over.
 - A search that lost a suspect copy half way, but found some other fault, counted as done. It now waits for that copy and runs again.
 
-A second reader's fuzzing of the model, with up to three copies away and repeated strikes, then broke the first version in three ways:
+A second reader's fuzzing of the model, with up to three copies away and repeated strikes, then broke the first version in four ways:
 
 | case | what happened | the rule now |
 |---|---|---|
 | The same rot twice on the primary, which was away for the first | The later damage was known by its values, so the earlier was not traced, and an innocent commit stayed blamed. | Known damage has a version, and covers no earlier sighting. |
 | No row history, and only the rotten copy in reach | The wider look blamed no commit, and a finding with a commit outranked it. | At one version, the look at more copies comes first. |
 | A knock-on effect seen on one copy, then on four | Its id changed, and only the new one was taken back. | A look that replaces another carries the other's id. |
+| Rot on the primary, seen while a replica was away | A later wrong amount was held against that replica's missing answer, and became a second entry, in 12 of 1,000 runs. | Only the copies that the damage was seen on are compared. |
 
-After that, 800 of 800 such runs left the one right entry.
+With the first three mended, 800 of 800 such runs left the one right entry. The fourth showed only in a longer search.
 
 ## A refusal that is applied after trimming
 
@@ -102,6 +103,10 @@ moves the limit, and half of all records are aborts.
 ## What is still weak
 
 - Kinds are shapes, so two bugs with one shape on the same copies are one entry. So are two copies that skip the same commit.
+- Only an entry's first exhibit is looked at again. So a second bug can hide behind a later one that was made from a single copy: once in
+  3,000 model runs with two bugs on one account. The verdict and the first entry were right.
+- If the primary is lost for good before its fault is seen, only what transfers spread from it is found. That entry blames the other
+  copies, says that it is not proven, and names the primary as not examined.
 - A deposed leader whose search ends after the verdict can still add an entry that nobody reviews.
 - A wrong read whose rows were lost with their auditor is inconclusive. Two differing tallies would convict the store, but they would
   show an engineer nothing, so they are not taken as evidence.

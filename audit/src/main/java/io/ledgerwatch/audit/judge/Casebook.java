@@ -75,6 +75,7 @@ public final class Casebook {
         long key = damaged.account();
         if (finding.accounts().stream().anyMatch(wrong -> wrong.account() == key)
             && commit.copies().stream()
+                .filter(view -> damaged.actual().containsKey(view.copy()))
                 .allMatch(
                     view ->
                         Objects.equals(

@@ -69,6 +69,19 @@ class KnockOnTest {
     assertThat(entry.unexamined()).isEmpty();
   }
 
+  @Test
+  void damageThatWasSeenWithoutAReplicaStillExplainsAWrongAmount() {
+    ModelRun run = new ModelRun(104 * 4, 8);
+    Random faults = new Random(Hash.mix(104, 7));
+    strike(run, ModelBug.BIT_ROT, () -> disturb(run, faults));
+    run.load.store.silent.clear();
+    run.audit.unchecked.clear();
+    run.audit.recheck();
+    run.audit.window(true);
+    run.audit.review();
+    run.only(List.of("primary"), null);
+  }
+
   private static void silenceSome(ModelRun run, Random faults) {
     int mask = faults.nextInt(15);
     run.load.store.silent.clear();
