@@ -73,9 +73,16 @@ class KnockOnTest {
   void damageThatWasSeenWithoutAReplicaStillExplainsAWrongAmount() {
     ModelRun run = new ModelRun(104 * 4, 8);
     Random faults = new Random(Hash.mix(104, 7));
-    strike(run, ModelBug.BIT_ROT, () -> disturb(run, faults));
+    strike(
+        run,
+        ModelBug.BIT_ROT,
+        () -> {
+          disturb(run, faults);
+          run.audit.review();
+        });
     run.load.store.silent.clear();
     run.audit.unchecked.clear();
+    run.audit.review();
     run.audit.recheck();
     run.audit.window(true);
     run.audit.review();
