@@ -81,7 +81,7 @@ Two more holes showed in reading the code, and each has a model test:
   before it is handed over.
 - A search that lost a suspect copy half way, but found some other fault, counted as done. It now waits for that copy and runs again.
 
-A second reader's fuzzing of the model, with up to three copies away and repeated strikes, then broke the first version in four ways:
+Fuzzing the model, with up to three copies away and repeated strikes, then broke the first version in four ways:
 
 | case | what happened | the rule now |
 |---|---|---|

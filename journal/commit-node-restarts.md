@@ -50,7 +50,7 @@ cannot form a majority, so L witnesses everything and may admit either of them.
   would: D wakes, L is cut off, and two good nodes could not go on.
 - **D joins only once R has withdrawn**, if R answers at all. The first version let D join at once,
   which left a moment in which losing L stalled two healthy nodes. The tests were made to wait that
-  moment out, though none had failed; a review called that stepping round it, and the wait went again.
+  moment out, though none had failed; that only stepped round the stall, and the wait went again.
 
 On real processes, with D killed, then R, and one of them started again at once, commits stopped for
 3.2 to 4.0 s in three cases (R intact, R old, D first), though the other stayed down for 9 s.

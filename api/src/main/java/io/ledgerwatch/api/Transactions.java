@@ -13,7 +13,8 @@ package io.ledgerwatch.api;
 public record Transactions(Longs ends, Longs keys, Longs stamps, Values expected, Values values) {
   /**
    * The stamp of a write that replaces what an earlier transaction of its batch writes. It holds
-   * only if the row has the expected value. Only a store that {@link Store#takesChains} gets one.
+   * only if the row has the expected value. Only a store that {@link Store#takesChains} gets one,
+   * and such a store never gives this stamp to a row.
    */
   public static final long CHAINED = -1;
 

@@ -3,9 +3,11 @@ package io.ledgerwatch.refstore.raft;
 import io.ledgerwatch.refstore.raft.Admission.Standing;
 import io.ledgerwatch.wire.Network;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -72,7 +74,7 @@ public final class Server<M extends StateMachine> {
             .setProperties(RaftSettings.in(dir))
             .setParameters(WireRpcType.carrying(transport))
             .setStateMachine(machine)
-            .setThreadGroup(new RatisThreads(network.self()))
+            .setThreadGroup(new RatisThreads(network.self(), this))
             .build();
     try {
       ratis.start();
@@ -253,16 +255,20 @@ public final class Server<M extends StateMachine> {
    * After a failed write Ratis closes a leader's log under threads that still use it, and they
    * throw. That must end this server, not the process: a full disk is waited out.
    */
-  private final class RatisThreads extends ThreadGroup {
-    RatisThreads(String name) {
+  private static final class RatisThreads extends ThreadGroup {
+    /** Weak, since Java 17 keeps a thread group for ever, and a server holds its feed. */
+    private final WeakReference<Server<?>> server;
+
+    RatisThreads(String name, Server<?> server) {
       super(name);
+      this.server = new WeakReference<>(server);
     }
 
     @Override
     public void uncaughtException(Thread thread, Throwable failure) {
       if (failure instanceof RuntimeException) {
         LOG.warn("Ratis has failed in thread {}", thread.getName(), failure);
-        abandon();
+        Optional.ofNullable(server.get()).ifPresent(Server::abandon);
       } else {
         super.uncaughtException(thread, failure);
       }

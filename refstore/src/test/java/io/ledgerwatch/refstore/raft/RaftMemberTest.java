@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import io.ledgerwatch.refstore.Sockets;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.lang.ref.WeakReference;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -86,6 +87,21 @@ class RaftMemberTest {
     await().atMost(PATIENCE).until(() -> servers().noneMatch(leader::equals));
     sockets.cutOff().clear();
     assertThat(leader()).isNotSameAs(leader);
+  }
+
+  /** A disk that fills again and again restarts the server each time. */
+  @Test
+  void aServerThatWasReplacedDoesNotStayInMemory() {
+    WeakReference<Server<?>> first = new WeakReference<>(leader());
+    first.get().abandon();
+    await()
+        .atMost(PATIENCE)
+        .pollInterval(Duration.ofMillis(500))
+        .until(
+            () -> {
+              System.gc();
+              return first.refersTo(null);
+            });
   }
 
   private Server<?> leader() {
