@@ -1,5 +1,6 @@
 package io.ledgerwatch.audit;
 
+import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
 
 /**
@@ -37,6 +38,12 @@ public final class Streams {
   /** The slot of a transfer, in a ring of this many slots. */
   public static long slotKey(long stream, long sequence, int slots) {
     return Keys.of(Keys.RECEIPTS, stream << 16 | sequence % slots);
+  }
+
+  /** The keys of all of a stream's slots, whatever the size of its ring. */
+  public static KeyRange slotKeys(long stream) {
+    long first = slotKey(stream, 0, MAX_SLOTS);
+    return new KeyRange(first, first + MAX_SLOTS);
   }
 
   public static long ofSlotKey(long key) {

@@ -24,6 +24,7 @@ final class Link {
   private static final long SILENCE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private static final long REDIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long MAX_LAST_LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final String peer;
   private final Gate gate;
@@ -51,7 +52,9 @@ final class Link {
 
   private void start(Method method, Out body, Duration timeout, CompletableFuture<In> reply) {
     long number = ++lastCall;
-    Future<?> timer = loop.schedule(() -> expire(number), timeout.toNanos(), TimeUnit.NANOSECONDS);
+    long dueAt = System.nanoTime() + timeout.toNanos();
+    Future<?> timer =
+        loop.schedule(() -> lookOnceMore(number, dueAt), timeout.toNanos(), TimeUnit.NANOSECONDS);
     Call call = new Call(number, method, body, reply, timer);
     calls.put(number, call);
     if (!gate.allows(peer)) {
@@ -85,6 +88,16 @@ final class Link {
       call.body = null;
       Frame.send(channel, call.number, call.method.id(), body);
     }
+  }
+
+  /**
+   * A process that wakes from a pause runs its timers before it reads its sockets. The reply may be
+   * waiting there, and be the only record of what the peer said. So the call ends only after the
+   * loop has read again, for about as long as the timer was late.
+   */
+  private void lookOnceMore(long number, long dueAt) {
+    long lateNanos = Math.min(System.nanoTime() - dueAt, MAX_LAST_LOOK_NANOS);
+    loop.schedule(() -> expire(number), Math.max(1, lateNanos), TimeUnit.NANOSECONDS);
   }
 
   private void expire(long number) {

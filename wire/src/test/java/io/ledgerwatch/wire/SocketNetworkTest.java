@@ -15,9 +15,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
@@ -143,6 +145,33 @@ class SocketNetworkTest {
 
     cut.set(false);
     await().ignoreExceptions().until(() -> hello(a, PATIENT).join().text().equals("hello"));
+  }
+
+  /** The caller's network thread stands still, as in a paused process, while the reply arrives. */
+  @Test
+  void aReplyThatArrivedDuringAPauseIsNotLostToTheTimeout() {
+    Method held = new Method("held");
+    CompletableFuture<Out> reply = new CompletableFuture<>();
+    CompletableFuture<Out> trigger = new CompletableFuture<>();
+    Queue<CompletableFuture<Out>> replies = new ConcurrentLinkedQueue<>(List.of(reply, trigger));
+    node("b", "secret", null, Gate.OPEN).serve(held, (caller, body) -> replies.remove());
+    Network a = node("a", "secret", null, Gate.OPEN);
+    hello(a, PATIENT).join();
+
+    Duration timeout = Duration.ofSeconds(1);
+    CompletableFuture<In> call = a.call("b", held, new Out(), timeout);
+    CompletableFuture<Void> paused =
+        a.call("b", held, new Out(), PATIENT)
+            .thenRunAsync(
+                () -> {
+                  reply.complete(new Out().text("committed"));
+                  await().dontCatchUncaughtExceptions().pollDelay(timeout).until(() -> true);
+                },
+                Runnable::run);
+    trigger.complete(new Out());
+
+    paused.join();
+    assertThat(call.join().text()).isEqualTo("committed");
   }
 
   @Test

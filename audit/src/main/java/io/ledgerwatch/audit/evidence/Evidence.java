@@ -49,10 +49,12 @@ public record Evidence(int format, Finding reported, Setting setting, List<Exhib
         throw new UnreadableEvidenceException(
             "its evidence has format " + format + ", and this Ledgerwatch reads format " + FORMAT);
       }
-      // These three lists are optional in this format. All other fields are required.
+      // These four lists are optional in this format. All other fields are required.
       for (JsonNode exhibit : tree.path("exhibits")) {
         if (exhibit instanceof ObjectNode fields && fields.has("logged")) {
           fields.withArrayProperty("trimmed");
+        } else if (exhibit instanceof ObjectNode fields && fields.has("settled")) {
+          fields.withArrayProperty("slots");
         }
       }
       if (tree.path("reported") instanceof ObjectNode reported) {

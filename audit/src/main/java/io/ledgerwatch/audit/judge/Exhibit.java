@@ -95,6 +95,13 @@ public sealed interface Exhibit {
   record Listing(String copy, long version, List<Change> first, List<Change> second)
       implements Exhibit {}
 
-  /** What the store told a worker, and what the transfer's slot showed. */
-  record Dispute(Transfer told, Transfer settled) implements Exhibit {}
+  /**
+   * What the store told a worker, and what the transfer's slot showed.
+   *
+   * @param slots the slot on each copy where it still holds that transfer's receipt or fence
+   */
+  record Dispute(Transfer told, Transfer settled, List<SlotView> slots) implements Exhibit {}
+
+  /** A read of a slot on one copy. */
+  record SlotView(String copy, long version, long key, @Nullable String value) {}
 }

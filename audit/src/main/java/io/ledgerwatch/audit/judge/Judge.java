@@ -3,6 +3,7 @@ package io.ledgerwatch.audit.judge;
 import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.Kind;
 import io.ledgerwatch.audit.Outcome;
+import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Transfer;
 import java.util.List;
 import java.util.Set;
@@ -60,10 +61,18 @@ public final class Judge {
     }
     long version =
         LongStream.of(told.version(), settled.version()).filter(v -> v > 0).min().orElse(1);
+    Receipt shown =
+        settled.outcome() == Outcome.ABORTED ? Receipt.fence(told.sequence()) : told.receipt();
+    List<String> copies =
+        dispute.slots().stream()
+            .filter(slot -> shown.equals(Text.receipt(slot.key(), slot.value())))
+            .map(Exhibit.SlotView::copy)
+            .toList();
     return List.of(
         new Fault(
             Kind.DISPUTED_OUTCOME,
-            setting.copies().subList(0, 1),
+            // Slots are settled on the primary.
+            copies.isEmpty() ? setting.copies().subList(0, 1) : copies,
             Fault.Blame.BAD_COMMIT,
             version - 1,
             version,

@@ -16,6 +16,8 @@ import io.ledgerwatch.audit.Shard;
 import io.ledgerwatch.audit.ShardTally;
 import io.ledgerwatch.audit.Suspicion;
 import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.evidence.Evidence;
+import io.ledgerwatch.audit.evidence.Replay;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -304,6 +306,24 @@ class BlameTest {
             false);
     run.audit.investigate(new Suspicion.Dispute(told, settled));
     assertThat(run.only(COPIES, version).transfers()).containsExactly(told);
+  }
+
+  @Test
+  void aLateWordOnACollectedVersionNamesTheCopiesThatHoldTheReceipt() throws Exception {
+    ModelRun run = new ModelRun(0);
+    ModelLoad.Attempt attempt = run.load.draw();
+    long version = run.load.apply(attempt.writes());
+    Transfer settled = run.load.log(attempt, Outcome.COMMITTED, version);
+    run.load.store.collectedBelow = ++run.load.store.newest;
+    Transfer told = run.load.log(attempt, Outcome.ABORTED, 0);
+    run.audit.investigate(new Suspicion.Dispute(told, settled));
+    Finding finding = run.only(COPIES, version);
+    assertThat(finding.kind()).isEqualTo(Kind.DISPUTED_OUTCOME.label());
+
+    String withoutSlots =
+        run.audit.evidence.get(finding.id()).replaceAll("(?s),\\s*\"slots\" : \\[.*?]", "");
+    assertThat(Replay.of(Evidence.parse(withoutSlots)).findings().get(0).copies())
+        .containsExactly("primary");
   }
 
   @Test

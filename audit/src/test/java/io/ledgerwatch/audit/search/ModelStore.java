@@ -8,6 +8,7 @@ import io.ledgerwatch.api.ForwardingStore;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.RowHistory;
 import io.ledgerwatch.api.Rows;
+import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.audit.Auditors;
 import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Shard;
@@ -46,6 +47,9 @@ final class ModelStore extends ForwardingStore implements Auditors {
   int historyLies;
 
   long newest;
+
+  /** Reads and history below this version are refused as collected. */
+  long collectedBelow;
 
   /** The versions above this one were applied only a moment ago. */
   long settled;
@@ -86,6 +90,9 @@ final class ModelStore extends ForwardingStore implements Auditors {
 
   @Override
   public CompletableFuture<Rows> read(String copy, long version, long[] keys) {
+    if (version < collectedBelow) {
+      return collected();
+    }
     rowsRead.add(keys.length);
     return on(copy, model -> model.read(version, LongStream.of(keys), true));
   }
@@ -101,8 +108,10 @@ final class ModelStore extends ForwardingStore implements Auditors {
   public Optional<RowHistory> history() {
     RowHistory history =
         (copy, range, after, through, to) ->
-            on(copy, model -> pages(model, Shard.history(copy, range, after, through)))
-                .thenAccept(pages -> pages.changes().forEach(to));
+            after < collectedBelow
+                ? collected()
+                : on(copy, model -> pages(model, Shard.history(copy, range, after, through)))
+                    .thenAccept(pages -> pages.changes().forEach(to));
     return hasHistory ? Optional.of(history) : Optional.empty();
   }
 
@@ -158,6 +167,11 @@ final class ModelStore extends ForwardingStore implements Auditors {
     pages.rows().forEach(tallier::add);
     pages.changes().forEach(tallier::add);
     return tallier.result();
+  }
+
+  private static <T> CompletableFuture<T> collected() {
+    return CompletableFuture.failedFuture(
+        new StoreException(StoreException.Kind.COLLECTED, "that version is gone"));
   }
 
   private <T> CompletableFuture<T> on(String copy, Function<ModelCopy, T> answer) {
