@@ -48,6 +48,21 @@ value differs from a test by stamp.
 | A fault at a fixed time | Reasoned only. Start-up took from a few seconds to over 20, and `report.json` is a second behind, while a closing can be shorter than that. |
 | Pause one copy, wait until the report shows the phase, then strike | Chosen. The phase cannot end without that copy. |
 
+## A reply that waits for its worker
+
+Pausing a worker at a random time seldom catches the one reply that a bug has struck, so no scenario had seen a waking
+worker drop it. The steps now force the order. The workers are paused before the bug is armed. The commit nodes are paused
+while the workers send, and go on only once the workers are paused again. The second pause waits for a request in the
+record, not for a fixed time. `tried` demands that the strike fell within a call that was answered over 10 s later.
+
+| build | lost commit, and refused transfer that was applied |
+|---|---|
+| timers run before the sockets are read | both missed: `inconclusive`, `bug-missed` |
+| the sockets are read first | both named at the right commit, after 14.1 and 14.4 s, of which 13 were the pause |
+
+The second build still broke `3` in two ways. The last report named commit 7,411 and called every copy verified through 8,798.
+And a copy that was paused when the workers woke was neither blamed nor listed as not examined.
+
 ## A disk that fills
 
 | option | result |
@@ -85,7 +100,11 @@ All on a 32-core machine with a load average of 48 to 262.
   launcher to resume a copy at that very time, and load paused for 32 s. The `tried` column showed it. That fault now comes from outside.
 - The docs did not give the receipt's text or how a stream's number is packed into its slot's key. Both were read off a recording.
 - The first check of chains demanded the value of the *latest* earlier write to the row, and failed nearly every run. The contract
-  says *an* earlier write: a batch may hold a plain rival between two links. The check now says what the contract does.
+  says *an* earlier write: a batch may hold a plain rival between two links. But accepting any earlier write was too loose. On 8 accounts
+  balances recur, and 32,816 of 53,762 links would still have passed with an expected value that was one too high. A batch has
+  one rival, so the check now takes the last two writes, which held in all 13 hot runs that were judged again.
+- Three checks assumed that the log has every answer that a client got, and objected when a late answer was rightly reported as a dispute.
+  They now want both records in the violation. With either record taken out of the report, or the answer not late, they object again.
 - Two commit disks were full for the last 10 s of a run and nothing happened, because the Raft log sets room aside ahead of
   its writes. `tried` showed it. The scenario now lasts until both nodes have said that no space is left.
 - One scenario paused the launcher before the bug was due, and the bug never struck. It now waits for the strike first.

@@ -5,7 +5,7 @@ from datetime import datetime
 from typing import Callable, Iterator
 
 from model import covers
-from record import MARKERS, RECEIPTS
+from record import LATE_SECONDS, MARKERS, RECEIPTS
 from run import COPIES, Run, listed
 
 REPORT_SECONDS = 30
@@ -90,7 +90,7 @@ def nothing_lost(run: Run) -> Iterator[str]:
             yield f"version {version} was acknowledged {count} times"
     for sent in run.record.transfers:
         outcome = run.outcome(sent)
-        if outcome in ("unknown", "missing") and not run.passed:
+        if (outcome in ("unknown", "missing") and not run.passed) or sent.id in run.disputed:
             continue
         if sent.status == "COMMITTED":
             if outcome != "committed" or run.history[sent.id].version != sent.version:
@@ -149,7 +149,11 @@ def named_in_time(run: Run) -> Iterator[str]:
         if not claimed or not 0 <= datetime.fromisoformat(claimed).timestamp() - visible <= limit:
             yield f"it was visible at {strike['visible_at']}, and {what} at {claimed}"
     for copy in violation["copies"]:
-        if commit and max(run.observed.verified.get(copy, [0])) >= int(commit):
+        # While the only witness is paused nobody can know better, but the last report can.
+        if commit and run.disputed:
+            if int(run.report["verified_through"].get(copy, 0)) >= int(commit):
+                yield f"the last report calls {copy} verified beyond the bad commit {commit}"
+        elif commit and max(run.observed.verified.get(copy, [0])) >= int(commit):
             yield f"{copy} was called verified beyond the bad commit {commit}"
     if strike["bug"] == "lost-update" and run.known_through >= int(commit):
         bank = run.bank()
@@ -198,7 +202,7 @@ def no_blind_pass(run: Run) -> Iterator[str]:
 def unknowns_settled(run: Run) -> Iterator[str]:
     if run.report["violations"] and not run.strikes:
         yield f"a false alarm: {run.report['violations'][0]['summary']}"
-    committed = {sent.id for _, sent in run.commits}
+    committed = {sent.id for _, sent in run.commits} - run.disputed
     for fence in run.record.fences:
         if fence.status == "COMMITTED" and fence.id in committed:
             yield f"{fence.id} counts as committed, though its fence won"
@@ -248,6 +252,14 @@ def ends_cleanly(run: Run) -> Iterator[str]:
         yield f"processes were left behind: {run.observed.left_behind}"
 
 
+def _answered_late(run: Run) -> bool:
+    late = run.record.late_answers
+    if not run.strikes:
+        return any(sent.status == "COMMITTED" for answer in late for sent in answer.transfers)
+    struck = datetime.fromisoformat(run.strikes[0]["visible_at"]).timestamp()
+    return any(answer.sent_at <= struck <= answer.told_at - LATE_SECONDS for answer in late)
+
+
 def exercised(run: Run) -> Iterator[str]:
     """Not a promise: a scenario in which nothing happened must not count as proof."""
     scenario = run.scenario
@@ -263,6 +275,8 @@ def exercised(run: Run) -> Iterator[str]:
         yield "no outcome was unknown"
     if scenario.needs_chains and not any(sent.chained for _, sent in run.commits):
         yield "no chained transfer committed"
+    if scenario.needs_late_answer and not _answered_late(run):
+        yield "the reply did not wait for a paused worker"
     for node in scenario.small_disks:
         if node not in run.observed.met_full_disk:
             yield f"{node} never said that its disk was full"

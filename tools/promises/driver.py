@@ -12,11 +12,13 @@ import time
 import zipfile
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from datetime import datetime
 from pathlib import Path
 from typing import Any, Callable
 
 import small_disks
 from outside import Outside, processes_of
+from record import last_sent_at
 from run import COPIES, Observed
 from scenarios import ALL, BASE, Scenario
 
@@ -25,6 +27,7 @@ COMMAND_SECONDS = 120
 BALANCES_SECONDS = 30
 ORPHAN_SECONDS = 10  # for nodes to notice that their launcher was killed
 POLL_SECONDS = 0.1
+JUST_NOW_SECONDS = 0.5
 
 
 def _has_lines(file: Path) -> bool:
@@ -40,11 +43,22 @@ def _millis_left(report: Any) -> int:
     return int(report["progress"]["planned_millis"] - report["progress"]["load_millis"])
 
 
+def _seconds_since_load_began(report: Any) -> float:
+    return time.time() - datetime.fromisoformat(report["load_started_at"]).timestamp()
+
+
+def _just_sent(folder: Path) -> bool:
+    files = folder.glob("record/worker-*.calls")
+    return any(time.time() - last_sent_at(file) < JUST_NOW_SECONDS for file in files)
+
+
 # What a step can wait for, told from report.json and the run's folder.
 MOMENTS: dict[str, Callable[[Any, Path], Any]] = {
     "launch": lambda _, folder: _launched(folder),
     "leader": lambda report, _: report["progress"]["leader"],
     "load": lambda report, _: report["transfers"]["committed"],
+    "seventh-second": lambda report, _: _seconds_since_load_began(report) >= 7,
+    "request": lambda _, folder: _just_sent(folder),
     "strike": lambda _, folder: _has_lines(folder / "planted.jsonl"),
     "alarm": lambda report, _: report["violations"],
     "last-seconds": lambda report, _: _millis_left(report) <= 2500,

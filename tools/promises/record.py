@@ -20,6 +20,7 @@ RECEIPTS = 1 << 56
 MARKERS = 2 << 56
 SLOT_BITS = 16
 EPOCH_BITS = 20
+LATE_SECONDS = 10  # far beyond the 3 s for which a client waits
 
 
 @dataclass(slots=True)
@@ -52,6 +53,14 @@ class Read(NamedTuple):
     weighted_sum: int
 
 
+class LateAnswer(NamedTuple):
+    """A batch whose client heard of it only long after. Times are seconds since the epoch."""
+
+    sent_at: float
+    told_at: float
+    transfers: list[Sent]
+
+
 @dataclass
 class Record:
     transfers: list[Sent] = field(default_factory=list)
@@ -59,6 +68,7 @@ class Record:
     acknowledged: list[int] = field(default_factory=list)  # versions, the heartbeats' too
     reads: list[Read] = field(default_factory=list)
     loose_links: list[str] = field(default_factory=list)  # chained writes that follow no other
+    late_answers: list[LateAnswer] = field(default_factory=list)
 
 
 class Disks:
@@ -113,32 +123,38 @@ def _transaction(text: str, disks: Disks, floor: int) -> Sent | None:
 
 
 def _loose_links(batch: list[str]) -> Iterator[str]:
-    written: set[tuple[int, str]] = set()
+    """A link follows the latest write to its row, or the one before: a batch has one rival."""
+    last_two: dict[int, tuple[str, ...]] = {}
     for text in batch:
         words = text.split(",")
-        writes = list(zip(words[::3], words[1::3], words[2::3]))
-        for key, expected, _ in writes:
-            if key.startswith("+") and (int(key), expected) not in written:
-                yield f"a chained write expects what nothing before it in its batch writes: {text}"
-        written.update((int(key), value) for key, _, value in writes)
+        for key, expected, value in zip(words[::3], words[1::3], words[2::3]):
+            earlier = last_two.get(int(key), ())
+            if key.startswith("+") and expected not in earlier:
+                yield f"a chained write expects neither of the last two writes to its row: {text}"
+            last_two[int(key)] = (*earlier[-1:], value)
 
 
 def _read_life(file: Path, log: Log, record: Record) -> None:
     disks = Disks(log)
     waiting: dict[str, list[Sent | None]] = {}
+    sent_at: dict[str, float] = {}
     floor = 0
     # What follows the last line end was cut short by a kill, before the call went on.
     for line in file.read_text("latin-1").split("\n")[:-1]:
-        _, event, name, *words = line.split(" ")
+        millis, event, name, *words = line.split(" ")
         if event == "disk":
             disks.grew(name, int(words[0]))
         elif event == "sent":
             waiting[name] = [_transaction(word, disks, floor) for word in words]
+            sent_at[name] = int(millis) / 1000
             if "+" in line:
                 record.loose_links += _loose_links(words)
             for sent in filter(None, waiting[name]):
                 (record.transfers if sent.rows else record.fences).append(sent)
         elif event == "told":
+            left, now = sent_at.pop(name), int(millis) / 1000
+            if now - left > LATE_SECONDS:
+                record.late_answers.append(LateAnswer(left, now, [*filter(None, waiting[name])]))
             for asked, answer in zip(waiting.pop(name), words, strict=True):
                 status, version = answer.split(":")
                 if asked:
@@ -149,6 +165,12 @@ def _read_life(file: Path, log: Log, record: Record) -> None:
         else:
             node = file.name.split(".")[0]
             record.reads.append(Read(node, event, name, words[0], *map(int, words[1:])))
+
+
+def last_sent_at(file: Path) -> float:
+    """When a process that may still be running last sent a batch; 0 if it never has."""
+    before, found, _ = file.read_bytes().rpartition(b" sent ")
+    return int(before.rpartition(b"\n")[2]) / 1000 if found else 0
 
 
 def read_record(folder: Path, log: Log) -> Record:

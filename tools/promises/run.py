@@ -86,6 +86,25 @@ class Run:
         return commits
 
     @cached_property
+    def disputed(self) -> set[str]:
+        """Transfers whose answer came too late for the log, and is shown beside the log's word."""
+        shown = [
+            (line["id"], listed(line))
+            for violation in self.report["violations"]
+            for line in violation["transfers"]
+        ]
+        outcomes = {"COMMITTED": "committed", "REFUSED": "aborted"}
+        return {
+            sent.id
+            for answer in self.record.late_answers
+            for sent in answer.transfers
+            if sent.status in outcomes
+            and outcomes[sent.status] != self.outcome(sent)
+            and (sent.id, Listed(sent.intent, outcomes[sent.status], sent.version)) in shown
+            and (sent.id, self.history.get(sent.id)) in shown
+        }
+
+    @cached_property
     def known_through(self) -> int:
         """The version up to which no transfer that is still in doubt can have committed."""
         floors = (

@@ -40,6 +40,7 @@ class Scenario:
     small_disks: tuple[str, ...] = ()  # nodes whose disks the steps fill
     needs_chains: bool = False
     needs_unknowns: bool = False
+    needs_late_answer: bool = False  # the reply that the bug struck, or else an acknowledgement
     needs_pause: str = ""  # the reason for which load must have paused
     loses_records: bool = False  # more log disks are lost than the log is built to bear
     alone: bool = False  # it needs the machine to itself
