@@ -62,6 +62,7 @@ record, not for a fixed time. `tried` demands that the strike fell within a call
 
 The second build still broke `3` in two ways. The last report named commit 7,411 and called every copy verified through 8,798.
 And a copy that was paused when the workers woke was neither blamed nor listed as not examined.
+The 82 older scenarios held every column on that build, in one run of 11 minutes.
 
 ## A disk that fills
 
@@ -102,7 +103,7 @@ All on a 32-core machine with a load average of 48 to 262.
 - The first check of chains demanded the value of the *latest* earlier write to the row, and failed nearly every run. The contract
   says *an* earlier write: a batch may hold a plain rival between two links. But accepting any earlier write was too loose. On 8 accounts
   balances recur, and 32,816 of 53,762 links would still have passed with an expected value that was one too high. A batch has
-  one rival, so the check now takes the last two writes, which held in all 13 hot runs that were judged again.
+  one rival, so the check now takes the last two writes, which held when all 82 runs were judged again.
 - Three checks assumed that the log has every answer that a client got, and objected when a late answer was rightly reported as a dispute.
   They now want both records in the violation. With either record taken out of the report, or the answer not late, they object again.
 - Two commit disks were full for the last 10 s of a run and nothing happened, because the Raft log sets room aside ahead of
