@@ -98,7 +98,7 @@ public sealed interface Exhibit {
   /**
    * What the store told a worker, and what the transfer's slot showed.
    *
-   * @param slots the slot on each copy where it still holds that transfer's receipt or fence
+   * @param slots the slot on every copy within reach; empty if none still has that receipt or fence
    */
   record Dispute(Transfer told, Transfer settled, List<SlotView> slots) implements Exhibit {}
 

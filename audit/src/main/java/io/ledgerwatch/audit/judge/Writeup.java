@@ -49,13 +49,15 @@ record Writeup(Setting setting) {
     return id.replaceAll("[^A-Za-z0-9-]", "-");
   }
 
-  /** A listing and a dispute are about one copy, and the opening audit waits for all. */
+  /** A listing, or a dispute with no slot, is about one copy. The opening audit waits for all. */
   private List<String> unexamined(Exhibit exhibit) {
     List<String> copies = new ArrayList<>(setting.copies());
     if (exhibit instanceof Exhibit.Commit commit) {
       commit.copies().forEach(view -> copies.remove(view.copy()));
     } else if (exhibit instanceof Exhibit.Row row && !row.opening()) {
       row.copies().forEach(view -> copies.remove(view.copy()));
+    } else if (exhibit instanceof Exhibit.Dispute dispute && !dispute.slots().isEmpty()) {
+      dispute.slots().forEach(view -> copies.remove(view.copy()));
     } else {
       copies.clear();
     }

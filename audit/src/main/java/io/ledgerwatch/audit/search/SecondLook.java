@@ -6,6 +6,7 @@ import io.ledgerwatch.audit.judge.Casebook;
 import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.audit.judge.Exhibit.CommitView;
 import io.ledgerwatch.audit.judge.Exhibit.RowView;
+import io.ledgerwatch.audit.judge.Exhibit.SlotView;
 import io.ledgerwatch.audit.judge.Ruling;
 import java.util.List;
 import java.util.Set;
@@ -35,6 +36,16 @@ final class SecondLook {
       widen(commit);
     } else if (first instanceof Exhibit.Row row) {
       widen(row);
+    } else if (first instanceof Exhibit.Dispute dispute) {
+      widen(dispute);
+    }
+  }
+
+  private void widen(Exhibit.Dispute old) {
+    List<SlotView> views = union(old.slots(), SlotReads.of(inquiry, old.told()), SlotView::copy);
+    List<String> copies = views.stream().map(SlotView::copy).toList();
+    if (isWider(copies, old.slots().stream().map(SlotView::copy).toList())) {
+      judge(new Exhibit.Dispute(old.told(), old.settled(), views), copies);
     }
   }
 

@@ -316,8 +316,14 @@ class BlameTest {
     Transfer settled = run.load.log(attempt, Outcome.COMMITTED, version);
     run.load.store.collectedBelow = ++run.load.store.newest;
     Transfer told = run.load.log(attempt, Outcome.ABORTED, 0);
+    run.load.store.silent.add("follower");
     run.audit.investigate(new Suspicion.Dispute(told, settled));
+    assertThat(run.only(COPIES.subList(0, 3), version).unexamined()).containsExactly("follower");
+
+    run.load.store.silent.clear();
+    run.audit.review();
     Finding finding = run.only(COPIES, version);
+    assertThat(finding.unexamined()).isEmpty();
     assertThat(finding.kind()).isEqualTo(Kind.DISPUTED_OUTCOME.label());
 
     String withoutSlots =

@@ -3,9 +3,11 @@ package io.ledgerwatch.harness.auditor;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Counts;
 import io.ledgerwatch.audit.Explanation;
+import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.RunState.Gauges;
 import io.ledgerwatch.audit.RunState.Waits;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -37,7 +39,7 @@ record LeaderView(
         facts.clock().elapsedMillis(),
         facts.clock().loadMillis(),
         counts,
-        verifiedThrough,
+        stillVerified(facts),
         checkedThrough,
         progress == null ? 0 : progress.transfers(),
         facts.findings(),
@@ -48,5 +50,20 @@ record LeaderView(
             .toList(),
         gauges,
         facts.verdict());
+  }
+
+  /**
+   * A worker that wakes can convict a commit that every check had passed. Earlier progress is not
+   * kept, so such a claim is withdrawn whole.
+   */
+  private Map<String, Long> stillVerified(Facts facts) {
+    Map<String, Long> standing = new LinkedHashMap<>(verifiedThrough);
+    for (Finding finding : facts.findings()) {
+      Long bad = finding.firstBadCommit();
+      standing.replaceAll(
+          (copy, version) ->
+              bad != null && version >= bad && finding.copies().contains(copy) ? 0 : version);
+    }
+    return standing;
   }
 }
