@@ -64,6 +64,12 @@ The second build still broke `3` in two ways. The last report named commit 7,411
 And a copy that was paused when the workers woke was neither blamed nor listed as not examined.
 The 82 older scenarios held every column on that build, in one run of 11 minutes.
 
+A third build withdraws the claim for each copy that a finding convicts, and looks at a dispute again when a copy returns.
+All 88 scenarios held every column on it, in one run of 10 minutes with a load average of up to 98. The four lies were named
+after 14.1 to 14.7 s, each on all four copies, and the copy that was away was added by the second look.
+Only `verified_through` is withdrawn: one report that named commit 7,338 still counted 8,010 transfers as verified, and had
+every check in `checked_through` at 10,880. No column judges those two fields in a run that fails.
+
 ## A disk that fills
 
 | option | result |
