@@ -44,7 +44,7 @@ seeds 3, 5, 7, 9 and 11 passed too. On two cores it committed 3,418, with 18 JVM
 while the test of the first seeds excused that on fewer than four cores. The excuse hid a real weakness,
 and went when [light runs](light-runs.md) were mended.
 
-## Three campaigns of 200 seeds
+## Three campaigns that did not hold
 
 Each ran on the same eight 8-core machines, two runs at a time, with the same draw. The system changed between them; none is a second try of the same code.
 
@@ -54,10 +54,26 @@ Each ran on the same eight 8-core machines, two runs at a time, with the same dr
 | `85fbfc0` | 178 | 2 | 1 | none | [a real conflict in each round](worker-rounds.md) |
 | `a7f5f6d` | 178 | 3 | 0 | a struck copy not listed | |
 
-No verdict was false and no commit misnamed in any of the 600. The seeds that fall short of load differ from one campaign to the next, which points at the
-machines' speed. Those that were looked at were banks of 100 accounts or fewer, where the rate is one commit for each account and wait. The way out that was not built
-is to chain a round's transfers on one account, each conditional on the one before, which needs a change to the adapter interface.
+No verdict was false and no commit misnamed in any of the 600. The seeds that fell short of load differed from one campaign to the next, which pointed at the
+machines' speed. Those that were looked at were banks of 100 accounts or fewer, and [chained transfers](chained-transfers.md) gave them slack.
 
-Seed 174 shows a gap that is still open. The ledger check raised the suspicion, a storage node was cut off while the search read the copies, and the finding named the
-three that answered. When the fourth came back it agreed with the others, so nothing failed again and nothing looked again. The likely mend is to repeat such a search once
-at the close.
+In seed 174 the ledger check raised the suspicion, a storage node was cut off while the search read the copies, and the finding named the three that answered.
+When the fourth came back it agreed with the others, so nothing failed again and nothing looked again. Entries now get [a second look](blame.md).
+
+## Four that did
+
+Seven such machines, with the same draw and the same judge. New seeds came first, so that the fixes were not tried on the seeds that had prompted them.
+
+| commit | seeds | conclusive, of those whose faults all end | of the others | wrong |
+|---|---|---|---|---|
+| `28fd627` | 201 to 410 | 181 of 181 | 22 of 29 | 0 |
+| `112c4c8` | 411 to 620 | 191 of 191 | 14 of 19 | 0 |
+| `f9bd473` | 1 to 203 | 183 of 183 | 15 of 20 | 0 |
+| `762f5be` | 1 to 203 | 183 of 183 | 15 of 20 | 0 |
+
+The first two held although a paused worker could [hide a lost commit](late-replies.md). A campaign seldom meets a race that is one round trip wide;
+it took faults that are aimed at the strike.
+
+Seed 314 lost its leader twice while the log was cut off, and about 4 of its 12 s counted as load with none running, so its bug never struck. Stopping the
+clock until a new leader hears a worker was built and dropped: it also leaves out the time in which workers really run under their lease, which would make
+`min_load` easier to meet. Counting too much time errs towards inconclusive.

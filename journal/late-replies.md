@@ -3,8 +3,8 @@
 ## The problem
 
 The design says that a worker that wakes hands in what the store had told it. The simulation showed that it does, and so did the
-unit tests. Then 240 full-load runs, with every bug under every kind of fault, missed one `aborted-but-applied`. Its worker had been
-paused some tens of milliseconds before the refusal arrived. On a real store that run would have been a pass.
+unit tests. Then 240 full-load runs, with every bug under every kind of fault, missed one `aborted-but-applied`. Two worker nodes had been
+paused 57 ms before the strike. On a real store that run would have been a pass.
 
 Forcing that order on real processes missed 8 of 8, `lost-acked-commit` included. The reply was in the socket's buffer all along.
 A process that wakes runs its timers first, so the call's 3 s timeout ended it as unknown, and the reply was then read and thrown away.
