@@ -68,6 +68,16 @@ Commit `01d40fe` chains in every bank, and takes turns up to 4,096 accounts. At 
 The loss at 0.9 is outside the old range, and the gain at 0.6 is not. In a large bank only the hottest accounts
 form chains, and those are mostly stale, so the store reads and refuses what the worker used to drop. Large banks are therefore not chained.
 
+With that, and the changes to failover, top speed is what it was. Three alternating runs of 30 s:
+
+| verified a second | `b342445` | `762f5be` |
+|---|---|---|
+| skew 0.9 | 501,885; 540,081; 580,174 | 599,313; 548,397; 609,787 |
+| skew 0.6 | 659,819; 857,677; 845,669 | 742,650; 857,698; 863,443 |
+
+The ranges overlap, so no gain is claimed. An earlier comparison, with `f9bd473`, ran on a starved host and showed nothing: at skew 0.9 the old
+commit gave 124,683 to 378,047, and the new one 261,517 to 440,405.
+
 The line at 4,096 was too low. On 10,000 accounts at the full load, rounds that took no turns needed 16 attempts
 for each commit and reached 45,532 a second; with turns, 2.2 and 58,300. At 30,000 accounts turns hold the rate at skew 0 and 0.9,
 and at 40,000 it is held without them. The line is at 32,768.
