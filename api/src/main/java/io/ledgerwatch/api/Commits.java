@@ -8,7 +8,7 @@ public final class Commits {
   public enum Status {
     /** Anything that is not one of the others: a timeout, a lost connection, an untyped error. */
     UNKNOWN,
-    /** Committed at exactly the version given. */
+    /** Committed at exactly the version given, or with version 0 if replies carry none. */
     COMMITTED,
     /** Committed at the version given or before it. */
     COMMITTED_BY,

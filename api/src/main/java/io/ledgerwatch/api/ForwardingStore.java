@@ -2,6 +2,7 @@ package io.ledgerwatch.api;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -62,6 +63,22 @@ public class ForwardingStore implements Store {
   @Override
   public Optional<RowHistory> history() {
     return inner.history();
+  }
+
+  @Override
+  public Set<Promise> promises() {
+    return inner.promises();
+  }
+
+  /** A wrapper that hides {@link #history} hides it for every copy. */
+  @Override
+  public CopyKind kind(String copy) {
+    return history().isPresent() ? inner.kind(copy) : inner.kind(copy).with(CopyKind.History.NONE);
+  }
+
+  @Override
+  public Optional<Snapshots> snapshots() {
+    return inner.snapshots();
   }
 
   @Override

@@ -19,6 +19,33 @@ public interface LocalCluster {
   List<Member> members(
       Path dir, IntSupplier freePorts, IntUnaryOperator front, Map<String, String> options);
 
+  /**
+   * The same, with the plan's {@code [store.settings]}. The launcher calls this one; the endpoints
+   * are still empty.
+   */
+  default List<Member> members(
+      Path dir, IntSupplier freePorts, IntUnaryOperator front, StoreSettings settings) {
+    if (!settings.settings().isEmpty()) {
+      throw new IllegalArgumentException("this store's adapter takes no [store.settings]");
+    }
+    return members(dir, freePorts, front, settings.options());
+  }
+
+  /**
+   * Makes another member take the writes, and returns once it does. The leader may be up or down.
+   *
+   * @throws UnsupportedOperationException if the store has no way to be told
+   */
+  default void failover(StoreSettings settings) {
+    throw new UnsupportedOperationException("this store cannot be told to fail over");
+  }
+
+  /**
+   * Called about twice a second during a run, for what an operator would do: promote a standby, or
+   * bring a cluster back after all of its members crashed.
+   */
+  default void tend(StoreSettings settings) {}
+
   /** Waits until the started members form a cluster, and does any one-time set-up. */
   void initialize(StoreSettings settings);
 
@@ -27,6 +54,12 @@ public interface LocalCluster {
    *
    * @param endpoint where clients reach it, as {@code host:port}
    * @param command starts it, the first time and after a crash
+   * @param follower whether it is a downstream system. It is then no endpoint of the store, and is
+   *     audited as the copy {@code follower} through {@link StoreAdapter#openFollower}
    */
-  record Member(String endpoint, Path dataDir, List<String> command) {}
+  record Member(String endpoint, Path dataDir, List<String> command, boolean follower) {
+    public Member(String endpoint, Path dataDir, List<String> command) {
+      this(endpoint, dataDir, command, false);
+    }
+  }
 }

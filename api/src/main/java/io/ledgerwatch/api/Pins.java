@@ -1,6 +1,8 @@
 package io.ledgerwatch.api;
 
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** The ability to hold old versions, or at least to be told which may be collected. */
@@ -15,6 +17,14 @@ public interface Pins {
    *     versions are about to be lost
    */
   CompletableFuture<Double> pin(String name, long version, Duration lease);
+
+  /**
+   * The same, with each copy's own position. Only a store whose members differ in their positions
+   * needs to override it.
+   */
+  default CompletableFuture<Double> pin(String name, Map<String, Long> positions, Duration lease) {
+    return pin(name, Collections.min(positions.values()), lease);
+  }
 
   CompletableFuture<Void> unpin(String name);
 }

@@ -2,22 +2,24 @@ package io.ledgerwatch.api;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
- * A connection to a replicated, transactional, multi-version key-value store.
+ * A connection to a replicated, transactional key-value store.
  *
- * <p>Every committed transaction has a version of its own: a positive number, higher than that of
- * every transaction that was acknowledged before it was sent. Versions may be sparse. A read at any
- * number sees exactly the transactions at or below it.
+ * <p>On each copy a committed transaction has a version, its position there: a positive number, no
+ * lower than that of any transaction that was acknowledged before it was sent. Versions may be
+ * sparse, and several commits may share one. A read at any number sees exactly the transactions at
+ * or below it. {@link #promises} and {@link #kind} say what more, or less, holds.
  *
  * <p>Every method is thread-safe and returns at once. Every future completes within seconds, and
  * fails only with a {@link StoreException}. Code that waits on them may run on the thread that
  * completes them.
  */
 public interface Store extends AutoCloseable {
-  /** The names of the copies that can be read at a version. The first is {@code primary}. */
+  /** The names of the copies. The first is {@code primary}. */
   List<String> copies();
 
   /**
@@ -35,7 +37,7 @@ public interface Store extends AutoCloseable {
    */
   CompletableFuture<Void> fill(KeyRange range, byte[] value);
 
-  /** The highest version at which the whole of this copy can be read now. */
+  /** The highest version through which the whole of this copy, or its history, can be read now. */
   CompletableFuture<Long> newest(String copy);
 
   /** Reads one row for each key, in that order, from this copy alone. A missing row is absent. */
@@ -59,6 +61,21 @@ public interface Store extends AutoCloseable {
 
   /** The copies' own record of changes. Without it, a run gets the snapshot checks only. */
   default Optional<RowHistory> history() {
+    return Optional.empty();
+  }
+
+  /** What the store promises. */
+  default Set<Promise> promises() {
+    return Set.of(Promise.SAME_POSITIONS, Promise.POSITION_IN_REPLY);
+  }
+
+  /** What a copy can give. It never changes during a run. */
+  default CopyKind kind(String copy) {
+    return history().isPresent() ? CopyKind.MEMBER : CopyKind.MEMBER.with(CopyKind.History.NONE);
+  }
+
+  /** Reads of the present, for the copies that cannot read the past. */
+  default Optional<Snapshots> snapshots() {
     return Optional.empty();
   }
 

@@ -3,6 +3,8 @@ package io.ledgerwatch.api;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
 
 /**
  * The entry point of an adapter, found with {@link java.util.ServiceLoader}. Its methods may block.
@@ -12,8 +14,42 @@ public interface StoreAdapter {
   /** The value of {@code store.kind} that selects this adapter. */
   String name();
 
+  /** The values of {@code load.style} that it can write. */
+  default Set<Style> styles() {
+    return Set.of(Style.CONDITIONAL);
+  }
+
+  /** Refuses a plan for all that can be told without a connection. {@code check} calls it too. */
+  default void validate(StoreSettings settings, Needs needs) {}
+
+  /**
+   * Asks each endpoint who it is, and leaves out those that do not answer. Ledgerwatch refuses two
+   * endpoints with one identity, and endpoints of different clusters.
+   */
+  default List<MemberInfo> members(StoreSettings settings) {
+    return List.of();
+  }
+
+  /** The index of the endpoint that takes writes now, if one does and the adapter can tell. */
+  default OptionalInt leader(StoreSettings settings) {
+    return OptionalInt.empty();
+  }
+
+  /** A position on the members, as the store's own tools print it. */
+  default String label(StoreSettings settings, long position) {
+    return Long.toString(position);
+  }
+
   /** Opens a connection. It must succeed while members of the store are down. */
   Store open(StoreSettings settings);
+
+  /**
+   * Opens a downstream system that the user feeds. Its one copy is read, and nothing is written to
+   * its tables.
+   */
+  default Store openFollower(StoreSettings settings) {
+    return open(settings);
+  }
 
   /**
    * Called once before a run. Refuses a prefix that holds data which Ledgerwatch did not write, one

@@ -1,0 +1,11 @@
+package io.ledgerwatch.api;
+
+/** What a store promises beyond atomic commits. Each promise adds a check; blame needs none. */
+public enum Promise {
+  /** A commit has the same position on every member. */
+  SAME_POSITIONS,
+  /** The reply to a commit gives its position on the members. Needs {@link #SAME_POSITIONS}. */
+  POSITION_IN_REPLY,
+  /** {@link Store#readLatest} shows every commit that was acknowledged before it was sent. */
+  FRESH_READS
+}

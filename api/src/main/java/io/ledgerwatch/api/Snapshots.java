@@ -1,0 +1,31 @@
+package io.ledgerwatch.api;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * The ability to read a copy as it is now. Ledgerwatch works out from the receipts which commits a
+ * snapshot holds, so the {@link Rows#version} of its answers is ignored.
+ */
+public interface Snapshots {
+  /** Opens a snapshot of this copy alone. It is closed within seconds. */
+  CompletableFuture<Snapshot> open(String copy);
+
+  /** One unchanging view of all tables. It is given one call at a time. */
+  interface Snapshot extends AutoCloseable {
+    /**
+     * Whether it must hold every commit that comes before one that it holds, in the order of the
+     * copy's history. A PostgreSQL standby's does; a primary may show two commits out of order.
+     */
+    boolean isPrefix();
+
+    /** Reads one row for each key, in that order. A missing row is absent. */
+    CompletableFuture<Rows> read(long[] keys);
+
+    /** Reads the rows of a range: one page at a time, in key order. */
+    CompletableFuture<Void> scan(KeyRange range, Consumer<Rows> pages);
+
+    @Override
+    void close();
+  }
+}
