@@ -5,40 +5,84 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * The intent log, as the audit reads it. Each answer comes from the best records within reach, be
- * it one log node or a worker, and says how far it can be relied on. Thread-safe. The futures do
- * not fail, and do not wait long for a node that is silent.
+ * The intent log, as the audit reads it: by stream and sequence number, never by position. Each
+ * answer comes from the best records within reach, be it one log node or a worker, and says how far
+ * it can be relied on. Thread-safe. The futures do not fail, and do not wait long for a node that
+ * is silent.
  */
 public interface Ledger {
-  /** Tallies the transfers that committed above {@code after} and up to {@code through}. */
-  CompletableFuture<Tallies> tally(long after, long through);
-
   /**
-   * Reads, for each stream named, the transfers that committed in the window and those with the
-   * sequence numbers given. A stream with no record within reach is left out.
-   */
-  CompletableFuture<List<Excerpt>> excerpts(long after, long through, Map<Long, long[]> streams);
-
-  /**
-   * The ledger side of a window.
+   * Reads the outcomes of every stream that is not retired.
    *
-   * @param whole whether every stream that can have committed in the window is listed
+   * @param from the first sequence number wanted of each stream; 0 for those not named
    */
-  record Tallies(boolean whole, Map<Long, StreamTally> streams) {}
+  CompletableFuture<Page> outcomes(Map<Long, Long> from);
 
   /**
-   * One stream's commits in a window: each adds its amount and its {@link Receipt#hash}.
-   *
-   * @param complete whether no more can turn up: its watermark has passed, or it is closed
+   * Reads whole records, by stream and sequence number, and leaves out those that are not within
+   * reach. It reaches all that the log keeps, in memory or on disk.
    */
-  record StreamTally(Tally committed, boolean complete) {}
+  CompletableFuture<List<Transfer>> transfers(Map<Long, long[]> sequences);
 
   /**
-   * Part of one stream.
+   * Finds the acknowledged transfers that a copy's slots lack, as far back as the log reaches.
    *
-   * @param complete as in {@link StreamTally}
-   * @param trimmedBelow the transfers with lower sequence numbers got their outcomes and were
-   *     dropped. If the excerpt is complete, none of them committed in the window
+   * @param reached for each stream and each slot of its ring, {@link Receipt#reached}. A stream
+   *     that is not named has only empty slots
+   * @param due for each stream, a sequence number. Only transfers below it count, as later ones may
+   *     have committed after the slots were read. All of a stream that is not named count if it is
+   *     retired, and none otherwise
    */
-  record Excerpt(long stream, boolean complete, long trimmedBelow, List<Transfer> transfers) {}
+  CompletableFuture<Loss> lost(Map<Long, long[]> reached, Map<Long, Long> due);
+
+  /**
+   * The answer to {@link #outcomes}.
+   *
+   * @param whole whether it lists every stream that is not retired, each with every intent that had
+   *     been recorded when the question was asked
+   */
+  record Page(boolean whole, List<Outcomes> streams) {}
+
+  /**
+   * The intents of one stream from {@code first} on, column by column. If the page is whole they
+   * reach the stream's end.
+   *
+   * @param first above the number asked for only if the records before it were verified and trimmed
+   * @param firm every transfer below this sequence number has a definite outcome on two disks
+   * @param closed whether the stream will never have another intent
+   * @param states one of the constants here
+   * @param positions the position in the store's reply, or 0 if it gave no exact one
+   * @param digests {@link Receipt#digest} of each intent
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Columns are passed along, never compared.
+  record Outcomes(
+      long stream,
+      long first,
+      long firm,
+      boolean closed,
+      byte[] states,
+      long[] positions,
+      int[] digests) {
+    /** In flight, or unknown. */
+    public static final byte OPEN = 0;
+
+    /** The store told the worker that it had committed. */
+    public static final byte ACKNOWLEDGED = 1;
+
+    /** No reply is on record, and its slot showed that it had committed. */
+    public static final byte SETTLED = 2;
+
+    /** Never sent, refused or fenced. */
+    public static final byte ABORTED = 3;
+  }
+
+  /**
+   * The acknowledged transfers that are gone.
+   *
+   * @param first the earliest few: by position if replies carry one, else in the order logged
+   * @param highest the highest position that any of them was told, or 0
+   * @param exact whether every group answered, from records that reach back before the loss. If
+   *     not, the figures are lower bounds, and an earlier transfer may be lost too
+   */
+  record Loss(long transfers, long amount, List<Transfer> first, long highest, boolean exact) {}
 }

@@ -3,7 +3,7 @@ package io.ledgerwatch.audit;
 /**
  * An intent and what is known of its outcome. Sequence numbers start at 0 in each stream.
  *
- * @param version where it committed; 0 unless it did
+ * @param version the position that the store's reply gave, or its slot if it was settled; else 0
  * @param settled whether the outcome was read from its slot, rather than told by the store
  */
 public record Transfer(

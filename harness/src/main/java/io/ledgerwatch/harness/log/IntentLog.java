@@ -1,5 +1,7 @@
 package io.ledgerwatch.harness.log;
 
+import io.ledgerwatch.audit.Transfer;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The intent log as one worker node writes it. It is used on that node's loop alone. */
@@ -7,6 +9,12 @@ public interface IntentLog {
   /** Opens a stream with an id never used before. Waits for as long as no group has a quorum. */
   CompletableFuture<StreamWriter> open(int worker);
 
-  /** Lets go of the records kept for catch-up and the audit, which has passed this version. */
-  void trim(long verifiedThrough);
+  /**
+   * Hands in what the store had told the writer of a stream that is sealed or that it no longer
+   * has. It completes once the stream is closed and two log nodes have the replies on disk, however
+   * long that takes. A reply that contradicts its settlement becomes a dispute in the census.
+   *
+   * @param told every definite reply that may be missing from the log; it may be empty
+   */
+  CompletableFuture<Void> handIn(long stream, List<Transfer> told);
 }

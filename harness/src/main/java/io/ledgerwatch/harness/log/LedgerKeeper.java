@@ -2,8 +2,9 @@ package io.ledgerwatch.harness.log;
 
 import io.ledgerwatch.audit.Counts;
 import io.ledgerwatch.audit.Ledger;
-import io.ledgerwatch.audit.Suspicion;
+import io.ledgerwatch.audit.Dispute;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** What a lead auditor does to the intent log. Two may do it at once. Thread-safe. */
@@ -25,14 +26,23 @@ public interface LedgerKeeper extends Ledger {
    */
   CompletableFuture<Void> settle(boolean everyStream);
 
-  /** Every check has passed through this version. The next census tells the log nodes. */
-  void trim(long verifiedThrough);
+  /**
+   * Lets the log drop records from memory. The next census tells the log nodes.
+   *
+   * @param verified for each stream, the sequence number below which every transfer is verified.
+   *     The audit names a stream for as long as {@link #outcomes} lists it
+   */
+  void trim(Map<Long, Long> verified);
 
   /**
    * The state of the whole log.
    *
    * @param whole whether every stream is counted, from enough nodes that have caught up
    * @param counts since the run began, trimmed records included
+   * @param unanswered how many transfers were settled with no reply on record
+   * @param awaitsReplies the streams that were sealed with transfers open, and whose workers have
+   *     not handed in their replies since
+   * @param repliesAtRisk those of them whose replies may have come while the log could not record
    * @param losses a sentence on each loss of records that is known to be for good
    * @param disputes the first few logged outcomes that contradict their settlements
    */
@@ -40,6 +50,9 @@ public interface LedgerKeeper extends Ledger {
       boolean whole,
       Counts counts,
       int openStreams,
+      long unanswered,
+      List<Long> awaitsReplies,
+      List<Long> repliesAtRisk,
       List<String> losses,
-      List<Suspicion.Dispute> disputes) {}
+      List<Dispute> disputes) {}
 }

@@ -10,8 +10,6 @@ public interface Settler {
    * Returns each transfer, in order, as its slot settles it. One stays unknown only if its slot
    * cannot tell: a later transfer has reused it, or it holds no receipt. The future fails if the
    * store is out of reach.
-   *
-   * @param floor a version below any at which these transfers can have committed
    */
-  CompletableFuture<List<Transfer>> settle(List<Transfer> open, long floor);
+  CompletableFuture<List<Transfer>> settle(List<Transfer> open);
 }

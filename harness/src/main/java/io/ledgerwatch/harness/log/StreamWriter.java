@@ -30,11 +30,8 @@ public interface StreamWriter {
    */
   void outcome(long sequence, Outcome outcome, long version);
 
-  /**
-   * Promises that every transfer of this stream that commits at or below this version has had its
-   * outcome appended. It is also the stream's sign of life: call it a few times a second.
-   */
-  void watermark(long version);
+  /** The stream's sign of life, for when it has nothing to append: call it a few times a second. */
+  void keepAlive();
 
   /** Ends the stream. Every intent must have a definite outcome. */
   void close();

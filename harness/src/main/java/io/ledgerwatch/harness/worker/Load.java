@@ -1,9 +1,7 @@
 package io.ledgerwatch.harness.worker;
 
 import io.ledgerwatch.audit.RunState;
-import io.ledgerwatch.audit.Suspicion;
 import java.time.Duration;
-import java.util.List;
 
 /** The workers of one node, as the lead auditor steers them. It is used on that node's loop. */
 public interface Load {
@@ -15,7 +13,7 @@ public interface Load {
 
   Status status();
 
-  /** What the workers are to do. In every mode they settle what is open and move watermarks. */
+  /** What the workers are to do. In every mode they settle what is open. */
   enum Mode {
     /** Open streams and be ready, but draw no transfers. */
     PAUSE,
@@ -28,17 +26,16 @@ public interface Load {
    * An order from the lead auditor.
    *
    * @param rate committed transfers a second for this node, or 0 for as many as possible
-   * @param recentVersion a version that the store has acknowledged
-   * @param verifiedThrough every check has passed through this version
    */
-  record Order(Mode mode, double rate, long recentVersion, long verifiedThrough) {}
+  record Order(Mode mode, double rate) {}
 
   /**
    * How the workers are.
    *
    * @param able whether they have open streams and reach the store, so they could carry load
    * @param waits over the last second or so
-   * @param disputes the first few that this process has seen, for as long as it lives
+   * @param handingIn whether it has replies on its disk that the log has not taken yet
+   * @param slotsBehind whether a slot keeps lacking a transfer that the store had acknowledged
    */
-  record Status(boolean able, RunState.Waits waits, List<Suspicion.Dispute> disputes) {}
+  record Status(boolean able, RunState.Waits waits, boolean handingIn, boolean slotsBehind) {}
 }
