@@ -15,6 +15,8 @@ public interface IntentLog {
    * long that takes. A reply that contradicts its settlement becomes a dispute in the census.
    *
    * @param told every definite reply that may be missing from the log; it may be empty
+   * @param wholeBelow {@code told} lacks no such reply below this sequence number. If the stream
+   *     has intents from there on, the writer's disk was old or lost, and replies may be gone
    */
-  CompletableFuture<Void> handIn(long stream, List<Transfer> told);
+  CompletableFuture<Void> handIn(long stream, List<Transfer> told, long wholeBelow);
 }

@@ -26,6 +26,9 @@ final class Batch {
   private final Receipt[] intents;
   private final long[] keys;
 
+  /** For each transfer, what its slot is known to have {@link Receipt#reached}. */
+  private final long[] reached;
+
   /** For each row, the earlier row of the same account that it is chained to. */
   private final int[] earlier;
 
@@ -40,6 +43,7 @@ final class Batch {
     this.chains = chains;
     intents = new Receipt[capacity];
     keys = new long[capacity * ROWS];
+    reached = new long[capacity];
     earlier = new int[capacity * ROWS];
     transactions = new int[capacity];
     Arrays.fill(transactions, NONE);
@@ -50,7 +54,7 @@ final class Batch {
    *
    * @param lastRowOfAccount empty at first; the caller keeps it, to use it for the next batch too
    */
-  int add(Receipt intent, long slotKey, Long2LongHashMap lastRowOfAccount) {
+  int add(Receipt intent, long slotKey, long slotReached, Long2LongHashMap lastRowOfAccount) {
     int row = size * ROWS;
     earlier[row] = (int) lastRowOfAccount.get(intent.from());
     earlier[row + 1] = (int) lastRowOfAccount.get(intent.to());
@@ -69,6 +73,7 @@ final class Batch {
     keys[row + 1] = intent.to();
     keys[row + 2] = slotKey;
     intents[size] = intent;
+    reached[size] = slotReached;
     return size++;
   }
 
@@ -76,8 +81,11 @@ final class Batch {
     return Arrays.copyOf(keys, size * ROWS);
   }
 
-  /** Leaves out the transfers that would overdraw, and those whose slot has been fenced. */
-  Transactions build(LatestRows read) {
+  /**
+   * Leaves out the transfers that would overdraw, and those whose slot has been fenced or lacks a
+   * commit.
+   */
+  Transactions build(LatestRows read, SlotWatch slots) {
     Transactions batch = new Transactions(size * ROWS);
     byte[] text = new byte[Receipt.MAX_LENGTH];
     // For each row, the last write to its account up to and with that row's transfer.
@@ -88,7 +96,7 @@ final class Batch {
       long to = balance(batch, read, row + 1, lastWrite);
       long amount = intent.amount();
       boolean payable = from >= amount && from <= total && to >= 0 && to <= total - amount;
-      if (payable && Slots.isOpenFor(intent.sequence(), read.values(), row + 2)) {
+      if (isOpenFor(transfer, read, slots) && payable) {
         transactions[transfer] = batch.size();
         write(batch, read, row, lastWrite, text, Decimal.write(from - amount, text, 0));
         write(batch, read, row + 1, lastWrite, text, Decimal.write(to + amount, text, 0));
@@ -102,6 +110,15 @@ final class Batch {
   /** A transfer's place among the transactions, or {@link #NONE} if it is not sent. */
   int transaction(int transfer) {
     return transfer == NONE ? NONE : transactions[transfer];
+  }
+
+  private boolean isOpenFor(int transfer, LatestRows read, SlotWatch slots) {
+    int row = transfer * ROWS + 2;
+    Receipt held = Receipt.read(read.values(), row);
+    return slots.shows(keys[row], held, reached[transfer])
+        && (held == null
+            ? read.values().isAbsent(row)
+            : held.sequence() < intents[transfer].sequence());
   }
 
   private long balance(Transactions batch, LatestRows read, int row, int[] lastWrite) {

@@ -1,48 +1,50 @@
 package io.ledgerwatch.harness.worker;
 
 import io.ledgerwatch.audit.Outcome;
-import io.ledgerwatch.audit.Suspicion;
+import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The transfers whose slots must be asked, until the store answers. Each holds a slot, or comes
- * from a stream that takes no more, so the rings of slots bound their number.
+ * The transfers with no definite reply, until their slots settle them. Each holds a slot, so the
+ * rings of slots bound their number.
  */
 final class Doubts {
   private static final int MAX_BATCH = 4096;
   private static final Duration FIRST_RETRY = Duration.ofMillis(10);
   private static final int MAX_DOUBLINGS = 5;
 
-  /** What is in doubt. */
-  enum Kind {
-    /** Whether it committed. */
-    OUTCOME,
-    /** It committed, at the version told or before it. */
-    VERSION,
-    /** Whether the slot agrees with an answer that a seal kept out of the log. */
-    UNLOGGED
-  }
+  /** A stream with a doubt this old falls silent, so that an auditor takes it over. */
+  private static final long GIVE_UP_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  /** One transfer, as the store told it. It can only have committed above {@code floor}. */
-  record Doubt(Kind kind, WorkerStream stream, Transfer told, long floor, long drawnAt) {}
+  /** A transfer whose outcome is unknown. */
+  record Doubt(WorkerStream stream, Transfer transfer, long drawnAt) {
+    long sequence() {
+      return transfer.sequence();
+    }
+  }
 
   private final Loop loop;
   private final Fencer fencer;
+  private final SlotWatch slots;
   private final Pacer pacer;
   private final Vitals vitals;
   private final List<Doubt> open = new ArrayList<>();
   private boolean busy;
   private int fruitlessTries;
 
-  Doubts(Loop loop, Fencer fencer, Pacer pacer, Vitals vitals) {
+  Doubts(Loop loop, Fencer fencer, SlotWatch slots, Pacer pacer, Vitals vitals) {
     this.loop = loop;
     this.fencer = fencer;
+    this.slots = slots;
     this.pacer = pacer;
     this.vitals = vitals;
   }
@@ -55,86 +57,59 @@ final class Doubts {
     }
   }
 
-  /** For each stream that has any, the doubt with the lowest floor. */
-  Map<WorkerStream, Doubt> oldest() {
-    Map<WorkerStream, Doubt> oldest = new HashMap<>();
+  void markStuckStreams() {
+    long now = loop.nanoTime();
     for (Doubt doubt : open) {
-      oldest.merge(doubt.stream(), doubt, (a, b) -> a.floor() <= b.floor() ? a : b);
+      if (now - doubt.drawnAt() >= GIVE_UP_NANOS) {
+        doubt.stream().markStuck();
+      }
     }
-    return oldest;
   }
 
   private void ask() {
-    // Whoever sealed a stream settles it. What is left to do here is to check what was told.
-    open.removeIf(doubt -> doubt.kind() == Kind.OUTCOME && doubt.stream().isSealed());
+    // Whoever sealed a stream settles it.
+    open.removeIf(doubt -> doubt.stream().isSealed());
     busy = !open.isEmpty();
     if (!busy) {
       return;
     }
-    List<Doubt> batch = List.copyOf(open.subList(0, Math.min(open.size(), MAX_BATCH)));
-    List<Doubt> toLog = batch.stream().filter(doubt -> !doubt.stream().isSealed()).toList();
-    long floor = toLog.stream().mapToLong(Doubt::floor).min().orElse(0);
-    Map<Transfer, Transfer> settled = new HashMap<>();
+    Map<Transfer, Doubt> batch = new LinkedHashMap<>();
+    open.stream().limit(MAX_BATCH).forEach(doubt -> batch.put(doubt.transfer(), doubt));
     loop.when(
-        fencer
-            .tryOnce(told(batch), settled)
-            .thenCompose(ignored -> fencer.findVersions(told(toLog), settled, floor)),
-        (ignored, failure) -> answered(batch, settled));
+        fencer.tryOnce(
+            List.copyOf(batch.keySet()),
+            (transfer, held) -> mayFence(Objects.requireNonNull(batch.get(transfer)), held)),
+        (settled, failure) ->
+            answered(List.copyOf(batch.values()), failure == null ? settled : Map.of()));
+  }
+
+  private boolean mayFence(Doubt doubt, @Nullable Receipt held) {
+    WorkerStream stream = doubt.stream();
+    return slots.shows(stream.slotKey(doubt.sequence()), held, stream.reached(doubt.sequence()));
   }
 
   private void answered(List<Doubt> batch, Map<Transfer, Transfer> settled) {
     open.subList(0, batch.size()).clear();
-    List<Doubt> left = new ArrayList<>();
+    int left = 0;
     for (Doubt doubt : batch) {
-      Transfer slot = settled.get(doubt.told());
-      if (slot == null || !resolve(doubt, slot)) {
-        left.add(doubt);
+      Transfer settlement = settled.getOrDefault(doubt.transfer(), doubt.transfer());
+      if (settlement.outcome() == Outcome.UNKNOWN) {
+        open.add(doubt);
+        left++;
+      } else {
+        resolve(doubt, settlement);
       }
     }
-    open.addAll(left);
     batch.stream().map(Doubt::stream).distinct().forEach(WorkerStream::sync);
-    fruitlessTries = left.size() < batch.size() ? 0 : Math.min(fruitlessTries + 1, MAX_DOUBLINGS);
+    fruitlessTries = left < batch.size() ? 0 : Math.min(fruitlessTries + 1, MAX_DOUBLINGS);
     loop.schedule(FIRST_RETRY.multipliedBy((1L << fruitlessTries) - 1), this::ask);
   }
 
-  /** Acts on what a slot says, and returns whether that ends the doubt. */
-  private boolean resolve(Doubt doubt, Transfer slot) {
-    Transfer told = doubt.told();
-    if (contradicts(doubt, slot)) {
-      vitals.disputed(new Suspicion.Dispute(told, slot));
+  private void resolve(Doubt doubt, Transfer settlement) {
+    doubt.stream().settled(doubt.sequence(), settlement.outcome(), settlement.version());
+    vitals.waited(loop.nanoTime() - doubt.drawnAt(), 1);
+    if (settlement.outcome() == Outcome.ABORTED) {
+      pacer.abortedAfterAll();
     }
-    if (doubt.kind() == Kind.UNLOGGED || doubt.stream().isSealed()) {
-      return true;
-    }
-    // An acknowledgement is logged even if the slot denies it, so that it outlives this process.
-    boolean denied = slot.outcome() == Outcome.ABORTED && told.outcome() == Outcome.COMMITTED;
-    Transfer result = denied && told.version() > doubt.floor() ? told : slot;
-    if (result.outcome() == Outcome.UNKNOWN
-        || (result.outcome() == Outcome.COMMITTED && result.version() == 0)) {
-      return false;
-    }
-    doubt.stream().outcome(told.sequence(), result.outcome(), result.version());
-    if (doubt.kind() == Kind.OUTCOME) {
-      vitals.waited(loop.nanoTime() - doubt.drawnAt(), 1);
-      if (result.outcome() == Outcome.ABORTED) {
-        pacer.abortedAfterAll();
-      }
-    }
-    return true;
-  }
-
-  private static boolean contradicts(Doubt doubt, Transfer slot) {
-    Transfer told = doubt.told();
-    if (told.outcome() == Outcome.UNKNOWN || slot.outcome() == Outcome.UNKNOWN) {
-      return false;
-    }
-    boolean earlier = slot.version() != 0 && slot.version() < told.version();
-    return told.outcome() != slot.outcome()
-        || slot.version() > told.version()
-        || (earlier && doubt.kind() == Kind.UNLOGGED);
-  }
-
-  private static List<Transfer> told(List<Doubt> doubts) {
-    return doubts.stream().map(Doubt::told).toList();
   }
 }

@@ -18,14 +18,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Settles transfers by their slots. The sequence number in a slot only rises, and a transfer and
- * its fence are both conditional on a slot that holds a lower one, so at most one of them commits.
+ * Settles transfers by their slots. A transfer is conditional on a slot that holds a lower sequence
+ * number, so it cannot commit after its fence.
  *
- * <p>A read may be stale, so the absence of a receipt proves nothing. A transfer is aborted only
- * when its fence has been acknowledged or seen, and committed only when its receipt has been seen.
- * Thread-safe.
+ * <p>A read alone settles nothing. It may be stale, or show a commit that nobody was told of, which
+ * a failover may take back. So either outcome is final only when this settler's own fence, written
+ * on the condition that the slot is as it was read, has been acknowledged. Thread-safe.
  */
 public final class Fencer implements Settler {
   /** A fence that loses needs one more read; the other tries outlast a stale one. */
@@ -33,49 +35,35 @@ public final class Fencer implements Settler {
 
   private static final Duration FIRST_RETRY = Duration.ofMillis(5);
 
+  /** A transfer, and its settlement if the fence that was sent for it is acknowledged. */
+  private record Fenced(Transfer open, Transfer settlement) {}
+
   private final int slots;
   private final Store store;
   private final Loop loop;
-  private final VersionSearch versions;
 
   public Fencer(RunSpec spec, Store store, Loop loop) {
     this.slots = spec.slots();
     this.store = store;
     this.loop = loop;
-    this.versions = new VersionSearch(store, slots);
   }
 
   @Override
-  public CompletableFuture<List<Transfer>> settle(List<Transfer> open, long floor) {
+  public CompletableFuture<List<Transfer>> settle(List<Transfer> open) {
     Map<Transfer, Transfer> settled = new HashMap<>();
-    return persist(open, settled, 0)
-        .thenCompose(ignored -> findVersions(open, settled, floor))
-        .thenApply(ignored -> open.stream().map(settled::get).toList());
+    return persist(open, settled, 0).thenApply(ignored -> open.stream().map(settled::get).toList());
   }
 
   /**
-   * Reads the slots once, and tries once to fence those that are still open. Each transfer that
-   * this decides is put in {@code settled}; a committed one has version 0 if the read cannot tell.
+   * Reads the slots once, and tries once to fence them. It gives the settlement of each transfer
+   * that this decides, which is unknown if the slot can no longer tell.
+   *
+   * @param mayFence is asked on the loop about each transfer, with what its slot holds
    */
-  CompletableFuture<Void> tryOnce(List<Transfer> open, Map<Transfer, Transfer> settled) {
+  CompletableFuture<Map<Transfer, Transfer>> tryOnce(
+      List<Transfer> open, BiPredicate<Transfer, @Nullable Receipt> mayFence) {
     long[] keys = open.stream().mapToLong(this::slotKey).toArray();
-    return store.readLatest(keys).thenCompose(read -> judge(open, read, settled));
-  }
-
-  /** Finds the version of each of these that is settled as committed and lacks one. */
-  CompletableFuture<Void> findVersions(
-      List<Transfer> wanted, Map<Transfer, Transfer> settled, long floor) {
-    List<Transfer> lacking = new ArrayList<>();
-    for (Transfer transfer : wanted) {
-      Transfer result = settled.get(transfer);
-      if (result != null && result.outcome() == Outcome.COMMITTED && result.version() == 0) {
-        lacking.add(transfer);
-      }
-    }
-    return versions
-        .find(lacking, floor)
-        .thenAccept(
-            found -> found.forEach((one, at) -> settled.put(one, as(one, Outcome.COMMITTED, at))));
+    return store.readLatest(keys).thenComposeAsync(read -> fence(open, read, mayFence), loop);
   }
 
   private CompletableFuture<Void> persist(
@@ -91,52 +79,57 @@ public final class Fencer implements Settler {
     }
     CompletableFuture<Void> due = new CompletableFuture<>();
     loop.schedule(FIRST_RETRY.multipliedBy((1L << tries) - 1), () -> due.complete(null));
-    return due.thenCompose(ignored -> tryOnce(open, settled))
+    return due.thenCompose(ignored -> tryOnce(open, (transfer, held) -> true))
+        .thenAccept(settled::putAll)
         .thenCompose(ignored -> persist(open, settled, tries + 1));
   }
 
-  private CompletableFuture<Void> judge(
-      List<Transfer> open, LatestRows read, Map<Transfer, Transfer> settled) {
-    List<Transfer> fenced = new ArrayList<>();
+  private CompletableFuture<Map<Transfer, Transfer>> fence(
+      List<Transfer> open, LatestRows read, BiPredicate<Transfer, @Nullable Receipt> mayFence) {
+    Map<Transfer, Transfer> settled = new HashMap<>();
+    List<Fenced> fenced = new ArrayList<>();
     Transactions fences = new Transactions(open.size());
     byte[] text = new byte[Receipt.MAX_LENGTH];
     for (int i = 0; i < open.size(); i++) {
       Transfer transfer = open.get(i);
       Receipt held = Receipt.read(read.values(), i);
-      if (Slots.isOpenFor(transfer.sequence(), read.values(), i)) {
-        int length = Receipt.fence(transfer.sequence()).write(text);
+      if (held == null ? !read.values().isAbsent(i) : held.sequence() > transfer.sequence()) {
+        settled.put(transfer, as(transfer, Outcome.UNKNOWN, 0));
+      } else if (mayFence.test(transfer, held)) {
+        int length = Receipt.fence(transfer.sequence(), held).write(text);
         fences.write(slotKey(transfer), read, i, text, length);
         fences.end();
-        fenced.add(transfer);
-      } else if (held == null || held.sequence() != transfer.sequence()) {
-        settled.put(transfer, as(transfer, Outcome.UNKNOWN, 0));
-      } else if (held.fences()) {
-        settled.put(transfer, as(transfer, Outcome.ABORTED, 0));
-      } else {
-        settled.put(transfer, as(transfer, Outcome.COMMITTED, read.writtenAt().get(i)));
+        fenced.add(new Fenced(transfer, settlement(transfer, held, read.writtenAt().get(i))));
       }
     }
     if (fenced.isEmpty()) {
-      return CompletableFuture.completedFuture(null);
+      return CompletableFuture.completedFuture(settled);
     }
-    return store.commit(fences).thenAccept(answers -> abortFenced(fenced, answers, settled));
+    return store
+        .commit(fences)
+        .thenApply(
+            answers -> {
+              for (int i = 0; i < fenced.size(); i++) {
+                Commits.Status status = answers.status(i);
+                if (status == Commits.Status.COMMITTED || status == Commits.Status.COMMITTED_BY) {
+                  settled.put(fenced.get(i).open(), fenced.get(i).settlement());
+                }
+              }
+              return settled;
+            });
   }
 
-  private static void abortFenced(
-      List<Transfer> fenced, Commits answers, Map<Transfer, Transfer> settled) {
-    for (int i = 0; i < fenced.size(); i++) {
-      Commits.Status status = answers.status(i);
-      if (status == Commits.Status.COMMITTED || status == Commits.Status.COMMITTED_BY) {
-        settled.put(fenced.get(i), as(fenced.get(i), Outcome.ABORTED, 0));
-      }
-    }
+  private static Transfer settlement(Transfer open, @Nullable Receipt held, long writtenAt) {
+    return held == null || Receipt.reached(held) <= open.sequence()
+        ? as(open, Outcome.ABORTED, 0)
+        : as(open, Outcome.COMMITTED, held.fences() ? 0 : writtenAt);
   }
 
   private long slotKey(Transfer transfer) {
     return Streams.slotKey(transfer.stream(), transfer.sequence(), slots);
   }
 
-  private static Transfer as(Transfer open, Outcome outcome, long version) {
+  private static Transfer as(Transfer open, Outcome outcome, long position) {
     return new Transfer(
         open.stream(),
         open.sequence(),
@@ -144,7 +137,7 @@ public final class Fencer implements Settler {
         open.to(),
         open.amount(),
         outcome,
-        version,
+        position,
         outcome != Outcome.UNKNOWN);
   }
 }

@@ -19,52 +19,39 @@ final class Pipeline {
   private final Store store;
   private final WorkerStreams streams;
   private final Pacer pacer;
+  private final ReplyBook book;
+  private final SlotWatch slots;
   private final Doubts doubts;
   private final Vitals vitals;
   private final Intents intents;
-  private final Runnable afterOutcomes;
   private final Long2LongHashMap accounts = new Long2LongHashMap(Batch.NONE);
   private final List<Round> logging = new ArrayList<>();
-
-  /** The rounds that the store has not answered, oldest first. */
-  private final List<Round> sent = new ArrayList<>();
-
-  private long acknowledged;
   private boolean alarmSet;
 
-  /** {@code afterOutcomes} runs in the turn that logs them, so its appends share their message. */
   Pipeline(
       RunSpec spec,
       Loop loop,
       Store store,
       WorkerStreams streams,
       Pacer pacer,
-      Doubts doubts,
-      Vitals vitals,
-      Runnable afterOutcomes) {
+      ReplyBook book,
+      SlotWatch slots,
+      Vitals vitals) {
     this.spec = spec;
     this.loop = loop;
     this.store = store;
     this.streams = streams;
     this.pacer = pacer;
-    this.doubts = doubts;
+    this.book = book;
+    this.slots = slots;
     this.vitals = vitals;
+    this.doubts = new Doubts(loop, new Fencer(spec, store, loop), slots, pacer, vitals);
     this.intents = new Intents(spec.bank());
-    this.afterOutcomes = afterOutcomes;
-  }
-
-  /** Notes a version that the store has acknowledged to anyone. */
-  void acknowledged(long version) {
-    acknowledged = Math.max(acknowledged, version);
-  }
-
-  /** Every transfer that is in a round, or is yet to be drawn, can only commit above this. */
-  long floor() {
-    return sent.isEmpty() ? acknowledged : sent.get(0).floor();
   }
 
   /** Moves on the rounds that wait for a stream that has stalled, and starts those that are due. */
   void advance() {
+    doubts.markStuckStreams();
     List.copyOf(logging).forEach(this::readIfLogged);
     startRounds();
   }
@@ -99,9 +86,11 @@ final class Pipeline {
     }
     pacer.started(round.drawnAt(), round.size());
     logging.add(round);
+    // Before the log has them, so that a book with fewer intents than the log is an old one.
+    book.drew(round.parts().stream().map(part -> part.stream.progress()).toList());
     for (Round.Part part : round.parts()) {
       loop.when(
-          part.stream.sync(),
+          round.logIntents(part),
           (ignored, failure) -> {
             part.recorded = failure == null;
             readIfLogged(round);
@@ -133,49 +122,53 @@ final class Pipeline {
   }
 
   private void send(Round round, LatestRows read, long readAt) {
-    Transactions batch = round.batch(read, acknowledged);
+    Transactions batch = round.batch(read, slots);
     int count = batch.size();
     if (count == 0) {
-      finish(round, readAt);
+      finish(round, writeDown(round, new Commits(0)), readAt);
       return;
     }
-    sent.add(round);
+    // The replies are written down on the thread that gets them, as the loop may be busy.
     loop.when(
-        store.commit(batch),
-        (answers, failure) -> {
-          sent.remove(round);
-          round.answered(failure == null && answers.size() == count ? answers : new Commits(count));
-          finish(round, readAt);
+        store
+            .commit(batch)
+            .handle(
+                (answers, failure) ->
+                    writeDown(
+                        round,
+                        failure == null && answers.size() == count ? answers : new Commits(count))),
+        (replies, failure) -> {
+          if (failure != null) {
+            throw new IllegalStateException("replies were not written down", failure);
+          }
+          finish(round, replies, readAt);
         });
   }
 
-  private void finish(Round round, long readAt) {
-    logOutcomes(round);
+  private List<Replies> writeDown(Round round, Commits answers) {
+    List<Replies> replies = round.replies(answers);
+    book.heard(replies);
+    return replies;
+  }
+
+  private void finish(Round round, List<Replies> replies, long readAt) {
+    logOutcomes(round, replies);
     long now = loop.nanoTime();
     pacer.finished(round.size(), round.committed() + round.doubtful(), now - readAt, now);
     startRounds();
   }
 
   private void abandon(Round round) {
-    logOutcomes(round);
+    logOutcomes(round, writeDown(round, new Commits(0)));
     pacer.abandoned(round.size(), loop.nanoTime());
     startRounds();
   }
 
-  private void logOutcomes(Round round) {
-    acknowledged(round.logOutcomes(doubts));
+  private void logOutcomes(Round round, List<Replies> replies) {
+    round.logOutcomes(replies, doubts);
     for (Round.Part part : round.parts()) {
-      loop.when(
-          part.stream.sync(),
-          (ignored, failure) -> {
-            if (failure == null) {
-              startRounds();
-            } else {
-              round.recheck(part, doubts);
-            }
-          });
+      loop.when(part.stream.sync(), (ignored, failure) -> startRounds());
     }
     vitals.waited(loop.nanoTime() - round.drawnAt(), round.size() - round.doubtful());
-    afterOutcomes.run();
   }
 }

@@ -6,12 +6,11 @@ import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Receipt;
-import io.ledgerwatch.audit.Streams;
-import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.harness.RunSpec;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
@@ -19,7 +18,6 @@ import org.agrona.collections.Long2LongHashMap;
  * methods are in the order of those steps.
  */
 final class Round {
-  private final int slots;
   private final long drawnAt;
   private final List<Part> parts = new ArrayList<>();
   private final Receipt[] intents;
@@ -29,13 +27,10 @@ final class Round {
   private final int[] transfers;
 
   private int size;
-  private Commits answers = new Commits(0);
-  private long floor;
   private int committed;
   private int doubtful;
 
   Round(RunSpec spec, int capacity, boolean chains, long drawnAt) {
-    this.slots = spec.slots();
     this.drawnAt = drawnAt;
     intents = new Receipt[capacity];
     batch = new Batch(capacity, spec.bank().total(), chains);
@@ -43,17 +38,25 @@ final class Round {
     Arrays.fill(transfers, Batch.NONE);
   }
 
-  /** Draws and appends up to this many intents of one stream, as far as its slots allow. */
+  /** Draws up to this many intents of one stream, as far as its slots allow. */
   void draw(Intents source, WorkerStream stream, int most) {
     int first = size;
     long id = stream.id();
     while (size - first < most && size < intents.length && stream.hasRoom()) {
       intents[size] = source.draw(id, stream.nextSequence());
-      stream.intent(intents[size++]);
+      stream.take(intents[size++]);
     }
     if (size > first) {
       parts.add(new Part(stream, first, size));
     }
+  }
+
+  /** Appends a part's intents to its stream, and completes when they are on two disks. */
+  CompletableFuture<Void> logIntents(Part part) {
+    for (int i = part.first; i < part.end; i++) {
+      part.stream.intent(intents[i]);
+    }
+    return part.stream.sync();
   }
 
   /** Whether waiting longer for the log would gain nothing. */
@@ -68,64 +71,54 @@ final class Round {
       if (!part.recorded || part.stream.isSealed()) {
         continue;
       }
-      long id = part.stream.id();
+      WorkerStream stream = part.stream;
       for (int i = part.first; i < part.end; i++) {
-        long slotKey = Streams.slotKey(id, intents[i].sequence(), slots);
-        transfers[i] = batch.add(intents[i], slotKey, scratch);
+        long sequence = intents[i].sequence();
+        transfers[i] =
+            batch.add(intents[i], stream.slotKey(sequence), stream.reached(sequence), scratch);
       }
     }
     return batch.keysToRead();
   }
 
+  /** The transactions to send. */
+  Transactions batch(LatestRows read, SlotWatch slots) {
+    return batch.build(read, slots);
+  }
+
   /**
-   * The transactions to send.
-   *
-   * @param acknowledged a version that the store has acknowledged, so they can only commit above it
+   * What the store's answers mean for each part; a transfer that was not sent is aborted. It
+   * changes nothing, so the thread that has the answers may call it.
    */
-  Transactions batch(LatestRows read, long acknowledged) {
-    floor = acknowledged;
-    return batch.build(read);
-  }
-
-  void answered(Commits commits) {
-    answers = commits;
-  }
-
-  /** Appends every outcome, hands over those in doubt, and returns the highest exact version. */
-  long logOutcomes(Doubts doubts) {
-    long highest = 0;
+  List<Replies> replies(Commits answers) {
+    List<Replies> replies = new ArrayList<>(parts.size());
     for (Part part : parts) {
+      long[] codes = new long[part.end - part.first];
       for (int i = part.first; i < part.end; i++) {
-        long sequence = intents[i].sequence();
-        switch (status(i)) {
-          case COMMITTED -> {
-            committed++;
-            highest = Math.max(highest, version(i));
-            part.stream.outcome(sequence, Outcome.COMMITTED, version(i));
-          }
-          case REFUSED -> part.stream.outcome(sequence, Outcome.ABORTED, 0);
-          case COMMITTED_BY -> {
-            committed++;
-            doubts.add(doubt(part, i, Doubts.Kind.VERSION, Outcome.COMMITTED));
-          }
-          case UNKNOWN -> {
-            doubtful++;
-            part.stream.outcome(sequence, Outcome.UNKNOWN, 0);
-            doubts.add(doubt(part, i, Doubts.Kind.OUTCOME, Outcome.UNKNOWN));
-          }
-        }
+        int transaction = batch.transaction(transfers[i]);
+        codes[i - part.first] =
+            transaction == Batch.NONE ? Replies.ABORTED : Replies.code(answers, transaction);
       }
+      replies.add(new Replies(part.stream.id(), intents[part.first].sequence(), codes));
     }
-    return highest;
+    return replies;
   }
 
-  /** Hands over the store's definite answers for a part whose stream was sealed without them. */
-  void recheck(Part part, Doubts doubts) {
-    for (int i = part.first; i < part.end; i++) {
-      if (status(i) == Commits.Status.COMMITTED) {
-        doubts.add(doubt(part, i, Doubts.Kind.UNLOGGED, Outcome.COMMITTED));
-      } else if (status(i) == Commits.Status.REFUSED && transaction(i) != Batch.NONE) {
-        doubts.add(doubt(part, i, Doubts.Kind.UNLOGGED, Outcome.ABORTED));
+  /** Appends every outcome, and hands over the transfers that have no definite one. */
+  void logOutcomes(List<Replies> replies, Doubts doubts) {
+    for (int p = 0; p < parts.size(); p++) {
+      Part part = parts.get(p);
+      Replies told = replies.get(p);
+      for (int i = 0; i < told.size(); i++) {
+        Receipt intent = intents[part.first + i];
+        Outcome outcome = told.outcome(i);
+        part.stream.replied(intent.sequence(), outcome, told.position(i));
+        if (outcome == Outcome.COMMITTED) {
+          committed++;
+        } else if (outcome == Outcome.UNKNOWN) {
+          doubtful++;
+          doubts.add(new Doubts.Doubt(part.stream, told.transfer(i, intent), drawnAt));
+        }
       }
     }
   }
@@ -142,49 +135,12 @@ final class Round {
     return drawnAt;
   }
 
-  long floor() {
-    return floor;
-  }
-
   int committed() {
     return committed;
   }
 
   int doubtful() {
     return doubtful;
-  }
-
-  private Commits.Status status(int i) {
-    if (transaction(i) == Batch.NONE) {
-      return Commits.Status.REFUSED;
-    }
-    // The ledger check may have passed the floor, so a version that low must be asked of the slot.
-    Commits.Status status = answers.status(transaction(i));
-    boolean impossible = status == Commits.Status.COMMITTED && version(i) <= floor;
-    return impossible ? Commits.Status.COMMITTED_BY : status;
-  }
-
-  private int transaction(int i) {
-    return batch.transaction(transfers[i]);
-  }
-
-  private long version(int i) {
-    return answers.version(transaction(i));
-  }
-
-  private Doubts.Doubt doubt(Part part, int i, Doubts.Kind kind, Outcome outcome) {
-    Receipt intent = intents[i];
-    Transfer told =
-        new Transfer(
-            part.stream.id(),
-            intent.sequence(),
-            intent.from(),
-            intent.to(),
-            intent.amount(),
-            outcome,
-            outcome == Outcome.COMMITTED ? version(i) : 0,
-            false);
-    return new Doubts.Doubt(kind, part.stream, told, floor, drawnAt);
   }
 
   /** The intents of one stream, from {@code first} up to {@code end}. */

@@ -1,16 +1,12 @@
 package io.ledgerwatch.harness.worker;
 
 import io.ledgerwatch.audit.RunState;
-import io.ledgerwatch.audit.Suspicion;
 import io.ledgerwatch.wire.Loop;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.HdrHistogram.Histogram;
 
 /** What a worker node has seen that the lead auditor asks about. */
 final class Vitals {
-  private static final int MAX_DISPUTES = 16;
   private static final int SIGNIFICANT_DIGITS = 2;
 
   /** A store that keeps every read waiting for this long is as good as out of reach. */
@@ -18,7 +14,6 @@ final class Vitals {
 
   private final Loop loop;
   private final Histogram waitMicros = new Histogram(SIGNIFICANT_DIGITS);
-  private final List<Suspicion.Dispute> disputes = new ArrayList<>();
   private RunState.Waits waits = RunState.Waits.NONE;
   private long answeredAt;
 
@@ -51,14 +46,11 @@ final class Vitals {
     return loop.nanoTime() - answeredAt;
   }
 
-  void disputed(Suspicion.Dispute dispute) {
-    if (disputes.size() < MAX_DISPUTES && !disputes.contains(dispute)) {
-      disputes.add(dispute);
-    }
+  boolean reachesStore() {
+    return storeSilentNanos() < MAX_SILENCE_NANOS;
   }
 
-  Load.Status status(boolean hasOpenStream) {
-    boolean able = hasOpenStream && storeSilentNanos() < MAX_SILENCE_NANOS;
-    return new Load.Status(able, waits, List.copyOf(disputes));
+  RunState.Waits waits() {
+    return waits;
   }
 }

@@ -3,11 +3,12 @@ package io.ledgerwatch.harness.worker;
 import io.ledgerwatch.api.Longs;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Receipt;
+import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.harness.log.StreamWriter;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * One stream, and which of its slots are taken.
+ * One stream, which of its slots are taken, and what has committed in each.
  *
  * <p>A slot is free once its transfer's outcome is on two disks. Until then its next intent is not
  * even appended: an auditor that found that intent on one disk would fence it, over the receipt.
@@ -15,13 +16,21 @@ import java.util.concurrent.CompletableFuture;
 final class WorkerStream {
   private final StreamWriter writer;
   private final boolean[] taken;
+  private final long[] reached;
   private Longs unsynced = new Longs(0);
   private long nextSequence;
-  private int openTransfers;
+
+  /** Every transfer below this sequence number has a definite outcome on two disks. */
+  private long firm;
+
+  private int inRounds;
+  private int inDoubt;
+  private boolean stuck;
 
   WorkerStream(StreamWriter writer, int slots) {
     this.writer = writer;
     this.taken = new boolean[slots];
+    this.reached = new long[slots];
   }
 
   long id() {
@@ -32,35 +41,68 @@ final class WorkerStream {
     return writer.state() == StreamWriter.State.OPEN;
   }
 
+  boolean isStalled() {
+    return writer.state() == StreamWriter.State.STALLED;
+  }
+
   boolean isSealed() {
     return writer.state() == StreamWriter.State.SEALED;
+  }
+
+  boolean takesIntents() {
+    return isOpen() && !stuck;
   }
 
   long nextSequence() {
     return nextSequence;
   }
 
+  ReplyBook.Progress progress() {
+    return new ReplyBook.Progress(id(), firm, nextSequence);
+  }
+
+  long slotKey(long sequence) {
+    return Streams.slotKey(id(), sequence, taken.length);
+  }
+
+  /** The least that a transfer's slot has {@link Receipt#reached}, by what the store has said. */
+  long reached(long sequence) {
+    return reached[slot(sequence)];
+  }
+
   boolean hasRoom() {
     return !taken[slot(nextSequence)];
   }
 
-  void intent(Receipt intent) {
+  /** Takes the slot of the next intent. */
+  void take(Receipt intent) {
     if (intent.sequence() != nextSequence || !hasRoom()) {
       throw new IllegalStateException("no slot for " + intent + " in stream " + id());
     }
     taken[slot(nextSequence++)] = true;
-    openTransfers++;
+    inRounds++;
+  }
+
+  void intent(Receipt intent) {
     writer.intent(intent.sequence(), intent.from(), intent.to(), intent.amount());
   }
 
-  void outcome(long sequence, Outcome outcome, long version) {
-    if (outcome != Outcome.UNKNOWN) {
-      unsynced.add(sequence);
-      openTransfers--;
-    }
-    if (!isSealed()) {
-      writer.outcome(sequence, outcome, version);
-    }
+  /** Appends what a transfer's round came to. If that is unknown, it must be settled. */
+  void replied(long sequence, Outcome outcome, long position) {
+    inRounds--;
+    inDoubt += outcome == Outcome.UNKNOWN ? 1 : 0;
+    append(sequence, outcome, position);
+  }
+
+  void settled(long sequence, Outcome outcome, long position) {
+    inDoubt--;
+    stuck = false;
+    append(sequence, outcome, position);
+  }
+
+  /** Falls silent until a transfer is settled, so that an auditor takes the stream over. */
+  void markStuck() {
+    stuck = true;
   }
 
   /** Completes when all that was appended is on two disks, and the slots that it ends are free. */
@@ -73,30 +115,51 @@ final class WorkerStream {
     return writer.sync().thenRun(() -> free(ended));
   }
 
-  void watermark(long version) {
-    if (!isSealed()) {
-      writer.watermark(version);
+  void keepAlive() {
+    if (!stuck && !isSealed()) {
+      writer.keepAlive();
     }
   }
 
-  /** Closes the stream if every outcome is definite, and says whether it is over. */
-  boolean tryClose() {
+  /** Whether no reply is awaited, and nothing is left for this node to settle. */
+  boolean canClose() {
+    return inRounds == 0 && (inDoubt == 0 || isSealed());
+  }
+
+  /** Completes when the whole stream is on two disks, and fails if it is sealed instead. */
+  CompletableFuture<Void> close() {
     if (isSealed()) {
-      return true;
+      return CompletableFuture.failedFuture(
+          new IllegalStateException(Streams.name(id()) + " is sealed"));
     }
-    if (openTransfers == 0) {
-      writer.close();
+    writer.close();
+    return writer.sync();
+  }
+
+  private void append(long sequence, Outcome outcome, long position) {
+    if (outcome == Outcome.COMMITTED) {
+      reached[slot(sequence)] = sequence + 1;
     }
-    return openTransfers == 0;
+    // What a sealed stream leaves out of the log must never count as firm.
+    if (!isSealed()) {
+      writer.outcome(sequence, outcome, position);
+      if (outcome != Outcome.UNKNOWN) {
+        unsynced.add(sequence);
+      }
+    }
   }
 
   private void free(Longs sequences) {
     for (int i = 0; i < sequences.size(); i++) {
       taken[slot(sequences.get(i))] = false;
     }
+    while (firm < nextSequence && !taken[slot(firm)]) {
+      firm++;
+    }
   }
 
+  /** The size of a ring is a power of two. */
   private int slot(long sequence) {
-    return (int) (sequence % taken.length);
+    return (int) sequence & (taken.length - 1);
   }
 }

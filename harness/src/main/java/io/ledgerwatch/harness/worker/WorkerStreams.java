@@ -6,8 +6,6 @@ import io.ledgerwatch.harness.log.StreamWriter;
 import io.ledgerwatch.wire.Loop;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The workers of one node and their streams: opens, replaces and closes them. */
@@ -15,6 +13,7 @@ final class WorkerStreams {
   private final RunSpec spec;
   private final Loop loop;
   private final IntentLog log;
+  private final HandIns handIns;
   private final List<Worker> workers = new ArrayList<>();
 
   /** Streams that take no more intents, and close once their outcomes are definite. */
@@ -22,10 +21,11 @@ final class WorkerStreams {
 
   private int turn;
 
-  WorkerStreams(RunSpec spec, String node, Loop loop, IntentLog log) {
+  WorkerStreams(RunSpec spec, String node, Loop loop, IntentLog log, HandIns handIns) {
     this.spec = spec;
     this.loop = loop;
     this.log = log;
+    this.handIns = handIns;
     int first = spec.workerNodes().indexOf(node);
     if (first < 0) {
       throw new IllegalArgumentException(node + " is not a worker node");
@@ -49,32 +49,25 @@ final class WorkerStreams {
     return workers.stream().anyMatch(worker -> worker.openStream() != null);
   }
 
-  /** Visits every stream that has not been closed. */
-  void forEach(Consumer<WorkerStream> visitor) {
+  void keepAlive() {
     for (Worker worker : workers) {
       if (worker.stream != null) {
-        visitor.accept(worker.stream);
+        worker.stream.keepAlive();
       }
     }
-    retired.forEach(visitor);
+    retired.forEach(WorkerStream::keepAlive);
   }
 
-  /**
-   * Gives a new stream to each worker that has none, or one that is sealed or stalled.
-   *
-   * @param floor gives the first watermark of a stream when it opens
-   */
-  void replenish(LongSupplier floor) {
+  /** Gives a new stream to each worker that has none, or one that is sealed or stalled. */
+  void replenish() {
     // With one group there is nowhere else to go, and each new stream adds slots to the store.
     boolean canMove = spec.logGroups().size() > 1;
     for (Worker worker : workers) {
       WorkerStream stream = worker.stream;
-      boolean serves = stream != null && (stream.isOpen() || !(stream.isSealed() || canMove));
+      boolean serves = stream != null && !stream.isSealed() && !(stream.isStalled() && canMove);
       if (!serves && !worker.opening) {
         worker.opening = true;
-        loop.when(
-            log.open(worker.number),
-            (writer, failure) -> opened(worker, writer, failure, floor.getAsLong()));
+        loop.when(log.open(worker.number), (writer, failure) -> opened(worker, writer, failure));
       }
     }
   }
@@ -83,16 +76,34 @@ final class WorkerStreams {
     workers.forEach(this::retire);
   }
 
+  /** Closes each retired or sealed stream that waits for nothing more, or hands its replies in. */
   void closeRetired() {
-    retired.removeIf(WorkerStream::tryClose);
+    for (Worker worker : workers) {
+      if (worker.stream != null && worker.stream.isSealed()) {
+        retire(worker);
+      }
+    }
+    retired.removeIf(this::tryClose);
   }
 
-  private void opened(Worker worker, StreamWriter writer, @Nullable Throwable failure, long floor) {
+  /** Whether a stream is over, and still waits for a reply or a settlement. */
+  boolean isClosing() {
+    return !retired.isEmpty();
+  }
+
+  private boolean tryClose(WorkerStream stream) {
+    if (stream.canClose()) {
+      handIns.unlessClosed(stream.id(), stream.close());
+      return true;
+    }
+    return false;
+  }
+
+  private void opened(Worker worker, StreamWriter writer, @Nullable Throwable failure) {
     if (failure != null) {
       throw new IllegalStateException("worker " + worker.number + " got no stream", failure);
     }
     retire(worker);
-    writer.watermark(floor);
     worker.opening = false;
     worker.stream = new WorkerStream(writer, spec.slots());
   }
@@ -114,7 +125,7 @@ final class WorkerStreams {
     }
 
     @Nullable WorkerStream openStream() {
-      return stream != null && stream.isOpen() ? stream : null;
+      return stream != null && stream.takesIntents() ? stream : null;
     }
   }
 }

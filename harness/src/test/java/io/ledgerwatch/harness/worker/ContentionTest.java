@@ -10,6 +10,7 @@ import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.sim.SimNode;
+import io.ledgerwatch.harness.sim.SimReplyDisk;
 import io.ledgerwatch.harness.sim.SimStore;
 import io.ledgerwatch.harness.sim.Specs;
 import io.ledgerwatch.harness.sim.World;
@@ -73,12 +74,11 @@ class ContentionTest {
       SimNode node = world.start(name);
       MemoryLog log = new MemoryLog(node);
       logs.add(log);
-      Workers workers = new Workers(spec, name, node, slow(node, commitMillis), log);
+      Workers workers =
+          new Workers(spec, name, node, slow(node, commitMillis), log, new SimReplyDisk());
       node.every(
           Duration.ofMillis(200),
-          () ->
-              workers.direct(
-                  new Load.Order(Load.Mode.RUN, (double) rate / nodes, store.newest(), 0)));
+          () -> workers.direct(new Load.Order(Load.Mode.RUN, (double) rate / nodes)));
     }
     world.run(Duration.ofSeconds(SECONDS));
     long committed = logs.stream().mapToLong(log -> log.count(Outcome.COMMITTED)).sum();

@@ -29,7 +29,6 @@ class FencerTest {
   private final SimNode node = world.start("auditor-1");
   private final SimStore store = new SimStore(world);
   private final Fencer fencer = new Fencer(SPEC, store.connect(node), node);
-  private long floor;
 
   private static long slot(long sequence) {
     return Streams.slotKey(STREAM, sequence, SPEC.slots());
@@ -44,7 +43,7 @@ class FencerTest {
         LongStream.of(sequences)
             .mapToObj(s -> new Transfer(STREAM, s, 1, 2, 3, Outcome.UNKNOWN, 0, false))
             .toList();
-    CompletableFuture<List<Transfer>> settled = fencer.settle(open, floor);
+    CompletableFuture<List<Transfer>> settled = fencer.settle(open);
     assertThat(world.runUntil(settled::isDone, Duration.ofMinutes(1))).isTrue();
     return settled;
   }
@@ -63,10 +62,33 @@ class FencerTest {
             tuple(Outcome.UNKNOWN, 0L),
             tuple(Outcome.UNKNOWN, 0L),
             tuple(Outcome.ABORTED, 0L));
-    assertThat(store.get(slot(65))).asString().isEqualTo("65 0 0 0");
-    long newest = store.newest();
-    assertThat(settle(65).join().get(0).outcome()).isEqualTo(Outcome.ABORTED);
-    assertThat(store.newest()).as("a second settlement writes nothing").isEqualTo(newest);
+    assertThat(store.get(slot(64))).asString().isEqualTo("64 65 0 0");
+    assertThat(store.get(slot(65))).asString().isEqualTo("65 2 0 0");
+    assertThat(store.get(slot(68))).asString().isEqualTo("68 0 0 0");
+  }
+
+  @Test
+  void aSecondSettlerWritesItsOwnFenceAndComesToTheSameOutcome() {
+    write(0, "0 1 2 3");
+    settle(0, 1);
+    assertThat(settle(0, 1).join())
+        .extracting(Transfer::outcome, Transfer::version)
+        .containsExactly(tuple(Outcome.COMMITTED, 0L), tuple(Outcome.ABORTED, 0L));
+    assertThat(store.get(slot(0))).asString().isEqualTo("0 1 1 0");
+  }
+
+  @Test
+  void aReceiptThatAFailoverTakesBackBeforeTheFenceIsNoCommit() {
+    write(0, "0 1 2 3");
+    store.watch(
+        new SimStore.Witness() {
+          @Override
+          public void sent(Transactions fence) {
+            store.put(slot(0), null);
+            store.watch(new SimStore.Witness() {});
+          }
+        });
+    assertThat(settle(0).join().get(0).outcome()).isEqualTo(Outcome.ABORTED);
   }
 
   @Test
@@ -76,6 +98,7 @@ class FencerTest {
           @Override
           public void sent(Transactions fence) {
             write(0, "0 1 2 3");
+            store.watch(new SimStore.Witness() {});
           }
         });
     assertThat(settle(0).join().get(0).outcome()).isEqualTo(Outcome.COMMITTED);
@@ -90,28 +113,9 @@ class FencerTest {
             return Commits.Status.REFUSED;
           }
         });
-    assertThat(settle(0)).isCompletedExceptionally();
-  }
-
-  @Test
-  void aFloorThatIsTooHighDoesNotBecomeTheVersion() {
-    store.beVague();
-    long version = write(0, "0 1 2 3");
-    floor = store.put(0, null);
-    store.put(0, null);
-    assertThat(settle(0).join().get(0).version()).isEqualTo(version);
-  }
-
-  @Test
-  void versionsAreFoundAboveCollectedHistoryButNeverGuessedBelowIt() {
-    store.beVague();
-    write(63, "63 1 2 3");
-    LongStream.range(0, 200).forEach(i -> store.put(0, null));
-    store.collectBelow(store.newest());
-    List<Long> versions = LongStream.range(0, 50).mapToObj(s -> write(s, s + " 1 2 3")).toList();
-    assertThat(settle(LongStream.range(0, 50).toArray()).join())
-        .extracting(Transfer::version)
-        .isEqualTo(versions);
-    assertThat(settle(63)).isCompletedExceptionally();
+    write(1, "1 1 2 3");
+    write(2, "2 0 0 0");
+    assertThat(List.of(settle(0), settle(1), settle(2)))
+        .allMatch(CompletableFuture::isCompletedExceptionally);
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Streams;
+import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.harness.log.IntentLog;
 import io.ledgerwatch.harness.log.StreamWriter;
 import io.ledgerwatch.wire.Loop;
@@ -14,7 +15,11 @@ import java.util.concurrent.CompletableFuture;
 
 /** An intent log that keeps everything in view, and holds its writers to their side of it. */
 final class MemoryLog implements IntentLog {
+  record HandIn(long stream, List<Transfer> told, long wholeBelow) {}
+
   final List<Writer> streams = new ArrayList<>();
+  final List<HandIn> handIns = new ArrayList<>();
+  final CompletableFuture<Void> takesHandIns = new CompletableFuture<>();
   private final Loop loop;
 
   MemoryLog(Loop loop) {
@@ -29,7 +34,10 @@ final class MemoryLog implements IntentLog {
   }
 
   @Override
-  public void trim(long verifiedThrough) {}
+  public CompletableFuture<Void> handIn(long stream, List<Transfer> told, long wholeBelow) {
+    handIns.add(new HandIn(stream, told, wholeBelow));
+    return takesHandIns;
+  }
 
   long count(Outcome outcome) {
     return streams.stream().flatMap(s -> s.outcomes.stream()).filter(outcome::equals).count();
@@ -44,7 +52,7 @@ final class MemoryLog implements IntentLog {
     final List<Long> versions = new ArrayList<>();
     private final long stream;
     State state = State.OPEN;
-    long watermark = -1;
+    long aliveAt;
     boolean closed;
 
     Writer(long stream) {
@@ -63,22 +71,22 @@ final class MemoryLog implements IntentLog {
 
     @Override
     public void intent(long sequence, long from, long to, long amount) {
-      assertThat(sequence == outcomes.size() && watermark >= 0 && !closed).isTrue();
+      assertThat(sequence == outcomes.size() && !closed).isTrue();
       outcomes.add(Outcome.UNKNOWN);
       versions.add(0L);
+      keepAlive();
     }
 
     @Override
     public void outcome(long sequence, Outcome outcome, long version) {
       assertThat(outcomes.set((int) sequence, outcome) == Outcome.UNKNOWN).isTrue();
-      assertThat(outcome != Outcome.COMMITTED || version > watermark).isTrue();
       versions.set((int) sequence, version);
+      keepAlive();
     }
 
     @Override
-    public void watermark(long version) {
-      assertThat(version).isGreaterThanOrEqualTo(watermark);
-      watermark = version;
+    public void keepAlive() {
+      aliveAt = loop.nanoTime();
     }
 
     @Override

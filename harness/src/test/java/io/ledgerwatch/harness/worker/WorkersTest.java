@@ -9,16 +9,22 @@ import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Outcome;
+import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.log.StreamWriter.State;
 import io.ledgerwatch.harness.sim.SimNode;
+import io.ledgerwatch.harness.sim.SimReplyDisk;
 import io.ledgerwatch.harness.sim.SimStore;
 import io.ledgerwatch.harness.sim.Specs;
 import io.ledgerwatch.harness.sim.World;
 import io.ledgerwatch.harness.worker.Load.Mode;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -50,28 +56,34 @@ class WorkersTest {
             batches++;
           }
         });
-    workers = new Workers(spec, "worker-1", node, wrapper.apply(store.connect(node)), log);
+    workers =
+        new Workers(
+            spec, "worker-1", node, wrapper.apply(store.connect(node)), log, new SimReplyDisk());
     order(Mode.PAUSE, 1);
   }
 
   private void order(Mode mode, int seconds) {
     for (int i = 0; i < seconds * 5; i++) {
-      workers.direct(new Load.Order(mode, (double) rate, store.newest(), 0));
+      workers.direct(new Load.Order(mode, (double) rate));
       world.run(Duration.ofMillis(200));
     }
   }
 
-  /** Has the store acknowledge the next transfer without applying it. */
-  private void loseNextTransfer(Commits.Status told, Runnable meanwhile) {
+  /** Has the store give these answers to the next writes to the first slot, and apply none. */
+  private void overruleFirstSlot(Commits.Status... answers) {
+    Deque<Commits.Status> left = new ArrayDeque<>(List.of(answers));
     store.watch(
         new SimStore.Witness() {
           @Override
           public Commits.Status overrule(Transactions batch, int transaction) {
-            store.watch(new SimStore.Witness() {});
-            meanwhile.run();
-            return told;
+            long slot = batch.keys().get(batch.endWrite(transaction) - 1);
+            return slot == firstSlot() ? left.poll() : null;
           }
         });
+  }
+
+  private long firstSlot() {
+    return Streams.slotKey(log.streams.get(1).stream(), 0, 1);
   }
 
   @ParameterizedTest
@@ -141,11 +153,10 @@ class WorkersTest {
   }
 
   @Test
-  void idleStreamsFollowTheOrderedVersion() {
+  void idleStreamsAreKeptAlive() {
     start(BANK, 100);
-    long version = store.put(BANK.accounts(), null);
-    workers.direct(new Load.Order(Mode.PAUSE, 0, version, 0));
-    assertThat(log.streams).allMatch(stream -> stream.watermark == version);
+    order(Mode.PAUSE, 5);
+    assertThat(log.streams).allMatch(stream -> node.nanoTime() - stream.aliveAt < 300_000_000);
   }
 
   @ParameterizedTest
@@ -171,51 +182,77 @@ class WorkersTest {
   }
 
   @Test
-  void aBoundedAcknowledgementWithoutAReceiptIsLoggedAndDisputed() {
+  void aReplyThatGivesOnlyABoundIsLoggedWithNoPosition() {
     start(BANK, 100);
-    loseNextTransfer(Commits.Status.COMMITTED_BY, () -> {});
+    overruleFirstSlot(Commits.Status.COMMITTED_BY);
     order(Mode.RUN, 1);
-    assertThat(workers.status().disputes()).hasSize(1);
-    var dispute = workers.status().disputes().get(0);
-    assertThat(dispute.settled().outcome()).isEqualTo(Outcome.ABORTED);
-    assertThat(log.streams).anyMatch(s -> s.versions.contains(dispute.told().version()));
+    assertThat(log.streams.get(1).outcomes.get(0)).isEqualTo(Outcome.COMMITTED);
+    assertThat(log.streams.get(1).versions.get(0)).isZero();
   }
 
   @Test
-  void anAcknowledgementThatComesAfterTheSealIsHeldAgainstTheSlot() {
-    start(BANK, 100);
-    loseNextTransfer(
-        Commits.Status.COMMITTED, () -> log.streams.forEach(s -> s.state = State.SEALED));
+  void balancesUpToTheLargestTotalAreMoved() {
+    start(new Bank(1, 2, 1L << 62, 0, 1_000_000_000_000L), 20);
     order(Mode.RUN, 2);
-    assertThat(workers.status().disputes())
-        .singleElement()
-        .matches(dispute -> dispute.told().outcome() == Outcome.COMMITTED)
-        .matches(dispute -> dispute.settled().outcome() == Outcome.ABORTED);
-    assertThat(log.streams).hasSize(8);
-    assertThat(log.count(Outcome.COMMITTED)).isGreaterThan(150);
+    assertThat(log.count(Outcome.COMMITTED)).isGreaterThan(10);
+    assertThat(LongStream.of(0, 1).map(key -> Long.parseLong(new String(store.get(key), US_ASCII))))
+        .doesNotContain(1L << 61)
+        .matches(balances -> balances.get(0) + balances.get(1) == 1L << 62);
   }
 
   @Test
-  void aVersionBelowTheWatermarkIsDisputedAndTheRealOneLogged() {
-    start(
-        Specs.of(BANK, 4, 100, 1, 1, 1),
-        inner ->
-            new ForwardingStore(inner) {
-              @Override
-              public CompletableFuture<Commits> commit(Transactions batch) {
-                return inner.commit(batch).thenApply(this::backdate);
-              }
+  void aSlotThatLacksAnAcknowledgedTransferIsNeverWrittenOverAndIsReported() {
+    start(BANK, 500);
+    overruleFirstSlot(Commits.Status.COMMITTED);
+    order(Mode.RUN, 6);
+    assertThat(log.streams.get(1).outcomes).hasSizeGreaterThan(600);
+    assertThat(store.get(firstSlot())).isNull();
+    assertThat(workers.status().slotsBehind()).isTrue();
+    order(Mode.STOP, 1);
+    assertThat(log.streams).allMatch(stream -> stream.closed);
+  }
 
-              private Commits backdate(Commits answers) {
-                if (batches == 1) {
-                  answers.set(0, Commits.Status.COMMITTED, 7);
-                }
-                return answers;
-              }
-            });
+  @Test
+  void aSlotThatCatchesUpIsNoLongerReported() {
+    start(BANK, 500);
+    order(Mode.RUN, 4);
+    byte[] receipt = store.get(firstSlot());
+    store.put(firstSlot(), null);
+    order(Mode.RUN, 5);
+    assertThat(workers.status().slotsBehind()).isTrue();
+    store.put(firstSlot(), receipt);
+    store.setStaleShare(0.3);
     order(Mode.RUN, 1);
-    var dispute = workers.status().disputes().get(0);
-    assertThat(dispute.told().version()).isEqualTo(7);
-    assertThat(log.streams).anyMatch(s -> s.versions.contains(dispute.settled().version()));
+    for (int second = 0; second < 10; second++) {
+      order(Mode.RUN, 1);
+      assertThat(workers.status().slotsBehind()).isFalse();
+    }
+  }
+
+  @Test
+  void aDoubtWhoseSlotGoesBackIsLeftToAnAuditor() {
+    start(BANK, 500);
+    order(Mode.RUN, 1);
+    assertThat(store.get(firstSlot())).isNotNull();
+    store.watch(
+        new SimStore.Witness() {
+          @Override
+          public Commits.Status overrule(Transactions batch, int transaction) {
+            if (batch.keys().get(batch.endWrite(transaction) - 1) != firstSlot()) {
+              return null;
+            }
+            store.put(firstSlot(), null);
+            store.watch(new SimStore.Witness() {});
+            return Commits.Status.UNKNOWN;
+          }
+        });
+    order(Mode.RUN, 18);
+    MemoryLog.Writer stuck = log.streams.get(1);
+    assertThat(store.get(firstSlot())).isNull();
+    assertThat(node.nanoTime() - stuck.aliveAt).isGreaterThan(3_000_000_000L);
+    stuck.state = State.SEALED;
+    order(Mode.RUN, 1);
+    assertThat(log.handIns).extracting(MemoryLog.HandIn::stream).containsExactly(stuck.stream());
+    assertThat(log.streams).hasSize(5);
   }
 }

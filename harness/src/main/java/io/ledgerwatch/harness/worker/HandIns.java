@@ -1,0 +1,77 @@
+package io.ledgerwatch.harness.worker;
+
+import io.ledgerwatch.audit.Intents;
+import io.ledgerwatch.audit.Outcome;
+import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.harness.log.IntentLog;
+import io.ledgerwatch.wire.Loop;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Gives the log the replies of each stream that its writer could not close. */
+final class HandIns {
+  private final Intents intents;
+  private final Loop loop;
+  private final IntentLog log;
+  private final ReplyBook book;
+  private int pending;
+
+  /** Starts with the streams that an earlier process left in the book. */
+  HandIns(Intents intents, Loop loop, IntentLog log, ReplyBook book) {
+    this.intents = intents;
+    this.loop = loop;
+    this.log = log;
+    this.book = book;
+    book.streams().forEach(this::handIn);
+  }
+
+  /** Whether the log may still lack replies of a stream that is over. */
+  boolean arePending() {
+    return pending > 0;
+  }
+
+  /** Hands in the replies of a stream that is over, if its closing fails. */
+  void unlessClosed(long stream, CompletableFuture<Void> closing) {
+    pending++;
+    loop.when(
+        closing,
+        (closed, failure) -> {
+          pending--;
+          if (failure == null) {
+            book.forget(stream);
+          } else {
+            handIn(stream);
+          }
+        });
+  }
+
+  private void handIn(long stream) {
+    ReplyBook.Entry entry = book.entry(stream);
+    pending++;
+    loop.when(
+        log.handIn(stream, told(entry), entry.progress().drawn()),
+        (taken, failure) -> {
+          if (failure != null) {
+            throw new IllegalStateException("the log refused replies", failure);
+          }
+          pending--;
+          book.forget(stream);
+        });
+  }
+
+  private List<Transfer> told(ReplyBook.Entry entry) {
+    List<Transfer> told = new ArrayList<>();
+    for (Replies replies : entry.replies()) {
+      for (int i = 0; i < replies.size(); i++) {
+        long sequence = replies.first() + i;
+        if (sequence >= entry.progress().firm() && replies.outcome(i) != Outcome.UNKNOWN) {
+          told.add(replies.transfer(i, intents.draw(replies.stream(), sequence)));
+        }
+      }
+    }
+    told.sort(Comparator.comparingLong(Transfer::sequence));
+    return told;
+  }
+}

@@ -1,0 +1,63 @@
+package io.ledgerwatch.harness.worker;
+
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+
+/** The file {@code replies} in a node's data folder. It is never synced. */
+public final class ReplyFile implements ReplyDisk, AutoCloseable {
+  private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
+
+  private final Path dataDir;
+  private final Path file;
+
+  /** A stream, as a channel would be closed for good by an interrupt of a store's thread. */
+  private OutputStream out = OutputStream.nullOutputStream();
+
+  public ReplyFile(Path dataDir) {
+    this.dataDir = dataDir;
+    file = dataDir.resolve("replies");
+  }
+
+  /** The boot id, and the change time of an empty file, which no copy of a folder can keep. */
+  @Override
+  public String identity() throws IOException {
+    Path stamp = Files.createDirectories(dataDir).resolve("replies.stamp");
+    if (!Files.exists(stamp)) {
+      Files.createFile(stamp);
+    }
+    return Files.readAllLines(BOOT_ID).get(0) + " " + Files.getAttribute(stamp, "unix:ctime");
+  }
+
+  @Override
+  public byte[] read() throws IOException {
+    return Files.exists(file) ? Files.readAllBytes(file) : new byte[0];
+  }
+
+  @Override
+  public synchronized void replace(byte[] bytes) throws IOException {
+    close();
+    Path next = Files.createDirectories(dataDir).resolve("replies.new");
+    out = new FileOutputStream(next.toFile());
+    out.write(bytes);
+    Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  @Override
+  public synchronized void append(byte[] bytes) throws IOException {
+    out.write(bytes);
+  }
+
+  @Override
+  public void delete() throws IOException {
+    Files.deleteIfExists(file);
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    out.close();
+  }
+}

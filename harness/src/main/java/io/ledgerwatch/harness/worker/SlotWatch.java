@@ -1,0 +1,63 @@
+package io.ledgerwatch.harness.worker;
+
+import io.ledgerwatch.api.Store;
+import io.ledgerwatch.audit.Receipt;
+import io.ledgerwatch.wire.Loop;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps workers from writing over a slot that lacks a commit, as the slot is the evidence of that
+ * loss. A stale read looks the same, so one such slot is read again until it shows the commit.
+ */
+final class SlotWatch {
+  private static final long PERSISTENT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private record Lack(long key, long reached, long since) {}
+
+  private final Loop loop;
+  private final Store store;
+  private @Nullable Lack watched;
+  private boolean reading;
+  private boolean behind;
+
+  SlotWatch(Loop loop, Store store) {
+    this.loop = loop;
+    this.store = store;
+  }
+
+  /** Whether a slot that holds this has reached as far as the store has said. */
+  boolean shows(long key, @Nullable Receipt held, long reached) {
+    if (Receipt.reached(held) >= reached) {
+      return true;
+    }
+    if (watched == null) {
+      watched = new Lack(key, reached, loop.nanoTime());
+    }
+    return false;
+  }
+
+  /** Whether a slot has lacked a commit in every read for a second or more. */
+  boolean isBehind() {
+    return behind;
+  }
+
+  void tick() {
+    Lack lack = watched;
+    if (lack == null || reading) {
+      return;
+    }
+    reading = true;
+    boolean persistent = loop.nanoTime() - lack.since() >= PERSISTENT_NANOS;
+    loop.when(
+        store.readLatest(new long[] {lack.key()}),
+        (read, failure) -> {
+          reading = false;
+          if (failure == null && read.size() == 1) {
+            boolean lacks = Receipt.reached(Receipt.read(read.values(), 0)) < lack.reached();
+            behind = lacks && persistent;
+            watched = lacks ? lack : null;
+          }
+        });
+  }
+}
