@@ -49,7 +49,9 @@ public interface Ledger {
    *
    * @param first above the number asked for only if the records before it were verified and trimmed
    * @param firm every transfer below this sequence number has a definite outcome on two disks
-   * @param closed whether the stream will never have another intent
+   * @param closed whether the stream will never send another transfer. A node that was away may
+   *     still bring intents that were never recorded, which end as aborted. For the same reason the
+   *     columns of a later page may end sooner, but never below {@code firm}
    * @param states one of the constants here
    * @param positions the position in the store's reply, or 0 if it gave no exact one
    * @param digests {@link Receipt#digest} of each intent

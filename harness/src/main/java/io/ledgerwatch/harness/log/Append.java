@@ -39,21 +39,28 @@ record Append(long incarnation, List<Part> parts) {
    * What the node holds of one stream, on its disk.
    *
    * @param counts whether this is an acknowledgement: the node knows that it never took a seal
+   * @param verified every transfer below this sequence number is verified
    */
-  record Ack(long length, boolean counts, boolean sealed) {}
+  record Ack(long length, boolean counts, boolean sealed, long verified) {
+    static final Ack RETIRED = new Ack(0, false, true, Long.MAX_VALUE);
+
+    static Ack read(In in) {
+      return new Ack(in.unsigned(), in.flag(), in.flag(), in.unsigned());
+    }
+
+    void write(Out out) {
+      out.unsigned(length).flag(counts).flag(sealed).unsigned(verified);
+    }
+  }
 
   /** The answer, with one acknowledgement for each part. */
   record Reply(long incarnation, List<Ack> acks) {
     static Reply read(In in) {
-      return new Reply(
-          in.fixed(), Codec.list(in, from -> new Ack(from.unsigned(), from.flag(), from.flag())));
+      return new Reply(in.fixed(), Codec.list(in, Ack::read));
     }
 
     Out write() {
-      return Codec.write(
-          new Out(16 + 8 * acks.size()).fixed(incarnation),
-          acks,
-          (ack, out) -> out.unsigned(ack.length()).flag(ack.counts()).flag(ack.sealed()));
+      return Codec.write(new Out(16 + 12 * acks.size()).fixed(incarnation), acks, Ack::write);
     }
   }
 }

@@ -36,7 +36,7 @@ final class Archive {
   private final Disk archive;
   private final Queue<Source> sources = new ArrayDeque<>();
   private final Map<Long, Long> lengths = new HashMap<>();
-  private final Set<Entry.Closure> closures = new HashSet<>();
+  private final Closures closures = new Closures();
 
   /** The last of the archive's own segments that {@link #lengths} takes in. */
   private long last;
@@ -123,7 +123,7 @@ final class Archive {
                       news.add(new Entry.Piece(piece.stream(), true, null, length, records));
                       reached.put(piece.stream(), piece.end());
                     });
-          } else if (entry instanceof Entry.Closure && !closures.contains(entry)) {
+          } else if (entry instanceof Closure closure && closures.isNews(closure)) {
             news.add(entry);
           }
         });
@@ -140,7 +140,7 @@ final class Archive {
   }
 
   private void note(Entry entry) {
-    if (entry instanceof Entry.Closure closure) {
+    if (entry instanceof Closure closure) {
       closures.add(closure);
     } else if (entry instanceof Entry.Piece piece
         && piece.after(lengths.getOrDefault(piece.stream(), 0L)).isPresent()) {

@@ -5,6 +5,7 @@ import io.ledgerwatch.wire.Loop;
 import io.ledgerwatch.wire.Network;
 import io.ledgerwatch.wire.Out;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -14,12 +15,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
- * Keeps a log node level with its two peers. It learns their streams, seals and totals, and copies
- * the records that no writer will bring. After a restart, this is what lets the node count again.
+ * Keeps a log node level with its two peers. It learns their streams, seals and closures, and
+ * copies the records that no writer will bring. After a restart, this is what lets the node count
+ * again.
  */
 final class CatchUp {
   /** A live writer sends what is missing itself, so copying waits for this much silence. */
   private static final int QUIET_TICKS = 3;
+
+  private static final int ALONE_TICKS = 2;
 
   private final List<String> peers;
   private final Network network;
@@ -30,6 +34,11 @@ final class CatchUp {
 
   /** The latest listing of each peer since this node started, once it has been taken in. */
   private final Map<String, Listing> heard = new TreeMap<>();
+
+  /** For each peer, its incarnation and the last change to its closures that was taken in. */
+  private final Map<String, Map<Long, Long>> seenChanges = new HashMap<>();
+
+  private int ticksAlone;
 
   CatchUp(List<String> peers, Network network, Loop loop, Holdings holdings, Journal journal) {
     this.peers = peers;
@@ -44,13 +53,20 @@ final class CatchUp {
     return heard.size() == peers.size();
   }
 
+  /** Whether neither peer has answered of late, so that writers may not reach this node either. */
+  boolean cutOff() {
+    return ticksAlone > ALONE_TICKS;
+  }
+
   void tick() {
+    ticksAlone = Math.min(ticksAlone + 1, ALONE_TICKS + 1);
     for (String peer : peers) {
       if (busy.add(peer)) {
-        Out verified = new Out().unsigned(holdings.verified());
+        Out request =
+            new Listing.Request(seenChanges.getOrDefault(peer, Map.of()), Map.of()).write();
         step(
             peer,
-            network.call(peer, LogCalls.LIST, verified, LogCalls.WRITE_TIMEOUT),
+            network.call(peer, LogCalls.LIST, request, LogCalls.WRITE_TIMEOUT),
             reply -> takeIn(peer, Listing.read(reply)));
       }
     }
@@ -64,7 +80,6 @@ final class CatchUp {
       long from = request.unsigned();
       if (replica != null) {
         replica.view.records().piece(from, LogCalls.CATCH_UP_BYTES, true).write(reply);
-        replica.view.closure().ifPresent(closure -> closure.write(reply));
       }
     }
     return CompletableFuture.completedFuture(reply);
@@ -72,14 +87,15 @@ final class CatchUp {
 
   private void takeIn(String peer, Listing listing) {
     List<Entry> news = new ArrayList<>();
-    for (Entry.Retired total : listing.retired()) {
-      if (!holdings.totals().covers(total.lastStream())) {
-        news.add(total);
+    ticksAlone = 0;
+    for (Closure closure : listing.changes().closures()) {
+      if (holdings.closures().isNews(closure)) {
+        news.add(holdings.complete(closure));
       }
     }
     for (Listing.Status theirs : listing.streams().values()) {
       Replica mine = holdings.get(theirs.stream());
-      if (mine == null && holdings.totals().covers(theirs.stream())) {
+      if (mine == null && holdings.closures().isRetired(theirs.stream())) {
         continue;
       }
       if (theirs.sealed() && (mine == null || !mine.sealed)) {
@@ -92,13 +108,19 @@ final class CatchUp {
         peer,
         journal.record(news),
         applied -> {
-          heard.put(peer, listing);
-          conclude(listing);
+          seenChanges.put(peer, Map.of(listing.incarnation(), listing.changes().through()));
+          listing
+              .streams()
+              .forEach((stream, its) -> holdings.verifiedBelow(stream, its.verified()));
+          if (!listing.changes().more()) {
+            heard.put(peer, listing);
+            conclude();
+          }
           fetch(peer, listing);
         });
   }
 
-  private void conclude(Listing latest) {
+  private void conclude() {
     List<Entry> entries = new ArrayList<>();
     // Two blank nodes may have been the only ones to know a stream, so neither ever vouches.
     if (knowsSeals() && !holdings.blank()) {
@@ -111,10 +133,6 @@ final class CatchUp {
       if (replica.hollow && replica.current) {
         entries.add(new Entry.Hollow(replica.view.stream(), false));
       }
-    }
-    // Two nodes that vouch know every stream of a lane, so none is passed over.
-    if (latest.vouches() && holdings.vouches()) {
-      entries.addAll(holdings.retirements());
     }
     journal.record(entries);
   }
@@ -139,7 +157,7 @@ final class CatchUp {
       if (mine != null
           && (mine.sealed || mine.silentTicks >= QUIET_TICKS)
           && !mine.view.records().head().ended()
-          && Listing.Status.KNOWLEDGE.compare(theirs, mine.status()) > 0) {
+          && theirs.length() > mine.view.length()) {
         wanted.unsigned(theirs.stream()).unsigned(mine.view.length());
       }
     }

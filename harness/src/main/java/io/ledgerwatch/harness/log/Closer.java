@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -36,12 +35,8 @@ final class Closer {
     this.settler = settler;
   }
 
-  /**
-   * Makes one attempt at each stream that has none under way.
-   *
-   * @param verified no open intent committed at or below it
-   */
-  CompletableFuture<Void> close(List<Long> candidates, long verified) {
+  /** Makes one attempt at each stream that has none under way. */
+  CompletableFuture<Void> close(List<Long> candidates) {
     List<Long> streams = candidates.stream().filter(closing::add).toList();
     CompletableFuture<Void> done = new CompletableFuture<>();
     if (streams.isEmpty()) {
@@ -52,7 +47,7 @@ final class Closer {
         sealTwice(streams),
         (answers, never) -> {
           List<CompletableFuture<Void>> attempts =
-              streams.stream().map(stream -> settle(stream, answers, verified)).toList();
+              streams.stream().map(stream -> settle(stream, answers)).toList();
           Poll.all(attempts).thenRun(() -> done.complete(null));
         });
     return done;
@@ -70,8 +65,9 @@ final class Closer {
             LogCalls.WRITE_TIMEOUT,
             GRACE,
             Sealed::read);
-    Predicate<Collection<Sealed>> enough =
-        answers -> streams.stream().allMatch(stream -> longest(stream, answers).isPresent());
+    Predicate<Map<String, Sealed>> enough =
+        answers ->
+            streams.stream().allMatch(stream -> longest(stream, answers.values()).isPresent());
     return poll.ask(nodes, seal, enough)
         .thenCompose(
             first ->
@@ -98,7 +94,7 @@ final class Closer {
         : Optional.empty();
   }
 
-  private CompletableFuture<Void> settle(long stream, List<Sealed> answers, long verified) {
+  private CompletableFuture<Void> settle(long stream, List<Sealed> answers) {
     CompletableFuture<Void> done = new CompletableFuture<>();
     done.thenRun(() -> closing.remove(stream));
     Sealed.Copy copy = longest(stream, answers).orElse(null);
@@ -106,19 +102,23 @@ final class Closer {
       done.complete(null);
       return done;
     }
-    // An earlier settlement is kept, not made again: the store may have collected its version.
-    Map<Long, Transfer> known = new TreeMap<>();
-    copies(stream, answers).forEach(other -> Entry.Closure.merge(other.open(), known));
+    // An earlier settlement is kept, not made again: the store may have changed its mind since.
+    Closure known =
+        copies(stream, answers).stream()
+            .map(Sealed.Copy::known)
+            .reduce(Closure.none(stream), Closure::merge);
     List<Transfer> unsettled =
-        settledAs(known, copy).stream().filter(one -> one.outcome() == Outcome.UNKNOWN).toList();
+        copy.open().stream()
+            .map(open -> known.settlements().getOrDefault(open.sequence(), open))
+            .filter(one -> one.outcome() == Outcome.UNKNOWN)
+            .toList();
     loop.when(
         unsettled.isEmpty()
             ? CompletableFuture.completedFuture(unsettled)
-            : settler.settle(unsettled, Math.max(copy.watermark(), verified)),
+            : settler.settle(unsettled),
         (settlements, storeOutOfReach) -> {
           if (storeOutOfReach == null) {
-            Entry.Closure.merge(settlements, known);
-            keep(new Entry.Closure(stream, copy.status().length(), settledAs(known, copy)))
+            keep(known.merge(Closure.of(stream, copy.status().length(), settlements)))
                 .thenRun(() -> done.complete(null));
           } else {
             done.complete(null);
@@ -133,12 +133,8 @@ final class Closer {
         .toList();
   }
 
-  private static List<Transfer> settledAs(Map<Long, Transfer> known, Sealed.Copy copy) {
-    return copy.open().stream().map(open -> known.getOrDefault(open.sequence(), open)).toList();
-  }
-
   /** A node whose copy is shorter than the closure fetches the rest from its peers. */
-  private CompletableFuture<?> keep(Entry.Closure closure) {
+  private CompletableFuture<?> keep(Closure closure) {
     Out body = new Out();
     closure.write(body);
     return poll.ask(

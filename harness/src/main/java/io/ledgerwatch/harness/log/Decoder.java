@@ -2,24 +2,32 @@ package io.ledgerwatch.harness.log;
 
 import io.ledgerwatch.audit.Counts;
 import io.ledgerwatch.audit.Outcome;
+import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.wire.In;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Consumer;
 
 /** Reads what {@link Encoder} wrote, from any cursor, and joins each outcome with its intent. */
 final class Decoder {
   private static final int FIELDS = 3;
   private static final long RESOLVED = -1;
 
-  /** Takes each transfer as its definite outcome is read. */
-  private final Consumer<Transfer> sink;
+  /** Takes what is read. */
+  interface Sink {
+    /** The intent with the next sequence number. */
+    default void intent(Receipt intent) {}
 
+    /** A transfer, as its definite outcome is read. */
+    void outcome(Transfer transfer);
+  }
+
+  private final Sink sink;
   private final long stream;
   private final long firstSequence;
+  private final Acknowledged.Builder acknowledged;
 
   /** From, to and amount of the intents from {@link #firstOpen} on, in a ring. */
   private long[] ring = new long[16 * FIELDS];
@@ -28,24 +36,26 @@ final class Decoder {
   private long firstOpen;
   private long nextSequence;
   private long offset;
-  private long watermark;
-  private long newestCommit;
-  private long newestUnseen;
+  private long origin;
   private long committed;
   private long aborted;
   private long wereUnknown;
   private boolean ended;
 
-  Decoder(long stream, Cursor start, Consumer<Transfer> sink) {
+  Decoder(long stream, Cursor start, Sink sink) {
     this.stream = stream;
     this.sink = sink;
-    firstSequence = start.nextSequence();
+    acknowledged = new Acknowledged.Builder(start.acknowledged());
+    firstSequence = start.firstOpen();
     firstOpen = firstSequence;
     nextSequence = firstSequence;
+    for (Receipt open : start.open()) {
+      passTo(open.sequence());
+      hold(open.from(), open.to(), open.amount());
+    }
+    passTo(start.nextSequence());
     offset = start.offset();
-    watermark = start.watermark();
-    newestCommit = start.newestCommit();
-    newestUnseen = newestCommit;
+    origin = start.origin();
     committed = start.counts().committed();
     aborted = start.counts().aborted();
     wereUnknown = start.counts().wereUnknown();
@@ -60,7 +70,7 @@ final class Decoder {
       int kind = (int) head & ((1 << Encoder.KIND_BITS) - 1);
       switch (kind) {
         case Encoder.INTENT -> intent(records.unsigned(), records.unsigned(), records.unsigned());
-        case Encoder.WATERMARK -> watermark = records.unsigned();
+        case Encoder.ORIGIN -> origin = records.unsigned();
         case Encoder.END -> ended = true;
         case Encoder.IN_DOUBT -> {}
         default -> outcome(nextSequence - 1 - (head >>> Encoder.KIND_BITS), kind, records);
@@ -69,7 +79,7 @@ final class Decoder {
   }
 
   Cursor cursor() {
-    return new Cursor(offset, watermark, newestCommit, counts(), ended);
+    return new Cursor(offset, origin, counts(), acknowledged.build(), open(), ended);
   }
 
   Counts counts() {
@@ -80,36 +90,39 @@ final class Decoder {
     return offset;
   }
 
-  long watermark() {
-    return watermark;
-  }
-
   boolean ended() {
     return ended;
   }
 
-  /** Every intent read here with a lower sequence number has a definite outcome. */
+  /** Every intent with a lower sequence number has a definite outcome. */
   long firstOpen() {
     return firstOpen;
   }
 
-  /** The newest commit that the sink was not given, as its intent came before the start. */
-  long newestUnseen() {
-    return newestUnseen;
-  }
-
-  /** The intents read here that have no definite outcome. */
-  List<Transfer> open() {
-    List<Transfer> open = new ArrayList<>();
+  /** The intents that have no definite outcome. */
+  List<Receipt> open() {
+    List<Receipt> open = new ArrayList<>();
     for (long sequence = firstOpen; sequence < nextSequence; sequence++) {
-      if (ring[index(sequence)] != RESOLVED) {
-        open.add(transfer(sequence, Outcome.UNKNOWN, 0, false));
+      int at = index(sequence);
+      if (ring[at] != RESOLVED) {
+        open.add(new Receipt(sequence, ring[at], ring[at + 1], ring[at + 2]));
       }
     }
     return open;
   }
 
   private void intent(long from, long to, long amount) {
+    sink.intent(new Receipt(nextSequence, from, to, amount));
+    hold(from, to, amount);
+  }
+
+  private void passTo(long sequence) {
+    while (nextSequence < sequence) {
+      hold(RESOLVED, 0, 0);
+    }
+  }
+
+  private void hold(long from, long to, long amount) {
     if (nextSequence - firstOpen > ringMask) {
       // With a copy in each half, every entry is also where the wider mask looks for it.
       long[] wider = Arrays.copyOf(ring, ring.length * 2);
@@ -126,29 +139,30 @@ final class Decoder {
   private void outcome(long sequence, int kind, In records) {
     boolean commit = kind == Encoder.COMMITTED || kind == Encoder.SETTLED_COMMITTED;
     boolean settled = kind >= Encoder.SETTLED_COMMITTED;
-    long version = commit ? watermark + records.signed() : 0;
+    long position = commit ? origin + records.signed() : 0;
     committed += commit ? 1 : 0;
     aborted += commit ? 0 : 1;
     wereUnknown += settled ? 1 : 0;
-    newestCommit = Math.max(newestCommit, version);
     if (sequence < firstSequence) {
-      newestUnseen = Math.max(newestUnseen, version);
+      // A cursor of segment format 1 does not list its open intents.
       return;
     }
-    if (sequence < firstOpen || sequence >= nextSequence || ring[index(sequence)] == RESOLVED) {
+    int at = index(sequence);
+    if (sequence < firstOpen || sequence >= nextSequence || ring[at] == RESOLVED) {
       throw new IllegalStateException(Streams.name(stream) + "-" + sequence + " is not open");
     }
-    sink.accept(transfer(sequence, commit ? Outcome.COMMITTED : Outcome.ABORTED, version, settled));
-    ring[index(sequence)] = RESOLVED;
+    Outcome outcome = commit ? Outcome.COMMITTED : Outcome.ABORTED;
+    Transfer transfer =
+        new Transfer(
+            stream, sequence, ring[at], ring[at + 1], ring[at + 2], outcome, position, settled);
+    if (kind == Encoder.COMMITTED) {
+      acknowledged.add(transfer);
+    }
+    sink.outcome(transfer);
+    ring[at] = RESOLVED;
     while (firstOpen < nextSequence && ring[index(firstOpen)] == RESOLVED) {
       firstOpen++;
     }
-  }
-
-  private Transfer transfer(long sequence, Outcome outcome, long version, boolean settled) {
-    int at = index(sequence);
-    return new Transfer(
-        stream, sequence, ring[at], ring[at + 1], ring[at + 2], outcome, version, settled);
   }
 
   private int index(long sequence) {

@@ -2,13 +2,21 @@ package io.ledgerwatch.harness.log;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.Executor;
 
-/** The numbered segments that one log node keeps. Calls block, and come from one thread. */
+/** The numbered segments that one log node keeps. Calls block. Writes come from one thread. */
 public interface Disk {
   /** The numbers of the segments, lowest first. */
   List<Long> segments() throws IOException;
 
+  /** Reads a segment, and makes what was read durable. */
   byte[] read(long segment) throws IOException;
+
+  /** Reads the start of a segment, which may be written to or deleted meanwhile. */
+  byte[] peek(long segment, int maxBytes) throws IOException;
+
+  /** Where long reads run, so that they do not hold up the node's loop. */
+  Executor background();
 
   /**
    * Replaces everything from an offset on, creating the segment if need be, and returns once that
@@ -24,5 +32,10 @@ public interface Disk {
   /** The size from which a segment takes no more writes. */
   default int segmentBytes() {
     return 16 << 20;
+  }
+
+  /** How many segments stay, even if verified: 3 GiB, as far as a lost history can be traced. */
+  default int keptSegments() {
+    return 192;
   }
 }

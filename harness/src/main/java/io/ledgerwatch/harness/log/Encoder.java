@@ -10,10 +10,10 @@ import java.util.Set;
  * Writes the records of one stream. Every field is a variable-length number.
  *
  * <pre>
- * intent:    | INTENT | from | to | amount |                 (its sequence number is the next)
- * outcome:   | age &lt;&lt; 3, kind | version less the watermark, if committed |
- * watermark: | WATERMARK | version |
- * end:       | END |
+ * intent:  | INTENT | from | to | amount |                 (its sequence number is the next)
+ * outcome: | age &lt;&lt; 3, kind | position less the origin, if committed |
+ * origin:  | ORIGIN | position |
+ * end:     | END |
  * </pre>
  *
  * <p>An outcome's age is how many intents came after its own.
@@ -21,7 +21,7 @@ import java.util.Set;
 final class Encoder {
   static final int KIND_BITS = 3;
   static final int INTENT = 0;
-  static final int WATERMARK = 1;
+  static final int ORIGIN = 1;
   static final int END = 2;
   static final int IN_DOUBT = 3;
   static final int COMMITTED = 4;
@@ -29,10 +29,13 @@ final class Encoder {
   static final int SETTLED_COMMITTED = 6;
   static final int SETTLED_ABORTED = 7;
 
+  /** A position this far from the origin would take more than two bytes, so the origin moves. */
+  private static final long FAR = 1 << 13;
+
   private final Set<Long> inDoubt = new HashSet<>();
   private Out records = new Out();
   private long nextSequence;
-  private long watermark;
+  private long origin;
 
   void intent(long sequence, long from, long to, long amount) {
     if (sequence != nextSequence) {
@@ -42,7 +45,7 @@ final class Encoder {
     records.unsigned(INTENT).unsigned(from).unsigned(to).unsigned(amount);
   }
 
-  void outcome(long sequence, Outcome outcome, long version) {
+  void outcome(long sequence, Outcome outcome, long position) {
     long age = (nextSequence - 1 - sequence) << KIND_BITS;
     if (outcome == Outcome.UNKNOWN) {
       inDoubt.add(sequence);
@@ -51,15 +54,19 @@ final class Encoder {
     }
     boolean settled = !inDoubt.isEmpty() && inDoubt.remove(sequence);
     if (outcome == Outcome.COMMITTED) {
-      records.unsigned(age | (settled ? SETTLED_COMMITTED : COMMITTED)).signed(version - watermark);
+      if (Math.abs(position - origin) >= FAR) {
+        origin = position;
+        origin();
+      }
+      records.unsigned(age | (settled ? SETTLED_COMMITTED : COMMITTED)).signed(position - origin);
     } else {
       records.unsigned(age | (settled ? SETTLED_ABORTED : ABORTED));
     }
   }
 
-  void watermark(long version) {
-    watermark = Math.max(watermark, version);
-    records.unsigned(WATERMARK).unsigned(watermark);
+  /** Writes the origin. Repeating it changes nothing, which makes it the sign of life. */
+  void origin() {
+    records.unsigned(ORIGIN).unsigned(origin);
   }
 
   void end() {

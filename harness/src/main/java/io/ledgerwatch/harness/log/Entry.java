@@ -1,37 +1,34 @@
 package io.ledgerwatch.harness.log;
 
-import io.ledgerwatch.audit.Counts;
-import io.ledgerwatch.audit.Outcome;
-import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.wire.In;
 import io.ledgerwatch.wire.Out;
-import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One change to what a log node holds. Segments are made of entries, and so are the messages that
  * copy a stream. Applying one twice does no harm.
  */
-sealed interface Entry {
+sealed interface Entry permits Entry.Piece, Entry.Seal, Entry.Blank, Entry.Hollow, Closure {
   int PIECE = 0;
   int SEAL = 1;
   int CLOSURE = 2;
-  int RETIRED = 3;
   int BLANK = 4;
   int HOLLOW = 5;
 
   void write(Out out);
 
   static Entry read(In in) {
-    int tag = in.count();
+    return read(in.count(), in);
+  }
+
+  static Entry read(int tag, In in) {
     return switch (tag) {
-      case PIECE -> Piece.read(in);
+      case PIECE -> Piece.read(in, Cursor::read);
       case SEAL -> new Seal(in.unsigned());
-      case CLOSURE -> new Closure(in.unsigned(), in.unsigned(), Codec.transfers(in));
-      case RETIRED -> new Retired(in.unsigned(), in.unsigned(), Codec.counts(in));
+      case CLOSURE -> Closure.read(in);
       case BLANK -> new Blank(in.flag());
       case HOLLOW -> new Hollow(in.unsigned(), in.flag());
       default -> throw new IllegalArgumentException("no entry has the tag " + tag);
@@ -57,10 +54,10 @@ sealed interface Entry {
       return new Piece(stream, true, base, base == null ? 0 : base.offset(), new In(new byte[0]));
     }
 
-    static Piece read(In in) {
+    static Piece read(In in, Function<In, Cursor> cursor) {
       long stream = in.unsigned();
       boolean copy = in.flag();
-      Cursor base = in.flag() ? Cursor.read(in) : null;
+      Cursor base = in.flag() ? cursor.apply(in) : null;
       long offset = in.unsigned();
       int length = in.count();
       return new Piece(stream, copy, base, offset, new In(in.array(), in.skip(length), length));
@@ -96,37 +93,6 @@ sealed interface Entry {
     @Override
     public void write(Out out) {
       out.unsigned(SEAL).unsigned(stream);
-    }
-  }
-
-  /**
-   * The end of a sealed stream.
-   *
-   * @param length no acknowledged record lies beyond it
-   * @param settlements one for each intent that was open at that length
-   */
-  record Closure(long stream, long length, List<Transfer> settlements) implements Entry {
-    /** Adds settlements by sequence number. The first definite one stands. */
-    static void merge(List<Transfer> settlements, Map<Long, Transfer> known) {
-      for (Transfer settlement : settlements) {
-        known.merge(
-            settlement.sequence(),
-            settlement,
-            (first, second) -> first.outcome() == Outcome.UNKNOWN ? second : first);
-      }
-    }
-
-    @Override
-    public void write(Out out) {
-      Codec.writeTransfers(out.unsigned(CLOSURE).unsigned(stream).unsigned(length), settlements);
-    }
-  }
-
-  /** The total of a stream and all before it in its lane, which are closed and verified. */
-  record Retired(long lastStream, long newestCommit, Counts counts) implements Entry {
-    @Override
-    public void write(Out out) {
-      Codec.write(out.unsigned(RETIRED).unsigned(lastStream).unsigned(newestCommit), counts);
     }
   }
 

@@ -1,6 +1,8 @@
 package io.ledgerwatch.harness.log;
 
+import io.ledgerwatch.wire.Threads;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -8,12 +10,17 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Segments as files, in the folder {@code intents} of a node's data folder. */
 public final class FileDisk implements Disk, AutoCloseable {
   private static final String SUFFIX = ".segment";
+
+  private static final Executor READERS =
+      Executors.newCachedThreadPool(Threads.daemons("log-read"));
 
   private final Path dataDir;
   private final Path folder;
@@ -47,12 +54,26 @@ public final class FileDisk implements Disk, AutoCloseable {
     }
   }
 
-  /** Also makes it durable: a killed node may have left its last write in the page cache. */
+  /** A killed node may have left its last write in the page cache. */
   @Override
   public byte[] read(long segment) throws IOException {
     force(file(segment));
     force(folder);
     return Files.readAllBytes(file(segment));
+  }
+
+  @Override
+  public byte[] peek(long segment, int maxBytes) throws IOException {
+    try (InputStream in = Files.newInputStream(file(segment))) {
+      byte[] bytes = new byte[(int) Math.min(maxBytes, Files.size(file(segment)))];
+      in.readNBytes(bytes, 0, bytes.length);
+      return bytes;
+    }
+  }
+
+  @Override
+  public Executor background() {
+    return READERS;
   }
 
   @Override

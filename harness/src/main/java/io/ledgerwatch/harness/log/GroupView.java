@@ -2,56 +2,78 @@ package io.ledgerwatch.harness.log;
 
 import io.ledgerwatch.audit.Counts;
 import io.ledgerwatch.audit.Streams;
-import io.ledgerwatch.audit.Suspicion;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 
-/** The listings of one group's nodes, put together. */
+/** The listings of one group's nodes, put together, less the streams that are retired. */
 final class GroupView {
-  private final Collection<Listing> listings;
-  private final Totals totals;
+  private final Map<String, Listing> listings;
   private final Map<Long, List<Listing.Status>> copies = new TreeMap<>();
 
-  GroupView(Lanes lanes, Collection<Listing> listings) {
+  GroupView(Map<String, Listing> listings, Closures closures) {
     this.listings = listings;
-    totals = new Totals(lanes);
-    listings.forEach(listing -> listing.retired().forEach(totals::add));
-    for (Listing listing : listings) {
+    for (Listing listing : listings.values()) {
       for (Listing.Status status : listing.streams().values()) {
-        if (!totals.covers(status.stream())) {
+        if (!closures.isRetired(status.stream())) {
           copies.computeIfAbsent(status.stream(), stream -> new ArrayList<>()).add(status);
         }
       }
     }
   }
 
-  /** Any stream with an acknowledged intent is on two nodes, so on one of any two that vouch. */
-  static boolean whole(Collection<Listing> listings) {
-    return listings.stream().filter(Listing::vouches).count() >= 2;
+  Map<String, Listing> listings() {
+    return listings;
   }
 
-  LedgerKeeper.Census census(List<String> nodes) {
-    Counts counts = totals.counts();
-    int open = 0;
+  Set<Long> streams() {
+    return copies.keySet();
+  }
+
+  /** Any stream with a recorded intent is on two nodes, so on one of any two that vouch. */
+  boolean hasEveryStream() {
+    return listings.values().stream().filter(Listing::vouches).count() >= 2;
+  }
+
+  /** Whether the longest copy of each stream has all that was recorded. */
+  boolean hasEveryIntent() {
+    return hasEveryStream() && copies.keySet().stream().allMatch(this::hasEveryIntent);
+  }
+
+  /** Every transfer below this sequence number has a definite outcome on two disks. */
+  long firm(long stream) {
+    List<Listing.Status> known = copies.getOrDefault(stream, List.of());
+    long[] each = known.stream().mapToLong(Listing.Status::firstUnknown).sorted().toArray();
+    long verified = known.stream().mapToLong(Listing.Status::verified).max().orElse(0);
+    return Math.max(verified, each.length < 2 ? 0 : each[each.length - 2]);
+  }
+
+  Counts counts() {
+    return copies.values().stream()
+        .map(stream -> best(stream).counts())
+        .reduce(Counts.ZERO, Counts::plus);
+  }
+
+  int openStreams() {
+    return (int) copies.values().stream().filter(stream -> !best(stream).closed()).count();
+  }
+
+  /**
+   * A sentence on each loss of records that is for good.
+   *
+   * @param begun whether a transfer has been recorded; before that, empty disks are simply new
+   */
+  List<String> losses(List<String> nodes, boolean begun) {
     List<String> losses = new ArrayList<>();
-    for (List<Listing.Status> stream : copies.values()) {
-      Listing.Status best = best(stream);
-      counts = counts.plus(best.counts());
-      open += best.closed() ? 0 : 1;
-      loss(stream).ifPresent(losses::add);
+    if (begun && listings.values().stream().filter(Listing::blank).count() >= 2) {
+      losses.add("Two or more of " + String.join(", ", nodes) + " lost their disks at once.");
     }
-    // Before the first transfer, empty disks are simply new.
-    if (listings.stream().filter(Listing::blank).count() >= 2 && counts.recorded() > 0) {
-      losses.add(0, "Two or more of " + String.join(", ", nodes) + " lost their disks at once.");
-    }
-    List<Suspicion.Dispute> disputes =
-        listings.stream().flatMap(listing -> listing.disputes().stream()).toList();
-    return new LedgerKeeper.Census(whole(listings), counts, open, losses, disputes);
+    copies.values().forEach(stream -> loss(stream).ifPresent(losses::add));
+    return losses;
   }
 
   /** The open streams that are sealed or silent, or all of them. One node alone can close none. */
@@ -65,6 +87,11 @@ final class GroupView {
                     || stream.stream().allMatch(Listing.Status::silent))
         .map(stream -> stream.get(0).stream())
         .toList();
+  }
+
+  private boolean hasEveryIntent(long stream) {
+    List<Listing.Status> each = listings.values().stream().map(one -> one.status(stream)).toList();
+    return each.stream().anyMatch(Listing.Status::closed) || Listing.Status.cover(each);
   }
 
   private static Optional<String> loss(List<Listing.Status> stream) {

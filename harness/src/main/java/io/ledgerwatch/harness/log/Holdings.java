@@ -2,18 +2,15 @@ package io.ledgerwatch.harness.log;
 
 import io.ledgerwatch.audit.Hash;
 import io.ledgerwatch.audit.Streams;
-import io.ledgerwatch.audit.Suspicion;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.wire.Loop;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -23,24 +20,31 @@ import org.jspecify.annotations.Nullable;
 final class Holdings {
   private final Loop loop;
   private final long hashKey;
+  private final int place;
   private final long incarnation;
-  private final Lanes lanes;
-  private final Totals totals;
+  private final Closures closures = new Closures();
   private final NavigableMap<Long, Replica> ordered = new TreeMap<>();
   private final Long2ObjectHashMap<Replica> replicas = new Long2ObjectHashMap<>();
   private final Map<Integer, Integer> highestEpochs = new HashMap<>();
+
+  /** Where the streams ended that were retired since the last checkpoint. */
+  private final List<Entry> lastCursors = new ArrayList<>();
+
   private boolean blank = true;
   private boolean vouches;
-  private long verified;
   private long skips;
 
-  Holdings(RunSpec spec, Loop loop) {
+  /**
+   * Starts empty.
+   *
+   * @param place the node's place in its group
+   */
+  Holdings(RunSpec spec, int place, Loop loop) {
     this.loop = loop;
+    this.place = place;
     hashKey = Hash.key(spec.bank().seed());
     // An empty disk has no counter to raise. Zero is kept for "not known".
     incarnation = loop.nanoTime() << 1 | 1;
-    lanes = new Lanes(spec.logGroups().size());
-    totals = new Totals(lanes);
   }
 
   long incarnation() {
@@ -60,21 +64,13 @@ final class Holdings {
     vouches = true;
   }
 
-  void verifiedThrough(long version) {
-    verified = Math.max(verified, version);
-  }
-
-  long verified() {
-    return verified;
-  }
-
   /** How often it has passed over verified records that it may never have had. */
   long skips() {
     return skips;
   }
 
-  Totals totals() {
-    return totals;
+  Closures closures() {
+    return closures;
   }
 
   @Nullable Replica get(long stream) {
@@ -89,27 +85,56 @@ final class Holdings {
     return highestEpochs.getOrDefault(worker, 0);
   }
 
+  void verifiedBelow(long stream, long sequence) {
+    Replica replica = replicas.get(stream);
+    if (replica != null) {
+      replica.view.verifiedBelow(sequence);
+    }
+  }
+
   void apply(Entry entry) {
     if (entry instanceof Entry.Piece piece) {
       change(piece.stream(), replica -> append(replica, piece));
     } else if (entry instanceof Entry.Seal seal) {
       change(seal.stream(), replica -> replica.sealed = true);
-    } else if (entry instanceof Entry.Closure closure) {
-      change(closure.stream(), replica -> replica.sealed = true);
-      change(closure.stream(), replica -> replica.view.add(closure));
+    } else if (entry instanceof Closure closure) {
+      close(closure);
     } else if (entry instanceof Entry.Hollow mark) {
       change(mark.stream(), replica -> replica.hollow = mark.hollow());
     } else if (entry instanceof Entry.Blank mark) {
       blank = mark.blank();
-    } else if (entry instanceof Entry.Retired total) {
-      retire(total);
     }
   }
 
-  /** The entries that rebuild all this, but for the records themselves. */
+  /** A closure, with all that is known here: earlier closures, logged outcomes, who listened. */
+  Closure complete(Closure closure) {
+    Closure merged = closures.of(closure.stream()).merge(closure);
+    Replica replica = replicas.get(closure.stream());
+    return replica == null
+        ? merged
+        : merged
+            .withReplies(replica.view.loggedDespite(merged), false)
+            .withListeners(replica.listening ? 1 << place : 0);
+  }
+
+  /** The closures to which this node has something to add, such as that a stream is retired. */
+  List<Closure> newClosures() {
+    List<Closure> news = new ArrayList<>();
+    for (Replica replica : all()) {
+      Closure known = replica.view.closure();
+      if (replica.canRetire()) {
+        news.add(complete(known).retire(replica.view.records().head().cursor()));
+      } else if (!known.settlements().isEmpty() && closures.isNews(complete(known))) {
+        news.add(complete(known));
+      }
+    }
+    return news;
+  }
+
+  /** The entries that rebuild all this, but for the records and the closures. */
   List<Entry> checkpoint() {
-    List<Entry> entries = new ArrayList<>(totals.all());
-    entries.add(new Entry.Blank(blank));
+    List<Entry> entries = new ArrayList<>(List.of(new Entry.Blank(blank)));
+    entries.addAll(lastCursors);
     for (Replica replica : all()) {
       long stream = replica.view.stream();
       entries.add(Entry.Piece.empty(stream, replica.view.records().head().cursor()));
@@ -117,12 +142,13 @@ final class Holdings {
       if (replica.sealed) {
         entries.add(new Entry.Seal(stream));
       }
-      replica.view.closure().ifPresent(entries::add);
     }
     return entries;
   }
 
-  Map<Long, Long> lengths() {
+  /** A checkpoint is on the disk. Returns how long the streams are in it. */
+  Map<Long, Long> checkpointed() {
+    lastCursors.clear();
     Map<Long, Long> lengths = new HashMap<>();
     all().forEach(replica -> lengths.put(replica.view.stream(), replica.view.length()));
     return lengths;
@@ -132,75 +158,61 @@ final class Holdings {
   boolean trimmedTo(Map<Long, Long> lengths) {
     return all().stream()
         .map(replica -> replica.view.records())
-        .allMatch(
-            records ->
-                records.base().ended()
-                    || records.base().offset() >= lengths.getOrDefault(records.stream(), 0L));
+        .allMatch(records -> records.base().offset() >= lengths.getOrDefault(records.stream(), 0L));
   }
 
-  /** Lets time pass: streams grow more silent, and what was verified is dropped. */
-  void tick() {
-    long now = loop.nanoTime();
-    for (Replica replica : all()) {
-      replica.silentTicks = Math.min(replica.silentTicks + 1, LogNode.SILENT_TICKS);
-      StreamView view = replica.view;
-      boolean finished = view.closed() && view.counts().unknown() == 0;
-      if (view.trim(verified, Long.MAX_VALUE, finished, now)) {
-        view.fold(now);
-      }
-    }
-  }
-
-  /** The totals that take in the first stream of each lane, where that has been folded. */
-  List<Entry> retirements() {
-    List<Entry> entries = new ArrayList<>();
-    Set<Long> seen = new HashSet<>();
-    for (Replica replica : all()) {
-      long stream = replica.view.stream();
-      Cursor base = replica.view.records().base();
-      if (seen.add(lanes.lane(stream)) && base.ended() && base.horizon() <= verified) {
-        entries.add(totals.with(stream, base));
-      }
-    }
-    return entries;
-  }
-
-  Listing listing() {
+  /** Lists the streams, and the closures that changed after a number. */
+  Listing listing(long seenChange) {
     Map<Long, Listing.Status> streams = new LinkedHashMap<>();
     all().forEach(replica -> streams.put(replica.view.stream(), replica.status()));
-    List<Suspicion.Dispute> disputes =
-        all().stream()
-            .flatMap(replica -> replica.view.disputes().stream())
-            .limit(StreamView.MAX_DISPUTES)
-            .toList();
-    return new Listing(incarnation, vouches, blank, streams, totals.all(), disputes);
+    Closures.Changes changes = closures.after(seenChange);
+    return new Listing(incarnation, vouches && !changes.more(), blank, streams, changes);
   }
 
   private void append(Replica replica, Entry.Piece piece) {
+    if (!piece.copy() && replica.sealed) {
+      return;
+    }
+    long before = replica.view.length();
     Cursor base = piece.base();
-    if (base != null
-        && (base.offset() > replica.view.length() || (base.ended() && !replica.view.closed()))
-        && (piece.copy() || !replica.sealed)) {
+    if (base != null && base.offset() > before) {
       skips++;
     }
-    if (piece.copy()) {
-      replica.view.add(piece, loop.nanoTime());
-    } else if (!replica.sealed) {
-      long before = replica.view.length();
-      replica.view.add(piece, loop.nanoTime());
-      if (replica.view.length() > before) {
-        replica.silentTicks = 0;
+    replica.view.add(piece, loop.nanoTime());
+    if (!piece.copy() && replica.view.length() > before) {
+      replica.silentTicks = 0;
+    }
+  }
+
+  private void close(Closure closure) {
+    long stream = closure.stream();
+    Cursor end = closure.retiredAt();
+    if (end != null && !closures.isRetired(stream)) {
+      Replica replica = replicas.remove(stream);
+      ordered.remove(stream);
+      reserve(stream);
+      skips += (replica == null ? 0 : replica.view.length()) < end.offset() ? 1 : 0;
+      if (replica != null) {
+        lastCursors.add(Entry.Piece.empty(stream, end));
       }
     }
+    Closure merged = closures.add(closure);
+    change(
+        stream,
+        replica -> {
+          replica.sealed = true;
+          replica.view.setClosure(merged);
+        });
   }
 
   private void change(long stream, Consumer<Replica> change) {
     Replica replica = replicas.get(stream);
     if (replica == null) {
-      if (totals.covers(stream)) {
+      if (closures.isRetired(stream)) {
         return;
       }
-      replica = new Replica(new StreamView(stream, hashKey, loop.nanoTime()), blank, vouches);
+      long now = loop.nanoTime();
+      replica = new Replica(new StreamView(stream, hashKey, now), blank, vouches, now);
       replicas.put(stream, replica);
       ordered.put(stream, replica);
       reserve(stream);
@@ -210,27 +222,5 @@ final class Holdings {
 
   private void reserve(long stream) {
     highestEpochs.merge(Streams.worker(stream), Streams.epoch(stream), Math::max);
-  }
-
-  private void retire(Entry.Retired total) {
-    long last = total.lastStream();
-    boolean news = !totals.covers(last);
-    totals.add(total);
-
-    Replica known = replicas.get(last);
-    if (news
-        && (known == null
-            || !known.view.closed()
-            || ordered.subMap(lanes.lane(last), last).values().stream()
-                .anyMatch(earlier -> !earlier.view.closed()))) {
-      skips++;
-    }
-    reserve(last);
-    for (long stream : List.copyOf(ordered.subMap(lanes.lane(last), true, last, true).keySet())) {
-      if (totals.covers(stream)) {
-        ordered.remove(stream);
-        replicas.remove(stream);
-      }
-    }
   }
 }

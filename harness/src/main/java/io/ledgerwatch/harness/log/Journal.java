@@ -21,8 +21,8 @@ final class Journal {
   private static final Logger LOG = LoggerFactory.getLogger(Journal.class);
   private static final int MAX_BATCH_BYTES = 32 << 20;
 
-  /** So many segments stay even when verified, so that there is some history to show. */
-  private static final int KEPT_SEGMENTS = 3;
+  /** A segment is at least so many times its checkpoint, which grows with every closure. */
+  private static final int CHECKPOINTS_A_SEGMENT = 4;
 
   private record Waiter(List<? extends Entry> entries, CompletableFuture<Void> applied) {}
 
@@ -31,7 +31,7 @@ final class Journal {
   private final Holdings holdings;
   private final boolean keepAll;
 
-  /** For each segment after {@link #replayFrom}, how long the streams were when it began. */
+  /** For each segment from {@link #replayFrom} on, how long the streams were when it began. */
   private final Map<Long, Map<Long, Long>> startLengths = new HashMap<>();
 
   private List<Waiter> waiters = new ArrayList<>();
@@ -40,6 +40,7 @@ final class Journal {
   private long replayFrom = 1;
   private long segment = 1;
   private int size;
+  private int checkpointSize;
   private boolean failing;
 
   Journal(Disk disk, Loop loop, Holdings holdings, boolean keepAll) {
@@ -79,16 +80,19 @@ final class Journal {
     return waiter.applied();
   }
 
-  /** Deletes the segments whose records have all been trimmed, and tries a failed disk again. */
+  /** Deletes verified segments that the disk has no room for, and tries a failed disk again. */
   void tick() {
     while (replayFrom < segment) {
       Map<Long, Long> lengths = startLengths.get(replayFrom + 1);
       if (lengths == null || !holdings.trimmedTo(lengths)) {
         break;
       }
-      startLengths.remove(++replayFrom);
+      startLengths.remove(replayFrom++);
     }
-    long keepFrom = failing ? replayFrom : Math.min(replayFrom, segment - KEPT_SEGMENTS + 1);
+    long kept = (long) disk.keptSegments() * disk.segmentBytes() / fullSize();
+    // A full disk gives up the older half at each try, and so keeps what it can.
+    long keepFrom =
+        Math.min(replayFrom, failing ? (oldest + replayFrom + 1) / 2 : segment - kept + 1);
     try {
       for (; !keepAll && oldest < keepFrom; oldest++) {
         disk.delete(oldest);
@@ -125,7 +129,7 @@ final class Journal {
   }
 
   private void write(Out entries) throws IOException {
-    if (size >= disk.segmentBytes()) {
+    if (size >= fullSize()) {
       segment++;
       size = 0;
     }
@@ -134,13 +138,23 @@ final class Journal {
       Out first = Segment.header(replayFrom);
       holdings.checkpoint().forEach(entry -> entry.write(first));
       Segment.frame(first, frames);
+      if (!holdings.closures().all().isEmpty()) {
+        Out closures = new Out();
+        holdings.closures().all().forEach(closure -> closure.write(closures));
+        Segment.frame(closures, frames);
+      }
+      checkpointSize = frames.size();
     }
     Segment.frame(entries, frames);
     disk.write(segment, size, frames.array(), frames.size());
-    if (size == 0 && segment > replayFrom) {
-      startLengths.put(segment, holdings.lengths());
+    if (size == 0) {
+      startLengths.put(segment, holdings.checkpointed());
     }
     size += frames.size();
+  }
+
+  private long fullSize() {
+    return Math.max(disk.segmentBytes(), (long) CHECKPOINTS_A_SEGMENT * checkpointSize);
   }
 
   private void replay(List<Long> numbers) throws IOException {
@@ -153,11 +167,14 @@ final class Journal {
     for (segment = replayFrom; ; segment++) {
       byte[] bytes = numbers.contains(segment) ? disk.read(segment) : new byte[0];
       Segment read = Segment.parse(bytes);
+      if (read.format() != Segment.FORMAT) {
+        throw new IOException("segment " + segment + " was written by an earlier release");
+      }
       size = read.soundBytes();
       for (int i = 0; i < read.bodies().size(); i++) {
         Entry.readAll(read.bodies().get(i), holdings::apply);
-        if (i == 0 && segment > replayFrom) {
-          startLengths.put(segment, holdings.lengths());
+        if (i == 0) {
+          startLengths.put(segment, holdings.checkpointed());
         }
       }
       if (segment == last) {

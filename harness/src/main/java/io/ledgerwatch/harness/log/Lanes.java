@@ -14,11 +14,6 @@ record Lanes(int groups) {
     return index(stream) / PAIRS;
   }
 
-  /** Names the lane of a stream, by its first id. */
-  long lane(long stream) {
-    return Streams.id(Streams.worker(stream), index(stream) + 1);
-  }
-
   /** The first id above an epoch that belongs to two nodes of a group, numbered 0 to 2. */
   long next(int worker, int group, int first, int second, int aboveEpoch) {
     int index = group * PAIRS + first + second - 1;

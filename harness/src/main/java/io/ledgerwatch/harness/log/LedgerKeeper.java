@@ -1,8 +1,8 @@
 package io.ledgerwatch.harness.log;
 
 import io.ledgerwatch.audit.Counts;
-import io.ledgerwatch.audit.Ledger;
 import io.ledgerwatch.audit.Dispute;
+import io.ledgerwatch.audit.Ledger;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

@@ -1,7 +1,6 @@
 package io.ledgerwatch.harness.log;
 
 import io.ledgerwatch.audit.Counts;
-import io.ledgerwatch.audit.Suspicion;
 import io.ledgerwatch.wire.In;
 import io.ledgerwatch.wire.Out;
 import java.util.Comparator;
@@ -10,7 +9,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * What one log node holds, stream by stream.
+ * What one log node or worker node holds, stream by stream. Retired streams have only closures.
  *
  * @param incarnation differs after each restart
  * @param vouches whether it knows every stream for which it ever acknowledged an intent
@@ -21,8 +20,23 @@ record Listing(
     boolean vouches,
     boolean blank,
     Map<Long, Status> streams,
-    List<Entry.Retired> retired,
-    List<Suspicion.Dispute> disputes) {
+    Closures.Changes changes) {
+
+  /**
+   * Asks for a listing.
+   *
+   * @param seen by incarnation, the last change to a node's closures that the asker has seen
+   * @param verified by stream, the sequence number below which every transfer is verified
+   */
+  record Request(Map<Long, Long> seen, Map<Long, Long> verified) {
+    static Request read(In in) {
+      return new Request(Codec.map(in, In::unsigned), Codec.map(in, In::unsigned));
+    }
+
+    Out write() {
+      return Codec.writeNumbers(Codec.writeNumbers(new Out(), seen), verified);
+    }
+  }
 
   static Listing read(In in) {
     long incarnation = in.fixed();
@@ -30,45 +44,54 @@ record Listing(
     boolean blank = in.flag();
     Map<Long, Status> streams = new LinkedHashMap<>();
     Codec.list(in, Status::read).forEach(status -> streams.put(status.stream(), status));
-    return new Listing(
-        incarnation,
-        vouches,
-        blank,
-        streams,
-        Codec.list(in, from -> (Entry.Retired) Entry.read(from)),
-        Codec.list(in, Codec::transfers).stream()
-            .map(pair -> new Suspicion.Dispute(pair.get(0), pair.get(1)))
-            .toList());
+    return new Listing(incarnation, vouches, blank, streams, Closures.Changes.read(in));
   }
 
   Out write() {
     Out out = new Out().fixed(incarnation).flag(vouches).flag(blank);
-    Codec.write(out, streams.values(), Status::write);
-    Codec.write(out, retired, Entry::write);
-    return Codec.write(
-        out, disputes, (one, to) -> Codec.writeTransfers(to, List.of(one.told(), one.settled())));
+    return changes.write(Codec.write(out, streams.values(), Status::write));
   }
 
-  /** One stream on one node. The flags are those of {@link Replica} and {@link StreamView}. */
+  /** One stream on one node. The fields are those of {@link Replica} and {@link StreamView}. */
   record Status(
       long stream,
       long length,
       Counts counts,
+      long firstUnknown,
+      long verified,
       boolean closed,
       boolean sealed,
       boolean current,
       boolean hollow,
       boolean silent) {
-
     /** The copy that knows most comes last. */
     static final Comparator<Status> KNOWLEDGE =
-        Comparator.comparingLong(Status::length).thenComparing(Status::closed);
+        Comparator.comparingLong(Status::length)
+            .thenComparing(Status::closed)
+            .thenComparingLong(Status::firstUnknown);
+
+    /** A stream as its writer has it. */
+    static Status of(StreamView view) {
+      return new Status(
+          view.stream(),
+          view.length(),
+          view.counts(),
+          view.firstUnknown(),
+          view.verified(),
+          view.closed(),
+          false,
+          false,
+          false,
+          false);
+    }
 
     static Status read(In in) {
       return new Status(
           in.unsigned(),
           in.unsigned(),
           Codec.counts(in),
+          in.unsigned(),
+          in.unsigned(),
           in.flag(),
           in.flag(),
           in.flag(),
@@ -77,18 +100,31 @@ record Listing(
     }
 
     /**
-     * Whether the longest of these sealed copies, each from another node, has every acknowledged
-     * record. Two that have forgotten nothing do, and so do all three unless two disks were lost.
+     * Whether the longest of these copies, each from another node, has all that was recorded. Two
+     * that have forgotten nothing do, and so do all three unless two disks were lost.
      */
+    static boolean cover(List<Status> copies) {
+      return copies.stream().filter(Status::current).count() >= 2
+          || (copies.size() == 3 && copies.stream().filter(Status::hollow).count() < 2);
+    }
+
+    /** Whether the longest of the sealed ones has all that will ever be recorded. */
     static boolean decisive(List<Status> copies) {
-      List<Status> sealed = copies.stream().filter(Status::sealed).toList();
-      return sealed.stream().filter(Status::current).count() >= 2
-          || (sealed.size() == 3 && sealed.stream().filter(Status::hollow).count() < 2);
+      return cover(copies.stream().filter(Status::sealed).toList());
     }
 
     void write(Out out) {
       Codec.write(out.unsigned(stream).unsigned(length), counts);
+      out.unsigned(firstUnknown).unsigned(verified);
       out.flag(closed).flag(sealed).flag(current).flag(hollow).flag(silent);
     }
+  }
+
+  /** The status of a stream, which is empty if the node does not know it. */
+  Status status(long stream) {
+    Status known = streams.get(stream);
+    return known != null
+        ? known
+        : new Status(stream, 0, Counts.ZERO, 0, 0, false, false, vouches, blank, false);
   }
 }

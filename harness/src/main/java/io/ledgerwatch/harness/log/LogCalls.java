@@ -10,7 +10,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
-/** The calls of the intent log. Log nodes answer them all; workers answer the last two. */
+/** The calls of the intent log. Log nodes answer them all; workers answer the last four. */
 public final class LogCalls {
   /** From a lead auditor: nothing has been recorded yet. */
   public static final Method BEGIN = new Method("log.begin");
@@ -24,10 +24,10 @@ public final class LogCalls {
   /** From a worker: see {@link Append}. */
   public static final Method APPEND = new Method("log.append");
 
-  /** From a lead auditor or a peer: tells the verified version, and asks for a {@link Listing}. */
-  public static final Method LIST = new Method("log.list");
+  /** From a worker: the replies that it had for a stream which it no longer writes. */
+  public static final Method HAND_IN = new Method("log.hand-in");
 
-  /** From a peer: asks for the records and settlements that it lacks. */
+  /** From a peer: asks for the records that it lacks. */
   public static final Method FETCH = new Method("log.fetch");
 
   /** From a peer, if the whole log is kept: asks for a segment for its {@link Archive}. */
@@ -39,8 +39,12 @@ public final class LogCalls {
   /** From a lead auditor: the settlements that close a sealed stream. */
   public static final Method CLOSE = new Method("log.close");
 
-  public static final Method TALLY = new Method("log.tally");
-  public static final Method EXCERPTS = new Method("log.excerpts");
+  /** From a lead auditor or a peer: asks for a {@link Listing}. */
+  public static final Method LIST = new Method("log.list");
+
+  public static final Method OUTCOMES = new Method("log.outcomes");
+  public static final Method TRANSFERS = new Method("log.transfers");
+  public static final Method LOST = new Method("log.lost");
 
   /** For calls that wait for a disk. */
   static final Duration WRITE_TIMEOUT = Duration.ofSeconds(2);

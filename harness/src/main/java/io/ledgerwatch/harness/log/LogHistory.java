@@ -8,10 +8,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
@@ -37,11 +35,10 @@ public final class LogHistory {
   /** One stream, as far as it has been read. */
   private static final class StreamSoFar {
     final List<Stretch> unread = new ArrayList<>();
-    final Map<Long, Transfer> settlements = new HashMap<>();
     Decoder decoder;
 
     StreamSoFar(long stream, Consumer<Transfer> sink) {
-      decoder = new Decoder(stream, Cursor.START, sink);
+      decoder = new Decoder(stream, Cursor.START, sink::accept);
     }
 
     boolean continuesIn(Stretch stretch) {
@@ -51,7 +48,7 @@ public final class LogHistory {
 
   private final Consumer<Transfer> sink;
   private final Map<Long, StreamSoFar> streams = new TreeMap<>();
-  private final Set<Long> retired = new HashSet<>();
+  private final Closures closures = new Closures();
   private boolean trimmed;
 
   private LogHistory(Consumer<Transfer> sink) {
@@ -96,12 +93,16 @@ public final class LogHistory {
         }
       }
     }
-    for (StreamSoFar soFar : streams.values()) {
-      for (Transfer open : soFar.decoder.open()) {
-        sink.accept(soFar.settlements.getOrDefault(open.sequence(), open));
-      }
-    }
-    return trimmed || !streams.keySet().containsAll(retired);
+    streams.forEach(
+        (stream, soFar) ->
+            soFar.decoder.open().forEach(open -> sink.accept(closures.of(stream).outcome(open))));
+    return trimmed || closures.all().stream().anyMatch(this::lacksRecords);
+  }
+
+  private boolean lacksRecords(Closure closure) {
+    Cursor end = closure.retiredAt();
+    StreamSoFar soFar = streams.get(closure.stream());
+    return end != null && (soFar == null || soFar.decoder.counts().recorded() < end.nextSequence());
   }
 
   private void survey(SegmentFiles folder, Map<Long, Stretch> last, Entry entry) {
@@ -117,10 +118,8 @@ public final class LogHistory {
         soFar(piece.stream()).unread.add(stretch);
       }
       stretch.end = Math.max(stretch.end, piece.end());
-    } else if (entry instanceof Entry.Closure closure) {
-      Entry.Closure.merge(closure.settlements(), soFar(closure.stream()).settlements);
-    } else if (entry instanceof Entry.Retired total) {
-      retired.add(total.lastStream());
+    } else if (entry instanceof Closure closure) {
+      closures.add(closure);
     }
   }
 
@@ -135,7 +134,7 @@ public final class LogHistory {
             Collections.min(soFar.unread, Comparator.comparingLong(s -> s.start.offset())).start;
         Counts before = soFar.decoder.counts();
         trimmed |= next.nextSequence() > before.committed() + before.aborted();
-        soFar.decoder = new Decoder(stream.getKey(), next, sink);
+        soFar.decoder = new Decoder(stream.getKey(), next, sink::accept);
       }
     }
     return more;

@@ -1,23 +1,28 @@
 package io.ledgerwatch.harness.log;
 
 import io.ledgerwatch.audit.Counts;
+import io.ledgerwatch.audit.Dispute;
+import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.wire.Loop;
 import io.ledgerwatch.wire.Network;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** The whole intent log, as a lead auditor reads and tends it. Its work is done on one loop. */
 public final class LogKeeper implements LedgerKeeper {
   private static final int MAX_LOSSES = 8;
+  private static final int MAX_DISPUTES = 8;
 
   private final Loop loop;
   private final List<GroupKeeper> groups = new ArrayList<>();
-  private long verified;
 
   public LogKeeper(RunSpec spec, Network network, Loop loop, Settler settler) {
     this.loop = loop;
@@ -32,70 +37,60 @@ public final class LogKeeper implements LedgerKeeper {
   }
 
   @Override
-  public CompletableFuture<Tallies> tally(long after, long through) {
-    return onEachGroup(group -> group.read(Answer.tallyQuestion(after, through)))
+  public CompletableFuture<Page> outcomes(Map<Long, Long> from) {
+    Map<Long, Long> asked = new HashMap<>(from);
+    return onEachGroup(group -> group.outcomes.read(asked))
         .thenApply(
-            answers -> {
-              Map<Long, StreamTally> streams = new TreeMap<>();
-              for (GroupKeeper.Pooled<StreamTally> answer : answers) {
-                answer.parts().forEach(part -> streams.put(part.stream(), proven(answer, part)));
-              }
-              return new Tallies(answers.stream().allMatch(GroupKeeper.Pooled::whole), streams);
-            });
+            pages ->
+                new Page(pages.stream().allMatch(Page::whole), all(pages, Page::streams).toList()));
   }
 
   @Override
-  public CompletableFuture<List<Excerpt>> excerpts(
-      long after, long through, Map<Long, long[]> streams) {
-    return onEachGroup(group -> excerpts(group, after, through, streams))
-        .thenApply(lists -> lists.stream().flatMap(List::stream).toList());
+  public CompletableFuture<List<Transfer>> transfers(Map<Long, long[]> sequences) {
+    Map<Long, long[]> asked = new TreeMap<>(sequences);
+    return onEachGroup(group -> group.records.transfers(asked))
+        .thenApply(lists -> all(lists, list -> list).toList());
+  }
+
+  @Override
+  public CompletableFuture<Loss> lost(Map<Long, long[]> reached, Map<Long, Long> due) {
+    Map<Long, long[]> slots = new HashMap<>(reached);
+    Map<Long, Long> limits = new HashMap<>(due);
+    return onEachGroup(group -> group.records.lost(slots, limits)).thenApply(LossSearch::sum);
   }
 
   @Override
   public CompletableFuture<Census> census() {
-    return onEachGroup(group -> group.census(verified))
+    return onEachGroup(GroupKeeper::census)
         .thenApply(
             parts ->
                 new Census(
                     parts.stream().allMatch(Census::whole),
                     parts.stream().map(Census::counts).reduce(Counts.ZERO, Counts::plus),
                     parts.stream().mapToInt(Census::openStreams).sum(),
-                    parts.stream().flatMap(p -> p.losses().stream()).limit(MAX_LOSSES).toList(),
-                    parts.stream()
-                        .flatMap(part -> part.disputes().stream())
-                        .distinct()
-                        .limit(StreamView.MAX_DISPUTES)
+                    parts.stream().mapToLong(Census::unanswered).sum(),
+                    all(parts, Census::awaitsReplies).sorted().toList(),
+                    all(parts, Census::repliesAtRisk).sorted().toList(),
+                    all(parts, Census::losses).limit(MAX_LOSSES).toList(),
+                    all(parts, Census::disputes)
+                        .sorted(Comparator.comparing(Dispute::told, LossSearch.BY_POSITION))
+                        .limit(MAX_DISPUTES)
                         .toList()));
   }
 
   @Override
   public CompletableFuture<Void> settle(boolean everyStream) {
-    return onEachGroup(group -> group.settle(everyStream, verified)).thenAccept(done -> {});
+    return onEachGroup(group -> group.settle(everyStream)).thenAccept(done -> {});
   }
 
   @Override
-  public void trim(long verifiedThrough) {
-    loop.execute(() -> verified = Math.max(verified, verifiedThrough));
+  public void trim(Map<Long, Long> verified) {
+    Map<Long, Long> told = new HashMap<>(verified);
+    loop.execute(() -> groups.forEach(group -> group.trim(told)));
   }
 
-  /**
-   * A whole tally can verify a window, and the store then collects it. An outcome that only one
-   * node holds might have to be settled after that, so it does not make the window complete yet.
-   */
-  private static StreamTally proven(GroupKeeper.Pooled<?> answer, Answer.Part<StreamTally> part) {
-    return new StreamTally(part.value().committed(), part.completeOn() >= (answer.whole() ? 2 : 1));
-  }
-
-  private static CompletableFuture<List<Excerpt>> excerpts(
-      GroupKeeper group, long after, long through, Map<Long, long[]> streams) {
-    Map<Long, long[]> its = new TreeMap<>(streams);
-    its.keySet().removeIf(stream -> !group.holds(stream));
-    if (its.isEmpty()) {
-      return CompletableFuture.completedFuture(List.of());
-    }
-    return group
-        .read(Answer.excerptQuestion(after, through, its))
-        .thenApply(answer -> answer.parts().stream().map(Answer.Part::value).toList());
+  private static <P, T> Stream<T> all(List<P> parts, Function<P, List<T>> items) {
+    return parts.stream().map(items).flatMap(List::stream);
   }
 
   private <T> CompletableFuture<List<T>> onEachGroup(

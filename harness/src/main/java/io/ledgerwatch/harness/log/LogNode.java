@@ -1,6 +1,7 @@
 package io.ledgerwatch.harness.log;
 
 import io.ledgerwatch.audit.Streams;
+import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.wire.In;
 import io.ledgerwatch.wire.Loop;
@@ -25,6 +26,10 @@ public final class LogNode {
   /** After so many ticks without a record, a stream's writer is taken for gone. */
   static final int SILENT_TICKS = 8;
 
+  /** A longer time between two ticks means that the node was paused, or its disk hung. */
+  private static final long PAUSE_NANOS = 2 * TICK.toNanos();
+
+  private final Loop loop;
   private final Holdings holdings;
   private final Journal journal;
   private final CatchUp catchUp;
@@ -32,18 +37,21 @@ public final class LogNode {
   /** The last id granted to each worker since this node started. */
   private final Map<Integer, Long> granted = new HashMap<>();
 
+  private long tickedAtNanos;
+
   /** Reads the disk, and starts to serve. */
   public LogNode(RunSpec spec, Network network, Loop loop, Disk disk) {
-    List<String> peers =
+    List<String> group =
         spec.logGroups().stream()
-            .filter(group -> group.contains(network.self()))
+            .filter(nodes -> nodes.contains(network.self()))
             .flatMap(List::stream)
-            .filter(node -> !node.equals(network.self()))
             .toList();
+    List<String> peers = group.stream().filter(node -> !node.equals(network.self())).toList();
     if (peers.size() != 2) {
       throw new IllegalArgumentException(network.self() + " is not one of a group of three");
     }
-    holdings = new Holdings(spec, loop);
+    this.loop = loop;
+    holdings = new Holdings(spec, group.indexOf(network.self()), loop);
     journal = new Journal(disk, loop, holdings, spec.keepLog());
     catchUp = new CatchUp(peers, network, loop, holdings, journal);
     LogCalls.serve(network, loop, LogCalls.BEGIN, this::begin);
@@ -54,11 +62,9 @@ public final class LogNode {
     LogCalls.serve(network, loop, LogCalls.FETCH, catchUp::handOver);
     LogCalls.serve(network, loop, LogCalls.SEAL, this::seal);
     LogCalls.serve(network, loop, LogCalls.CLOSE, this::close);
-    Answer.serve(
-        network,
-        loop,
-        () -> holdings.all().stream().map(replica -> replica.view).toList(),
-        after -> holdings.vouches() && after >= holdings.totals().newestCommit());
+    LogCalls.serve(network, loop, LogCalls.HAND_IN, this::handIn);
+    Answers.serve(network, loop, new DiskHolder(holdings, disk));
+    tickedAtNanos = loop.nanoTime();
     loop.every(TICK, this::tick);
     if (spec.keepLog()) {
       loop.every(TICK, new Archive(peers, network, loop, holdings, disk)::tick);
@@ -66,9 +72,19 @@ public final class LogNode {
   }
 
   private void tick() {
-    holdings.tick();
+    noticeTrouble();
+    tickedAtNanos = loop.nanoTime();
+    holdings.all().forEach(replica -> replica.tick(tickedAtNanos));
+    journal.record(holdings.newClosures());
     journal.tick();
     catchUp.tick();
+  }
+
+  private void noticeTrouble() {
+    long now = loop.nanoTime();
+    if (now - tickedAtNanos > PAUSE_NANOS || journal.failing() || catchUp.cutOff()) {
+      holdings.all().forEach(replica -> replica.troubled(now));
+    }
   }
 
   private CompletableFuture<Out> begin(In request) {
@@ -127,22 +143,31 @@ public final class LogNode {
    */
   private Append.Ack acknowledge(Append.Part part, boolean addressed) {
     Replica replica = holdings.get(part.piece().stream());
-    if (replica == null || replica.sealed) {
-      return new Append.Ack(0, false, true);
+    if (replica == null) {
+      return Append.Ack.RETIRED;
+    }
+    if (replica.sealed) {
+      return new Append.Ack(0, false, true, replica.view.verified());
     }
     long length = replica.view.length();
     boolean fresh = addressed && part.fresh();
-    replica.current |= fresh || (addressed && part.last() && length >= part.piece().end());
-    return new Append.Ack(length, fresh || catchUp.knowsSeals(), false);
+    replica.current |= fresh;
+    if (addressed && part.last() && length >= part.piece().end()) {
+      replica.levelWithWriter(loop.nanoTime());
+    }
+    return new Append.Ack(length, fresh || catchUp.knowsSeals(), false, replica.view.verified());
   }
 
-  private CompletableFuture<Out> list(In request) {
-    holdings.verifiedThrough(request.unsigned());
-    return CompletableFuture.completedFuture(holdings.listing().write());
+  private CompletableFuture<Out> list(In body) {
+    Listing.Request request = Listing.Request.read(body);
+    request.verified().forEach(holdings::verifiedBelow);
+    long seen = request.seen().getOrDefault(holdings.incarnation(), 0L);
+    return CompletableFuture.completedFuture(holdings.listing(seen).write());
   }
 
   private CompletableFuture<Out> seal(In request) {
     List<Long> streams = Codec.list(request, In::unsigned);
+    noticeTrouble();
     return journal
         .record(streams.stream().map(Entry.Seal::new).toList())
         .thenApply(applied -> sealed(streams).write());
@@ -153,15 +178,37 @@ public final class LogNode {
     for (long stream : streams) {
       Replica replica = holdings.get(stream);
       if (replica != null) {
-        long watermark = replica.view.records().head().watermark();
-        copies.put(stream, new Sealed.Copy(replica.status(), watermark, replica.view.open()));
+        Closure none = Closure.none(stream);
+        List<Transfer> open =
+            replica.view.records().head().open().stream().map(none::outcome).toList();
+        copies.put(stream, new Sealed.Copy(replica.status(), open, holdings.complete(none)));
       }
     }
     return new Sealed(holdings.incarnation(), copies);
   }
 
   private CompletableFuture<Out> close(In request) {
-    return journal.record(List.of(Entry.read(request))).thenApply(applied -> new Out());
+    Closure closure = holdings.complete((Closure) Entry.read(request));
+    return journal.record(List.of(closure)).thenApply(applied -> new Out());
+  }
+
+  /** Takes replies once the stream is closed, and says whether it has. Until then it seals it. */
+  private CompletableFuture<Out> handIn(In request) {
+    long stream = request.unsigned();
+    Replica replica = holdings.get(stream);
+    Closure known = holdings.closures().of(stream);
+    Cursor end =
+        replica != null && replica.view.closed()
+            ? replica.view.records().head().cursor()
+            : known.retiredAt();
+    if (end != null) {
+      boolean all = request.unsigned() >= end.nextSequence();
+      Closure closure = known.withReplies(Codec.transfers(request), all);
+      return journal.record(List.of(closure)).thenApply(applied -> new Out().flag(true));
+    }
+    return journal
+        .record(replica != null && replica.sealed ? List.of() : List.of(new Entry.Seal(stream)))
+        .thenApply(applied -> new Out().flag(false));
   }
 
   private void requireIncarnation(long incarnation) {

@@ -6,7 +6,6 @@ import io.ledgerwatch.wire.Network;
 import io.ledgerwatch.wire.Out;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -51,7 +50,7 @@ final class Opener {
     loop.when(
         new Poll(network, loop).ask(spec.logGroups().get(group), question, Opener::enough),
         (offers, never) -> {
-          if (enough(offers.values())) {
+          if (enough(offers)) {
             claim(worker, group, offers, done);
           } else {
             done.accept(Optional.empty());
@@ -60,8 +59,8 @@ final class Opener {
   }
 
   /** Two blank nodes may both have forgotten an id that they granted. */
-  private static boolean enough(Collection<Offer> offers) {
-    return offers.size() >= 2 && !offers.stream().allMatch(Offer::blank);
+  private static boolean enough(Map<String, Offer> offers) {
+    return offers.size() >= 2 && !offers.values().stream().allMatch(Offer::blank);
   }
 
   private void claim(

@@ -49,7 +49,7 @@ final class Poll {
 
   /** Gives the answers by node, in the order that they came, on the loop. It never fails. */
   <T> CompletableFuture<Map<String, T>> ask(
-      Collection<String> nodes, Question<T> question, Predicate<Collection<T>> enough) {
+      Collection<String> nodes, Question<T> question, Predicate<Map<String, T>> enough) {
     CompletableFuture<Map<String, T>> result = new CompletableFuture<>();
     Map<String, T> answers = new LinkedHashMap<>();
     Set<String> waiting = new HashSet<>(nodes);
@@ -77,7 +77,7 @@ final class Poll {
             }
             if (waiting.isEmpty()) {
               finish.run();
-            } else if (enough.test(answers.values())) {
+            } else if (enough.test(answers)) {
               loop.schedule(question.grace(), finish);
             } else if (silent.containsAll(waiting)) {
               loop.schedule(SILENT_GRACE, finish);

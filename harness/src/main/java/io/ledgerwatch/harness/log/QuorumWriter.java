@@ -13,7 +13,7 @@ final class QuorumWriter implements StreamWriter {
   /** A stream is stalled after so many of its log's ticks without a new acknowledgement. */
   private static final int STALL_TICKS = 15;
 
-  /** An idle stream sends nothing, so after so many ticks it asks whether it has been sealed. */
+  /** An idle stream sends nothing, so after so many ticks it asks what has become of it. */
   private static final int IDLE_TICKS = 20;
 
   private record Sync(long length, CompletableFuture<Void> durable) {}
@@ -44,6 +44,7 @@ final class QuorumWriter implements StreamWriter {
   private boolean overBudget;
   private boolean ended;
   private boolean sealed;
+  private boolean retired;
 
   /**
    * Starts a stream whose id has been granted.
@@ -80,9 +81,9 @@ final class QuorumWriter implements StreamWriter {
   }
 
   @Override
-  public void watermark(long version) {
-    if (!ended) {
-      encoder().watermark(version);
+  public void keepAlive() {
+    if (!ended && !sealed) {
+      encoder().origin();
     }
   }
 
@@ -127,9 +128,23 @@ final class QuorumWriter implements StreamWriter {
     return nodes.get(node);
   }
 
+  /**
+   * Whether a node is to be sent a part of this stream.
+   *
+   * @param askAgain whether to ask about records that it holds but has not acknowledged
+   */
+  boolean isDue(int node, boolean askAgain) {
+    NodeCopy copy = nodes.get(node);
+    long reached = askAgain ? Math.min(copy.held, copy.acknowledged) : copy.held;
+    return copy.held == NodeCopy.UNKNOWN || (!sealed && reached < view().length());
+  }
+
   /** Counts a node's answer. Each node holds a prefix, so the middle length is on two disks. */
   void answered(int node, Append.Ack ack) {
+    view.verifiedBelow(ack.verified());
     if (ack.sealed()) {
+      retired |= ack.equals(Append.Ack.RETIRED);
+      nodes.get(node).held = view.length();
       sealed = true;
       while (!syncs.isEmpty()) {
         syncs.remove().durable().completeExceptionally(sealedFailure());
@@ -151,15 +166,16 @@ final class QuorumWriter implements StreamWriter {
   }
 
   /** Lets time pass, and returns whether the stream can be forgotten. */
-  boolean tick(long verified, boolean overBudget, long nowNanos) {
+  boolean tick(boolean overBudget, long nowNanos) {
     this.overBudget = overBudget;
     boolean waiting = durable < view().length();
     waitingTicks = waiting ? Math.min(waitingTicks + 1, STALL_TICKS) : 0;
-    if (!ended && ++idleTicks >= IDLE_TICKS) {
+    if (++idleTicks >= IDLE_TICKS) {
       idleTicks = 0;
       nodes.forEach(node -> node.held = NodeCopy.UNKNOWN);
     }
-    return view.trim(verified, durable, sealed || (ended && !waiting), nowNanos);
+    view.records().trim(view.verified(), durable, nowNanos);
+    return retired;
   }
 
   private Encoder encoder() {

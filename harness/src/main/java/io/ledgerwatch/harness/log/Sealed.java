@@ -13,7 +13,7 @@ record Sealed(long incarnation, Map<Long, Copy> streams) {
     long incarnation = in.fixed();
     Map<Long, Copy> streams = new LinkedHashMap<>();
     for (int left = in.count(); left > 0; left--) {
-      Copy copy = new Copy(Listing.Status.read(in), in.unsigned(), Codec.transfers(in));
+      Copy copy = new Copy(Listing.Status.read(in), Codec.transfers(in), (Closure) Entry.read(in));
       streams.put(copy.status().stream(), copy);
     }
     return new Sealed(incarnation, streams);
@@ -25,14 +25,15 @@ record Sealed(long incarnation, Map<Long, Copy> streams) {
         streams.values(),
         (copy, out) -> {
           copy.status().write(out);
-          Codec.writeTransfers(out.unsigned(copy.watermark()), copy.open());
+          copy.known().write(Codec.writeTransfers(out, copy.open()));
         });
   }
 
   /**
    * One stream on that node.
    *
-   * @param open the intents that its writer gave no definite outcome, settled where they have been
+   * @param open the intents that its writer gave no definite outcome
+   * @param known what the node can add to the stream's closure
    */
-  record Copy(Listing.Status status, long watermark, List<Transfer> open) {}
+  record Copy(Listing.Status status, List<Transfer> open, Closure known) {}
 }

@@ -15,6 +15,7 @@ import java.util.zip.CRC32C;
  * <pre>
  * frame:       | CRC32C of the body: 4 | length of the body: 4 | body |
  * first body:  | FORMAT | first segment that a restart needs | checkpoint entries |
+ * second body: | closures |
  * later body:  | entries |
  * </pre>
  *
@@ -22,8 +23,10 @@ import java.util.zip.CRC32C;
  * @param bodies the entries of each frame, up to the first that is torn or damaged
  * @param soundBytes where that frame begins, or the size if there is none
  */
-record Segment(long replayFrom, List<In> bodies, int soundBytes) {
-  private static final int FORMAT = 1;
+record Segment(long format, long replayFrom, List<In> bodies, int soundBytes) {
+  static final int FRAME_HEAD_BYTES = Long.BYTES;
+
+  static final int FORMAT = 2;
 
   /** The start of a first body, to which the checkpoint is added. */
   static Out header(long replayFrom) {
@@ -33,6 +36,13 @@ record Segment(long replayFrom, List<In> bodies, int soundBytes) {
   static void frame(Out body, Out to) {
     to.fixed((long) body.size() << 32 | checksum(body.array(), 0, body.size()));
     to.raw(body.array(), 0, body.size());
+  }
+
+  /** The size of a segment's first frame, from its first bytes; 0 if they are too few. */
+  static int firstFrameBytes(byte[] start) {
+    return start.length < FRAME_HEAD_BYTES
+        ? 0
+        : Math.max(0, FRAME_HEAD_BYTES + (int) (new In(start).fixed() >>> 32));
   }
 
   static Segment parse(byte[] bytes) throws IOException {
@@ -51,13 +61,14 @@ record Segment(long replayFrom, List<In> bodies, int soundBytes) {
       sound = in.skip(0);
     }
     if (bodies.isEmpty()) {
-      return new Segment(0, bodies, 0);
+      return new Segment(FORMAT, 0, bodies, 0);
     }
     long format = bodies.get(0).unsigned();
-    if (format != FORMAT) {
-      throw new IOException("a log segment has format " + format + "; this build reads " + FORMAT);
+    if (format != 1 && format != FORMAT) {
+      throw new IOException(
+          "a log segment has format " + format + "; this build reads up to " + FORMAT);
     }
-    return new Segment(bodies.get(0).unsigned(), bodies, sound);
+    return new Segment(format, bodies.get(0).unsigned(), bodies, sound);
   }
 
   /**
@@ -66,18 +77,24 @@ record Segment(long replayFrom, List<In> bodies, int soundBytes) {
    * @param sealed the streams that earlier segments sealed; this one's are added
    */
   void taken(Set<Long> sealed, Consumer<Entry> sink) {
+    entries(
+        entry -> {
+          if (entry instanceof Entry.Seal seal) {
+            sealed.add(seal.stream());
+          } else if (!(entry instanceof Entry.Piece piece)
+              || piece.copy()
+              || !sealed.contains(piece.stream())) {
+            sink.accept(entry);
+          }
+        });
+  }
+
+  /** Gives every entry, in order. It can be called once. */
+  void entries(Consumer<Entry> sink) {
     for (In body : bodies) {
-      Entry.readAll(
-          body,
-          entry -> {
-            if (entry instanceof Entry.Seal seal) {
-              sealed.add(seal.stream());
-            } else if (!(entry instanceof Entry.Piece piece)
-                || piece.copy()
-                || !sealed.contains(piece.stream())) {
-              sink.accept(entry);
-            }
-          });
+      while (body.remaining() > 0) {
+        sink.accept(format == FORMAT ? Entry.read(body) : FormatOne.read(body));
+      }
     }
   }
 

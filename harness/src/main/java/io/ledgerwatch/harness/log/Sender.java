@@ -57,9 +57,7 @@ final class Sender {
     }
     List<QuorumWriter> behind = new ArrayList<>();
     for (QuorumWriter writer : writers) {
-      QuorumWriter.NodeCopy progress = writer.progress(index);
-      long reached = askAgain ? Math.min(progress.held, progress.acknowledged) : progress.held;
-      if (writer.state() != StreamWriter.State.SEALED && reached < writer.view().length()) {
+      if (writer.isDue(index, askAgain)) {
         behind.add(writer);
       }
     }

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
 import java.util.function.ObjIntConsumer;
 
 /** A log node's disk. It outlives the node's process, and can be torn, filled or put back. */
@@ -16,6 +17,7 @@ public final class SimDisk implements Disk {
   private final Map<Long, byte[]> segments = new TreeMap<>();
   private ObjIntConsumer<byte[]> witness = (bytes, offset) -> {};
   private Runnable powerLoss;
+  private int keptSegments = 3;
   private boolean full;
   private SimDisk archive;
 
@@ -63,6 +65,17 @@ public final class SimDisk implements Disk {
   }
 
   @Override
+  public byte[] peek(long segment, int maxBytes) {
+    byte[] bytes = segments.getOrDefault(segment, new byte[0]);
+    return Arrays.copyOf(bytes, Math.min(maxBytes, bytes.length));
+  }
+
+  @Override
+  public Executor background() {
+    return Runnable::run;
+  }
+
+  @Override
   public void write(long segment, int offset, byte[] bytes, int length) throws IOException {
     boolean fails = full || powerLoss != null;
     int kept = fails ? world.random().nextInt(length + 1) : length;
@@ -97,5 +110,14 @@ public final class SimDisk implements Disk {
   @Override
   public int segmentBytes() {
     return SEGMENT_BYTES;
+  }
+
+  @Override
+  public int keptSegments() {
+    return keptSegments;
+  }
+
+  public void keep(int newKeptSegments) {
+    keptSegments = newKeptSegments;
   }
 }

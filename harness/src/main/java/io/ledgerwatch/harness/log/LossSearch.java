@@ -1,0 +1,198 @@
+package io.ledgerwatch.harness.log;
+
+import io.ledgerwatch.audit.Ledger;
+import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.wire.In;
+import io.ledgerwatch.wire.Out;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Holds one stream's acknowledged transfers against a copy's slots. Records are read only around
+ * the sequence numbers that the slots have reached, and around the last that is due. All between is
+ * lost, and is counted from the running totals.
+ */
+final class LossSearch extends Search {
+  /** How many of the earliest lost transfers are named. */
+  static final int NAMED = 8;
+
+  /** Lowest position first, and those with none last. */
+  static final Comparator<Transfer> BY_POSITION =
+      (one, other) -> Long.compareUnsigned(one.version() - 1, other.version() - 1);
+
+  private static final BigInteger MAX_AMOUNT = BigInteger.valueOf(Long.MAX_VALUE);
+
+  /**
+   * What is asked about one stream.
+   *
+   * @param reached as in {@link Ledger#lost}; may be empty if all the slots are
+   * @param due only transfers below this sequence number count
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Passed along, never compared.
+  record Slots(long[] reached, long due) {
+    static Slots read(In in) {
+      return new Slots(Codec.numbers(in), in.unsigned());
+    }
+
+    void write(Out out) {
+      Codec.writeNumbers(reached, out).unsigned(due);
+    }
+  }
+
+  /**
+   * What one holder found of one stream.
+   *
+   * @param length how much of the stream it has
+   * @param loss with no transfers named, as those are given for all streams together
+   */
+  record Result(long length, Ledger.Loss loss) {
+    static Result read(In in) {
+      return new Result(
+          in.unsigned(),
+          new Ledger.Loss(in.unsigned(), in.unsigned(), List.of(), in.unsigned(), in.flag()));
+    }
+
+    void write(Out out) {
+      out.unsigned(length).unsigned(loss.transfers()).unsigned(loss.amount());
+      out.unsigned(loss.highest()).flag(loss.exact());
+    }
+  }
+
+  /** The earliest lost transfers of several streams: by position, else in the order found. */
+  static final class Earliest {
+    private final List<Transfer> transfers = new ArrayList<>();
+
+    void add(Transfer lost) {
+      int at = transfers.size();
+      while (at > 0 && BY_POSITION.compare(lost, transfers.get(at - 1)) < 0) {
+        at--;
+      }
+      if (at < NAMED && !transfers.contains(lost)) {
+        transfers.add(at, lost);
+        transfers.subList(Math.min(NAMED, transfers.size()), transfers.size()).clear();
+      }
+    }
+
+    List<Transfer> transfers() {
+      return List.copyOf(transfers);
+    }
+  }
+
+  private final long[] reached;
+  private final long due;
+  private final long leastReached;
+  private final long mostReached;
+  private final Earliest earliest;
+  private final Acknowledged.Builder read = new Acknowledged.Builder(Acknowledged.NONE);
+  private long readTransfers;
+  private long passedTransfers;
+  private BigInteger passedAmount = BigInteger.ZERO;
+  private long passedHighest;
+
+  /** No transfer from this sequence number on is among the earliest. */
+  private long earliestBelow = Long.MAX_VALUE;
+
+  private boolean exact = true;
+
+  LossSearch(long stream, Slots slots, Earliest earliest) {
+    super(stream);
+    this.earliest = earliest;
+    reached = slots.reached().length == 0 ? new long[1] : slots.reached();
+    due = slots.due();
+    leastReached = Arrays.stream(reached).min().orElseThrow();
+    mostReached = Arrays.stream(reached).max().orElseThrow();
+  }
+
+  /** Adds up losses that have no transfer in common. The amount stops at the largest number. */
+  static Ledger.Loss sum(List<Ledger.Loss> losses) {
+    Earliest first = new Earliest();
+    losses.forEach(loss -> loss.first().forEach(first::add));
+    BigInteger amount =
+        losses.stream()
+            .map(loss -> BigInteger.valueOf(loss.amount()))
+            .reduce(BigInteger.ZERO, BigInteger::add);
+    return new Ledger.Loss(
+        losses.stream().mapToLong(Ledger.Loss::transfers).sum(),
+        amount.min(MAX_AMOUNT).longValueExact(),
+        first.transfers(),
+        losses.stream().mapToLong(Ledger.Loss::highest).max().orElse(0),
+        losses.stream().allMatch(Ledger.Loss::exact));
+  }
+
+  Result result() {
+    Acknowledged lost = read.build();
+    return new Result(
+        offset(),
+        new Ledger.Loss(
+            lost.transfers() + passedTransfers,
+            lost.amount().add(passedAmount).min(MAX_AMOUNT).longValueExact(),
+            List.of(),
+            Math.max(lost.highest(), passedHighest),
+            exact));
+  }
+
+  @Override
+  boolean wants(Cursor from, Cursor to) {
+    if (readTransfers >= NAMED) {
+      // A transfer that committed before those found had been logged before their outcomes.
+      earliestBelow = Math.min(earliestBelow, from.nextSequence());
+    }
+    return !noneLost(from, to) && (!allLost(from, to) || from.firstOpen() < earliestBelow);
+  }
+
+  @Override
+  void found(Transfer transfer) {
+    if (OutcomeIndex.state(transfer) == Ledger.Outcomes.ACKNOWLEDGED
+        && transfer.sequence() < due
+        && lacks(transfer.sequence())) {
+      readTransfers++;
+      read.add(transfer);
+      earliest.add(transfer);
+    }
+  }
+
+  @Override
+  void passed(Cursor from, Cursor to) {
+    if (noneLost(from, to)) {
+      return;
+    }
+    Acknowledged before = from.acknowledged();
+    Acknowledged after = to.acknowledged();
+    long transfers = after.transfers() - before.transfers();
+    if (allLost(from, to)) {
+      passedTransfers += transfers;
+      passedAmount = passedAmount.add(after.amount().subtract(before.amount()));
+      passedHighest = after.highest() > before.highest() ? after.highest() : passedHighest;
+      if (before.transfers() == 0) {
+        earliest.add(Objects.requireNonNull(after.earliest()));
+      } else {
+        exact &= readTransfers + passedTransfers > transfers;
+      }
+    } else if (from.offset() > 0 || lacks(after.lastSequence())) {
+      // Records from before the log's reach were verified, and count as kept if their last is.
+      exact = false;
+      long mayBeKept = Math.max(0, mostReached - from.firstOpen());
+      long surelyLost = transfers - mayBeKept - Math.max(0, to.nextSequence() - due);
+      passedTransfers += Math.max(0, surelyLost);
+      passedAmount = passedAmount.add(BigInteger.valueOf(Math.max(0, surelyLost)));
+    }
+  }
+
+  private boolean lacks(long sequence) {
+    return reached[(int) (sequence % reached.length)] <= sequence;
+  }
+
+  private boolean noneLost(Cursor from, Cursor to) {
+    return to.acknowledged().transfers() == from.acknowledged().transfers()
+        || to.acknowledged().lastSequence() < leastReached
+        || from.firstOpen() >= due;
+  }
+
+  private boolean allLost(Cursor from, Cursor to) {
+    return from.firstOpen() >= mostReached && to.acknowledged().lastSequence() < due;
+  }
+}
