@@ -4,6 +4,7 @@ import io.ledgerwatch.api.LatestRows;
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.audit.Receipt;
+import io.ledgerwatch.harness.reads.WorkerReads;
 import java.util.Arrays;
 import org.agrona.collections.Long2LongHashMap;
 
@@ -85,18 +86,28 @@ final class Batch {
    * Leaves out the transfers that would overdraw, and those whose slot has been fenced or lacks a
    * commit.
    */
-  Transactions build(LatestRows read, SlotWatch slots) {
+  Transactions build(LatestRows read, SlotWatch slots, WorkerReads reads) {
     Transactions batch = new Transactions(size * ROWS);
     byte[] text = new byte[Receipt.MAX_LENGTH];
     // For each row, the last write to its account up to and with that row's transfer.
     int[] lastWrite = new int[size * ROWS];
+    int noBalance = NONE;
+    int behind = NONE;
     for (int transfer = 0, row = 0; transfer < size; transfer++, row += ROWS) {
       Receipt intent = intents[transfer];
       long from = balance(batch, read, row, lastWrite);
       long to = balance(batch, read, row + 1, lastWrite);
       long amount = intent.amount();
       boolean payable = from >= amount && from <= total && to >= 0 && to <= total - amount;
-      if (isOpenFor(transfer, read, slots) && payable) {
+      if (from == Decimal.MALFORMED || to == Decimal.MALFORMED) {
+        noBalance = from == Decimal.MALFORMED ? row : row + 1;
+      }
+      Receipt held = Receipt.read(read.values(), row + 2);
+      boolean open =
+          held == null ? read.values().isAbsent(row + 2) : held.sequence() < intent.sequence();
+      if (!slots.shows(keys[row + 2], held, reached[transfer])) {
+        behind = transfer;
+      } else if (open && payable) {
         transactions[transfer] = batch.size();
         write(batch, read, row, lastWrite, text, Decimal.write(from - amount, text, 0));
         write(batch, read, row + 1, lastWrite, text, Decimal.write(to + amount, text, 0));
@@ -104,21 +115,19 @@ final class Batch {
         batch.end();
       }
     }
+    if (noBalance != NONE) {
+      reads.noBalance(keysToRead(), read, noBalance);
+    }
+    if (behind != NONE) {
+      int row = behind * ROWS + 2;
+      reads.fresh().slotBehind(keys[row], reached[behind], read, row);
+    }
     return batch;
   }
 
   /** A transfer's place among the transactions, or {@link #NONE} if it is not sent. */
   int transaction(int transfer) {
     return transfer == NONE ? NONE : transactions[transfer];
-  }
-
-  private boolean isOpenFor(int transfer, LatestRows read, SlotWatch slots) {
-    int row = transfer * ROWS + 2;
-    Receipt held = Receipt.read(read.values(), row);
-    return slots.shows(keys[row], held, reached[transfer])
-        && (held == null
-            ? read.values().isAbsent(row)
-            : held.sequence() < intents[transfer].sequence());
   }
 
   private long balance(Transactions batch, LatestRows read, int row, int[] lastWrite) {

@@ -36,6 +36,12 @@ public interface Load {
    * @param waits over the last second or so
    * @param handingIn whether it has replies on its disk that the log has not taken yet
    * @param slotsBehind whether a slot keeps lacking a transfer that the store had acknowledged
+   * @param readsNotJudged answers to this process that looked wrong, with no way to tell
    */
-  record Status(boolean able, RunState.Waits waits, boolean handingIn, boolean slotsBehind) {}
+  record Status(
+      boolean able,
+      RunState.Waits waits,
+      boolean handingIn,
+      boolean slotsBehind,
+      long readsNotJudged) {}
 }

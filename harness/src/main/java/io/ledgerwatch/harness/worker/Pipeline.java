@@ -6,10 +6,12 @@ import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.harness.RunSpec;
+import io.ledgerwatch.harness.reads.WorkerReads;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.agrona.collections.Long2LongHashMap;
 
 /** Starts rounds when the pacer allows, and takes each through the log and the store. */
@@ -21,6 +23,7 @@ final class Pipeline {
   private final Pacer pacer;
   private final ReplyBook book;
   private final SlotWatch slots;
+  private final WorkerReads reads;
   private final Doubts doubts;
   private final Vitals vitals;
   private final Intents intents;
@@ -36,6 +39,7 @@ final class Pipeline {
       Pacer pacer,
       ReplyBook book,
       SlotWatch slots,
+      WorkerReads reads,
       Vitals vitals) {
     this.spec = spec;
     this.loop = loop;
@@ -44,6 +48,7 @@ final class Pipeline {
     this.pacer = pacer;
     this.book = book;
     this.slots = slots;
+    this.reads = reads;
     this.vitals = vitals;
     this.doubts = new Doubts(loop, new Fencer(spec, store, loop), slots, pacer, vitals);
     this.intents = new Intents(spec.bank());
@@ -115,6 +120,7 @@ final class Pipeline {
           if (failure == null && read.size() == keys.length) {
             vitals.storeAnswered();
             send(round, read, readAt);
+            reads.saw(keys, read);
           } else {
             abandon(round);
           }
@@ -122,25 +128,26 @@ final class Pipeline {
   }
 
   private void send(Round round, LatestRows read, long readAt) {
-    Transactions batch = round.batch(read, slots);
+    Transactions batch = round.batch(read, slots, reads);
     int count = batch.size();
     if (count == 0) {
       finish(round, writeDown(round, new Commits(0)), readAt);
       return;
     }
-    // The replies are written down on the thread that gets them, as the loop may be busy.
-    loop.when(
+    CompletableFuture<Commits> answers =
         store
             .commit(batch)
             .handle(
-                (answers, failure) ->
-                    writeDown(
-                        round,
-                        failure == null && answers.size() == count ? answers : new Commits(count))),
+                (given, failure) ->
+                    failure == null && given.size() == count ? given : new Commits(count));
+    // The replies are written down on the thread that gets them, as the loop may be busy.
+    loop.when(
+        answers.thenApply(given -> writeDown(round, given)),
         (replies, failure) -> {
           if (failure != null) {
             throw new IllegalStateException("replies were not written down", failure);
           }
+          reads.fresh().answered(batch, answers.join());
           finish(round, replies, readAt);
         });
   }

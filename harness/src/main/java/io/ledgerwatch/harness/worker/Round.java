@@ -7,6 +7,7 @@ import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.harness.RunSpec;
+import io.ledgerwatch.harness.reads.WorkerReads;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -82,8 +83,8 @@ final class Round {
   }
 
   /** The transactions to send. */
-  Transactions batch(LatestRows read, SlotWatch slots) {
-    return batch.build(read, slots);
+  Transactions batch(LatestRows read, SlotWatch slots, WorkerReads reads) {
+    return batch.build(read, slots, reads);
   }
 
   /**

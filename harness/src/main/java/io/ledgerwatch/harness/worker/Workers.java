@@ -2,11 +2,14 @@ package io.ledgerwatch.harness.worker;
 
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.Intents;
+import io.ledgerwatch.audit.WrongReads;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.log.IntentLog;
+import io.ledgerwatch.harness.reads.WorkerReads;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /** The workers of one node: takes orders, and keeps streams open. */
 public final class Workers implements Load {
@@ -23,12 +26,20 @@ public final class Workers implements Load {
   private final Pacer pacer;
   private final Vitals vitals;
   private final SlotWatch slots;
+  private final WorkerReads reads;
   private final Pipeline pipeline;
   private boolean stopped;
   private boolean probing;
 
   /** The workers hand in what is on their disk at once, and open no stream before an order. */
-  public Workers(RunSpec spec, String node, Loop loop, Store store, IntentLog log, ReplyDisk disk) {
+  public Workers(
+      RunSpec spec,
+      String node,
+      Loop loop,
+      Store store,
+      IntentLog log,
+      ReplyDisk disk,
+      Consumer<WrongReads> wrongReads) {
     this.loop = loop;
     this.store = store;
     ReplyBook book = new ReplyBook(disk);
@@ -42,7 +53,8 @@ public final class Workers implements Load {
             loop.nanoTime());
     vitals = new Vitals(loop);
     slots = new SlotWatch(loop, store);
-    pipeline = new Pipeline(spec, loop, store, streams, pacer, book, slots, vitals);
+    reads = new WorkerReads(spec.bank(), loop, store, wrongReads);
+    pipeline = new Pipeline(spec, loop, store, streams, pacer, book, slots, reads, vitals);
     loop.every(TICK, this::tick);
     loop.every(TICK, slots::tick);
     loop.every(KEEP_ALIVE, streams::keepAlive);
@@ -73,7 +85,8 @@ public final class Workers implements Load {
         streams.hasOpenStream() && vitals.reachesStore(),
         vitals.waits(),
         handIns.arePending() || streams.isClosing(),
-        slots.isBehind());
+        slots.isBehind(),
+        reads.notJudged());
   }
 
   private void tick() {

@@ -75,7 +75,14 @@ class ContentionTest {
       MemoryLog log = new MemoryLog(node);
       logs.add(log);
       Workers workers =
-          new Workers(spec, name, node, slow(node, commitMillis), log, new SimReplyDisk());
+          new Workers(
+              spec,
+              name,
+              node,
+              slow(node, commitMillis),
+              log,
+              new SimReplyDisk(),
+              WorkersTest::noWrongReads);
       node.every(
           Duration.ofMillis(200),
           () -> workers.direct(new Load.Order(Load.Mode.RUN, (double) rate / nodes)));

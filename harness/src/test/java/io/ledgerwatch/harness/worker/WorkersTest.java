@@ -10,6 +10,7 @@ import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Streams;
+import io.ledgerwatch.audit.WrongReads;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.log.StreamWriter.State;
 import io.ledgerwatch.harness.sim.SimNode;
@@ -42,6 +43,10 @@ class WorkersTest {
   private long rate;
   private int batches;
 
+  static void noWrongReads(WrongReads reads) {
+    assertThat(reads).isNull();
+  }
+
   private void start(Bank bank, long perSecond) {
     start(Specs.of(bank, 4, perSecond, 1, 2, 1), UnaryOperator.identity());
   }
@@ -58,7 +63,13 @@ class WorkersTest {
         });
     workers =
         new Workers(
-            spec, "worker-1", node, wrapper.apply(store.connect(node)), log, new SimReplyDisk());
+            spec,
+            "worker-1",
+            node,
+            wrapper.apply(store.connect(node)),
+            log,
+            new SimReplyDisk(),
+            WorkersTest::noWrongReads);
     order(Mode.PAUSE, 1);
   }
 

@@ -1,0 +1,88 @@
+package io.ledgerwatch.audit;
+
+import io.ledgerwatch.api.Keys;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads of one copy that the store itself contradicts, with at most a second between them.
+ *
+ * @param copy null if the store does not say which copy answers a worker
+ * @param reads how many answers were wrong
+ * @param millis the time from the first of them to the last
+ * @param rows the first few rows, each with the store's other answer
+ */
+public record WrongReads(@Nullable String copy, long reads, long millis, List<Row> rows) {
+  /** What contradicts a read. */
+  public enum How {
+    /** The copy's history at that position, and what the copy said of the row afterwards. */
+    HISTORY,
+    /** It gave an account no balance, and a later read gave one. */
+    LATER_READ,
+    /** Another read of the same copy at the same position. */
+    SECOND_READ,
+    /** It lacks a commit that was acknowledged before it was sent, and that a later read shows. */
+    ACKNOWLEDGEMENT,
+    /** It is a list of changes that left one out, which the copy listed when it was asked again. */
+    SECOND_LIST
+  }
+
+  /**
+   * One row's two answers, as text; null is no row.
+   *
+   * @param position of the read on its copy; 0 if the store gave none
+   */
+  public record Row(
+      How how, long key, long position, @Nullable String got, @Nullable String right) {
+    boolean holds() {
+      return !Objects.equals(got, right);
+    }
+
+    String sentence() {
+      String read =
+          (position == 0 ? "A" : "At position " + position + ", a")
+              + (how == How.SECOND_LIST ? " list of changes" : " read")
+              + " gave "
+              + (how == How.SECOND_LIST ? "no change" : quote(got))
+              + " for "
+              + Keys.name(key);
+      String rest =
+          switch (how) {
+            case HISTORY -> "; the copy's history and its later answers give %s.";
+            case LATER_READ -> "; a later read gave %s.";
+            case SECOND_READ -> "; another read at that position gave %s.";
+            case ACKNOWLEDGEMENT ->
+                ", and so lacked a commit that had been acknowledged, though the store promises"
+                    + " fresh reads; a later read gave %s.";
+            case SECOND_LIST -> "; a second list has its change to %s.";
+          };
+      return read + rest.formatted(quote(right));
+    }
+
+    private static String quote(@Nullable String value) {
+      return value == null ? "no row" : '"' + value + '"';
+    }
+  }
+
+  /** Whether the rows show a contradiction. */
+  public boolean holds() {
+    return rows.stream().anyMatch(Row::holds);
+  }
+
+  /** What happened, for reads that {@link #holds}. */
+  public String summary() {
+    String where = copy == null ? "the store" : copy;
+    String head =
+        reads == 1
+            ? "One read of " + where + " was wrong. "
+            : String.format(
+                Locale.ROOT,
+                "Reads of %s were wrong for at least %,d ms, in %,d answers. ",
+                where,
+                millis,
+                reads);
+    return head + rows.stream().filter(Row::holds).findFirst().orElseThrow().sentence();
+  }
+}

@@ -1,0 +1,106 @@
+package io.ledgerwatch.harness.reads;
+
+import io.ledgerwatch.api.Changes;
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.Rows;
+import io.ledgerwatch.api.Store;
+import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.api.Values;
+import io.ledgerwatch.audit.Decimal;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The calls to one copy that all readers make. */
+record Answers(Store store, String copy) {
+  private static final int MAX_TEXT = 100;
+
+  /** A copy that catches up lists far more in one step than is worth reading. */
+  private static final int MAX_CHANGES = 1 << 16;
+
+  static @Nullable String text(Values values, int i) {
+    return values.isAbsent(i)
+        ? null
+        : new String(
+            values.array(),
+            values.offset(i),
+            Math.min(MAX_TEXT, values.length(i)),
+            StandardCharsets.UTF_8);
+  }
+
+  static boolean isBalance(Values values, int i) {
+    return Decimal.read(values, i) != Decimal.MALFORMED;
+  }
+
+  static boolean isCollected(Throwable failure) {
+    return StoreException.of(failure).kind() == StoreException.Kind.COLLECTED;
+  }
+
+  /** Whether {@link #changes} may have left later pages out. */
+  static boolean isCut(List<Changes> pages) {
+    return pages.stream().mapToInt(Changes::size).sum() >= MAX_CHANGES;
+  }
+
+  boolean readsThePast() {
+    return store.kind(copy).oldReads();
+  }
+
+  CompletableFuture<Long> newest() {
+    return store.newest(copy);
+  }
+
+  /** The rows at a position. An answer to another question is no answer. */
+  CompletableFuture<Rows> read(long position, long[] keys) {
+    return store
+        .read(copy, position, keys)
+        .thenApply(rows -> require(rows.version() == position && rows.size() == keys.length, rows));
+  }
+
+  /** The rows as they are now, at position 0 if the copy cannot read at a position. */
+  CompletableFuture<Rows> readNow(long[] keys) {
+    if (readsThePast()) {
+      return newest().thenCompose(position -> read(position, keys));
+    }
+    return store
+        .snapshots()
+        .orElseThrow()
+        .open(copy)
+        .thenCompose(
+            snapshot -> snapshot.read(keys).whenComplete((rows, failure) -> snapshot.close()))
+        .thenApply(
+            rows -> require(rows.size() == keys.length, new Rows(0, rows.keys(), rows.values())));
+  }
+
+  /** Pages of changes, which end soon after {@link #MAX_CHANGES}. */
+  CompletableFuture<List<Changes>> changes(KeyRange range, long after, long through) {
+    List<Changes> pages = new ArrayList<>();
+    if (after >= through) {
+      return CompletableFuture.completedFuture(pages);
+    }
+    int[] count = {0};
+    return store
+        .history()
+        .orElseThrow()
+        .changes(
+            copy,
+            range,
+            after,
+            through,
+            page -> {
+              if (page.size() > 0 && count[0] < MAX_CHANGES) {
+                count[0] += page.size();
+                pages.add(page);
+              }
+            })
+        .thenApply(done -> pages);
+  }
+
+  private Rows require(boolean asAsked, Rows rows) {
+    if (!asAsked) {
+      throw new StoreException(StoreException.Kind.UNAVAILABLE, copy + " gave other rows");
+    }
+    return rows;
+  }
+}

@@ -1,0 +1,132 @@
+package io.ledgerwatch.harness.reads;
+
+import io.ledgerwatch.api.Changes;
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.harness.RunSpec;
+import io.ledgerwatch.wire.Loop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Follows the history of a copy that lists its own changes and reads at a position, in steps from
+ * one newest position to the next. It never does sums with positions, so they may be counters or
+ * timestamps.
+ */
+final class HistoryReader implements Reader {
+  /** After this long without a step, the history in between is skipped. */
+  private static final long MAX_LAG_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private final Area area;
+  private final Answers copy;
+  private final Loop loop;
+  private final Slices slices;
+  private final Coverage coverage;
+  private final Lists lists;
+  private final List<PartitionReader> partitions = new ArrayList<>();
+  private long position;
+  private long stepFrom;
+  private long steppedAt;
+  private long steps;
+  private boolean stepping;
+
+  /** Goes on from a position, or from the newest if that is 0. */
+  HistoryReader(
+      RunSpec spec,
+      Area area,
+      Answers copy,
+      Loop loop,
+      Suspects suspects,
+      Coverage coverage,
+      long position) {
+    this.area = area;
+    this.copy = copy;
+    this.loop = loop;
+    this.coverage = coverage;
+    this.position = position;
+    stepFrom = position;
+    slices = new Slices(spec);
+    lists = new Lists(loop, suspects);
+    steppedAt = loop.nanoTime();
+    for (KeyRange range : area.partitions()) {
+      int number = partitions.size();
+      KeyRange accounts = range.intersect(spec.bank().keys()).orElse(new KeyRange(0, 0));
+      partitions.add(
+          new PartitionReader(copy, accounts, loop, suspects, rows -> coverage.read(number, rows)));
+    }
+  }
+
+  @Override
+  public long position() {
+    return stepFrom;
+  }
+
+  @Override
+  public void tick() {
+    if (position > 0) {
+      partitions.forEach(partition -> partition.tick(position));
+    }
+    if (!stepping) {
+      stepping = true;
+      loop.when(
+          copy.newest(),
+          (newest, failure) -> {
+            stepping = failure == null;
+            if (stepping) {
+              stepTo(newest);
+            }
+          });
+    }
+  }
+
+  private void stepTo(long newest) {
+    if (position == 0 || newest < position || loop.nanoTime() - steppedAt > MAX_LAG_NANOS) {
+      skipTo(newest);
+    }
+    long after = position;
+    long step = steps++;
+    loop.when(
+        list(step, after, newest),
+        (listed, failure) -> {
+          stepping = false;
+          if (failure == null) {
+            take(listed, after, newest);
+            if (area.wholeCopy() && slices.areWhole()) {
+              lists.check(listed, () -> list(step, after, newest));
+            }
+          } else if (Answers.isCollected(failure)) {
+            skipTo(newest);
+          }
+        });
+  }
+
+  private CompletableFuture<List<List<Changes>>> list(long step, long after, long through) {
+    List<CompletableFuture<List<Changes>>> calls =
+        area.partitions().stream()
+            .map(range -> copy.changes(slices.of(range, step), after, through))
+            .toList();
+    return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
+        .thenApply(done -> calls.stream().map(CompletableFuture::join).toList());
+  }
+
+  private void take(List<List<Changes>> listed, long after, long through) {
+    stepFrom = after;
+    position = through;
+    steppedAt = loop.nanoTime();
+    for (int i = 0; i < partitions.size(); i++) {
+      PartitionReader partition = partitions.get(i);
+      boolean whole = slices.of(area.partitions().get(i), 0).equals(area.partitions().get(i));
+      partition.listed(listed.get(i), after, through, whole);
+      if (partition.isEmpty()) {
+        coverage.read(i, 0);
+      }
+    }
+  }
+
+  private void skipTo(long newest) {
+    position = newest;
+    steppedAt = loop.nanoTime();
+    partitions.forEach(PartitionReader::forget);
+  }
+}

@@ -1,0 +1,162 @@
+package io.ledgerwatch.harness.reads;
+
+import io.ledgerwatch.api.Changes;
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.Rows;
+import io.ledgerwatch.audit.WrongReads.Row;
+import io.ledgerwatch.wire.Loop;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds reads of one partition against its copy's history, in two places. Rows that were just
+ * written are read at the newest position, where a commit that is half applied or hidden shows.
+ * Rows that were overwritten are read at the oldest position that the copy serves, which is at or
+ * below the pin, where early collection shows.
+ */
+final class PartitionReader {
+  private static final int FEW_ROWS = 16;
+
+  private static final int MAX_IN_FLIGHT = 4;
+  private static final long IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(55);
+  private static final long OLD_READ_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** Ten seconds of old positions. A pin that is older is read by the audit's own snapshots. */
+  private static final int MAX_OLD = 40;
+
+  private final Answers copy;
+  private final Loop loop;
+  private final Suspects suspects;
+  private final IntConsumer answered;
+  private final long[] someAccounts;
+  private final Deque<Sample> old = new ArrayDeque<>();
+  private @Nullable Sample recent;
+  private int inFlight;
+  private long readAt;
+  private long keptOldAt;
+  private long readOldAt;
+
+  /** {@code answered} is given the number of rows in each answer. */
+  PartitionReader(
+      Answers copy, KeyRange accounts, Loop loop, Suspects suspects, IntConsumer answered) {
+    this.copy = copy;
+    this.loop = loop;
+    this.suspects = suspects;
+    this.answered = answered;
+    someAccounts = LongStream.range(accounts.from(), accounts.to()).limit(FEW_ROWS).toArray();
+    readAt = loop.nanoTime();
+    keptOldAt = readAt - OLD_READ_NANOS;
+    readOldAt = readAt;
+  }
+
+  /**
+   * Takes changes of the partition, and reads the rows that they wrote.
+   *
+   * @param all whether they are all that it had since the last call
+   */
+  void listed(List<Changes> pages, long after, long through, boolean all) {
+    if (pages.isEmpty()) {
+      if (recent != null && all) {
+        recent = recent.first(FEW_ROWS, through);
+      }
+      readAgain(through);
+      return;
+    }
+    long now = loop.nanoTime();
+    if (now - keptOldAt >= OLD_READ_NANOS) {
+      keptOldAt = now;
+      old.add(Sample.before(pages.get(0), after, FEW_ROWS));
+      if (old.size() > MAX_OLD) {
+        old.remove();
+      }
+    }
+    if (Answers.isCut(pages)) {
+      recent = null; // The list was cut, so it does not say what any row holds at its end.
+      readAgain(through);
+      return;
+    }
+    Sample written = Sample.after(pages, through);
+    recent = written.first(FEW_ROWS, through);
+    read(written);
+  }
+
+  /** Goes on reading while history is slow to come. */
+  void tick(long position) {
+    long now = loop.nanoTime();
+    if (now - readAt >= IDLE_NANOS) {
+      readAgain(position);
+    }
+    if (now - readOldAt >= OLD_READ_NANOS && !old.isEmpty() && inFlight < MAX_IN_FLIGHT) {
+      readOldAt = now;
+      send(old.element());
+    }
+  }
+
+  /** Drops what history has said, after a gap in it or when the copy has gone back. */
+  void forget() {
+    recent = null;
+    old.clear();
+  }
+
+  private void readAgain(long position) {
+    if (recent != null) {
+      read(recent);
+    } else if (someAccounts.length > 0) {
+      read(new Sample(position, someAccounts, null));
+    } else {
+      readAt = loop.nanoTime();
+    }
+  }
+
+  /** Whether no row is known that it could be asked for. */
+  boolean isEmpty() {
+    return recent == null && someAccounts.length == 0;
+  }
+
+  private void read(Sample sample) {
+    if (inFlight < MAX_IN_FLIGHT) {
+      readAt = loop.nanoTime();
+      send(sample);
+    }
+  }
+
+  private void send(Sample sample) {
+    inFlight++;
+    loop.when(
+        copy.read(sample.position(), sample.keys()),
+        (rows, failure) -> {
+          inFlight--;
+          if (failure == null) {
+            judge(sample, rows);
+          } else if (Answers.isCollected(failure)) {
+            collected(sample.position());
+          }
+        });
+  }
+
+  private void judge(Sample sample, Rows rows) {
+    answered.accept(rows.size());
+    // From the end: the row that was written first is the likeliest to stay as it is.
+    for (int i = rows.size() - 1; i >= 0; i--) {
+      if (!sample.isRight(rows.values(), i)) {
+        Row read = sample.wrong(rows.values(), i);
+        suspects.suspect(read, new HistoryQuestion(copy, read));
+        return;
+      }
+    }
+  }
+
+  private void collected(long position) {
+    if (recent != null && recent.position() <= position) {
+      recent = null;
+    }
+    if (old.removeIf(sample -> sample.position() <= position) && !old.isEmpty()) {
+      send(old.element());
+    }
+  }
+}

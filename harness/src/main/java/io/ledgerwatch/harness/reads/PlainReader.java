@@ -1,0 +1,171 @@
+package io.ledgerwatch.harness.reads;
+
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.Rows;
+import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.Intents;
+import io.ledgerwatch.audit.WrongReads.How;
+import io.ledgerwatch.audit.WrongReads.Row;
+import io.ledgerwatch.harness.reads.Suspects.Contradicted;
+import io.ledgerwatch.harness.reads.Suspects.Open;
+import io.ledgerwatch.wire.Loop;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * Reads a copy whose answers cannot be held against a history of its own. Every account must have a
+ * balance, and a copy that reads the past must give the same answer twice.
+ */
+final class PlainReader implements Reader {
+  private static final int FEW_ROWS = 4;
+  private static final int HOT_ROWS = 256;
+
+  /** No copy is emptied and started again between two answers that are this close. */
+  private static final long UNBROKEN_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+  private static final Duration SECOND_READ = Duration.ofMillis(300);
+
+  /** A failover that uses positions again makes one pair of reads differ, and so does damage. */
+  private static final int DIFFERING_PAIRS = 3;
+
+  private final Area area;
+  private final Answers copy;
+  private final Loop loop;
+  private final Suspects suspects;
+  private final Coverage coverage;
+  private final long[] few;
+  private final long[] hot;
+  private boolean reading;
+  private boolean pairing;
+  private int differingPairs;
+
+  /** Whether the copy has shown every account, and has answered without a break since. */
+  private boolean opened;
+
+  private long askedAt;
+
+  PlainReader(Bank bank, Area area, Answers copy, Loop loop, Suspects suspects, Coverage coverage) {
+    this.area = area;
+    this.copy = copy;
+    this.loop = loop;
+    this.suspects = suspects;
+    this.coverage = coverage;
+    few =
+        area.partitions().stream()
+            .flatMap(partition -> partition.intersect(bank.keys()).stream())
+            .flatMapToLong(range -> LongStream.range(range.from(), range.to()).limit(FEW_ROWS))
+            .toArray();
+    hot =
+        LongStream.range(0, Math.min(HOT_ROWS, bank.accounts()))
+            .map(new Intents(bank)::accountOfRank)
+            .filter(key -> area.partitions().stream().anyMatch(range -> range.contains(key)))
+            .toArray();
+  }
+
+  @Override
+  public long position() {
+    return 0;
+  }
+
+  @Override
+  public void tick() {
+    if (!reading) {
+      reading = true;
+      long sentAt = loop.nanoTime();
+      loop.when(
+          copy.readNow(few),
+          (rows, failure) -> {
+            reading = false;
+            opened &= failure == null && loop.nanoTime() - askedAt < UNBROKEN_NANOS;
+            askedAt = sentAt;
+            if (failure == null) {
+              judge(rows);
+            }
+          });
+    }
+    if (!pairing && opened && copy.readsThePast()) {
+      pairing = true;
+      loop.when(
+          copy.readNow(hot),
+          (first, failure) -> {
+            pairing = failure == null;
+            if (pairing) {
+              loop.schedule(SECOND_READ, () -> readAgain(first));
+            }
+          });
+    }
+  }
+
+  private void judge(Rows rows) {
+    for (int i = 0; i < area.partitions().size(); i++) {
+      KeyRange partition = area.partitions().get(i);
+      coverage.read(i, (int) Arrays.stream(few).filter(partition::contains).count());
+    }
+    int bad = firstWithoutBalance(rows);
+    if (bad < 0) {
+      opened = true;
+    } else if (opened) {
+      suspectMissing(rows, bad);
+    } else {
+      coverage.notJudged();
+    }
+  }
+
+  private void suspectMissing(Rows rows, int row) {
+    long key = rows.keys().get(row);
+    String got = Answers.text(rows.values(), row);
+    Row read = new Row(How.LATER_READ, key, rows.version(), got, null);
+    suspects.suspect(
+        read,
+        () ->
+            copy.readNow(new long[] {key})
+                .thenApply(
+                    now ->
+                        Answers.isBalance(now.values(), 0) && now.version() >= rows.version()
+                            ? Contradicted.by(read, now.values(), 0)
+                            : Open.STILL_WRONG));
+  }
+
+  private void readAgain(Rows first) {
+    loop.when(
+        copy.read(first.version(), hot),
+        (second, failure) -> {
+          pairing = false;
+          if (failure == null) {
+            compare(first, second);
+          }
+        });
+  }
+
+  private void compare(Rows first, Rows second) {
+    int row =
+        IntStream.range(0, hot.length)
+            .filter(i -> !first.values().same(i, second.values(), i))
+            .findFirst()
+            .orElse(-1);
+    differingPairs = row < 0 ? 0 : differingPairs + 1;
+    if (differingPairs >= DIFFERING_PAIRS) {
+      Rows wrong = Answers.isBalance(second.values(), row) ? first : second;
+      Rows other = Answers.isBalance(second.values(), row) ? second : first;
+      suspects.contradicted(
+          new Row(
+              How.SECOND_READ,
+              hot[row],
+              first.version(),
+              Answers.text(wrong.values(), row),
+              Answers.text(other.values(), row)));
+    } else if (row >= 0) {
+      coverage.notJudged();
+    }
+  }
+
+  private static int firstWithoutBalance(Rows rows) {
+    return IntStream.range(0, rows.size())
+        .filter(i -> !Answers.isBalance(rows.values(), i))
+        .findFirst()
+        .orElse(-1);
+  }
+}

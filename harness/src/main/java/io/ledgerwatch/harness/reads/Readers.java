@@ -1,0 +1,148 @@
+package io.ledgerwatch.harness.reads;
+
+import io.ledgerwatch.api.Store;
+import io.ledgerwatch.audit.ReadCounts;
+import io.ledgerwatch.audit.WrongReads;
+import io.ledgerwatch.harness.RunSpec;
+import io.ledgerwatch.wire.Loop;
+import io.ledgerwatch.wire.Method;
+import io.ledgerwatch.wire.Network;
+import io.ledgerwatch.wire.Out;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * One node's part in reading every partition of every copy, all the time. The nodes share the work
+ * by beats of their own, so it goes on whoever leads the audit, and when nobody does.
+ */
+public final class Readers {
+  static final Duration BEAT = Duration.ofMillis(100);
+
+  /** Two reads fit into a fault of 100 ms, with time to spare for the calls before each. */
+  private static final Duration TICK = Duration.ofMillis(40);
+
+  private static final Method BEATS = new Method("reads.beat");
+
+  private final RunSpec spec;
+  private final List<String> nodes;
+  private final Network network;
+  private final Loop loop;
+  private final Store store;
+  private final BooleanSupplier opened;
+  private final Consumer<WrongReads> sink;
+  private final List<Turn> turns = new ArrayList<>();
+  private long tickedAt;
+  private volatile ReadCounts counts = ReadCounts.ZERO;
+
+  /**
+   * Starts on its loop.
+   *
+   * @param nodes every node that has readers, this one included. Auditors are preferred
+   * @param store as its adapter gives it
+   * @param opened true from the time that every account has its opening balance to the run's end
+   */
+  public Readers(
+      RunSpec spec,
+      List<String> nodes,
+      Network network,
+      Loop loop,
+      Store store,
+      BooleanSupplier opened,
+      Consumer<WrongReads> sink) {
+    this.spec = spec;
+    this.nodes = nodes;
+    this.network = network;
+    this.loop = loop;
+    this.store = store;
+    this.opened = opened;
+    this.sink = sink;
+    tickedAt = loop.nanoTime();
+    network.serve(
+        BEATS,
+        (caller, body) -> {
+          Turn.Beat[] beats = body.json(Turn.Beat[].class);
+          return CompletableFuture.supplyAsync(() -> new Out().json(heard(caller, beats)), loop);
+        });
+    loop.every(TICK, this::tick);
+    loop.every(BEAT, this::beat);
+  }
+
+  /** What all nodes have read in this run. Thread-safe. */
+  public ReadCounts counts() {
+    return counts;
+  }
+
+  private void tick() {
+    long now = loop.nanoTime();
+    if (now - tickedAt > 2 * BEAT.toNanos()) {
+      turns.forEach(Turn::wokeUp);
+    }
+    tickedAt = now;
+    if (opened.getAsBoolean()) {
+      turns().forEach(Turn::tick);
+    }
+  }
+
+  private List<Turn> turns() {
+    if (turns.isEmpty()) {
+      for (Area area : Area.of(store)) {
+        if (Turn.canRead(store.kind(area.copy()))) {
+          turns.add(new Turn(spec, area, order(turns.size()), network.self(), loop, store, sink));
+        }
+      }
+    }
+    return turns;
+  }
+
+  /** The auditors, starting with another one for each area; then the others. */
+  private List<String> order(int area) {
+    List<String> order = new ArrayList<>(nodes.stream().filter(spec.auditors()::contains).toList());
+    Collections.rotate(order, -1 - area);
+    nodes.stream().filter(node -> !spec.auditors().contains(node)).forEach(order::add);
+    return order;
+  }
+
+  private void beat() {
+    if (!opened.getAsBoolean()) {
+      return;
+    }
+    counts = turns.stream().map(Turn::counts).reduce(ReadCounts.ZERO, ReadCounts::plus);
+    List<Turn.Beat> beats =
+        IntStream.range(0, turns.size())
+            .mapToObj(number -> turns.get(number).beat(number))
+            .flatMap(Optional::stream)
+            .toList();
+    if (!beats.isEmpty()) {
+      Out body = new Out().json(beats);
+      for (String node : nodes) {
+        if (!node.equals(network.self())) {
+          loop.when(
+              network.call(node, BEATS, body, BEAT),
+              (reply, lost) -> {
+                if (lost == null) {
+                  ReadCounts[] known = reply.json(ReadCounts[].class);
+                  for (int i = 0; i < known.length; i++) {
+                    turns.get(beats.get(i).area()).remind(known[i]);
+                  }
+                }
+              });
+        }
+      }
+    }
+  }
+
+  /**
+   * Gives back the counts of these areas, for a sender that has been restarted and lost its own.
+   */
+  private List<ReadCounts> heard(String node, Turn.Beat[] beats) {
+    return Arrays.stream(beats).map(beat -> turns().get(beat.area()).heard(node, beat)).toList();
+  }
+}

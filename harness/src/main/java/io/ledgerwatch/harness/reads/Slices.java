@@ -1,0 +1,44 @@
+package io.ledgerwatch.harness.reads;
+
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.audit.Streams;
+import io.ledgerwatch.harness.RunSpec;
+import java.util.Optional;
+
+/** Bounds the cost of reading: at a high rate, each step looks at one slice of a partition. */
+final class Slices {
+  /** Up to this many commits a second, every row that is written is read on every copy. */
+  private static final long FULL_RATE = 64_000;
+
+  /** A run that is not paced has no time to spare, however slow its store is. */
+  private static final int AT_TOP_SPEED = 32;
+
+  private final int count;
+  private final KeyRange accounts;
+  private final KeyRange slots;
+
+  Slices(RunSpec spec) {
+    long wanted = (spec.rate() - 1) / FULL_RATE + 1;
+    count = spec.rate() == 0 ? AT_TOP_SPEED : (int) Math.min(wanted * wanted, AT_TOP_SPEED);
+    accounts = spec.bank().keys();
+    long end = Streams.slotKeys(Streams.id(spec.workers(), 0)).from();
+    slots = new KeyRange(Keys.of(Keys.RECEIPTS, 0), end);
+  }
+
+  boolean areWhole() {
+    return count == 1;
+  }
+
+  /** The keys of a partition that a step looks at. */
+  KeyRange of(KeyRange partition, long step) {
+    Optional<KeyRange> used = partition.intersect(accounts).or(() -> partition.intersect(slots));
+    if (count == 1 || used.isEmpty()) {
+      return partition;
+    }
+    long size = used.get().to() - used.get().from();
+    long width = (size - 1) / count + 1;
+    long from = used.get().from() + step % ((size - 1) / width + 1) * width;
+    return new KeyRange(from, Math.min(from + width, used.get().to()));
+  }
+}

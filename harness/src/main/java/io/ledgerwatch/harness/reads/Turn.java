@@ -1,0 +1,122 @@
+package io.ledgerwatch.harness.reads;
+
+import io.ledgerwatch.api.CopyKind;
+import io.ledgerwatch.api.Store;
+import io.ledgerwatch.audit.ReadCounts;
+import io.ledgerwatch.audit.WrongReads;
+import io.ledgerwatch.audit.WrongReads.Row;
+import io.ledgerwatch.harness.RunSpec;
+import io.ledgerwatch.wire.Loop;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether this node reads an area: it does unless a node ahead of it in the area's order
+ * says that it is getting answers. Two readers at once only cost time.
+ */
+final class Turn {
+  /** The next in order takes over after this long, and each after it one beat later. */
+  private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+
+  /** A reader goes on from its predecessor's last beat, unless that is older than this. */
+  private static final long MAX_HANDOVER_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** What a node that reads an area tells the others. */
+  record Beat(int area, long position, List<Row> suspects, Coverage.Word coverage) {}
+
+  private final RunSpec spec;
+  private final Area area;
+  private final Answers copy;
+  private final Loop loop;
+  private final List<String> order;
+  private final int rank;
+  private final Coverage coverage;
+  private final Suspects suspects;
+  private @Nullable Reader reader;
+  private long waitingSince;
+  private long heardAt;
+  private @Nullable Beat heard;
+
+  Turn(
+      RunSpec spec,
+      Area area,
+      List<String> order,
+      String self,
+      Loop loop,
+      Store store,
+      Consumer<WrongReads> sink) {
+    this.spec = spec;
+    this.area = area;
+    this.loop = loop;
+    this.order = order;
+    copy = new Answers(store, area.copy());
+    rank = order.indexOf(self);
+    coverage = new Coverage(area.copy(), area.partitions().size(), loop);
+    suspects = new Suspects(area.copy(), loop, sink, coverage::notJudged);
+    waitingSince = loop.nanoTime();
+  }
+
+  /** Whether the copy has a state that can be judged at any moment. */
+  static boolean canRead(CopyKind kind) {
+    return kind.atomic() || hasOwnPast(kind);
+  }
+
+  private static boolean hasOwnPast(CopyKind kind) {
+    return kind.oldReads() && kind.history() == CopyKind.History.OWN;
+  }
+
+  void tick() {
+    long now = loop.nanoTime();
+    if (reader == null && now - waitingSince >= SILENCE_NANOS + rank * Readers.BEAT.toNanos()) {
+      reader = takeOver(now - heardAt < MAX_HANDOVER_NANOS ? heard : null);
+    }
+    if (reader != null) {
+      reader.tick();
+    }
+  }
+
+  private Reader takeOver(@Nullable Beat last) {
+    if (!hasOwnPast(copy.store().kind(area.copy()))) {
+      return new PlainReader(spec.bank(), area, copy, loop, suspects, coverage);
+    }
+    if (last == null) {
+      return new HistoryReader(spec, area, copy, loop, suspects, coverage, 0);
+    }
+    last.suspects().forEach(row -> suspects.suspect(row, new HistoryQuestion(copy, row)));
+    return new HistoryReader(spec, area, copy, loop, suspects, coverage, last.position());
+  }
+
+  /** After a pause of this node, the beats that it has missed are still on their way. */
+  void wokeUp() {
+    waitingSince = loop.nanoTime();
+  }
+
+  /** Takes a beat, and returns the counts that this node now has. */
+  ReadCounts heard(String node, Beat beat) {
+    coverage.heard(beat.coverage());
+    heardAt = loop.nanoTime();
+    heard = beat;
+    if (order.indexOf(node) < rank) {
+      reader = null;
+      waitingSince = heardAt;
+    }
+    return coverage.counts();
+  }
+
+  void remind(ReadCounts known) {
+    coverage.remind(known);
+  }
+
+  Optional<Beat> beat(int number) {
+    return coverage.takeHasRead() && reader != null
+        ? Optional.of(new Beat(number, reader.position(), suspects.open(), coverage.word()))
+        : Optional.empty();
+  }
+
+  ReadCounts counts() {
+    return reader == null ? coverage.counts() : coverage.countsNow();
+  }
+}

@@ -1,0 +1,203 @@
+package io.ledgerwatch.harness.reads;
+
+import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.api.LatestRows;
+import io.ledgerwatch.api.Promise;
+import io.ledgerwatch.api.Rows;
+import io.ledgerwatch.api.Store;
+import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.Decimal;
+import io.ledgerwatch.audit.WrongReads;
+import io.ledgerwatch.audit.WrongReads.How;
+import io.ledgerwatch.audit.WrongReads.Row;
+import io.ledgerwatch.harness.reads.Suspects.Answer;
+import io.ledgerwatch.harness.reads.Suspects.Contradicted;
+import io.ledgerwatch.harness.reads.Suspects.Open;
+import io.ledgerwatch.wire.Loop;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * Judges the reads on which a node's workers build their transfers. They may be stale, unless the
+ * store promises more, but every account in them must have a balance, and they must be what their
+ * copy held at the position that they name. It is used on the workers' loop.
+ */
+public final class WorkerReads {
+  static final int UNKNOWN_SOURCE = -1;
+
+  private static final long SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  private static final int SAMPLE_ROWS = 32;
+
+  private final Bank bank;
+  private final Loop loop;
+  private final Store store;
+  private final Consumer<WrongReads> sink;
+  private final FreshReads fresh;
+  private final Map<Integer, Suspects> suspects = new HashMap<>();
+
+  /** For each source, the lowest position at which it has shown a trace of a transfer. */
+  private final Map<Integer, Long> openedAt = new HashMap<>();
+
+  private long sampledAt;
+  private int samples;
+  private long notJudged;
+
+  public WorkerReads(Bank bank, Loop loop, Store store, Consumer<WrongReads> sink) {
+    this.bank = bank;
+    this.loop = loop;
+    this.store = store;
+    this.sink = sink;
+    fresh = new FreshReads(loop, store, this::suspects);
+    sampledAt = loop.nanoTime();
+  }
+
+  /** The test of a store's promise of fresh reads. */
+  public FreshReads fresh() {
+    return fresh;
+  }
+
+  /** How many answers looked wrong, where the store then gave no way to tell. */
+  public long notJudged() {
+    return notJudged;
+  }
+
+  /** Takes every read, and checks a part of one a few times a second. */
+  public void saw(long[] keys, LatestRows read) {
+    if (read.readAt().size() == 0 || loop.nanoTime() - sampledAt < SAMPLE_NANOS) {
+      return;
+    }
+    sampledAt = loop.nanoTime();
+    int row = Math.floorMod(samples++, read.size());
+    learnOpening(keys, read, row);
+    readAgain(keys, read, row, false);
+  }
+
+  /** Takes a read that gave an account no balance. */
+  public void noBalance(long[] keys, LatestRows read, int row) {
+    if (!hasReachedOpening(keys, read, row)) {
+      notJudged++;
+      return;
+    }
+    int source = source(read, row);
+    String got = Answers.text(read.values(), row);
+    Row wrong = new Row(How.LATER_READ, keys[row], position(read, row), got, null);
+    long writtenAt = read.writtenAt().get(row);
+    suspects(source).suspect(wrong, () -> findBalance(source, wrong, writtenAt));
+  }
+
+  static int source(LatestRows read, int row) {
+    return row < read.sources().size() ? (int) read.sources().get(row) : UNKNOWN_SOURCE;
+  }
+
+  static long position(LatestRows read, int row) {
+    return row < read.readAt().size() ? read.readAt().get(row) : 0;
+  }
+
+  /** A member that is being filled again may be read, and has no rows yet. */
+  private boolean hasReachedOpening(long[] keys, LatestRows read, int row) {
+    boolean traced = learnOpening(keys, read, row);
+    long position = position(read, row);
+    return store.promises().contains(Promise.FRESH_READS)
+        || (position == 0
+            ? traced
+            : position >= openedAt.getOrDefault(source(read, row), Long.MAX_VALUE));
+  }
+
+  /** Transfers begin after the opening. Says whether a row's source shows a trace of one. */
+  private boolean learnOpening(long[] keys, LatestRows read, int row) {
+    for (int i = 0; i < keys.length; i++) {
+      if (source(read, i) == source(read, row) && showsTransfer(keys[i], read, i)) {
+        if (position(read, i) > 0) {
+          openedAt.merge(source(read, i), position(read, i), Math::min);
+        }
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean showsTransfer(long key, LatestRows read, int row) {
+    return Keys.table(key) == Keys.ACCOUNTS
+        ? Answers.isBalance(read.values(), row)
+            && Decimal.read(read.values(), row) != bank.openingBalance(key)
+        : !read.values().isAbsent(row);
+  }
+
+  /** A row that a commit has spoiled stays so, as no transfer writes over it. */
+  private CompletableFuture<Answer> findBalance(int source, Row wrong, long writtenAt) {
+    Answers copy = new Answers(store, store.copies().get(Math.max(0, source)));
+    long notBefore = copy.readsThePast() ? Math.max(wrong.position(), writtenAt) : 0;
+    return copy.readNow(new long[] {wrong.key()})
+        .thenApply(
+            rows ->
+                rows.version() >= notBefore && Answers.isBalance(rows.values(), 0)
+                    ? Contradicted.by(wrong, rows.values(), 0)
+                    : Open.STILL_WRONG);
+  }
+
+  /**
+   * Reads some rows at the position that their source named. A failover that uses positions again
+   * makes one such pair of reads differ, and so does damage; so a second pair must differ too.
+   */
+  private void readAgain(long[] keys, LatestRows read, int row, boolean differedBefore) {
+    int source = source(read, row);
+    long position = position(read, row);
+    if (source == UNKNOWN_SOURCE || position == 0) {
+      return;
+    }
+    Answers copy = new Answers(store, store.copies().get(source));
+    if (!copy.readsThePast()) {
+      return;
+    }
+    int[] rows =
+        IntStream.range(row, keys.length)
+            .filter(i -> source(read, i) == source && position(read, i) == position)
+            .limit(SAMPLE_ROWS)
+            .toArray();
+    long[] sample = IntStream.of(rows).mapToLong(i -> keys[i]).toArray();
+    loop.when(
+        copy.read(position, sample),
+        (again, failure) -> {
+          int at = failure == null ? firstDifference(read, rows, again) : -1;
+          if (at >= 0 && differedBefore) {
+            String got = Answers.text(read.values(), rows[at]);
+            String right = Answers.text(again.values(), at);
+            suspects(source)
+                .contradicted(new Row(How.SECOND_READ, sample[at], position, got, right));
+          } else if (at >= 0) {
+            readBothAgain(sample);
+          } else if (differedBefore) {
+            notJudged++;
+          }
+        });
+  }
+
+  private void readBothAgain(long[] keys) {
+    loop.when(
+        store.readLatest(keys),
+        (read, failure) -> {
+          if (failure == null && read.size() == keys.length) {
+            readAgain(keys, read, 0, true);
+          } else {
+            notJudged++;
+          }
+        });
+  }
+
+  private static int firstDifference(LatestRows read, int[] rows, Rows again) {
+    return IntStream.range(0, rows.length)
+        .filter(i -> !read.values().same(rows[i], again.values(), i))
+        .findFirst()
+        .orElse(-1);
+  }
+
+  private Suspects suspects(int source) {
+    String copy = source == UNKNOWN_SOURCE ? null : store.copies().get(source);
+    return suspects.computeIfAbsent(
+        source, unused -> new Suspects(copy, loop, sink, () -> notJudged++));
+  }
+}

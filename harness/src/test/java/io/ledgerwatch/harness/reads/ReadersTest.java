@@ -1,0 +1,259 @@
+package io.ledgerwatch.harness.reads;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ledgerwatch.api.CopyKind;
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.Decimal;
+import io.ledgerwatch.audit.Intents;
+import io.ledgerwatch.audit.ReadCounts;
+import io.ledgerwatch.audit.Receipt;
+import io.ledgerwatch.audit.Streams;
+import io.ledgerwatch.audit.WrongReads;
+import io.ledgerwatch.audit.WrongReads.How;
+import io.ledgerwatch.harness.RunSpec;
+import io.ledgerwatch.harness.reads.MisreadStore.Misread;
+import io.ledgerwatch.harness.sim.SimNode;
+import io.ledgerwatch.harness.sim.Specs;
+import io.ledgerwatch.harness.sim.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Three auditors and a stand-in read a store that takes 500 transfers a second. */
+class ReadersTest {
+  private static final Bank BANK = new Bank(1, 100_000, 100_000_000, 0.9, 5);
+  private static final List<String> NODES =
+      List.of("auditor-1", "auditor-2", "auditor-3", "worker-1");
+
+  private final Intents intents = new Intents(BANK);
+  private final List<WrongReads> found = new ArrayList<>();
+  private final Map<String, Readers> readers = new HashMap<>();
+  private RunSpec spec = Specs.of(BANK, 1, 500, 1, 1, 3);
+  private World world;
+  private MisreadStore store;
+  private long sequence;
+
+  private void start(long seed, CopyKind kind, boolean timestamps) {
+    found.clear();
+    world = new World(seed);
+    store = new MisreadStore(world, BANK);
+    store.kind = kind;
+    store.timestamps = timestamps;
+    world.start("load").every(Duration.ofMillis(20), () -> transfer(10));
+    NODES.forEach(this::startNode);
+    run(900 + world.random().nextInt(200));
+  }
+
+  private void startNode(String name) {
+    SimNode node = world.start(name);
+    readers.put(
+        name, new Readers(spec, NODES, node, node, store.connect(node), () -> true, found::add));
+  }
+
+  private void run(long millis) {
+    world.run(Duration.ofMillis(millis));
+  }
+
+  private long transfer(int count) {
+    for (int i = 0; i < count; i++) {
+      Receipt intent = intents.draw(1, sequence++);
+      byte[] text = new byte[Receipt.MAX_LENGTH];
+      Map<Long, byte[]> rows = new TreeMap<>();
+      rows.put(intent.from(), moved(intent.from(), -intent.amount()));
+      rows.put(intent.to(), moved(intent.to(), intent.amount()));
+      rows.put(
+          Streams.slotKey(1, intent.sequence(), 4096), Arrays.copyOf(text, intent.write(text)));
+      store.commit(rows);
+    }
+    return store.newest();
+  }
+
+  private byte[] moved(long account, long amount) {
+    byte[] balance = store.at(account, Long.MAX_VALUE);
+    return balance == null
+        ? null
+        : Decimal.bytes(Math.abs(Decimal.read(balance, 0, balance.length) + amount));
+  }
+
+  /** Makes one partition of the replica read wrongly for a time, and lets the readers finish. */
+  private void strike(String fault, int partition, long millis) {
+    KeyRange range = store.partitions().get(partition);
+    long before = store.newest();
+    long after = transfer(fault.equals("hidden") && partition == 2 ? 1 : 10);
+    Misread wrong =
+        switch (fault) {
+          case "empty" -> (copy, key, asked) -> 0;
+          case "old" -> (copy, key, asked) -> Math.min(asked, before);
+          default ->
+              (copy, key, asked) ->
+                  asked > before && Arrays.equals(store.at(key, asked), store.at(key, after))
+                      ? before
+                      : asked;
+        };
+    store.misread =
+        (copy, key, asked) ->
+            copy.equals("replica-1") && range.contains(key)
+                ? wrong.position(copy, key, asked)
+                : asked;
+    run(millis);
+    store.misread = MisreadStore.NONE;
+    run(1200);
+  }
+
+  private WrongReads longest() {
+    assertThat(found).isNotEmpty().allMatch(WrongReads::holds);
+    assertThat(found).extracting(WrongReads::copy).containsOnly("replica-1");
+    return found.stream().max(Comparator.comparingLong(WrongReads::millis)).orElseThrow();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"empty,false", "empty,true", "old,false", "old,true", "hidden,false", "hidden,true"})
+  void aTenthOfASecondOnOnePartitionIsCaught(String fault, boolean timestamps) {
+    for (int seed = 0; seed < 12; seed++) {
+      start(seed, CopyKind.MEMBER, timestamps);
+      strike(fault, seed % 3, 100);
+      assertThat(longest().millis()).isLessThanOrEqualTo(110);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"empty", "old", "hidden"})
+  void theReportSaysForHowLong(String fault) {
+    start(1, CopyKind.MEMBER, false);
+    strike(fault, fault.equals("hidden") ? 2 : 1, 1000);
+    assertThat(longest().millis()).isBetween(850L, 1010L);
+    assertThat(longest().summary()).startsWith("Reads of replica-1 were wrong for at least");
+    assertThat(found).hasSizeLessThan(8);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"empty", "old", "hidden"})
+  void aSecondIsCaughtThoughAllAuditorsDieAroundItsStart(String fault) {
+    for (int seed = 0; seed < 15; seed++) {
+      start(seed, CopyKind.MEMBER, false);
+      for (String auditor : spec.auditors()) {
+        world.after(world.nanosBetween(0, 600), world.node(auditor)::kill);
+      }
+      run(200);
+      strike(fault, seed % 3, 1000);
+      assertThat(longest().reads()).isPositive();
+    }
+  }
+
+  @Test
+  void aRunAtTopSpeedReadsASampleAndStillCatchesAPartition() {
+    spec = Specs.of(BANK, 1, 0, 1, 1, 3);
+    start(1, CopyKind.MEMBER, false);
+    strike("empty", 1, 100);
+    assertThat(longest().reads()).isPositive();
+  }
+
+  @Test
+  void rowsThatAreCollectedWithNoErrorAreCaught() {
+    start(1, CopyKind.MEMBER, false);
+    long edge = store.newest();
+    store.misread =
+        (copy, key, asked) ->
+            copy.equals("replica-1")
+                    && asked < edge
+                    && !Arrays.equals(store.at(key, asked), store.at(key, edge))
+                ? 0
+                : asked;
+    store.collectedBelow = edge - 200;
+    run(1000);
+    assertThat(longest().rows()).allMatch(row -> row.got() == null && row.position() < edge);
+  }
+
+  @Test
+  void aChangeThatOneListLeavesOutIsCaught() {
+    start(1, CopyKind.MEMBER, false);
+    store.changesToLeaveOut = 1;
+    run(500);
+    assertThat(found).singleElement().matches(one -> one.rows().get(0).how() == How.SECOND_LIST);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"OWN,true", "NONE,true", "SHARED,false"})
+  void damageFailoversAndCollectionAreNoWrongReads(CopyKind.History history, boolean oldReads) {
+    for (int seed = 0; seed < 4; seed++) {
+      start(seed, new CopyKind(history, oldReads, true, false), false);
+      store.damage(0, null);
+      store.commit(Collections.singletonMap(BANK.accounts() / 2, null));
+      for (int strike = 0; strike < 8; strike++) {
+        store.damage(intents.accountOfRank(strike), Decimal.bytes(77_777));
+        run(world.random().nextInt(50));
+        store.takeBack(store.newest() - 5);
+        transfer(8);
+        store.collectedBelow = store.newest() - 100;
+        run(1500);
+      }
+      assertThat(found).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"NONE,true", "SHARED,false"})
+  void withNoHistoryOfItsOwnACopyMustStillGiveEveryAccount(
+      CopyKind.History history, boolean oldReads) {
+    start(1, new CopyKind(history, oldReads, true, false), false);
+    strike("empty", 1, 100);
+    assertThat(longest().rows()).allMatch(row -> row.how() == How.LATER_READ);
+  }
+
+  @Test
+  void withNoHistoryACopyMustGiveTheSameAnswerTwice() {
+    start(1, CopyKind.MEMBER.with(CopyKind.History.NONE), false);
+    store.misread =
+        (copy, key, asked) ->
+            copy.equals("primary") ? asked : Math.min(asked, store.newest() - 100);
+    run(2000);
+    assertThat(longest().rows()).allMatch(row -> row.how() == How.SECOND_READ);
+  }
+
+  @Test
+  void aMemberThatComesBackEmptyAndIsFilledAgainIsNotBlamed() {
+    start(1, new CopyKind(CopyKind.History.SHARED, false, true, false), false);
+    store.collectedBelow = Long.MAX_VALUE;
+    run(500);
+    store.collectedBelow = 0;
+    strike("empty", 0, 1000);
+    assertThat(found).isEmpty();
+    assertThat(readers.get("auditor-1").counts().notJudged()).isPositive();
+  }
+
+  @Test
+  void everyNodeKnowsTheCountsAndAPausedOneDoesNotAddItsPause() {
+    start(1, CopyKind.MEMBER, false);
+    for (String auditor : spec.auditors()) {
+      world.node(auditor).pause();
+      run(3000);
+      world.node(auditor).resume();
+      run(500);
+      startNode(auditor);
+      run(500);
+    }
+    for (Readers node : readers.values()) {
+      ReadCounts counts = node.counts();
+      assertThat(counts.checked()).isGreaterThan(2 * 2 * sequence);
+      assertThat(counts.notJudged()).isZero();
+      assertThat(counts.longestUnreadMillis()).isBetween(150L, 600L);
+    }
+    store.collectedBelow = Long.MAX_VALUE;
+    run(2000);
+    store.collectedBelow = 0;
+    run(1000);
+    assertThat(readers.get("worker-1").counts().longestUnreadMillis()).isBetween(1900L, 2300L);
+  }
+}

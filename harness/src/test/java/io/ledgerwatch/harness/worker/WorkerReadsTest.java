@@ -1,0 +1,127 @@
+package io.ledgerwatch.harness.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.api.Promise;
+import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.Intents;
+import io.ledgerwatch.audit.WrongReads;
+import io.ledgerwatch.audit.WrongReads.How;
+import io.ledgerwatch.harness.RunSpec;
+import io.ledgerwatch.harness.reads.MisreadStore;
+import io.ledgerwatch.harness.sim.SimNode;
+import io.ledgerwatch.harness.sim.SimReplyDisk;
+import io.ledgerwatch.harness.sim.Specs;
+import io.ledgerwatch.harness.sim.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What workers make of the reads on which they build. */
+class WorkerReadsTest {
+  private static final Bank BANK = new Bank(1, 20_000, 2_000_000, 0.9, 5);
+  private static final RunSpec SPEC = Specs.of(BANK, 4, 3000, 1, 1, 1);
+
+  private final World world = new World(1);
+  private final MisreadStore store = new MisreadStore(world, BANK);
+  private final List<WrongReads> found = new ArrayList<>();
+  private Workers workers;
+
+  private void start() {
+    SimNode node = world.start("worker-1");
+    workers =
+        new Workers(
+            SPEC,
+            "worker-1",
+            node,
+            store.connect(node),
+            new MemoryLog(node),
+            new SimReplyDisk(),
+            found::add);
+    node.every(
+        Duration.ofMillis(200), () -> workers.direct(new Load.Order(Load.Mode.RUN, SPEC.rate())));
+    run(1000);
+  }
+
+  private void run(long millis) {
+    world.run(Duration.ofMillis(millis));
+  }
+
+  private void misread(MisreadStore.Misread misread, long millis) {
+    store.misreadLatest = misread;
+    run(millis);
+    store.misreadLatest = MisreadStore.NONE;
+    run(1000);
+  }
+
+  private void beStale(long position, long millis) {
+    store.latestAt = position;
+    run(millis);
+    store.latestAt = Long.MAX_VALUE;
+    run(1000);
+  }
+
+  private void assertFound(How how, String copy) {
+    assertThat(found).isNotEmpty().allMatch(WrongReads::holds);
+    assertThat(found).extracting(WrongReads::copy).containsOnly(copy);
+    assertThat(found).flatMap(WrongReads::rows).extracting(WrongReads.Row::how).containsOnly(how);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aMissingAccountIsAFault(boolean namesSources) {
+    store.namesSources = namesSources;
+    start();
+    misread((copy, key, asked) -> key < 100 ? 0 : asked, 100);
+    assertFound(How.LATER_READ, namesSources ? "primary" : null);
+  }
+
+  @Test
+  void aReadFromBeforeTheOpeningMayLackAccounts() {
+    start();
+    store.misread = (copy, key, asked) -> asked == 1 && key % 2 == 0 ? 0 : asked;
+    store.misreadLatest = store.misread;
+    beStale(1, 500);
+    store.namesSources = false;
+    beStale(1, 500);
+    assertThat(found).isEmpty();
+    assertThat(workers.status().readsNotJudged()).isPositive();
+  }
+
+  @Test
+  void anAccountThatACommitDeletedIsLeftToTheAudit() {
+    start();
+    store.commit(Collections.singletonMap(new Intents(BANK).accountOfRank(0), null));
+    run(2000);
+    assertThat(found).isEmpty();
+  }
+
+  @Test
+  void aReadMustBeWhatItsCopyHeldAtThePositionThatItNames() {
+    start();
+    misread((copy, key, asked) -> Keys.table(key) == Keys.ACCOUNTS ? asked - 500 : asked, 1000);
+    assertFound(How.SECOND_READ, "primary");
+  }
+
+  @Test
+  void aStaleReadIsLegalWithoutThePromise() {
+    start();
+    beStale(store.newest(), 3000);
+    assertThat(found).isEmpty();
+  }
+
+  @Test
+  void aStaleReadBreaksThePromiseOfFreshOnes() {
+    store.promises.add(Promise.FRESH_READS);
+    start();
+    run(2000);
+    assertThat(found).isEmpty();
+    beStale(store.newest(), 100);
+    assertFound(How.ACKNOWLEDGEMENT, "primary");
+  }
+}
