@@ -4,12 +4,17 @@ import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.log.IntentLog;
 import io.ledgerwatch.harness.log.StreamWriter;
 import io.ledgerwatch.wire.Loop;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The workers of one node and their streams: opens, replaces and closes them. */
 final class WorkerStreams {
+  /** Each opening is five calls. Thousands at once wait for each other until all time out. */
+  private static final int MAX_OPENING = 128;
+
   private final RunSpec spec;
   private final Loop loop;
   private final IntentLog log;
@@ -19,6 +24,8 @@ final class WorkerStreams {
   /** Streams that take no more intents, and close once their outcomes are definite. */
   private final List<WorkerStream> retired = new ArrayList<>();
 
+  private final Deque<Worker> toOpen = new ArrayDeque<>();
+  private int opening;
   private int turn;
 
   WorkerStreams(RunSpec spec, String node, Loop loop, IntentLog log, HandIns handIns) {
@@ -67,12 +74,14 @@ final class WorkerStreams {
       boolean serves = stream != null && !stream.isSealed() && !(stream.isStalled() && canMove);
       if (!serves && !worker.opening) {
         worker.opening = true;
-        loop.when(log.open(worker.number), (writer, failure) -> opened(worker, writer, failure));
+        toOpen.add(worker);
       }
     }
+    openMore();
   }
 
   void retireAll() {
+    toOpen.clear();
     workers.forEach(this::retire);
   }
 
@@ -99,6 +108,14 @@ final class WorkerStreams {
     return false;
   }
 
+  private void openMore() {
+    while (opening < MAX_OPENING && !toOpen.isEmpty()) {
+      Worker worker = toOpen.remove();
+      opening++;
+      loop.when(log.open(worker.number), (writer, failure) -> opened(worker, writer, failure));
+    }
+  }
+
   private void opened(Worker worker, StreamWriter writer, @Nullable Throwable failure) {
     if (failure != null) {
       throw new IllegalStateException("worker " + worker.number + " got no stream", failure);
@@ -106,6 +123,8 @@ final class WorkerStreams {
     retire(worker);
     worker.opening = false;
     worker.stream = new WorkerStream(writer, spec.slots());
+    opening--;
+    openMore();
   }
 
   private void retire(Worker worker) {
