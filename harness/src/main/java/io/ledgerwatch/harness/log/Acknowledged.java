@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param highest the highest position in any reply
  * @param lastSequence the highest sequence number among them
+ * @param latestSequence that of the one that committed last, as far as replies tell
  * @param earliest the one with the lowest position, or the first logged if replies carry none
  */
 record Acknowledged(
@@ -19,8 +20,9 @@ record Acknowledged(
     BigInteger amount,
     long highest,
     long lastSequence,
+    long latestSequence,
     @Nullable Transfer earliest) {
-  static final Acknowledged NONE = new Acknowledged(0, BigInteger.ZERO, 0, 0, null);
+  static final Acknowledged NONE = new Acknowledged(0, BigInteger.ZERO, 0, 0, 0, null);
 
   static Acknowledged read(In in) {
     long transfers = in.unsigned();
@@ -31,13 +33,14 @@ record Acknowledged(
             new BigInteger(in.bytes()),
             in.unsigned(),
             in.unsigned(),
+            in.unsigned(),
             Codec.transfer(in));
   }
 
   void write(Out out) {
     out.unsigned(transfers);
     if (earliest != null) {
-      out.bytes(amount.toByteArray()).unsigned(highest).unsigned(lastSequence);
+      out.bytes(amount.toByteArray()).unsigned(highest).unsigned(lastSequence).unsigned(latestSequence);
       Codec.writeTransfer(earliest, out);
     }
   }
@@ -49,6 +52,7 @@ record Acknowledged(
     private long amount;
     private long highest;
     private long lastSequence;
+    private long latestSequence;
     private @Nullable Transfer earliest;
 
     Builder(Acknowledged start) {
@@ -56,6 +60,7 @@ record Acknowledged(
       carried = start.amount;
       highest = start.highest;
       lastSequence = start.lastSequence;
+      latestSequence = start.latestSequence;
       earliest = start.earliest;
     }
 
@@ -66,6 +71,9 @@ record Acknowledged(
       }
       transfers++;
       amount += commit.amount();
+      if (commit.version() >= highest || commit.version() == 0) {
+        latestSequence = commit.sequence();
+      }
       highest = Math.max(highest, commit.version());
       lastSequence = Math.max(lastSequence, commit.sequence());
       if (earliest == null || (commit.version() > 0 && commit.version() < earliest.version())) {
@@ -75,7 +83,7 @@ record Acknowledged(
 
     Acknowledged build() {
       BigInteger sum = carried.add(BigInteger.valueOf(amount));
-      return new Acknowledged(transfers, sum, highest, lastSequence, earliest);
+      return new Acknowledged(transfers, sum, highest, lastSequence, latestSequence, earliest);
     }
   }
 }

@@ -128,6 +128,7 @@ public final class LogNode {
     List<Entry> pieces = request.parts().stream().<Entry>map(Append.Part::piece).toList();
     return journal
         .record(pieces)
+        .whenComplete((applied, refusal) -> noticeTrouble())
         .thenApply(
             applied -> {
               List<Append.Ack> acks = new ArrayList<>(pieces.size());

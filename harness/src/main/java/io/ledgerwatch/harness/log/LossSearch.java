@@ -172,7 +172,7 @@ final class LossSearch extends Search {
       } else {
         exact &= readTransfers + passedTransfers > transfers;
       }
-    } else if (from.offset() > 0 || lacks(after.lastSequence())) {
+    } else if (from.offset() > 0 || lacks(after.lastSequence()) || lacks(after.latestSequence())) {
       // Records from before the log's reach were verified, and count as kept if their last is.
       exact = false;
       long mayBeKept = Math.max(0, mostReached - from.firstOpen());

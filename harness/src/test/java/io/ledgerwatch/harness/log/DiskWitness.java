@@ -1,15 +1,21 @@
 package io.ledgerwatch.harness.log;
 
+import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.wire.In;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Reads every write to one disk, and remembers all that has ever been durable there. */
 public final class DiskWitness {
   private final Map<Long, Decoder> streams = new HashMap<>();
   private final Consumer<Transfer> outcomes;
+  private final Set<List<Long>> settlements = new HashSet<>();
+  private final Set<List<Long>> acknowledgements = new HashSet<>();
   private boolean begun;
   private boolean begunLate;
 
@@ -52,17 +58,38 @@ public final class DiskWitness {
         && streams.get(stream).open().stream().noneMatch(open -> open.sequence() == sequence);
   }
 
+  public boolean hasHeldSettlement(long stream, long sequence) {
+    return settlements.contains(List.of(stream, sequence));
+  }
+
+  public boolean hasHeldAcknowledgement(long stream, long sequence) {
+    return acknowledgements.contains(List.of(stream, sequence));
+  }
+
+  private void logged(Transfer transfer) {
+    outcomes.accept(transfer);
+    if (transfer.outcome() == Outcome.COMMITTED && !transfer.settled()) {
+      acknowledgements.add(idOf(transfer));
+    }
+  }
+
+  private static List<Long> idOf(Transfer transfer) {
+    return List.of(transfer.stream(), transfer.sequence());
+  }
+
   private void take(Entry entry, boolean refused) {
     begunLate |= !begun && !(entry instanceof Entry.Blank);
     if (entry instanceof Entry.Blank mark) {
       begun |= !mark.blank() && !refused;
-    } else if (entry instanceof Entry.Closure closure) {
-      closure.settlements().forEach(outcomes);
+    } else if (entry instanceof Closure closure) {
+      closure.settlements().values().forEach(outcomes);
+      closure.replies().values().forEach(outcomes);
+      closure.settlements().values().forEach(settled -> settlements.add(idOf(settled)));
     } else if (entry instanceof Entry.Piece piece) {
       Decoder decoder =
-          streams.computeIfAbsent(piece.stream(), id -> new Decoder(id, Cursor.START, outcomes));
+          streams.computeIfAbsent(piece.stream(), id -> new Decoder(id, Cursor.START, this::logged));
       if (piece.base() != null && piece.offset() > decoder.offset()) {
-        decoder = new Decoder(piece.stream(), piece.base(), outcomes);
+        decoder = new Decoder(piece.stream(), piece.base(), this::logged);
         streams.put(piece.stream(), decoder);
       }
       piece.after(decoder.offset()).ifPresent(decoder::read);

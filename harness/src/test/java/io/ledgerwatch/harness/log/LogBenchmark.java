@@ -13,7 +13,9 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -22,15 +24,15 @@ import org.HdrHistogram.Recorder;
 
 /**
  * Drives one log group alone: three processes with real sockets and disks, 400 streams on 6 worker
- * nodes, and a keeper that tallies every window and trims 5 s behind. Every tally is checked.
+ * nodes, and a keeper that reads all outcomes five times a second and trims 5 s behind. At the end it
+ * times the count of a loss of nine tenths of the run. Every answer is checked.
  *
- * <p>Arguments: a folder, a base port, intents a second, and a command to start each log node under
+ * <p>Arguments: a folder, a base port, intents a second, seconds, and a command to start each log node under
  * (such as {@code taskset -c 1}), if any.
  */
 public final class LogBenchmark {
   private static final RunSpec SPEC = Specs.of(new Bank(1, 2_000_000, 0, 0, 5), 400, 0, 6, 1, 1);
   private static final int WARM_WINDOWS = 50;
-  private static final int WINDOWS = 150;
   private static final int TRIM_LAG_WINDOWS = 25;
   private static final Duration TURN = Duration.ofMillis(2);
   private static final int MAX_BATCH = 256;
@@ -38,7 +40,7 @@ public final class LogBenchmark {
   private final AtomicLong version = new AtomicLong();
   private final AtomicLong intents = new AtomicLong();
   private final Recorder waitsMicros = new Recorder(2);
-  private volatile long verified;
+  private final Map<Long, Long> read = new HashMap<>();
 
   public static void main(String[] args) throws Exception {
     int port = Integer.parseInt(args[1]);
@@ -50,35 +52,36 @@ public final class LogBenchmark {
     }
     List<Process> nodes = new ArrayList<>();
     for (String name : SPEC.logGroups().get(0)) {
-      List<String> command = new ArrayList<>(List.of(args).subList(3, args.length));
+      List<String> command = new ArrayList<>(List.of(args).subList(4, args.length));
       command.addAll(List.of("java", "-Xmx1500m", "-cp", System.getProperty("java.class.path")));
       command.addAll(List.of(LogBenchmark.class.getName(), args[0], args[1], name));
       nodes.add(new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT).start());
     }
-    new LogBenchmark().measure(port, Double.parseDouble(args[2]), nodes);
+    new LogBenchmark().measure(port, Double.parseDouble(args[2]), 5 * Integer.parseInt(args[3]), nodes);
   }
 
-  private void measure(int port, double rate, List<Process> nodes) throws InterruptedException {
+  private void measure(int port, double rate, int windows, List<Process> nodes) throws InterruptedException {
     LogKeeper keeper =
         new LogKeeper(
-            SPEC, network("auditor-1", port), new ThreadLoop("keeper"), (open, floor) -> null);
+            SPEC, network("auditor-1", port), new ThreadLoop("keeper"), open -> null);
     while (!keeper.begin().join()) {
       Thread.sleep(200);
     }
     SPEC.workerNodes().forEach(name -> startWorkers(name, port, rate / SPEC.workers()));
-    List<Long> ends = new ArrayList<>(List.of(0L));
+    List<Map<Long, Long>> ends = new ArrayList<>();
+    long readNanos = 0;
     long[] start = new long[3];
-    for (int window = 0; window < WINDOWS; window++) {
+    for (int window = 0; window < windows; window++) {
       if (window == WARM_WINDOWS) {
         start = new long[] {System.nanoTime(), intents.get(), cpuNanos(nodes)};
         waitsMicros.reset();
       }
-      long through = version.get();
       Thread.sleep(200);
-      check(keeper, ends.get(window), through);
-      ends.add(through);
-      verified = ends.get(Math.max(0, window - TRIM_LAG_WINDOWS));
-      keeper.trim(verified);
+      long askedAt = System.nanoTime();
+      read(keeper);
+      readNanos += window >= WARM_WINDOWS ? System.nanoTime() - askedAt : 0;
+      ends.add(Map.copyOf(read));
+      keeper.trim(ends.get(Math.max(0, window - TRIM_LAG_WINDOWS)));
       keeper.census().join();
     }
     double done = intents.get() - start[1];
@@ -93,21 +96,39 @@ public final class LogBenchmark {
         waits.getValueAtPercentile(50),
         waits.getValueAtPercentile(99),
         waits.getMaxValue());
+    System.out.printf("outcomes take %.1f ms%n", readNanos / 1e6 / (windows - WARM_WINDOWS));
+    timeLoss(keeper, ends.get(windows / 10));
   }
 
-  /** Each version is one commit, so a window must hold exactly as many as it is wide. */
-  private static void check(LogKeeper keeper, long after, long through)
-      throws InterruptedException {
-    Ledger.Tallies tallies = keeper.tally(after, through).join();
-    while (!tallies.whole()
-        || !tallies.streams().values().stream().allMatch(Ledger.StreamTally::complete)) {
-      Thread.sleep(100);
-      tallies = keeper.tally(after, through).join();
+  /** Every second transfer commits. */
+  private void read(LogKeeper keeper) {
+    for (Ledger.Outcomes part : keeper.outcomes(read).join().streams()) {
+      for (long sequence = part.first(); sequence < part.firm(); sequence++) {
+        byte right = sequence % 2 == 1 ? Ledger.Outcomes.ACKNOWLEDGED : Ledger.Outcomes.ABORTED;
+        if (part.states()[(int) (sequence - part.first())] != right) {
+          throw new IllegalStateException("transfer " + sequence + " has the wrong outcome");
+        }
+      }
+      read.merge(part.stream(), part.firm(), Math::max);
     }
-    long count = tallies.streams().values().stream().mapToLong(s -> s.committed().count()).sum();
-    if (count != through - after) {
-      throw new IllegalStateException(count + " commits in " + after + ".." + through);
+  }
+
+  private void timeLoss(LogKeeper keeper, Map<Long, Long> kept) {
+    Map<Long, long[]> reached = new HashMap<>();
+    long right = 0;
+    for (Map.Entry<Long, Long> stream : kept.entrySet()) {
+      long[] slots = new long[SPEC.slots()];
+      for (long at = Math.max(0, stream.getValue() - slots.length); at < stream.getValue(); at++) {
+        slots[(int) (at % slots.length)] = at + 1;
+      }
+      reached.put(stream.getKey(), slots);
+      right += read.get(stream.getKey()) / 2 - stream.getValue() / 2;
     }
+    long askedAt = System.nanoTime();
+    Ledger.Loss loss = keeper.lost(reached, read).join();
+    System.out.printf(
+        "%d of %d lost transfers counted in %d ms; exact: %s%n",
+        loss.transfers(), right, (System.nanoTime() - askedAt) / 1_000_000, loss.exact());
   }
 
   private void startWorkers(String name, int port, double rate) {
@@ -120,12 +141,7 @@ public final class LogBenchmark {
       loop.submit(() -> log.open(number).thenAccept(w -> sources.add(new Source(w, rate))));
     }
     loop.every(TURN, () -> sources.forEach(Source::draw));
-    loop.every(
-        Duration.ofMillis(100),
-        () -> {
-          log.trim(verified);
-          sources.forEach(source -> source.writer.watermark(version.get()));
-        });
+    loop.every(Duration.ofMillis(250), () -> sources.forEach(source -> source.writer.keepAlive()));
   }
 
   private static long cpuNanos(List<Process> nodes) {

@@ -38,7 +38,7 @@ class LogHistoryTest {
   void saysWhenOlderTransfersWereTrimmed() throws IOException {
     for (int round = 0; round < 20; round++) {
       rig.commit(writer, 30);
-      rig.keeper.trim(rig.store.size());
+      rig.verify();
       rig.tend(0.5);
     }
     assertThat(LogHistory.read(folders(rig), read::add)).isTrue();
@@ -88,7 +88,7 @@ class LogHistoryTest {
   private static void commitAndVerify(Rig rig, StreamWriter writer) {
     for (int round = 0; round < 30; round++) {
       rig.commit(writer, 2);
-      rig.keeper.trim(rig.store.size());
+      rig.verify();
       rig.tend(0.5);
     }
   }

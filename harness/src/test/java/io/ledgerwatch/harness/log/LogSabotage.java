@@ -6,6 +6,7 @@ import io.ledgerwatch.wire.Network.Handler;
 import io.ledgerwatch.wire.Out;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** Takes a safeguard out of a running log node, by standing between it and the network. */
@@ -27,7 +28,7 @@ public final class LogSabotage {
   public static void skipCatchUp(SimNode node) {
     node.serve(LogCalls.FETCH, (caller, body) -> CompletableFuture.completedFuture(new Out()));
     node.handler(LogCalls.LIST)
-        .handle(node.self(), new Out().unsigned(0).toIn())
+        .handle(node.self(), new Listing.Request(Map.of(), Map.of()).write().toIn())
         .thenApply(listing -> new Out().fixed(Listing.read(listing.toIn()).incarnation()))
         .thenCompose(begin -> node.handler(LogCalls.BEGIN).handle(node.self(), begin.toIn()));
   }
@@ -37,7 +38,7 @@ public final class LogSabotage {
     List<Append.Ack> acks = new ArrayList<>(reply.acks());
     for (int i = 0; i < acks.size(); i++) {
       if (acks.get(i).sealed()) {
-        acks.set(i, new Append.Ack(request.parts().get(i).piece().end(), true, false));
+        acks.set(i, new Append.Ack(request.parts().get(i).piece().end(), true, false, 0));
       }
     }
     return new Append.Reply(reply.incarnation(), acks).write();

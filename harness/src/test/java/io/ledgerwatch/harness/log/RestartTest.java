@@ -3,7 +3,6 @@ package io.ledgerwatch.harness.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Counts;
-import io.ledgerwatch.audit.Ledger;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -20,7 +19,7 @@ class RestartTest {
     rig.kill(Rig.WORKER);
     rig.spec.logGroups().get(0).forEach(rig::start);
     rig.tend(4);
-    rig.assertProven(0);
+    rig.assertProven();
     assertThat(rig.census().counts()).isEqualTo(new Counts(101, 0, 0, 1));
   }
 
@@ -43,7 +42,7 @@ class RestartTest {
   void theWriterCatchesUpAWipedNodeFromWhereItHasTrimmed() {
     for (int round = 0; round < 10; round++) {
       rig.commit(writer, 10);
-      rig.log.trim(rig.store.size());
+      rig.verify();
       rig.run(0.5);
     }
     rig.cut("log-1", "log-2", "log-3");
@@ -52,9 +51,8 @@ class RestartTest {
     rig.run(1);
     rig.kill("log-2", "log-3", Rig.WORKER);
     assertThat(rig.census().counts()).isEqualTo(new Counts(110, 0, 0, 0));
-    assertThat(rig.tally(100).streams().get(writer.stream()))
-        .isEqualTo(new Ledger.StreamTally(rig.truth(writer.stream(), 100), true));
-    assertThat(rig.tally(0).streams().get(writer.stream()).complete()).isFalse();
+    assertThat(rig.outcomes(writer).first()).isBetween(50L, 100L);
+    rig.assertEqualsStore(rig.outcomes(writer));
   }
 
   @Test
@@ -70,12 +68,12 @@ class RestartTest {
     rig.restore("log-1", old);
     rig.heal("log-3", "log-1", Rig.AUDITOR);
     rig.tend(5);
-    assertThat(rig.tally(0).whole()).isFalse();
-    assertThat(rig.tally(0).streams().get(writer.stream()).complete()).isFalse();
+    assertThat(rig.page().whole()).isFalse();
+    assertThat(rig.outcomes(writer).closed()).isFalse();
 
     rig.rejoin("log-2");
     rig.tend(4);
-    rig.assertProven(0);
+    rig.assertProven();
   }
 
   @Test
@@ -110,8 +108,8 @@ class RestartTest {
     rig.tend(6);
     assertThat(rig.census().losses()).hasSize(2);
     assertThat(rig.census().whole()).isFalse();
-    assertThat(rig.tally(0).whole()).isFalse();
-    assertThat(rig.tally(0).streams().get(writer.stream()).complete()).isFalse();
+    assertThat(rig.page().whole()).isFalse();
+    assertThat(rig.outcomes(writer).closed()).isFalse();
   }
 
   @Test
@@ -120,7 +118,7 @@ class RestartTest {
     rig.spec.logGroups().get(0).forEach(rig::wipe);
     rig.log = rig.startWorker(Rig.WORKER);
     rig.tend(3);
-    assertThat(rig.tally(0).whole()).isFalse();
+    assertThat(rig.page().whole()).isFalse();
     assertThat(rig.finishes(rig.log.open(0))).as("the id could be an old one").isFalse();
   }
 
@@ -134,10 +132,9 @@ class RestartTest {
     rig.restore("log-1", rotten);
     rig.tend(4);
     rig.kill("log-2");
-    rig.assertProven(0);
+    rig.assertProven();
     rig.kill("log-3");
     rig.start("log-1");
-    assertThat(rig.tally(0).streams().get(writer.stream()).committed())
-        .isEqualTo(rig.truth(writer.stream(), 0));
+    rig.assertEqualsStore(rig.outcomes(writer));
   }
 }

@@ -3,10 +3,10 @@ package io.ledgerwatch.harness.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.Counts;
 import io.ledgerwatch.audit.Hash;
 import io.ledgerwatch.audit.Ledger;
 import io.ledgerwatch.audit.Outcome;
-import io.ledgerwatch.audit.Tally;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.sim.SimDisk;
@@ -34,7 +34,7 @@ final class Rig {
   /** What the store really committed. The version of each is its place in the list, from 1. */
   final List<Transfer> store = new ArrayList<>();
 
-  final LogKeeper keeper;
+  LogKeeper keeper;
   QuorumLog log;
   boolean slotsCanTell = true;
   private final Map<Long, Long> sequences = new HashMap<>();
@@ -50,11 +50,15 @@ final class Rig {
   Rig(RunSpec spec) {
     this.spec = spec;
     spec.logGroups().forEach(group -> group.forEach(this::start));
-    SimNode auditor = world.start(AUDITOR);
-    keeper = new LogKeeper(spec, auditor, auditor, this::settle);
+    replaceKeeper();
     log = startWorker(WORKER);
     assertThat(await(keeper.begin())).isTrue();
     run(1);
+  }
+
+  void replaceKeeper() {
+    SimNode auditor = world.start(AUDITOR);
+    keeper = new LogKeeper(spec, auditor, auditor, this::settle);
   }
 
   QuorumLog startWorker(String name) {
@@ -142,7 +146,6 @@ final class Rig {
       Transfer committed = commitUntold(writer);
       writer.outcome(committed.sequence(), Outcome.COMMITTED, committed.version());
     }
-    writer.watermark(store.size());
     await(writer.sync());
   }
 
@@ -158,41 +161,115 @@ final class Rig {
     return await(keeper.census());
   }
 
-  Ledger.Tallies tally(long after) {
-    return await(keeper.tally(after, store.size()));
+  /** The census of a whole log with nothing open, awaited or wrong. */
+  static LedgerKeeper.Census closedWith(Counts counts) {
+    return new LedgerKeeper.Census(
+        true, counts, 0, counts.wereUnknown(), List.of(), List.of(), List.of(), List.of());
   }
 
-  Tally truth(long stream, long after) {
-    Tally.Builder tally = new Tally.Builder();
-    store.stream()
-        .filter(one -> one.stream() == stream && one.version() > after)
-        .forEach(
-            one ->
-                tally.add(one.amount(), one.receipt().hash(Hash.key(BANK.seed()), one.version())));
-    return tally.build();
+  Ledger.Page page() {
+    return await(keeper.outcomes(Map.of()));
   }
 
-  /** The ledger is whole and complete above a version, and equals the store. */
-  void assertProven(long after) {
-    Ledger.Tallies tallies = tally(after);
-    assertThat(tallies.whole()).isTrue();
-    assertThat(tallies.streams().keySet())
-        .containsAll(store.stream().skip(after).map(Transfer::stream).toList());
-    tallies
-        .streams()
-        .forEach(
-            (stream, part) ->
-                assertThat(part).isEqualTo(new Ledger.StreamTally(truth(stream, after), true)));
+  Ledger.Outcomes outcomes(StreamWriter writer) {
+    return page().streams().stream()
+        .filter(part -> part.stream() == writer.stream())
+        .findAny()
+        .orElseThrow();
   }
 
-  private CompletableFuture<List<Transfer>> settle(List<Transfer> open, long floor) {
+  /** Tells the log that all that is firm is verified. */
+  void verify() {
+    Map<Long, Long> verified = new HashMap<>();
+    page().streams().forEach(part -> verified.put(part.stream(), part.firm()));
+    keeper.trim(verified);
+    census();
+  }
+
+  void verifyFor(int seconds) {
+    for (int round = 0; round < 2 * seconds; round++) {
+      verify();
+      tend(0.5);
+    }
+  }
+
+  /** Commits 30 transfers in each of some rounds of half a second. */
+  void commitAndVerify(StreamWriter writer, int rounds) {
+    for (int round = 0; round < rounds; round++) {
+      commit(writer, 30);
+      verify();
+      tend(0.5);
+    }
+  }
+
+  /** The columns have exactly the store's commits of their stream, from their start on. */
+  void assertEqualsStore(Ledger.Outcomes part) {
+    List<String> logged = new ArrayList<>();
+    for (int i = 0; i < part.states().length; i++) {
+      byte state = part.states()[i];
+      if (state == Ledger.Outcomes.ACKNOWLEDGED || state == Ledger.Outcomes.SETTLED) {
+        logged.add((part.first() + i) + " " + part.positions()[i] + " " + part.digests()[i]);
+      }
+    }
+    long key = Hash.key(BANK.seed());
+    assertThat(logged)
+        .isEqualTo(
+            store.stream()
+                .filter(one -> one.stream() == part.stream() && one.sequence() >= part.first())
+                .map(one -> one.sequence() + " " + one.version() + " " + one.receipt().digest(key))
+                .toList());
+  }
+
+  /** The ledger is whole and firm to its end, and has every commit of the store. */
+  void assertProven() {
+    Ledger.Page page = page();
+    assertThat(page.whole()).isTrue();
+    assertThat(page.streams())
+        .extracting(Ledger.Outcomes::stream)
+        .containsAll(store.stream().map(Transfer::stream).toList());
+    for (Ledger.Outcomes part : page.streams()) {
+      assertThat(part.first()).isZero();
+      assertThat(part.firm()).isEqualTo(part.states().length);
+      assertEqualsStore(part);
+    }
+  }
+
+  /** What the slots had reached after the store's first commits. */
+  Map<Long, long[]> slotsAt(int commits) {
+    Map<Long, long[]> reached = new HashMap<>();
+    for (Transfer one : store.subList(0, commits)) {
+      long[] slots = reached.computeIfAbsent(one.stream(), stream -> new long[spec.slots()]);
+      slots[(int) (one.sequence() % slots.length)] = one.sequence() + 1;
+    }
+    return reached;
+  }
+
+  /** What the ledger finds lost if the store keeps only its first commits. */
+  Ledger.Loss lostAfter(int commits) {
+    Map<Long, Long> due = new HashMap<>();
+    page().streams().forEach(part -> due.put(part.stream(), part.first() + part.states().length));
+    return await(keeper.lost(slotsAt(commits), due));
+  }
+
+  /** What it should find. */
+  Ledger.Loss lossOf(int commits) {
+    List<Transfer> gone = store.subList(commits, store.size());
+    return new Ledger.Loss(
+        gone.size(),
+        gone.stream().mapToLong(Transfer::amount).sum(),
+        gone.stream().limit(8).toList(),
+        gone.isEmpty() ? 0 : store.size(),
+        true);
+  }
+
+  private CompletableFuture<List<Transfer>> settle(List<Transfer> open) {
     return CompletableFuture.completedFuture(
-        open.stream().map(one -> slotsCanTell ? settle(one, floor) : one).toList());
+        open.stream().map(one -> slotsCanTell ? settle(one) : one).toList());
   }
 
-  private Transfer settle(Transfer open, long floor) {
+  private Transfer settle(Transfer open) {
     return store.stream()
-        .filter(one -> one.id().equals(open.id()) && one.version() > floor)
+        .filter(one -> one.id().equals(open.id()))
         .map(one -> as(open, Outcome.COMMITTED, one.version(), true))
         .findAny()
         .orElse(as(open, Outcome.ABORTED, 0, true));

@@ -3,11 +3,10 @@ package io.ledgerwatch.harness.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Counts;
+import io.ledgerwatch.audit.Dispute;
 import io.ledgerwatch.audit.Ledger;
 import io.ledgerwatch.audit.Outcome;
-import io.ledgerwatch.audit.Suspicion;
 import io.ledgerwatch.audit.Transfer;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -25,9 +24,11 @@ class SealingTest {
     rig.tend(1);
     assertThat(rig.census().openStreams()).as("too early to call it silent").isEqualTo(1);
     rig.tend(2);
-    rig.assertProven(0);
-    assertThat(rig.census())
-        .isEqualTo(new LedgerKeeper.Census(true, new Counts(5, 1, 0, 2), 0, List.of(), List.of()));
+    rig.assertProven();
+    assertThat(rig.census().counts()).isEqualTo(new Counts(5, 1, 0, 2));
+    assertThat(rig.census().openStreams()).isZero();
+    assertThat(rig.outcomes(writer).states())
+        .endsWith(Ledger.Outcomes.ACKNOWLEDGED, Ledger.Outcomes.SETTLED, Ledger.Outcomes.ABORTED);
   }
 
   @Test
@@ -55,10 +56,10 @@ class SealingTest {
     rig.cut(Rig.WORKER, "log-1", "log-2");
     rig.cut("log-3", "log-1", "log-2");
     writer.outcome(0, Outcome.COMMITTED, told.version());
-    writer.watermark(told.version());
     rig.run(0.1);
-    assertThat(rig.tally(0).streams().get(writer.stream()))
-        .isEqualTo(new Ledger.StreamTally(rig.truth(writer.stream(), 0), false));
+
+    rig.assertEqualsStore(rig.outcomes(writer));
+    assertThat(rig.outcomes(writer).firm()).isZero();
   }
 
   @Test
@@ -69,12 +70,11 @@ class SealingTest {
     rig.kill("log-1", Rig.WORKER);
     rig.rejoin("log-3");
     rig.tend(4);
-    rig.assertProven(0);
+    rig.assertProven();
 
     rig.kill("log-2");
-    assertThat(rig.tally(0).streams().get(writer.stream()))
-        .as("the close is on a second node")
-        .isEqualTo(new Ledger.StreamTally(rig.truth(writer.stream(), 0), true));
+    assertThat(rig.outcomes(writer).closed()).as("the close is on a second node").isTrue();
+    rig.assertEqualsStore(rig.outcomes(writer));
   }
 
   @Test
@@ -91,7 +91,7 @@ class SealingTest {
     rig.rejoin("log-3");
     rig.tend(4);
     assertThat(rig.census().disputes())
-        .containsExactly(new Suspicion.Dispute(told, Rig.as(told, Outcome.ABORTED, 0, true)));
+        .containsExactly(new Dispute(told, Rig.as(told, Outcome.ABORTED, 0, true)));
   }
 
   @Test
@@ -100,6 +100,6 @@ class SealingTest {
     rig.slotsCanTell = false;
     rig.tend(3);
     assertThat(rig.census().losses()).singleElement().asString().contains("w0-1");
-    assertThat(rig.tally(0).streams().get(writer.stream()).complete()).isFalse();
+    assertThat(rig.outcomes(writer).firm()).isZero();
   }
 }

@@ -6,9 +6,9 @@ import io.ledgerwatch.audit.Counts;
 import io.ledgerwatch.audit.Ledger;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.harness.sim.SimDisk;
 import java.time.Duration;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -18,7 +18,7 @@ class WritingTest {
   private final Rig rig = new Rig();
 
   @Test
-  void talliesExcerptsAndCountsFollowWhatWasAppended() {
+  void outcomesTransfersAndCountsFollowWhatWasAppended() {
     StreamWriter writer = rig.open();
     rig.commit(writer, 10);
     Transfer refused = rig.draw(writer);
@@ -27,23 +27,43 @@ class WritingTest {
     writer.outcome(doubted.sequence(), Outcome.UNKNOWN, 0);
     rig.await(writer.sync());
     assertThat(rig.census().counts()).isEqualTo(new Counts(10, 1, 1, 0));
-    assertThat(rig.tally(0).streams().get(writer.stream()).complete()).isFalse();
+    assertThat(rig.outcomes(writer).firm()).isEqualTo(11);
 
     writer.outcome(doubted.sequence(), Outcome.COMMITTED, doubted.version());
     rig.commit(writer, 0);
-    rig.assertProven(0);
-    rig.assertProven(4);
+    rig.assertProven();
     assertThat(rig.census().counts()).isEqualTo(new Counts(11, 1, 0, 1));
-    assertThat(rig.await(rig.keeper.excerpts(9, 11, Map.of(writer.stream(), new long[] {10}))))
+    assertThat(rig.await(rig.keeper.outcomes(Map.of(writer.stream(), 9L))).streams().get(0).states())
         .containsExactly(
-            new Ledger.Excerpt(
-                writer.stream(),
-                true,
-                0,
-                List.of(
-                    rig.store.get(9),
-                    Rig.as(refused, Outcome.ABORTED, 0, false),
-                    Rig.as(doubted, Outcome.COMMITTED, 11, true))));
+            Ledger.Outcomes.ACKNOWLEDGED, Ledger.Outcomes.ABORTED, Ledger.Outcomes.SETTLED);
+    assertThat(rig.await(rig.keeper.transfers(Map.of(writer.stream(), new long[] {11, 9, 10, 12}))))
+        .containsExactly(
+            rig.store.get(9),
+            Rig.as(refused, Outcome.ABORTED, 0, false),
+            Rig.as(doubted, Outcome.COMMITTED, 11, true));
+  }
+
+  @Test
+  void positionsMayBeMissingRepeatOrGoBack() {
+    StreamWriter writer = rig.open();
+    long[] positions = {5, 0, Long.MAX_VALUE, Long.MAX_VALUE, 3, 1L << 40, 0, 2};
+    for (long position : positions) {
+      writer.outcome(rig.draw(writer).sequence(), Outcome.COMMITTED, position);
+    }
+    rig.await(writer.sync());
+
+    assertThat(rig.outcomes(writer).positions()).isEqualTo(positions);
+  }
+
+  @Test
+  void aStreamThatIsKeptAliveIsNotSealed() {
+    StreamWriter writer = rig.open();
+    for (int round = 0; round < 20; round++) {
+      writer.keepAlive();
+      rig.tend(0.5);
+    }
+
+    assertThat(writer.state()).isEqualTo(StreamWriter.State.OPEN);
   }
 
   @Test
@@ -52,15 +72,14 @@ class WritingTest {
     rig.world.node("log-1").pause();
     long before = rig.world.nowNanos();
     rig.commit(writer, 20);
-    rig.assertProven(0);
+    rig.assertProven();
     assertThat(Duration.ofNanos(rig.world.nowNanos() - before)).isLessThan(Duration.ofMillis(300));
 
     rig.run(5);
     rig.world.node("log-1").resume();
     rig.run(1);
     rig.kill("log-2", "log-3", Rig.WORKER);
-    assertThat(rig.tally(0).streams().get(writer.stream()).committed())
-        .isEqualTo(rig.truth(writer.stream(), 0));
+    rig.assertEqualsStore(rig.outcomes(writer));
   }
 
   @Test
@@ -89,7 +108,7 @@ class WritingTest {
     assertThat(rig.finishes(opening)).isFalse();
     rig.disks.values().forEach(disk -> disk.setFull(false));
     rig.commit(rig.await(opening), 1);
-    rig.assertProven(0);
+    rig.assertProven();
   }
 
   @Test
@@ -100,12 +119,9 @@ class WritingTest {
     rig.kill("log-1", "log-2", "log-3");
     writer.outcome(last.sequence(), Outcome.COMMITTED, last.version());
 
-    Ledger.Tallies tallies = rig.tally(0);
-    assertThat(tallies.whole()).isFalse();
-    assertThat(tallies.streams().get(writer.stream()).committed())
-        .isEqualTo(rig.truth(writer.stream(), 0));
-    assertThat(rig.await(rig.keeper.excerpts(5, 6, Map.of(writer.stream(), new long[0]))))
-        .flatMap(Ledger.Excerpt::transfers)
+    assertThat(rig.page().whole()).isFalse();
+    rig.assertEqualsStore(rig.outcomes(writer));
+    assertThat(rig.await(rig.keeper.transfers(Map.of(writer.stream(), new long[] {5}))))
         .containsExactly(last);
   }
 
@@ -119,7 +135,7 @@ class WritingTest {
     StreamWriter moved = wide.open();
     assertThat(lanes.group(moved.stream())).isEqualTo(1);
     wide.commit(moved, 2);
-    assertThat(wide.tally(0).streams().get(moved.stream()).complete()).isTrue();
+    assertThat(wide.outcomes(moved).firm()).isEqualTo(2);
   }
 
   @Test
@@ -136,25 +152,40 @@ class WritingTest {
   }
 
   @Test
-  void anExcerptSaysHowFarItWasTrimmedAndIsNotCompleteBelowThat() {
+  void verifiedTransfersLeaveMemoryAndAreReadFromDisk() {
+    rig.disks.values().forEach(disk -> disk.keep(1000));
     StreamWriter writer = rig.open();
-    Transfer refused = rig.draw(writer);
-    writer.outcome(refused.sequence(), Outcome.ABORTED, 0);
-    for (int round = 0; round < 10; round++) {
-      rig.commit(writer, 2);
-      rig.keeper.trim(rig.store.size());
-      rig.tend(0.5);
-    }
-    Map<Long, long[]> wanted = Map.of(writer.stream(), new long[] {refused.sequence()});
-    Ledger.Excerpt recent = rig.await(rig.keeper.excerpts(19, 20, wanted)).get(0);
-    assertThat(recent.complete()).isTrue();
-    assertThat(recent.transfers()).containsExactly(rig.store.get(19));
-    assertThat(recent.trimmedBelow()).isBetween(refused.sequence() + 1, 19L);
-    assertThat(rig.await(rig.keeper.excerpts(0, 20, wanted)).get(0).complete()).isFalse();
+    rig.commitAndVerify(writer, 10);
+
+    assertThat(rig.outcomes(writer).first()).isGreaterThan(200);
+    assertThat(rig.await(rig.keeper.transfers(Map.of(writer.stream(), new long[] {0, 150, 299}))))
+        .containsExactly(rig.store.get(0), rig.store.get(150), rig.store.get(299));
+    rig.kill("log-1", "log-2", "log-3");
+    assertThat(rig.outcomes(writer).first()).as("the writer has trimmed too").isGreaterThan(200);
   }
 
   @Test
-  void manyStreamsLeaveOnlyTotalsAndAFewSegments() {
+  void aFullDiskGivesUpVerifiedSegmentsAndNoOthers() {
+    SimDisk disk = rig.disks.get("log-1");
+    disk.keep(1000);
+    StreamWriter writer = rig.open();
+    rig.commitAndVerify(writer, 20);
+    rig.commit(writer, 100);
+    int before = disk.segments().size();
+    disk.setFull(true);
+    writer.keepAlive();
+    rig.run(3);
+    disk.setFull(false);
+    rig.kill("log-2", "log-3", Rig.WORKER);
+    rig.start("log-1");
+
+    assertThat(disk.segments()).hasSizeLessThan(before / 3);
+    assertThat(rig.outcomes(writer).first()).isLessThanOrEqualTo(600);
+    rig.assertEqualsStore(rig.outcomes(writer));
+  }
+
+  @Test
+  void manyStreamsLeaveOnlyClosuresAndAFewSegments() {
     Set<Long> ids = new HashSet<>();
     for (int life = 0; life < 30; life++) {
       rig.log = rig.startWorker(Rig.WORKER);
@@ -163,21 +194,20 @@ class WritingTest {
       rig.commit(writer, 20);
       rig.commitUntold(writer);
       rig.tend(3);
-      rig.assertProven(life * 21L);
-      rig.keeper.trim(rig.store.size());
+      rig.assertEqualsStore(rig.outcomes(writer));
+      rig.verify();
     }
     rig.tend(12);
-    assertThat(rig.tally(rig.store.size()).streams()).isEmpty();
-    assertThat(rig.tally(0).whole()).as("a window that was trimmed").isFalse();
+    assertThat(rig.page().streams()).isEmpty();
     assertThat(rig.disks.get("log-1").segments()).hasSizeLessThanOrEqualTo(3);
 
     for (String node : rig.spec.logGroups().get(0)) {
       rig.wipe(node);
       rig.run(1);
     }
-    assertThat(rig.census())
-        .isEqualTo(
-            new LedgerKeeper.Census(true, new Counts(630, 0, 0, 30), 0, List.of(), List.of()));
+    rig.replaceKeeper();
+    assertThat(rig.census().whole()).isTrue();
+    assertThat(rig.census().counts()).isEqualTo(new Counts(630, 0, 0, 30));
     assertThat(ids).doesNotContain(rig.open().stream());
   }
 }

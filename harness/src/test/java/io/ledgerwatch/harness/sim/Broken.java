@@ -12,8 +12,8 @@ final class Broken extends AssertionError {
     SLOT_KEPT,
     /** Every definite outcome on any disk is what the store did, now and ever after. */
     OUTCOMES_TRUE,
-    /** A tally that says that it is complete has exactly the store's commits. */
-    TALLIES_TRUE,
+    /** What the ledger calls whole, firm, closed or exact is so. */
+    ANSWERS_TRUE,
     /** An honest store is never accused. */
     NO_FALSE_ALARM,
     /** A pass covers every commit, and is never given to a store that lost one. */

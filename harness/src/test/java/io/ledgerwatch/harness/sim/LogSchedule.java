@@ -1,6 +1,5 @@
 package io.ledgerwatch.harness.sim;
 
-import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.audit.Ledger;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.harness.log.LedgerKeeper;
@@ -21,10 +20,12 @@ class LogSchedule extends Schedule {
   private static final Duration ROUND = Duration.ofMillis(400);
   private static final Duration TIME_TO_SETTLE = Duration.ofSeconds(30);
 
+  private final LedgerCheck ledger = new LedgerCheck(world, spec, truth);
   private Load.Mode mode = Load.Mode.PAUSE;
   private LedgerKeeper newestKeeper;
   private LedgerKeeper.Census census;
-  private long verified;
+  private LedgerKeeper.Census latest;
+  private int listed;
   private long stoppedAt;
 
   LogSchedule(long seed) {
@@ -34,7 +35,6 @@ class LogSchedule extends Schedule {
   @Override
   void play() {
     store.open(spec.bank());
-    verified = store.newest();
     Specs.nodes(spec).forEach(this::boot);
     CompletableFuture<Boolean> begun = newestKeeper.begin();
     require(world.runUntil(begun::isDone, TIME_TO_SETTLE) && begun.join(), "the log never began");
@@ -50,8 +50,18 @@ class LogSchedule extends Schedule {
     world.run(ORDERS.multipliedBy(2));
     stoppedAt = world.nowNanos();
     require(world.runUntil(this::isClosed, TIME_TO_SETTLE), "streams stay open");
-    long last = heartbeat();
-    require(world.runUntil(() -> verified >= last, TIME_TO_SETTLE), "windows stay open");
+    require(world.runUntil(ledger::hasVerifiedAll, TIME_TO_SETTLE), "transfers stay unverified");
+    require(
+        world.markers().containsKey("replies lost")
+            || world.runUntil(() -> latest.awaitsReplies().isEmpty(), TIME_TO_SETTLE),
+        "replies are not handed in");
+    // Retiring takes long, so only some runs wait for it.
+    if (world.chance(0.2)) {
+      require(world.runUntil(() -> listed == 0, TIME_TO_SETTLE), "streams do not retire");
+      world.run(ROUND.multipliedBy(2));
+      truth.checkFinal(latest.counts());
+      world.mark("streams retired");
+    }
     // Requests that were still on their way must change nothing.
     Specs.nodes(spec).forEach(node -> world.node(node).kill());
     world.run(TIME_TO_SETTLE);
@@ -70,20 +80,14 @@ class LogSchedule extends Schedule {
     }
   }
 
-  @Override
-  public void forget(String node) {}
-
   private void direct(Load load) {
     double rate = (double) spec.rate() / spec.workerNodes().size();
-    load.direct(new Load.Order(mode, rate, heartbeat(), verified));
-    requireNone(load.status().disputes());
+    load.direct(new Load.Order(mode, rate));
   }
 
   private void lead(SimNode node, LedgerKeeper keeper) {
     long askedAt = world.nowNanos();
-    long after = verified;
-    long through = Math.max(after, store.newest() - world.random().nextInt(10));
-    keeper.trim(after);
+    keeper.trim(ledger.verified());
     node.when(keeper.settle(stoppedAt > 0 || world.chance(0.02)), this::neverFails);
     node.when(
         keeper.census(),
@@ -91,31 +95,24 @@ class LogSchedule extends Schedule {
           neverFails(answer, failure);
           requireNone(answer.disputes());
           require(answer.losses().isEmpty(), "records were lost: " + answer.losses());
+          latest = answer;
           census = stoppedAt > 0 && askedAt > stoppedAt && !isClosed() ? answer : census;
         });
-    node.when(
-        keeper.tally(after, through),
-        (tallies, failure) -> {
-          neverFails(tallies, failure);
-          take(after, through, tallies);
-        });
+    node.when(ledger.outcomes(keeper, node), (page, failure) -> take(page));
+    if (world.chance(0.1)) {
+      ledger.lost(keeper, node, world.random().nextLong(store.newest() + 1));
+    }
   }
 
-  private void take(long after, long through, Ledger.Tallies tallies) {
-    truth.check(after, through, tallies);
-    if (tallies.streams().keySet().stream().anyMatch(stream -> Streams.epoch(stream) > 2)) {
+  private void take(Ledger.Page page) {
+    if (page.streams().stream().anyMatch(part -> Streams.epoch(part.stream()) > 2)) {
       world.mark("stream replaced");
     }
-    if (!tallies.whole()) {
+    if (page.whole()) {
+      listed = page.streams().size();
+    } else {
       world.mark("ledger not whole");
-    } else if (tallies.streams().values().stream().allMatch(Ledger.StreamTally::complete)) {
-      verified = Math.max(verified, through);
-      store.collectBelow(verified);
     }
-  }
-
-  private long heartbeat() {
-    return store.put(Keys.of(Keys.MARKERS, 0), null);
   }
 
   private boolean isClosed() {
@@ -136,7 +133,7 @@ class LogSchedule extends Schedule {
 
   private void require(boolean holds, String otherwise) {
     if (!holds) {
-      throw new Broken(Invariant.SETTLES, otherwise + "; " + census + ", verified " + verified);
+      throw new Broken(Invariant.SETTLES, otherwise + "; " + latest + ", verified " + ledger.verified());
     }
   }
 }

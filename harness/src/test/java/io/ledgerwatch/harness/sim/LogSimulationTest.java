@@ -29,6 +29,10 @@ class LogSimulationTest {
             "stream replaced",
             "ledger not whole",
             "segment trimmed",
+            "streams retired",
+            "exact loss",
+            "bounded loss",
+            "replies lost",
             "torn write",
             "write to a full disk",
             "old disk",
@@ -52,13 +56,13 @@ class LogSimulationTest {
   }
 
   @Test
-  void withoutTheSealATallyIsWrong() {
-    assertThat(Schedules.anyBreaks(Invariant.TALLIES_TRUE, SCHEDULES, Unsealed::new)).isTrue();
+  void withoutTheSealAnAnswerIsWrong() {
+    assertThat(Schedules.anyBreaks(Invariant.ANSWERS_TRUE, SCHEDULES, Unsealed::new)).isTrue();
   }
 
   @Test
-  void withoutCatchUpATallyIsWrong() {
-    assertThat(Schedules.anyBreaks(Invariant.TALLIES_TRUE, SCHEDULES, NotCaughtUp::new)).isTrue();
+  void withoutCatchUpAnAnswerIsWrong() {
+    assertThat(Schedules.anyBreaks(Invariant.ANSWERS_TRUE, SCHEDULES, NotCaughtUp::new)).isTrue();
   }
 
   /** Fences are never sent, so "no receipt" is taken for "aborted". */

@@ -19,6 +19,7 @@ abstract class Schedule implements Faults.Machines {
   final Truth truth;
   final Faults faults;
   private final Map<String, SimDisk> disks = new HashMap<>();
+  private final Map<String, SimReplyDisk> replyDisks = new HashMap<>();
 
   Schedule(long seed, boolean beyondTolerance) {
     world = new World(seed);
@@ -65,9 +66,17 @@ abstract class Schedule implements Faults.Machines {
     if (disks.containsKey(name)) {
       new LogNode(spec, node, node, disks.get(name));
     } else if (spec.workerNodes().contains(name)) {
-      load = new Workers(spec, name, node, connect(node), new QuorumLog(spec, node, node));
+      SimReplyDisk replies = replyDisks.computeIfAbsent(name, any -> new SimReplyDisk());
+      load = new Workers(spec, name, node, connect(node), new QuorumLog(spec, node, node), replies);
     }
     bootLeadership(node, load);
+  }
+
+  @Override
+  public void forget(String node) {
+    if (replyDisks.remove(node) != null) {
+      world.mark("replies lost");
+    }
   }
 
   @Override

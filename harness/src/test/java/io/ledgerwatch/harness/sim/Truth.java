@@ -1,16 +1,12 @@
 package io.ledgerwatch.harness.sim;
 
-import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.audit.Counts;
-import io.ledgerwatch.audit.Hash;
-import io.ledgerwatch.audit.Ledger;
+import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Streams;
-import io.ledgerwatch.audit.Suspicion;
-import io.ledgerwatch.audit.Tally;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.log.DiskWitness;
@@ -20,7 +16,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -34,19 +29,20 @@ final class Truth implements SimStore.Witness {
   private final World world;
   private final RunSpec spec;
   private final List<DiskWitness> disks = new ArrayList<>();
-  private final NavigableMap<Long, Commit> commits = new TreeMap<>();
+  private final List<Transfer> commits = new ArrayList<>();
   private final Map<Id, Long> versions = new HashMap<>();
   private final Set<Id> loggedAborted = new HashSet<>();
   private final Set<Id> fenced = new HashSet<>();
   private final Set<Id> sent = new HashSet<>();
 
-  private boolean losing;
-  private Id lost;
-  private boolean lossLogged;
+  private final Map<Long, Long> sentBelow = new TreeMap<>();
+  private final Map<Long, Long> closedAt = new HashMap<>();
+  private final Intents intents;
 
   Truth(World world, RunSpec spec) {
     this.world = world;
     this.spec = spec;
+    intents = new Intents(spec.bank());
   }
 
   void watch(SimDisk disk) {
@@ -63,32 +59,34 @@ final class Truth implements SimStore.Witness {
     return commits.size();
   }
 
-  /** Whether the store is to acknowledge the next transfer that is sent, and apply nothing. */
-  void setLosing(boolean isLosing) {
-    losing = isLosing;
+  /** The transfers that the store has committed, in order. */
+  List<Transfer> commits() {
+    return commits;
   }
 
-  boolean isToLose(Transactions batch) {
-    Commit first = receiptOf(batch, 0);
-    return first != null && !first.receipt().fences() && idOf(first).equals(lost);
+  /** The version at which a transfer committed, or 0. */
+  long versionOf(Transfer transfer) {
+    return versions.getOrDefault(new Id(transfer.stream(), transfer.sequence()), 0L);
   }
 
-  boolean isLost(Transfer transfer) {
-    return new Id(transfer.stream(), transfer.sequence()).equals(lost);
+  /** For each stream, one more than the highest sequence number that has left for the store. */
+  Map<Long, Long> sentBelow() {
+    return new TreeMap<>(sentBelow);
   }
 
-  /** Whether a search of this window could find the lost commit in the log. */
-  boolean showsLoss(Suspicion.Receipts window) {
-    return lossLogged && window.streams().contains(lost.stream());
+  boolean isDecidedOnTwoDisks(long stream, long sequence) {
+    return isOnTwoDisks(
+        disk -> disk.hasHeldOutcome(stream, sequence) || disk.hasHeldSettlement(stream, sequence));
   }
 
-  boolean lossIsOnTwoDisks() {
-    return lossLogged && isOnTwoDisks(disk -> disk.hasHeldOutcome(lost.stream(), lost.sequence()));
+  boolean isAcknowledgedOnTwoDisks(Transfer commit) {
+    return isOnTwoDisks(disk -> disk.hasHeldAcknowledgement(commit.stream(), commit.sequence()));
   }
 
-  @Override
-  public Commits.Status overrule(Transactions batch, int transaction) {
-    return transaction == 0 && isToLose(batch) ? Commits.Status.COMMITTED : null;
+  /** The ledger has said that a stream sends nothing from this sequence number on. */
+  void closedAt(long stream, long end) {
+    closedAt.merge(stream, end, Math::min);
+    checkClosed(stream);
   }
 
   @Override
@@ -100,7 +98,8 @@ final class Truth implements SimStore.Witness {
       }
       Id id = idOf(commit);
       if (!commit.receipt().fences()) {
-        lost = losing && lost == null ? id : lost;
+        sentBelow.merge(id.stream(), id.sequence() + 1, Math::max);
+        checkClosed(id.stream());
         if (!sent.add(id)
             || !isOnTwoDisks(disk -> disk.hasHeldIntent(id.stream(), id.sequence()))) {
           world.fail(new Broken(Invariant.RECORDED_FIRST, commit.toString()));
@@ -130,39 +129,15 @@ final class Truth implements SimStore.Witness {
         world.mark("fence lost to its transfer");
       }
     } else if (version > 0) {
-      commits.put(version, commit);
+      Receipt it = commit.receipt();
+      commits.add(
+          new Transfer(
+              id.stream(), id.sequence(), it.from(), it.to(), it.amount(), Outcome.COMMITTED, version, false));
       if (versions.put(id, version) != null || loggedAborted.contains(id)) {
         world.fail(new Broken(Invariant.OUTCOMES_TRUE, commit + " committed after its outcome"));
       }
     } else if (fenced.contains(id)) {
       world.mark("late transfer stopped by its fence");
-    }
-  }
-
-  /** Checks an answer of the ledger about a window that the store has passed. */
-  void check(long after, long through, Ledger.Tallies tallies) {
-    Map<Long, Tally> real = new HashMap<>();
-    long hashKey = Hash.key(spec.bank().seed());
-    commits
-        .subMap(after, false, through, true)
-        .forEach(
-            (version, commit) -> {
-              Receipt receipt = commit.receipt();
-              Tally one = new Tally(1, receipt.amount(), receipt.hash(hashKey, version));
-              real.merge(commit.stream(), one, Tally::plus);
-            });
-    tallies
-        .streams()
-        .forEach(
-            (stream, said) -> {
-              Tally right = real.getOrDefault(stream, Tally.ZERO);
-              boolean honest = lost == null || lost.stream() != stream;
-              if (honest && said.complete() && !said.committed().equals(right)) {
-                wrongTally(after, through, Streams.name(stream) + " is " + right + ", not " + said);
-              }
-            });
-    if (tallies.whole() && !tallies.streams().keySet().containsAll(real.keySet())) {
-      wrongTally(after, through, tallies + " leaves out some of " + real);
     }
   }
 
@@ -179,28 +154,27 @@ final class Truth implements SimStore.Witness {
     return disks.stream().filter(held).count() >= 2;
   }
 
-  private void wrongTally(long after, long through, String how) {
-    world.fail(new Broken(Invariant.TALLIES_TRUE, "in (" + after + ", " + through + "] " + how));
+  private void checkClosed(long stream) {
+    if (sentBelow.getOrDefault(stream, 0L) > closedAt.getOrDefault(stream, Long.MAX_VALUE)) {
+      world.fail(new Broken(Invariant.ANSWERS_TRUE, Streams.name(stream) + " sent past its close"));
+    }
   }
 
-  private void logged(Transfer transfer) {
+  /** Checks an outcome that is on a disk, or that the ledger gave. */
+  void logged(Transfer transfer) {
     Id id = new Id(transfer.stream(), transfer.sequence());
     if (transfer.outcome() == Outcome.UNKNOWN) {
       world.mark("slot could not tell");
       return;
     }
-    if (isLost(transfer) && transfer.outcome() == Outcome.COMMITTED) {
-      lossLogged = true;
-      return;
-    }
     if (transfer.settled()) {
       world.mark("settled as " + transfer.outcome());
     }
-    Commit real = commits.get(transfer.version());
+    long real = versionOf(transfer);
     boolean right =
-        transfer.outcome() == Outcome.COMMITTED
-            ? new Commit(transfer.stream(), transfer.receipt()).equals(real)
-            : !versions.containsKey(id);
+        transfer.receipt().equals(intents.draw(id.stream(), id.sequence()))
+            && (transfer.outcome() == Outcome.COMMITTED) == (real > 0)
+            && (transfer.version() == 0 || transfer.version() == real);
     if (transfer.outcome() == Outcome.ABORTED) {
       loggedAborted.add(id);
     }
