@@ -40,7 +40,10 @@ record Acknowledged(
   void write(Out out) {
     out.unsigned(transfers);
     if (earliest != null) {
-      out.bytes(amount.toByteArray()).unsigned(highest).unsigned(lastSequence).unsigned(latestSequence);
+      out.bytes(amount.toByteArray())
+          .unsigned(highest)
+          .unsigned(lastSequence)
+          .unsigned(latestSequence);
       Codec.writeTransfer(earliest, out);
     }
   }

@@ -87,7 +87,8 @@ public final class DiskWitness {
       closure.settlements().values().forEach(settled -> settlements.add(idOf(settled)));
     } else if (entry instanceof Entry.Piece piece) {
       Decoder decoder =
-          streams.computeIfAbsent(piece.stream(), id -> new Decoder(id, Cursor.START, this::logged));
+          streams.computeIfAbsent(
+              piece.stream(), id -> new Decoder(id, Cursor.START, this::logged));
       if (piece.base() != null && piece.offset() > decoder.offset()) {
         decoder = new Decoder(piece.stream(), piece.base(), this::logged);
         streams.put(piece.stream(), decoder);

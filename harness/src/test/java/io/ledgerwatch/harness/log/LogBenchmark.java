@@ -24,11 +24,11 @@ import org.HdrHistogram.Recorder;
 
 /**
  * Drives one log group alone: three processes with real sockets and disks, 400 streams on 6 worker
- * nodes, and a keeper that reads all outcomes five times a second and trims 5 s behind. At the end it
- * times the count of a loss of nine tenths of the run. Every answer is checked.
+ * nodes, and a keeper that reads all outcomes five times a second and trims 5 s behind. At the end
+ * it times the count of a loss of nine tenths of the run. Every answer is checked.
  *
- * <p>Arguments: a folder, a base port, intents a second, seconds, and a command to start each log node under
- * (such as {@code taskset -c 1}), if any.
+ * <p>Arguments: a folder, a base port, intents a second, seconds, and a command to start each log
+ * node under (such as {@code taskset -c 1}), if any.
  */
 public final class LogBenchmark {
   private static final RunSpec SPEC = Specs.of(new Bank(1, 2_000_000, 0, 0, 5), 400, 0, 6, 1, 1);
@@ -57,13 +57,14 @@ public final class LogBenchmark {
       command.addAll(List.of(LogBenchmark.class.getName(), args[0], args[1], name));
       nodes.add(new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT).start());
     }
-    new LogBenchmark().measure(port, Double.parseDouble(args[2]), 5 * Integer.parseInt(args[3]), nodes);
+    new LogBenchmark()
+        .measure(port, Double.parseDouble(args[2]), 5 * Integer.parseInt(args[3]), nodes);
   }
 
-  private void measure(int port, double rate, int windows, List<Process> nodes) throws InterruptedException {
+  private void measure(int port, double rate, int windows, List<Process> nodes)
+      throws InterruptedException {
     LogKeeper keeper =
-        new LogKeeper(
-            SPEC, network("auditor-1", port), new ThreadLoop("keeper"), open -> null);
+        new LogKeeper(SPEC, network("auditor-1", port), new ThreadLoop("keeper"), open -> null);
     while (!keeper.begin().join()) {
       Thread.sleep(200);
     }

@@ -94,7 +94,8 @@ class LostTest {
     Ledger.Loss right = rig.lossOf(0);
     assertThat(loss).usingRecursiveComparison().ignoringFields("first").isEqualTo(right);
     assertThat(loss.first()).startsWith(rig.store.get(0));
-    assertThat(rig.lostAfter(rig.store.size())).isEqualTo(new Ledger.Loss(0, 0, List.of(), 0, true));
+    assertThat(rig.lostAfter(rig.store.size()))
+        .isEqualTo(new Ledger.Loss(0, 0, List.of(), 0, true));
   }
 
   @Test
@@ -140,7 +141,8 @@ class LostTest {
       logged.add(Rig.as(intent, Outcome.COMMITTED, 0, false));
     }
 
-    assertThat(rig.await(rig.keeper.lost(Map.of(), Map.of(writer.stream(), 9L, other.stream(), 9L))))
+    assertThat(
+            rig.await(rig.keeper.lost(Map.of(), Map.of(writer.stream(), 9L, other.stream(), 9L))))
         .isEqualTo(new Ledger.Loss(3, 4, logged, 0, true));
   }
 

@@ -33,7 +33,8 @@ class WritingTest {
     rig.commit(writer, 0);
     rig.assertProven();
     assertThat(rig.census().counts()).isEqualTo(new Counts(11, 1, 0, 1));
-    assertThat(rig.await(rig.keeper.outcomes(Map.of(writer.stream(), 9L))).streams().get(0).states())
+    assertThat(
+            rig.await(rig.keeper.outcomes(Map.of(writer.stream(), 9L))).streams().get(0).states())
         .containsExactly(
             Ledger.Outcomes.ACKNOWLEDGED, Ledger.Outcomes.ABORTED, Ledger.Outcomes.SETTLED);
     assertThat(rig.await(rig.keeper.transfers(Map.of(writer.stream(), new long[] {11, 9, 10, 12}))))

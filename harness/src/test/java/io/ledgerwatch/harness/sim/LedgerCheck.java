@@ -117,7 +117,8 @@ final class LedgerCheck {
       require(part.digests()[i] == intent.digest(Hash.key(spec.bank().seed())), name + " differs");
       require(
           intent.sequence() >= part.firm()
-              || (state != Ledger.Outcomes.OPEN && truth.isDecidedOnTwoDisks(stream, intent.sequence())),
+              || (state != Ledger.Outcomes.OPEN
+                  && truth.isDecidedOnTwoDisks(stream, intent.sequence())),
           name + " is not firm");
       if (state != Ledger.Outcomes.OPEN) {
         truth.logged(

@@ -133,7 +133,8 @@ class LogSchedule extends Schedule {
 
   private void require(boolean holds, String otherwise) {
     if (!holds) {
-      throw new Broken(Invariant.SETTLES, otherwise + "; " + latest + ", verified " + ledger.verified());
+      throw new Broken(
+          Invariant.SETTLES, otherwise + "; " + latest + ", verified " + ledger.verified());
     }
   }
 }

@@ -67,7 +67,15 @@ abstract class Schedule implements Faults.Machines {
       new LogNode(spec, node, node, disks.get(name));
     } else if (spec.workerNodes().contains(name)) {
       SimReplyDisk replies = replyDisks.computeIfAbsent(name, any -> new SimReplyDisk());
-      load = new Workers(spec, name, node, connect(node), new QuorumLog(spec, node, node), replies);
+      load =
+          new Workers(
+              spec,
+              name,
+              node,
+              connect(node),
+              new QuorumLog(spec, node, node),
+              replies,
+              this::accused);
     }
     bootLeadership(node, load);
   }
@@ -87,5 +95,9 @@ abstract class Schedule implements Faults.Machines {
   @Override
   public SimDisk disk(String logNode) {
     return disks.get(logNode);
+  }
+
+  private void accused(Object reads) {
+    world.fail(new Broken(Broken.Invariant.NO_FALSE_ALARM, reads.toString()));
   }
 }

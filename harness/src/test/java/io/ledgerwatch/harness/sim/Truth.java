@@ -132,7 +132,14 @@ final class Truth implements SimStore.Witness {
       Receipt it = commit.receipt();
       commits.add(
           new Transfer(
-              id.stream(), id.sequence(), it.from(), it.to(), it.amount(), Outcome.COMMITTED, version, false));
+              id.stream(),
+              id.sequence(),
+              it.from(),
+              it.to(),
+              it.amount(),
+              Outcome.COMMITTED,
+              version,
+              false));
       if (versions.put(id, version) != null || loggedAborted.contains(id)) {
         world.fail(new Broken(Invariant.OUTCOMES_TRUE, commit + " committed after its outcome"));
       }
