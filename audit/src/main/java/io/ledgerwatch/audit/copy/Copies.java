@@ -2,49 +2,171 @@ package io.ledgerwatch.audit.copy;
 
 import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.CopyKind.History;
+import io.ledgerwatch.api.Promise;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.Ledger;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.LongFunction;
+import java.util.function.Predicate;
 
-/** The one place that knows what to do about a copy that gives less than a plain member. */
+/**
+ * The one place that knows what to do about a copy that gives less than a plain member.
+ *
+ * <pre>
+ * the copy has            its changes      its rows at a position
+ * history, old reads      its own          its own
+ * history                 its own          Rolled
+ * old reads               Derived          its own
+ * neither                 Borrowed         Rolled
+ * no atomic commits       Borrowed         RowByRow
+ * </pre>
+ */
 public final class Copies {
   private Copies() {}
 
   /**
    * A store on which every copy has {@code newest}, {@code changes}, and {@code read} and {@code
-   * scan} at an old position. {@link Store#kind} still tells what the copy really gives.
+   * scan} at an old position, and looks atomic. {@link Store#kind} still tells what the copy really
+   * gives. A copy without old reads can be read only while heartbeats go on.
    *
    * @param slots the size of each stream's ring of receipts
+   * @param afterMillis a timer
+   * @throws IllegalArgumentException if there is a {@link #refusal}
    */
-  public static Store uniform(Store store, Ledger ledger, Bank bank, int slots) {
-    return store;
+  public static Store uniform(
+      Store store,
+      Ledger ledger,
+      Bank bank,
+      int slots,
+      LongFunction<CompletableFuture<Void>> afterMillis) {
+    refusal(store)
+        .ifPresent(
+            why -> {
+              throw new IllegalArgumentException(why);
+            });
+    Waits waits = new Waits(afterMillis);
+    Map<String, Copy> standIns = new HashMap<>();
+    for (String name : store.copies()) {
+      CopyKind kind = store.kind(name);
+      Copy plain = new Copy.Plain(store, name);
+      if (borrows(kind)) {
+        continue;
+      }
+      if (kind.history() == History.NONE) {
+        boolean logged = !kind.downstream() && store.promises().contains(Promise.POSITION_IN_REPLY);
+        standIns.put(
+            name, new Derived(new Step.Reader(plain, ledger, new Intents(bank), slots), logged));
+      } else if (!kind.oldReads()) {
+        standIns.put(
+            name,
+            new Rolled(plain, new Present(store, name), waits, new Latecomers(ledger, slots)));
+      }
+    }
+    for (String name : names(store, Copies::borrows)) {
+      String source = historySource(store, name);
+      Copy lender = standIns.getOrDefault(source, new Copy.Plain(store, source));
+      Present present = new Present(store, name);
+      boolean exact = exactPositions(store, name);
+      Copy rows =
+          store.kind(name).atomic() && exact
+              ? new Rolled(lender, present, waits, new Latecomers(ledger, slots))
+              : new RowByRow(lender, present, waits, exact);
+      standIns.put(name, new Borrowed(lender, rows, present, waits, exact));
+    }
+    return standIns.isEmpty() ? store : new Uniform(store, standIns);
+  }
+
+  /** Why this store cannot be audited, if it cannot. */
+  public static Optional<String> refusal(Store store) {
+    if (lender(store).isEmpty()) {
+      return Optional.of(
+          "no member of the store gives row history or reads at an old position; the audit needs one of the two");
+    }
+    return names(store, kind -> !kind.oldReads() && store.snapshots().isEmpty()).stream()
+        .findFirst()
+        .map(copy -> copy + " can be read neither at an old position nor in a snapshot");
   }
 
   /** The copy whose history serves this one. Copies with one source have the same positions. */
   public static String historySource(Store store, String copy) {
-    return switch (store.kind(copy).history()) {
-      case OWN -> copy;
-      case SHARED -> first(store, History.SHARED).orElse(copy);
-      case NONE -> first(store, History.SHARED).or(() -> first(store, History.OWN)).orElse(copy);
-    };
+    CopyKind kind = store.kind(copy);
+    if (borrows(kind)) {
+      return lender(store).orElse(copy);
+    }
+    return kind.history() == History.SHARED ? member(store, History.SHARED).orElse(copy) : copy;
   }
 
-  /** Whether a copy can be compared only once load has stopped. */
-  public static boolean onlyAtClose(Store store, String copy) {
-    CopyKind kind = store.kind(copy);
-    return !kind.atomic() && kind.history() == History.NONE;
+  /**
+   * Whether each of a copy's changes has its commit's position. If not, the changes of a window
+   * come as one step at its end, except for heartbeats and for the first commits that are wrong.
+   */
+  public static boolean exactPositions(Store store, String copy) {
+    return store.kind(historySource(store, copy)).history() != History.NONE;
   }
 
   /** Sentences for the report, on what the audit cannot see on these copies. */
   public static List<String> notChecked(Store store) {
-    return List.of();
+    List<String> notes = new ArrayList<>();
+    BiConsumer<Predicate<CopyKind>, String> note =
+        (kinds, text) -> {
+          List<String> copies = names(store, kinds);
+          if (!copies.isEmpty()) {
+            notes.add("On " + String.join(", ", copies) + " " + text);
+          }
+        };
+    note.accept(
+        kind -> !borrows(kind) && kind.history() == History.NONE,
+        "there is no row history. Every account that a transfer touched was read at both ends of"
+            + " each window, and up to "
+            + Derived.SAMPLES
+            + " commits in each window just before and at their position."
+            + " A wrong row that healed within one window can have been missed, so a bad commit is"
+            + " not proven to be the first.");
+    note.accept(
+        kind -> kind.atomic() && kind.history() == History.SHARED,
+        "one log gives the history, and only snapshots tell the copies apart. A wrong row that"
+            + " healed between two snapshots can have been missed.");
+    note.accept(
+        kind -> kind.atomic() && borrows(kind),
+        "the history is borrowed from a member. Each receipt was looked for in its slot, and rows"
+            + " were checked in snapshots. A fault that healed before it was read can have been missed.");
+    note.accept(
+        kind -> !kind.atomic(),
+        "rows may arrive one at a time or again, so commits were not checked to be atomic. Each"
+            + " receipt was looked for in its slot, and each row had to hold a value that the store"
+            + " had. A fault that healed within three of its heartbeats, or between two snapshots, can have been missed.");
+    note.accept(
+        kind -> !kind.atomic() && !kind.ordered(),
+        "rows may arrive in any order, so a wrong row cannot be told from a late one. It holds"
+            + " up the audit until it is right, and is no violation.");
+    return notes;
   }
 
-  private static Optional<String> first(Store store, History history) {
-    return store.copies().stream()
-        .filter(copy -> !store.kind(copy).downstream() && store.kind(copy).history() == history)
+  static boolean borrows(CopyKind kind) {
+    return !kind.atomic() || (kind.history() == History.NONE && !kind.oldReads());
+  }
+
+  private static Optional<String> lender(Store store) {
+    return member(store, History.SHARED)
+        .or(() -> member(store, History.OWN))
+        .or(() -> member(store, History.NONE));
+  }
+
+  private static Optional<String> member(Store store, History history) {
+    return names(store, kind -> !kind.downstream() && !borrows(kind) && kind.history() == history)
+        .stream()
         .findFirst();
+  }
+
+  private static List<String> names(Store store, Predicate<CopyKind> kinds) {
+    return store.copies().stream().filter(copy -> kinds.test(store.kind(copy))).toList();
   }
 }

@@ -1,0 +1,107 @@
+package io.ledgerwatch.audit.copy;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.ledgerwatch.api.Changes;
+import io.ledgerwatch.api.Longs;
+import io.ledgerwatch.api.Snapshots.Snapshot;
+import io.ledgerwatch.audit.Ledger;
+import io.ledgerwatch.audit.Receipt;
+import io.ledgerwatch.audit.Streams;
+import io.ledgerwatch.audit.Transfer;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/** The transfers in a stretch of history, column by column. */
+record Receipts(Longs positions, Longs slots, Longs sequences) {
+  /** A transfer, by its slot. */
+  record Id(long slot, long sequence) {
+    long stream() {
+      return Streams.ofSlotKey(slot);
+    }
+
+    String name() {
+      return Streams.name(stream()) + "-" + sequence;
+    }
+  }
+
+  static CompletableFuture<Receipts> in(Copy history, long after, long through) {
+    Receipts all = new Receipts(new Longs(16), new Longs(16), new Longs(16));
+    return after >= through
+        ? completedFuture(all)
+        : history.changes(Wanted.SLOTS.range(), after, through, all::add).thenApply(done -> all);
+  }
+
+  /** What the log has of some transfers. Those out of its reach are left out. */
+  static CompletableFuture<Map<Id, Transfer>> logged(Ledger ledger, Collection<Id> ids, int slots) {
+    if (ids.isEmpty()) {
+      return completedFuture(Map.of());
+    }
+    Map<Long, Longs> byStream = new TreeMap<>();
+    ids.forEach(
+        id -> byStream.computeIfAbsent(id.stream(), any -> new Longs(4)).add(id.sequence()));
+    Map<Long, long[]> sequences = new TreeMap<>();
+    byStream.forEach(
+        (stream, own) -> sequences.put(stream, LongStream.of(own.toArray()).sorted().toArray()));
+    return ledger
+        .transfers(sequences)
+        .thenApply(
+            transfers -> {
+              Map<Id, Transfer> found = new HashMap<>();
+              for (Transfer one : transfers) {
+                long slot = Streams.slotKey(one.stream(), one.sequence(), slots);
+                found.put(new Id(slot, one.sequence()), one);
+              }
+              return found;
+            });
+  }
+
+  int size() {
+    return slots.size();
+  }
+
+  long position(int i) {
+    return positions.get(i);
+  }
+
+  Id id(int i) {
+    return new Id(slots.get(i), sequences.get(i));
+  }
+
+  /** Reads the slots of the chosen transfers, and tells for each whether the snapshot holds it. */
+  CompletableFuture<Void> ask(Snapshot snapshot, IntPredicate chosen, Answer answer) {
+    int[] asked = IntStream.range(0, size()).filter(chosen).toArray();
+    return Wanted.distinct(IntStream.of(asked).mapToLong(slots::get))
+        .from(snapshot)
+        .thenAccept(
+            rows -> {
+              long[] keys = rows.keys().toArray();
+              for (int i : asked) {
+                Receipt held = Receipt.read(rows.values(), Arrays.binarySearch(keys, slots.get(i)));
+                answer.accept(i, Receipt.reached(held) > sequences.get(i));
+              }
+            });
+  }
+
+  private void add(Changes page) {
+    for (int i = 0; i < page.size(); i++) {
+      Receipt receipt = Receipt.read(page.after(), i);
+      if (receipt != null && !receipt.fences()) {
+        positions.add(page.versions().get(i));
+        slots.add(page.keys().get(i));
+        sequences.add(receipt.sequence());
+      }
+    }
+  }
+
+  interface Answer {
+    void accept(int transfer, boolean held);
+  }
+}

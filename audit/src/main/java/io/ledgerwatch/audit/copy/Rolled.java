@@ -1,0 +1,153 @@
+package io.ledgerwatch.audit.copy;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.ledgerwatch.api.Changes;
+import io.ledgerwatch.api.CopyKind;
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.Rows;
+import io.ledgerwatch.api.Snapshots.Snapshot;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.agrona.collections.LongHashSet;
+
+/**
+ * A copy that has a history but cannot read the past. It is read now, and its rows are rolled back.
+ * They are never rolled forward, so a commit that the copy has lost is never filled in.
+ *
+ * <p>History must reach beyond all that a snapshot holds. A prefix ends before the next heartbeat.
+ * Any other snapshot ends before the next but one, which was written on top of a row that the
+ * snapshot does not show, and so after the snapshot was taken.
+ */
+final class Rolled implements Copy {
+  /** A read may need two snapshots, and adapters keep eight connections for them. */
+  private final Gate gate = new Gate(4);
+
+  private final Copy history;
+  private final Present present;
+  private final Beats beats;
+  private final Waits waits;
+  private final Latecomers latecomers;
+  private final CopyKind.History source;
+
+  Rolled(Copy history, Present present, Waits waits, Latecomers latecomers) {
+    this.history = history;
+    this.present = present;
+    this.waits = waits;
+    this.latecomers = latecomers;
+    beats = new Beats(history);
+    source = present.store().kind(present.name()).history();
+  }
+
+  @Override
+  public CompletableFuture<Long> newest() {
+    return history.newest();
+  }
+
+  @Override
+  public CompletableFuture<Void> changes(
+      KeyRange range, long after, long through, Consumer<Changes> pages) {
+    latecomers.auditFrom(after);
+    return history.changes(range, after, through, pages);
+  }
+
+  @Override
+  public CompletableFuture<Void> rows(long position, Wanted wanted, Consumer<Rows> pages) {
+    return waits
+        .until(() -> beats.above(position).thenApply(Rolled::first))
+        .thenCompose(next -> waits.until(() -> gate.run(() -> requireShown(next))))
+        .thenCompose(next -> gate.run(() -> read(position, next, wanted, pages)));
+  }
+
+  private static Beat first(List<Beat> beats) {
+    return beats.stream().findFirst().orElseThrow(() -> Waits.notYet("no heartbeat has followed"));
+  }
+
+  private CompletableFuture<Beat> requireShown(Beat beat) {
+    return present.look((snapshot, shown) -> requireShown(beat, shown));
+  }
+
+  private static CompletableFuture<Beat> requireShown(Beat beat, String shown) {
+    if (beat.isAheadOf(shown)) {
+      throw Waits.notYet("it does not show the heartbeat at " + beat.position() + " yet");
+    }
+    return completedFuture(beat);
+  }
+
+  private CompletableFuture<Void> read(
+      long position, Beat next, Wanted wanted, Consumer<Rows> pages) {
+    Latecomers.Check check = latecomers.begin(position);
+    return present.look(
+        (snapshot, shown) ->
+            requireShown(next, shown)
+                .thenCompose(yes -> place(shown, position, snapshot.isPrefix() ? 1 : 2))
+                .thenCompose(
+                    later ->
+                        snapshot.isPrefix() && source != CopyKind.History.NONE
+                            ? byCut(snapshot, later, position, wanted, pages)
+                            : byCommit(snapshot, later, check, wanted, pages)));
+  }
+
+  /**
+   * The heartbeats from a snapshot's on. A copy that shares a history may hold commits that a
+   * failover took out of it. That is legal until it shows a later heartbeat of that history, so the
+   * snapshot counts only if the copy does so while the snapshot is open.
+   */
+  private CompletableFuture<List<Beat>> place(String shown, long position, int more) {
+    CompletableFuture<List<Beat>> later = waits.until(() -> beats.from(shown, position, more));
+    if (source == CopyKind.History.OWN) {
+      return later;
+    }
+    return later
+        .thenCompose(
+            known ->
+                waits.until(
+                    () ->
+                        present.look(
+                            (other, now) -> requireShown(known.get(1), now).thenApply(yes -> now))))
+        .thenCompose(now -> waits.until(() -> beats.from(now, position, 0)))
+        .thenCompose(onHistory -> beats.from(shown, position, more));
+  }
+
+  private CompletableFuture<Void> byCut(
+      Snapshot snapshot, List<Beat> later, long position, Wanted wanted, Consumer<Rows> pages) {
+    return Cut.ofPrefix(history, snapshot, later)
+        .thenCompose(
+            cut ->
+                history
+                    .changes(wanted, position, cut.end())
+                    .thenCompose(
+                        tail -> new Tail(tail).rollBack(snapshot, cut, position, wanted, pages)));
+  }
+
+  /** Asks the snapshot about each commit that touched a wanted row. */
+  private CompletableFuture<Void> byCommit(
+      Snapshot snapshot,
+      List<Beat> later,
+      Latecomers.Check check,
+      Wanted wanted,
+      Consumer<Rows> pages) {
+    long position = check.position();
+    Cut cut = new Cut(snapshot.isPrefix() ? later.subList(0, 2) : later);
+    CompletableFuture<Void> whole =
+        source == CopyKind.History.NONE ? completedFuture(null) : check.on(history, snapshot);
+    return whole
+        .thenCompose(yes -> history.changes(wanted, position, cut.end()))
+        .thenCompose(
+            tail -> {
+              LongHashSet touched = new LongHashSet();
+              IntStream.range(0, tail.size()).forEach(i -> touched.add(tail.versions().get(i)));
+              return Receipts.in(history, position, cut.end())
+                  .thenCompose(
+                      receipts ->
+                          receipts.ask(
+                              snapshot,
+                              i -> touched.contains(receipts.position(i)),
+                              (i, held) -> cut.note(receipts.position(i), held)))
+                  .thenCompose(
+                      told -> new Tail(tail).rollBack(snapshot, cut, position, wanted, pages));
+            });
+  }
+}

@@ -1,0 +1,243 @@
+package io.ledgerwatch.audit.copy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ledgerwatch.api.Changes;
+import io.ledgerwatch.api.CopyKind;
+import io.ledgerwatch.api.CopyKind.History;
+import io.ledgerwatch.api.ForwardingStore;
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.Promise;
+import io.ledgerwatch.api.RowHistory;
+import io.ledgerwatch.api.Rows;
+import io.ledgerwatch.api.Snapshots;
+import io.ledgerwatch.api.Snapshots.Snapshot;
+import io.ledgerwatch.api.Store;
+import io.ledgerwatch.api.Values;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/** A store with a sound {@code primary}, and a copy whose rows a test feeds as it likes. */
+final class Model extends ForwardingStore {
+  static final String COPY = "copy";
+
+  final Clock clock;
+  final Source source;
+  final NavigableMap<Long, String> rows;
+  CopyKind primary = CopyKind.MEMBER;
+  Set<Promise> promises = Set.of(Promise.SAME_POSITIONS, Promise.POSITION_IN_REPLY);
+  boolean prefix = true;
+  int openSnapshots;
+
+  /** The commits that the copy does not apply. */
+  Predicate<Source.Commit> skips = commit -> false;
+
+  private final CopyKind kind;
+  private long busyUntil;
+
+  Model(long seed, int ring, CopyKind kind) {
+    super(null);
+    this.kind = kind;
+    clock = new Clock(seed);
+    source = new Source(clock, ring);
+    rows = new TreeMap<>(source.rows);
+  }
+
+  Store uniform() {
+    return Copies.uniform(this, source, Source.BANK, source.ring, clock::timer);
+  }
+
+  /** Applies whole commits in order, some time later. */
+  void feedInOrder(int lagMillis) {
+    source.listeners.add(
+        commit -> {
+          busyUntil = Math.max(busyUntil, clock.now + lagMillis + clock.random.nextInt(20));
+          clock.after(busyUntil - clock.now, () -> apply(commit));
+        });
+  }
+
+  /** Shows commits out of order, as a primary does whose backends are slow to wake. */
+  void feedOutOfOrder() {
+    prefix = false;
+    source.listeners.add(
+        commit -> {
+          source.locked.addAll(commit.after().keySet());
+          clock.after(
+              clock.random.nextInt(clock.random.nextInt(50) == 0 ? 1500 : 15),
+              () -> {
+                apply(commit);
+                source.locked.removeAll(commit.after().keySet());
+              });
+        });
+  }
+
+  void apply(Source.Commit commit) {
+    if (!skips.test(commit)) {
+      commit.after().forEach((key, value) -> Source.put(rows, key, value));
+    }
+  }
+
+  static byte[] bytes(String text) {
+    return text == null ? null : text.getBytes(StandardCharsets.US_ASCII);
+  }
+
+  static String text(Values values, int i) {
+    return values.isAbsent(i) ? null : Beat.text(values, i);
+  }
+
+  /** All rows of the copy at a position, or nothing if the answer stays "not yet". */
+  Optional<Map<Long, String>> scanned(Store store, long position) {
+    return clock.ask(
+        () -> {
+          Rows all = new Rows(position, 16);
+          return store
+              .scan(
+                  COPY,
+                  position,
+                  KeyRange.ALL,
+                  page -> {
+                    assertThat(page.version()).isEqualTo(position);
+                    Wanted.into(all).accept(page);
+                  })
+              .thenApply(
+                  done -> {
+                    assertThat(all.keys().toArray()).isSorted().doesNotHaveDuplicates();
+                    Map<Long, String> map = new TreeMap<>();
+                    IntStream.range(0, all.size())
+                        .forEach(i -> map.put(all.keys().get(i), text(all.values(), i)));
+                    return map;
+                  });
+        });
+  }
+
+  Optional<Changes> listed(Store store, KeyRange range, long after, long through) {
+    return clock.ask(() -> new Copy.Plain(store, COPY).changes(Wanted.all(range), after, through));
+  }
+
+  @Override
+  public List<String> copies() {
+    return List.of("primary", COPY);
+  }
+
+  @Override
+  public CopyKind kind(String copy) {
+    return copy.equals(COPY) ? kind : primary;
+  }
+
+  @Override
+  public Set<Promise> promises() {
+    return promises;
+  }
+
+  @Override
+  public CompletableFuture<Long> newest(String copy) {
+    return clock.call(source::newest);
+  }
+
+  @Override
+  public CompletableFuture<Rows> read(String copy, long version, long[] keys) {
+    assertThat(kind(copy).oldReads()).isTrue();
+    return clock.call(() -> pick(version, LongStream.of(keys), key -> source.at(version, key)));
+  }
+
+  @Override
+  public CompletableFuture<Void> scan(
+      String copy, long version, KeyRange range, Consumer<Rows> pages) {
+    assertThat(kind(copy).oldReads()).isTrue();
+    return page(version, source.at(version), range, pages);
+  }
+
+  @Override
+  public Optional<RowHistory> history() {
+    return Optional.of(
+        (copy, range, after, through, pages) -> {
+          assertThat(kind(copy).history()).isNotEqualTo(History.NONE);
+          Changes changes = new Changes(16);
+          for (Source.Commit commit : source.commits) {
+            if (commit.position() > after && commit.position() <= through) {
+              commit
+                  .after()
+                  .forEach(
+                      (key, value) -> {
+                        if (range.contains(key)) {
+                          changes.add(
+                              commit.position(),
+                              key,
+                              bytes(commit.before().get(key)),
+                              bytes(value));
+                        }
+                      });
+            }
+          }
+          return clock.call(() -> changes).thenAccept(pages);
+        });
+  }
+
+  @Override
+  public Optional<Snapshots> snapshots() {
+    return Optional.of(copy -> clock.call(() -> new Frozen(new TreeMap<>(rows))));
+  }
+
+  private CompletableFuture<Void> page(
+      long version, NavigableMap<Long, String> all, KeyRange range, Consumer<Rows> pages) {
+    List<Long> keys = List.copyOf(all.subMap(range.from(), range.to()).keySet());
+    return clock
+        .timer(5)
+        .thenRun(
+            () -> {
+              for (int at = 0; at < keys.size(); at += 151) {
+                pages.accept(
+                    pick(
+                        version,
+                        keys.stream().skip(at).limit(151).mapToLong(key -> key),
+                        all::get));
+              }
+            });
+  }
+
+  private static Rows pick(long version, LongStream keys, LongFunction<String> values) {
+    Rows picked = new Rows(version, 16);
+    keys.forEach(key -> picked.add(key, bytes(values.apply(key))));
+    return picked;
+  }
+
+  private final class Frozen implements Snapshot {
+    private final NavigableMap<Long, String> frozen;
+
+    Frozen(NavigableMap<Long, String> frozen) {
+      this.frozen = frozen;
+      openSnapshots++;
+    }
+
+    @Override
+    public boolean isPrefix() {
+      return prefix;
+    }
+
+    @Override
+    public CompletableFuture<Rows> read(long[] keys) {
+      return clock.call(() -> pick(0, LongStream.of(keys), frozen::get));
+    }
+
+    @Override
+    public CompletableFuture<Void> scan(KeyRange range, Consumer<Rows> pages) {
+      return page(0, frozen, range, pages);
+    }
+
+    @Override
+    public void close() {
+      openSnapshots--;
+    }
+  }
+}
