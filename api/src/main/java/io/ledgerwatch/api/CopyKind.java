@@ -5,8 +5,8 @@ package io.ledgerwatch.api;
  *
  * @param oldReads whether {@link Store#read} and {@link Store#scan} serve an old position. If not,
  *     the store must have {@link Store#snapshots}
- * @param atomic whether it applies each commit whole. A copy that applies rows one at a time, or
- *     may apply them again, does not
+ * @param atomic whether it applies each commit whole, and if it is downstream, in order. A copy
+ *     that applies rows one at a time, or may apply them again, does not
  * @param downstream whether it is fed by the members and has positions of its own
  * @param ordered whether a row that is due before a heartbeat arrives before the next but one. It
  *     does not if tables or keys come through queues of their own

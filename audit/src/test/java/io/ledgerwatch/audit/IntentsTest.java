@@ -21,7 +21,10 @@ class IntentsTest {
     Intents intents = intents(2_000_000, 0.9);
     long digest = 0;
     for (long sequence = 0; sequence < 100_000; sequence++) {
-      digest = intents.draw(Streams.id(17, 1), sequence).hash(digest, 0);
+      Receipt drawn = intents.draw(Streams.id(17, 1), sequence);
+      for (long part : new long[] {0, drawn.sequence(), drawn.from(), drawn.to(), drawn.amount()}) {
+        digest = Hash.mix(digest, part);
+      }
     }
     assertThat(digest).isEqualTo(-7796559285682084950L);
   }

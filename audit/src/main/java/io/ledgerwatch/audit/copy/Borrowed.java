@@ -154,14 +154,14 @@ final class Borrowed implements Copy {
             .limit(MAX_BEATS_IN_A_LOOK)
             .toArray();
     long now = patience.look(shown.text());
-    boolean prefix = kind.atomic() && snapshot.isPrefix();
     return Receipts.in(lender, after, LongStream.of(ends).max().orElse(after))
         .thenCompose(
             receipts -> {
               boolean[] held = new boolean[receipts.size()];
               return receipts
                   .ask(snapshot, i -> true, (i, is) -> held[i] = is)
-                  .thenApply(asked -> judge(receipts, held, now, prefix ? shown.position() : 0));
+                  .thenApply(
+                      asked -> judge(receipts, held, now, kind.atomic() ? shown.position() : 0));
             })
         .thenApply(awaited -> LongStream.of(ends).filter(at -> at < awaited).max().orElse(after));
   }

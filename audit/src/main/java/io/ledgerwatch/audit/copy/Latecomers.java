@@ -24,6 +24,8 @@ final class Latecomers {
   /** No commit at or below this position is still on its way. */
   private long settledThrough = Long.MAX_VALUE;
 
+  private boolean looked;
+
   /** Transfers that a snapshot lacked although their outcome was known. */
   private Set<Receipts.Id> overdue = Set.of();
 
@@ -34,8 +36,8 @@ final class Latecomers {
 
   /** The audit begins at a cleared position, where every outcome is known. */
   synchronized void auditFrom(long position) {
-    if (settledThrough == Long.MAX_VALUE) {
-      settledThrough = position;
+    if (!looked) {
+      settledThrough = Math.min(settledThrough, position);
     }
   }
 
@@ -45,8 +47,8 @@ final class Latecomers {
   }
 
   private synchronized void settled(long position) {
-    settledThrough =
-        settledThrough == Long.MAX_VALUE ? position : Math.max(settledThrough, position);
+    settledThrough = looked ? Math.max(settledThrough, position) : position;
+    looked = true;
   }
 
   private synchronized void overdue(Set<Receipts.Id> ids) {
@@ -71,7 +73,7 @@ final class Latecomers {
 
     CompletableFuture<Void> on(Copy history, Snapshot snapshot) {
       List<Receipts.Id> lacked = new ArrayList<>();
-      return Receipts.in(history, after, position)
+      return Receipts.withFences(history, after, position)
           .exceptionallyCompose(
               failure ->
                   // History is dropped only where the audit has passed, or has had to skip.

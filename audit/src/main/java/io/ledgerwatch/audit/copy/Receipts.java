@@ -10,6 +10,7 @@ import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
@@ -20,7 +21,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** The transfers in a stretch of history, column by column. */
-record Receipts(Longs positions, Longs slots, Longs sequences) {
+record Receipts(Longs positions, Longs slots, Longs sequences, BitSet fences) {
   /** A transfer, by its slot. */
   record Id(long slot, long sequence) {
     long stream() {
@@ -33,10 +34,22 @@ record Receipts(Longs positions, Longs slots, Longs sequences) {
   }
 
   static CompletableFuture<Receipts> in(Copy history, long after, long through) {
-    Receipts all = new Receipts(new Longs(16), new Longs(16), new Longs(16));
+    return read(history, after, through, false);
+  }
+
+  /** The same, with each fence as a transfer of its sequence number. */
+  static CompletableFuture<Receipts> withFences(Copy history, long after, long through) {
+    return read(history, after, through, true);
+  }
+
+  private static CompletableFuture<Receipts> read(
+      Copy history, long after, long through, boolean fences) {
+    Receipts all = new Receipts(new Longs(16), new Longs(16), new Longs(16), new BitSet());
     return after >= through
         ? completedFuture(all)
-        : history.changes(Wanted.SLOTS.range(), after, through, all::add).thenApply(done -> all);
+        : history
+            .changes(Wanted.SLOTS.range(), after, through, page -> all.add(page, fences))
+            .thenApply(done -> all);
   }
 
   /** What the log has of some transfers. Those out of its reach are left out. */
@@ -85,15 +98,18 @@ record Receipts(Longs positions, Longs slots, Longs sequences) {
               long[] keys = rows.keys().toArray();
               for (int i : asked) {
                 Receipt held = Receipt.read(rows.values(), Arrays.binarySearch(keys, slots.get(i)));
-                answer.accept(i, Receipt.reached(held) > sequences.get(i));
+                long passed =
+                    fences.get(i) && held != null ? held.sequence() + 1 : Receipt.reached(held);
+                answer.accept(i, passed > sequences.get(i));
               }
             });
   }
 
-  private void add(Changes page) {
+  private void add(Changes page, boolean withFences) {
     for (int i = 0; i < page.size(); i++) {
       Receipt receipt = Receipt.read(page.after(), i);
-      if (receipt != null && !receipt.fences()) {
+      if (receipt != null && (withFences || !receipt.fences())) {
+        fences.set(size(), receipt.fences());
         positions.add(page.versions().get(i));
         slots.add(page.keys().get(i));
         sequences.add(receipt.sequence());

@@ -82,7 +82,7 @@ final class Rolled implements Copy {
     return present.look(
         (snapshot, shown) ->
             requireShown(next, shown)
-                .thenCompose(yes -> place(shown, position, snapshot.isPrefix() ? 1 : 2))
+                .thenCompose(yes -> place(shown, position, isPrefix(snapshot) ? 1 : 2))
                 .thenCompose(
                     later ->
                         snapshot.isPrefix() && source != CopyKind.History.NONE
@@ -111,6 +111,11 @@ final class Rolled implements Copy {
         .thenCompose(onHistory -> beats.from(shown, position, more));
   }
 
+  /** An atomic copy with a borrowed history applies that history in order. */
+  private boolean isPrefix(Snapshot snapshot) {
+    return snapshot.isPrefix() || source == CopyKind.History.NONE;
+  }
+
   private CompletableFuture<Void> byCut(
       Snapshot snapshot, List<Beat> later, long position, Wanted wanted, Consumer<Rows> pages) {
     return Cut.ofPrefix(history, snapshot, later)
@@ -130,7 +135,7 @@ final class Rolled implements Copy {
       Wanted wanted,
       Consumer<Rows> pages) {
     long position = check.position();
-    Cut cut = new Cut(snapshot.isPrefix() ? later.subList(0, 2) : later);
+    Cut cut = new Cut(isPrefix(snapshot) ? later.subList(0, 2) : later);
     CompletableFuture<Void> whole =
         source == CopyKind.History.NONE ? completedFuture(null) : check.on(history, snapshot);
     return whole

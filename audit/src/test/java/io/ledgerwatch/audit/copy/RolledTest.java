@@ -18,9 +18,9 @@ class RolledTest {
 
   /** A copy without old reads. The seed picks its history, its order and how the bank commits. */
   private static Model model(int seed) {
-    History history = History.values()[seed % 3];
+    History history = List.of(History.OWN, History.SHARED, History.NONE).get(seed % 3);
     Model model = new Model(seed, 512, new CopyKind(history, false, true, history == History.NONE));
-    if (seed / 3 % 2 == 0) {
+    if (seed / 3 % 2 == 0 || history == History.NONE) {
       model.feedInOrder(model.clock.random.nextInt(700));
     } else {
       model.feedOutOfOrder();
@@ -32,7 +32,7 @@ class RolledTest {
   /** Begins as the audit does, by listing changes from a position that is cleared. */
   private static Store start(Model model) {
     Store store = model.uniform();
-    model.listed(store, KeyRange.ALL, 1, 1);
+    model.listed(store, KeyRange.ALL, 0, 1);
     model.clock.pass(600);
     return store;
   }
@@ -41,8 +41,10 @@ class RolledTest {
   void aSoundCopyIsReadExactlyAtAnyPosition() {
     for (int seed = 0; seed < SEEDS * 2; seed++) {
       Model model = model(seed);
-      // A follower that shows commits out of order gives no way to tell that an edit is late.
-      model.source.editedFromOutside = seed >= SEEDS && model.prefix;
+      // An edit has no receipt, so nothing tells that it is late, or which part of a position it
+      // is.
+      model.source.editedFromOutside =
+          seed >= SEEDS && model.prefix && !model.source.sharesPositions;
       Store store = start(model);
       for (int round = 0; round < 4; round++) {
         model.source.loaded = round != 2;
