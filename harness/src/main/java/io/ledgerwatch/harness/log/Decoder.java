@@ -45,7 +45,7 @@ final class Decoder {
   Decoder(long stream, Cursor start, Sink sink) {
     this.stream = stream;
     this.sink = sink;
-    acknowledged = new Acknowledged.Builder(start.acknowledged());
+    acknowledged = new Acknowledged.Builder(start.acknowledged(), start.nextSequence());
     firstSequence = start.firstOpen();
     firstOpen = firstSequence;
     nextSequence = firstSequence;
@@ -156,7 +156,7 @@ final class Decoder {
         new Transfer(
             stream, sequence, ring[at], ring[at + 1], ring[at + 2], outcome, position, settled);
     if (kind == Encoder.COMMITTED) {
-      acknowledged.add(transfer);
+      acknowledged.add(transfer, nextSequence);
     }
     sink.outcome(transfer);
     ring[at] = RESOLVED;

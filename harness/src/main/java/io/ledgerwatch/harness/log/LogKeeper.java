@@ -73,7 +73,7 @@ public final class LogKeeper implements LedgerKeeper {
                     all(parts, Census::repliesAtRisk).sorted().toList(),
                     all(parts, Census::losses).limit(MAX_LOSSES).toList(),
                     all(parts, Census::disputes)
-                        .sorted(Comparator.comparing(Dispute::told, LossSearch.BY_POSITION))
+                        .sorted(Comparator.comparing(Dispute::told, Acknowledged.BY_POSITION))
                         .limit(MAX_DISPUTES)
                         .toList()));
   }

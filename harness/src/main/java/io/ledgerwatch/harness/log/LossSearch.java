@@ -7,7 +7,6 @@ import io.ledgerwatch.wire.Out;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 
@@ -19,10 +18,6 @@ import java.util.Objects;
 final class LossSearch extends Search {
   /** How many of the earliest lost transfers are named. */
   static final int NAMED = 8;
-
-  /** Lowest position first, and those with none last. */
-  static final Comparator<Transfer> BY_POSITION =
-      (one, other) -> Long.compareUnsigned(one.version() - 1, other.version() - 1);
 
   private static final BigInteger MAX_AMOUNT = BigInteger.valueOf(Long.MAX_VALUE);
 
@@ -68,7 +63,7 @@ final class LossSearch extends Search {
 
     void add(Transfer lost) {
       int at = transfers.size();
-      while (at > 0 && BY_POSITION.compare(lost, transfers.get(at - 1)) < 0) {
+      while (at > 0 && Acknowledged.BY_POSITION.compare(lost, transfers.get(at - 1)) < 0) {
         at--;
       }
       if (at < NAMED && !transfers.contains(lost)) {
@@ -87,11 +82,12 @@ final class LossSearch extends Search {
   private final long leastReached;
   private final long mostReached;
   private final Earliest earliest;
-  private final Acknowledged.Builder read = new Acknowledged.Builder(Acknowledged.NONE);
-  private long readTransfers;
-  private long passedTransfers;
-  private BigInteger passedAmount = BigInteger.ZERO;
-  private long passedHighest;
+  private long transfers;
+  private BigInteger amount = BigInteger.ZERO;
+  private long highest;
+
+  /** How many of the lost transfers were read, rather than counted from totals. */
+  private long read;
 
   /** No transfer from this sequence number on is among the earliest. */
   private long earliestBelow = Long.MAX_VALUE;
@@ -124,20 +120,13 @@ final class LossSearch extends Search {
   }
 
   Result result() {
-    Acknowledged lost = read.build();
-    return new Result(
-        offset(),
-        new Ledger.Loss(
-            lost.transfers() + passedTransfers,
-            lost.amount().add(passedAmount).min(MAX_AMOUNT).longValueExact(),
-            List.of(),
-            Math.max(lost.highest(), passedHighest),
-            exact));
+    long capped = amount.min(MAX_AMOUNT).longValueExact();
+    return new Result(offset(), new Ledger.Loss(transfers, capped, List.of(), highest, exact));
   }
 
   @Override
   boolean wants(Cursor from, Cursor to) {
-    if (readTransfers >= NAMED) {
+    if (read >= NAMED) {
       // A transfer that committed before those found had been logged before their outcomes.
       earliestBelow = Math.min(earliestBelow, from.nextSequence());
     }
@@ -149,8 +138,8 @@ final class LossSearch extends Search {
     if (OutcomeIndex.state(transfer) == Ledger.Outcomes.ACKNOWLEDGED
         && transfer.sequence() < due
         && lacks(transfer.sequence())) {
-      readTransfers++;
-      read.add(transfer);
+      read++;
+      count(1, BigInteger.valueOf(transfer.amount()), transfer.version());
       earliest.add(transfer);
     }
   }
@@ -162,24 +151,30 @@ final class LossSearch extends Search {
     }
     Acknowledged before = from.acknowledged();
     Acknowledged after = to.acknowledged();
-    long transfers = after.transfers() - before.transfers();
+    long passed = after.transfers() - before.transfers();
     if (allLost(from, to)) {
-      passedTransfers += transfers;
-      passedAmount = passedAmount.add(after.amount().subtract(before.amount()));
-      passedHighest = after.highest() > before.highest() ? after.highest() : passedHighest;
       if (before.transfers() == 0) {
         earliest.add(Objects.requireNonNull(after.earliest()));
-      } else {
-        exact &= readTransfers + passedTransfers > transfers;
+      } else if (transfers == 0) {
+        // The count is right, but the loss begins among records that cannot be named.
+        exact = false;
       }
-    } else if (from.offset() > 0 || lacks(after.lastSequence()) || lacks(after.latestSequence())) {
-      // Records from before the log's reach were verified, and count as kept if their last is.
+      long newHighest = after.highest() > before.highest() ? after.highest() : 0;
+      count(passed, after.amount().subtract(before.amount()), newHighest);
+    } else if (from.offset() > 0 || after.latest().stream().anyMatch(this::lacks)) {
+      // Only what is older than the log's reach counts as kept because its latest commits are.
       exact = false;
       long mayBeKept = Math.max(0, mostReached - from.firstOpen());
-      long surelyLost = transfers - mayBeKept - Math.max(0, to.nextSequence() - due);
-      passedTransfers += Math.max(0, surelyLost);
-      passedAmount = passedAmount.add(BigInteger.valueOf(Math.max(0, surelyLost)));
+      long notDue = Math.max(0, to.nextSequence() - due);
+      long surelyLost = Math.max(0, passed - mayBeKept - notDue);
+      count(surelyLost, BigInteger.valueOf(surelyLost), 0);
     }
+  }
+
+  private void count(long moreTransfers, BigInteger moreAmount, long position) {
+    transfers += moreTransfers;
+    amount = amount.add(moreAmount);
+    highest = Math.max(highest, position);
   }
 
   private boolean lacks(long sequence) {

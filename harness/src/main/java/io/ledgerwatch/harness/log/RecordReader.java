@@ -121,7 +121,7 @@ final class RecordReader {
     for (long stream : streams) {
       List<LossSearch.Result> results =
           answers.stream().flatMap(one -> Stream.ofNullable(one.streams().get(stream))).toList();
-      long recorded = recordedLength(stream, view);
+      long length = knownLength(stream, view);
       Optional<Ledger.Loss> best =
           results.stream()
               .map(LossSearch.Result::loss)
@@ -129,7 +129,7 @@ final class RecordReader {
                   Comparator.comparingLong(Ledger.Loss::transfers)
                       .thenComparing(Ledger.Loss::exact));
       best.ifPresent(parts::add);
-      exact &= results.stream().anyMatch(one -> one.loss().exact() && one.length() >= recorded);
+      exact &= results.stream().anyMatch(one -> one.loss().exact() && one.length() >= length);
     }
     List<Transfer> first =
         answers.stream()
@@ -140,17 +140,15 @@ final class RecordReader {
     return LossSearch.sum(parts);
   }
 
-  /** A length of a stream that takes in all that was on two disks when the nodes were listed. */
-  private long recordedLength(long stream, GroupView view) {
-    if (roll.closures().isRetired(stream)) {
-      return 0;
-    }
-    return view.listings().values().stream()
-        .mapToLong(listing -> listing.status(stream).length())
-        .sorted()
-        .limit(2)
-        .max()
-        .orElse(0);
+  /** The longest that a stream was on any node, when they were listed. */
+  private long knownLength(long stream, GroupView view) {
+    Cursor end = roll.closures().of(stream).retiredAt();
+    return end != null
+        ? end.offset()
+        : view.listings().values().stream()
+            .mapToLong(listing -> listing.status(stream).length())
+            .max()
+            .orElse(0);
   }
 
   private static long exactStreams(Answers.Lost answer) {

@@ -16,6 +16,7 @@ public final class DiskWitness {
   private final Consumer<Transfer> outcomes;
   private final Set<List<Long>> settlements = new HashSet<>();
   private final Set<List<Long>> acknowledgements = new HashSet<>();
+  private final Set<Long> sealed = new HashSet<>();
   private boolean begun;
   private boolean begunLate;
 
@@ -68,7 +69,10 @@ public final class DiskWitness {
 
   private void logged(Transfer transfer) {
     outcomes.accept(transfer);
-    if (transfer.outcome() == Outcome.COMMITTED && !transfer.settled()) {
+    // What a writer sends after a seal reaches the disk, but the node does not take it.
+    if (transfer.outcome() == Outcome.COMMITTED
+        && !transfer.settled()
+        && !sealed.contains(transfer.stream())) {
       acknowledgements.add(idOf(transfer));
     }
   }
@@ -81,7 +85,10 @@ public final class DiskWitness {
     begunLate |= !begun && !(entry instanceof Entry.Blank);
     if (entry instanceof Entry.Blank mark) {
       begun |= !mark.blank() && !refused;
+    } else if (entry instanceof Entry.Seal seal) {
+      sealed.add(seal.stream());
     } else if (entry instanceof Closure closure) {
+      sealed.add(closure.stream());
       closure.settlements().values().forEach(outcomes);
       closure.replies().values().forEach(outcomes);
       closure.settlements().values().forEach(settled -> settlements.add(idOf(settled)));
