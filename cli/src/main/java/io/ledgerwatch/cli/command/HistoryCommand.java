@@ -5,7 +5,7 @@ import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.node.Wiring;
 import io.ledgerwatch.cli.plan.UsageException;
-import io.ledgerwatch.harness.log.LogHistory;
+import io.ledgerwatch.harness.log.disk.LogHistory;
 import io.ledgerwatch.report.Words;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,4 +1,7 @@
-/** The intent log: its nodes, the writing and reading of streams, seals and catch-up. */
+/**
+ * The intent log, as workers and auditors see it. Records go from {@code writer} to {@code node}
+ * and its {@code disk}, and come back through {@code search} and {@code reader}.
+ */
 @NullMarked
 package io.ledgerwatch.harness.log;
 

@@ -2,6 +2,10 @@ package io.ledgerwatch.harness.log;
 
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.harness.log.format.Closure;
+import io.ledgerwatch.harness.log.format.Cursor;
+import io.ledgerwatch.harness.log.format.Decoder;
+import io.ledgerwatch.harness.log.format.Entry;
 import io.ledgerwatch.wire.In;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -82,9 +86,9 @@ public final class DiskWitness {
   }
 
   private void take(Entry entry, boolean refused) {
-    begunLate |= !begun && !(entry instanceof Entry.Blank);
-    if (entry instanceof Entry.Blank mark) {
-      begun |= !mark.blank() && !refused;
+    begunLate |= !begun && !(entry instanceof Entry.Wiped);
+    if (entry instanceof Entry.Wiped mark) {
+      begun |= !mark.wiped() && !refused;
     } else if (entry instanceof Entry.Seal seal) {
       sealed.add(seal.stream());
     } else if (entry instanceof Closure closure) {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.harness.log.disk.FileDisk;
+import io.ledgerwatch.harness.log.disk.LogHistory;
 import io.ledgerwatch.harness.sim.SimDisk;
 import io.ledgerwatch.harness.sim.Specs;
 import java.io.IOException;

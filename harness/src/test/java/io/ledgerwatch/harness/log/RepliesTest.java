@@ -7,6 +7,7 @@ import io.ledgerwatch.audit.Dispute;
 import io.ledgerwatch.audit.Ledger;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.harness.log.writer.QuorumLog;
 import io.ledgerwatch.harness.sim.SimNode;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

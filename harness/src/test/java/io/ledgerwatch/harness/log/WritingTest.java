@@ -6,6 +6,7 @@ import io.ledgerwatch.audit.Counts;
 import io.ledgerwatch.audit.Ledger;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.harness.log.protocol.Epochs;
 import io.ledgerwatch.harness.sim.SimDisk;
 import java.time.Duration;
 import java.util.HashSet;
@@ -129,12 +130,13 @@ class WritingTest {
   @Test
   void workersSpreadOverGroupsAndLeaveOneWithoutAQuorum() {
     Rig wide = new Rig(2);
-    Lanes lanes = new Lanes(2);
-    assertThat(lanes.group(wide.open().stream())).isEqualTo(0);
-    assertThat(lanes.group(wide.await(wide.startWorker("worker-2").open(1)).stream())).isEqualTo(1);
+    Epochs epochs = new Epochs(2);
+    assertThat(epochs.group(wide.open().stream())).isEqualTo(0);
+    assertThat(epochs.group(wide.await(wide.startWorker("worker-2").open(1)).stream()))
+        .isEqualTo(1);
     wide.kill("log-1", "log-2");
     StreamWriter moved = wide.open();
-    assertThat(lanes.group(moved.stream())).isEqualTo(1);
+    assertThat(epochs.group(moved.stream())).isEqualTo(1);
     wide.commit(moved, 2);
     assertThat(wide.outcomes(moved).firm()).isEqualTo(2);
   }

@@ -3,7 +3,7 @@ package io.ledgerwatch.harness.sim;
 import io.ledgerwatch.audit.Ledger;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.harness.log.LedgerKeeper;
-import io.ledgerwatch.harness.log.LogKeeper;
+import io.ledgerwatch.harness.log.reader.LogKeeper;
 import io.ledgerwatch.harness.sim.Broken.Invariant;
 import io.ledgerwatch.harness.worker.Fencer;
 import io.ledgerwatch.harness.worker.Load;

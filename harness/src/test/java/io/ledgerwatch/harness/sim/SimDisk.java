@@ -1,6 +1,6 @@
 package io.ledgerwatch.harness.sim;
 
-import io.ledgerwatch.harness.log.Disk;
+import io.ledgerwatch.harness.log.disk.Disk;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;

@@ -1,0 +1,160 @@
+package io.ledgerwatch.harness.log.disk;
+
+import io.ledgerwatch.audit.Counts;
+import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.harness.log.format.Closure;
+import io.ledgerwatch.harness.log.format.Cursor;
+import io.ledgerwatch.harness.log.format.Decoder;
+import io.ledgerwatch.harness.log.format.Entry;
+import io.ledgerwatch.harness.log.stream.Closures;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * Reads the retained transfers from log nodes' data folders, while the nodes run or afterwards.
+ * Each stream is pieced together from whichever nodes hold it, so each transfer comes once. Memory
+ * does not grow with the number of transfers.
+ */
+public final class LogHistory {
+  /** A stretch of a stream that one folder holds without a gap. */
+  private static final class Stretch {
+    final SegmentFiles folder;
+    final Cursor start;
+    long end;
+
+    Stretch(SegmentFiles folder, Cursor start) {
+      this.folder = folder;
+      this.start = start;
+      end = start.offset();
+    }
+  }
+
+  /** One stream, as far as it has been read. */
+  private static final class StreamSoFar {
+    final List<Stretch> unread = new ArrayList<>();
+    Decoder decoder;
+
+    StreamSoFar(long stream, Consumer<Transfer> sink) {
+      decoder = new Decoder(stream, Cursor.START, sink::accept);
+    }
+
+    boolean continuesIn(Stretch stretch) {
+      return stretch.start.offset() <= decoder.offset();
+    }
+  }
+
+  private final Consumer<Transfer> sink;
+  private final Map<Long, StreamSoFar> streams = new TreeMap<>();
+  private final Closures closures = new Closures();
+  private boolean trimmed;
+
+  private LogHistory(Consumer<Transfer> sink) {
+    this.sink = sink;
+  }
+
+  /**
+   * Gives each retained transfer to a sink, roughly in the order of their outcomes.
+   *
+   * @return whether older ones were trimmed
+   */
+  public static boolean read(List<Path> dataDirs, Consumer<Transfer> sink) throws IOException {
+    List<SegmentFiles> folders = new ArrayList<>();
+    try {
+      for (Path dataDir : dataDirs) {
+        FileDisk disk = new FileDisk(dataDir);
+        folders.add(new SegmentFiles(disk.archive()));
+        folders.add(new SegmentFiles(disk));
+      }
+      return new LogHistory(sink).read(folders);
+    } finally {
+      for (SegmentFiles folder : folders) {
+        folder.close();
+      }
+    }
+  }
+
+  private boolean read(List<SegmentFiles> folders) throws IOException {
+    for (SegmentFiles folder : folders) {
+      Map<Long, Stretch> last = new HashMap<>();
+      folder.scan(entry -> survey(folder, last, entry));
+    }
+    while (skipGaps()) {
+      for (SegmentFiles folder : folders) {
+        boolean useful = false;
+        for (StreamSoFar soFar : streams.values()) {
+          soFar.unread.removeIf(stretch -> stretch.end <= soFar.decoder.offset());
+          useful |= soFar.unread.removeIf(s -> s.folder == folder && soFar.continuesIn(s));
+        }
+        if (useful) {
+          folder.scan(this::decode);
+        }
+      }
+    }
+    streams.forEach(
+        (stream, soFar) ->
+            soFar.decoder.open().forEach(open -> sink.accept(closures.of(stream).outcome(open))));
+    return trimmed || closures.all().stream().anyMatch(this::lacksRecords);
+  }
+
+  private boolean lacksRecords(Closure closure) {
+    Cursor end = closure.retiredAt();
+    StreamSoFar soFar = streams.get(closure.stream());
+    return end != null && (soFar == null || soFar.decoder.counts().recorded() < end.nextSequence());
+  }
+
+  private void survey(SegmentFiles folder, Map<Long, Stretch> last, Entry entry) {
+    if (entry instanceof Entry.Piece piece) {
+      Stretch stretch = last.get(piece.stream());
+      if (stretch == null || piece.offset() > stretch.end) {
+        Cursor start = piece.offset() == 0 ? Cursor.START : piece.base();
+        if (start == null) {
+          return;
+        }
+        stretch = new Stretch(folder, start);
+        last.put(piece.stream(), stretch);
+        soFar(piece.stream()).unread.add(stretch);
+      }
+      stretch.end = Math.max(stretch.end, piece.end());
+    } else if (entry instanceof Closure closure) {
+      closures.add(closure);
+    }
+  }
+
+  /** Moves each stream past records that no folder has, and returns whether any has more. */
+  private boolean skipGaps() {
+    boolean more = false;
+    for (Map.Entry<Long, StreamSoFar> stream : streams.entrySet()) {
+      StreamSoFar soFar = stream.getValue();
+      more |= !soFar.unread.isEmpty();
+      if (!soFar.unread.isEmpty() && soFar.unread.stream().noneMatch(soFar::continuesIn)) {
+        Cursor next =
+            Collections.min(soFar.unread, Comparator.comparingLong(s -> s.start.offset())).start;
+        Counts before = soFar.decoder.counts();
+        trimmed |= next.nextSequence() > before.committed() + before.aborted();
+        soFar.decoder = new Decoder(stream.getKey(), next, sink::accept);
+      }
+    }
+    return more;
+  }
+
+  private void decode(Entry entry) {
+    if (entry instanceof Entry.Piece piece) {
+      StreamSoFar soFar = streams.get(piece.stream());
+      if (soFar != null) {
+        piece.after(soFar.decoder.offset()).ifPresent(soFar.decoder::read);
+      }
+    }
+  }
+
+  private StreamSoFar soFar(long stream) {
+    return streams.computeIfAbsent(stream, id -> new StreamSoFar(id, sink));
+  }
+}

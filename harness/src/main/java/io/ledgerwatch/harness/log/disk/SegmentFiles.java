@@ -1,0 +1,45 @@
+package io.ledgerwatch.harness.log.disk;
+
+import io.ledgerwatch.harness.log.format.Entry;
+import java.io.IOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** One node's segments, held open so that they stay readable while the node trims them. */
+final class SegmentFiles implements AutoCloseable {
+  private final List<FileChannel> files = new ArrayList<>();
+
+  SegmentFiles(FileDisk disk) throws IOException {
+    try (disk) {
+      for (long segment : disk.segments()) {
+        try {
+          files.add(FileChannel.open(disk.file(segment), StandardOpenOption.READ));
+        } catch (NoSuchFileException trimmedMeanwhile) {
+          // The next segment starts with a checkpoint, so it can be read without this one.
+        }
+      }
+    }
+  }
+
+  /** Gives the entries that the node took, in order. */
+  void scan(Consumer<Entry> sink) throws IOException {
+    Set<Long> sealed = new HashSet<>();
+    for (FileChannel file : files) {
+      Segment.parse(Channels.newInputStream(file.position(0)).readAllBytes()).taken(sealed, sink);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (FileChannel file : files) {
+      file.close();
+    }
+  }
+}

@@ -1,0 +1,109 @@
+package io.ledgerwatch.harness.log.format;
+
+import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.wire.In;
+import io.ledgerwatch.wire.Out;
+import java.math.BigInteger;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import org.agrona.collections.LongArrayQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The running total of the commits that the store acknowledged in one stream. The difference of two
+ * totals counts a loss without reading the records between them.
+ *
+ * @param highest the highest position in any reply
+ * @param earliest the one with the lowest position, or the first logged if replies carry none
+ * @param latest the sequence numbers of those that may have committed last. Each of the others had
+ *     its outcome before one of these was drawn, so a history that has these has them all
+ */
+public record Acknowledged(
+    long transfers,
+    BigInteger amount,
+    long highest,
+    @Nullable Transfer earliest,
+    List<Long> latest) {
+  public static final Acknowledged NONE = new Acknowledged(0, BigInteger.ZERO, 0, null, List.of());
+
+  /** Lowest position first, and those with none last. */
+  public static final Comparator<Transfer> BY_POSITION =
+      (one, other) -> Long.compareUnsigned(one.version() - 1, other.version() - 1);
+
+  public static Acknowledged read(In in) {
+    long transfers = in.unsigned();
+    return transfers == 0
+        ? NONE
+        : new Acknowledged(
+            transfers,
+            new BigInteger(in.bytes()),
+            in.unsigned(),
+            Codec.transfer(in),
+            Arrays.stream(Codec.numbers(in)).boxed().toList());
+  }
+
+  public void write(Out out) {
+    out.unsigned(transfers);
+    if (earliest != null) {
+      Codec.writeTransfer(earliest, out.bytes(amount.toByteArray()).unsigned(highest));
+      Codec.writeNumbers(latest.stream().mapToLong(sequence -> sequence).toArray(), out);
+    }
+  }
+
+  /** The highest sequence number among them, or -1. */
+  public long lastSequence() {
+    return latest.isEmpty() ? -1 : Collections.max(latest);
+  }
+
+  /** Adds up commits without making an object for each. */
+  static final class Builder {
+    private final LongArrayQueue latest = new LongArrayQueue();
+
+    /** For each of the latest, the first sequence number that was drawn after its outcome. */
+    private final LongArrayQueue drawnAfter = new LongArrayQueue();
+
+    private long transfers;
+    private BigInteger carried;
+    private long amount;
+    private long highest;
+    private @Nullable Transfer earliest;
+
+    Builder(Acknowledged start, long nextSequence) {
+      transfers = start.transfers;
+      carried = start.amount;
+      highest = start.highest;
+      earliest = start.earliest;
+      for (long sequence : start.latest) {
+        latest.offerLong(sequence);
+        drawnAfter.offerLong(nextSequence);
+      }
+    }
+
+    /** Adds a commit whose outcome comes before the intent with a sequence number. */
+    public void add(Transfer commit, long nextSequence) {
+      if (amount > Long.MAX_VALUE - commit.amount()) {
+        carried = carried.add(BigInteger.valueOf(amount));
+        amount = 0;
+      }
+      transfers++;
+      amount += commit.amount();
+      highest = Math.max(highest, commit.version());
+      if (earliest == null || BY_POSITION.compare(commit, earliest) < 0) {
+        earliest = commit;
+      }
+      while (!latest.isEmpty() && drawnAfter.peekLong() <= commit.sequence()) {
+        latest.pollLong();
+        drawnAfter.pollLong();
+      }
+      latest.offerLong(commit.sequence());
+      drawnAfter.offerLong(nextSequence);
+    }
+
+    Acknowledged build() {
+      BigInteger sum = carried.add(BigInteger.valueOf(amount));
+      return new Acknowledged(transfers, sum, highest, earliest, List.copyOf(latest));
+    }
+  }
+}

@@ -1,0 +1,174 @@
+package io.ledgerwatch.harness.log.format;
+
+import io.ledgerwatch.audit.Counts;
+import io.ledgerwatch.audit.Dispute;
+import io.ledgerwatch.audit.Outcome;
+import io.ledgerwatch.audit.Receipt;
+import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.wire.In;
+import io.ledgerwatch.wire.Out;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What is known of a stream besides its records: where it was closed, how its open intents were
+ * settled, and the replies that turned up afterwards. It is kept for the whole run. Two closures of
+ * one stream merge into one that knows what either did.
+ *
+ * @param length no recorded intent lies beyond it; {@link #NOT_CLOSED} if it says nothing of that
+ * @param settlements by sequence number, one for each intent that was open at that length
+ * @param replies what the writer had been told of those. A reply outranks its settlement
+ * @param handedIn whether the writer has handed in all its replies
+ * @param listeners a bit for each node of the group that could take records from the writer's last
+ *     one until the seal
+ * @param retiredAt the end of the records, once they are verified and have left memory
+ */
+public record Closure(
+    long stream,
+    long length,
+    Map<Long, Transfer> settlements,
+    Map<Long, Transfer> replies,
+    boolean handedIn,
+    int listeners,
+    @Nullable Cursor retiredAt)
+    implements Entry {
+  static final long NOT_CLOSED = Long.MAX_VALUE;
+
+  /** Says nothing of a stream. */
+  public static Closure none(long stream) {
+    return of(stream, NOT_CLOSED, List.of());
+  }
+
+  public static Closure of(long stream, long length, List<Transfer> settlements) {
+    return new Closure(stream, length, bySequence(settlements), Map.of(), false, 0, null);
+  }
+
+  public static Closure read(In in) {
+    return new Closure(
+        in.unsigned(),
+        in.unsigned(),
+        bySequence(Codec.transfers(in)),
+        bySequence(Codec.transfers(in)),
+        in.flag(),
+        in.count(),
+        in.flag() ? Cursor.read(in) : null);
+  }
+
+  @Override
+  public void write(Out out) {
+    out.unsigned(CLOSURE).unsigned(stream).unsigned(length);
+    Codec.writeTransfers(Codec.writeTransfers(out, settlements.values()), replies.values());
+    out.flag(handedIn).unsigned(listeners).flag(retiredAt != null);
+    if (retiredAt != null) {
+      retiredAt.write(out);
+    }
+  }
+
+  public Closure merge(Closure other) {
+    boolean keepsEnd =
+        other.retiredAt == null
+            || (retiredAt != null && retiredAt.offset() >= other.retiredAt.offset());
+    return new Closure(
+        stream,
+        Math.min(length, other.length),
+        union(settlements, other.settlements.values()),
+        union(replies, other.replies.values()),
+        handedIn || other.handedIn,
+        listeners | other.listeners,
+        keepsEnd ? retiredAt : other.retiredAt);
+  }
+
+  /** Adds those of some replies that have a settlement. The others are among the records. */
+  public Closure withReplies(List<Transfer> told, boolean all) {
+    List<Transfer> news =
+        told.stream()
+            .filter(one -> one.outcome() != Outcome.UNKNOWN)
+            .filter(one -> settlements.containsKey(one.sequence()))
+            .toList();
+    return new Closure(
+        stream, length, settlements, union(replies, news), handedIn || all, listeners, retiredAt);
+  }
+
+  public Closure withListeners(int bits) {
+    return new Closure(stream, length, settlements, replies, handedIn, listeners | bits, retiredAt);
+  }
+
+  public Closure retire(Cursor end) {
+    return new Closure(stream, length, settlements, replies, handedIn, listeners, end);
+  }
+
+  /** What became of an intent that the records leave open. */
+  public Transfer outcome(Receipt open) {
+    Transfer known = replies.getOrDefault(open.sequence(), settlements.get(open.sequence()));
+    return known != null
+        ? known
+        : new Transfer(
+            stream,
+            open.sequence(),
+            open.from(),
+            open.to(),
+            open.amount(),
+            Outcome.UNKNOWN,
+            0,
+            false);
+  }
+
+  /** The counts of some records, once the intents that they leave open have their outcomes. */
+  public Counts counts(Counts logged, List<Receipt> open) {
+    Counts counts = logged;
+    for (Receipt intent : open) {
+      Transfer known = outcome(intent);
+      if (known.outcome() != Outcome.UNKNOWN) {
+        int committed = known.outcome() == Outcome.COMMITTED ? 1 : 0;
+        counts = counts.plus(new Counts(committed, 1 - committed, -1, known.settled() ? 1 : 0));
+      }
+    }
+    return counts;
+  }
+
+  public boolean awaitsReplies() {
+    return !handedIn && !replies.keySet().containsAll(settlements.keySet());
+  }
+
+  /** Whether the writer may have had replies that it could not record. */
+  public boolean repliesAtRisk() {
+    return awaitsReplies() && Integer.bitCount(listeners) < 2;
+  }
+
+  public List<Dispute> disputes() {
+    List<Dispute> disputes = new ArrayList<>();
+    for (Transfer told : replies.values()) {
+      Transfer settled = settlements.getOrDefault(told.sequence(), told);
+      if (settled.outcome() != Outcome.UNKNOWN && settled.outcome() != told.outcome()) {
+        disputes.add(new Dispute(told, settled));
+      }
+    }
+    return disputes;
+  }
+
+  private static Map<Long, Transfer> bySequence(List<Transfer> transfers) {
+    return union(Map.of(), transfers);
+  }
+
+  /** The first definite outcome of each sequence number stands. */
+  private static Map<Long, Transfer> union(Map<Long, Transfer> known, Collection<Transfer> more) {
+    if (more.isEmpty()) {
+      return known;
+    }
+    Map<Long, Transfer> union = new TreeMap<>(known);
+    for (Transfer one : more) {
+      union.merge(
+          one.sequence(),
+          one,
+          (first, second) ->
+              first.outcome() == Outcome.UNKNOWN && second.outcome() != Outcome.UNKNOWN
+                  ? second
+                  : first);
+    }
+    return union;
+  }
+}

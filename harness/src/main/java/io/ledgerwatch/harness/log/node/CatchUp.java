@@ -1,0 +1,194 @@
+package io.ledgerwatch.harness.log.node;
+
+import io.ledgerwatch.harness.log.format.Closure;
+import io.ledgerwatch.harness.log.format.Entry;
+import io.ledgerwatch.harness.log.protocol.Listing;
+import io.ledgerwatch.harness.log.protocol.LogCalls;
+import io.ledgerwatch.wire.In;
+import io.ledgerwatch.wire.Loop;
+import io.ledgerwatch.wire.Network;
+import io.ledgerwatch.wire.Out;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * Keeps a log node level with its two peers. It learns their streams, seals and closures, and
+ * copies the records that no writer will bring. After a restart, this is what lets the node count
+ * again.
+ */
+final class CatchUp {
+  /** A live writer sends what is missing itself, so copying waits for this much silence. */
+  private static final int QUIET_TICKS = 3;
+
+  private static final int ALONE_TICKS = 2;
+
+  private final List<String> peers;
+  private final Network network;
+  private final Loop loop;
+  private final Holdings holdings;
+  private final Journal journal;
+  private final Set<String> busy = new HashSet<>();
+
+  /** The latest listing of each peer since this node started, once it has been taken in. */
+  private final Map<String, Listing> heard = new TreeMap<>();
+
+  /** For each peer, its incarnation and the last change to its closures that was taken in. */
+  private final Map<String, Map<Long, Long>> seenChanges = new HashMap<>();
+
+  private int ticksAlone;
+
+  CatchUp(List<String> peers, Network network, Loop loop, Holdings holdings, Journal journal) {
+    this.peers = peers;
+    this.network = network;
+    this.loop = loop;
+    this.holdings = holdings;
+    this.journal = journal;
+  }
+
+  /** Whether the node has learnt again any seal that its disk may have forgotten. */
+  boolean knowsSeals() {
+    return heard.size() == peers.size();
+  }
+
+  /** Whether neither peer has answered of late, so that writers may not reach this node either. */
+  boolean cutOff() {
+    return ticksAlone > ALONE_TICKS;
+  }
+
+  void tick() {
+    ticksAlone = Math.min(ticksAlone + 1, ALONE_TICKS + 1);
+    for (String peer : peers) {
+      if (busy.add(peer)) {
+        Out request =
+            new Listing.Request(seenChanges.getOrDefault(peer, Map.of()), Map.of()).write();
+        step(
+            peer,
+            network.call(peer, LogCalls.LIST, request, LogCalls.WRITE_TIMEOUT),
+            reply -> takeIn(peer, Listing.read(reply)));
+      }
+    }
+  }
+
+  /** Answers a peer's fetch, whether or not this node has caught up itself. */
+  CompletableFuture<Out> handOver(In request) {
+    Out reply = new Out();
+    while (request.remaining() > 0 && reply.size() < LogCalls.CATCH_UP_BYTES) {
+      Replica replica = holdings.get(request.unsigned());
+      long from = request.unsigned();
+      if (replica != null) {
+        replica.view.records().piece(from, LogCalls.CATCH_UP_BYTES, true).write(reply);
+      }
+    }
+    return CompletableFuture.completedFuture(reply);
+  }
+
+  private void takeIn(String peer, Listing listing) {
+    List<Entry> news = new ArrayList<>();
+    ticksAlone = 0;
+    for (Closure closure : listing.changes().closures()) {
+      if (holdings.closures().isNews(closure)) {
+        news.add(holdings.complete(closure));
+      }
+    }
+    for (Listing.Status theirs : listing.streams().values()) {
+      Replica mine = holdings.get(theirs.stream());
+      if (mine == null && holdings.closures().isRetired(theirs.stream())) {
+        continue;
+      }
+      if (theirs.sealed() && (mine == null || !mine.sealed)) {
+        news.add(new Entry.Seal(theirs.stream()));
+      } else if (mine == null) {
+        news.add(Entry.Piece.empty(theirs.stream(), null));
+      }
+    }
+    step(
+        peer,
+        journal.record(news),
+        applied -> {
+          seenChanges.put(peer, Map.of(listing.incarnation(), listing.changes().through()));
+          listing
+              .streams()
+              .forEach((stream, its) -> holdings.verifiedBelow(stream, its.verified()));
+          if (!listing.changes().more()) {
+            heard.put(peer, listing);
+            conclude();
+          }
+          fetch(peer, listing);
+        });
+  }
+
+  private void conclude() {
+    List<Entry> entries = new ArrayList<>();
+    // Two wiped nodes may have been the only ones to know a stream, so both stay wiped.
+    if (knowsSeals() && !holdings.wiped()) {
+      holdings.learntAllStreams();
+    } else if (knowsSeals() && heard.values().stream().noneMatch(Listing::wiped)) {
+      journal.record(List.of(new Entry.Wiped(false))).thenRun(holdings::learntAllStreams);
+    }
+    for (Replica replica : holdings.all()) {
+      replica.current = replica.current || hasCopiedBoth(replica);
+      if (replica.copyLost && replica.current) {
+        entries.add(new Entry.CopyLost(replica.view.stream(), false));
+      }
+    }
+    journal.record(entries);
+  }
+
+  /** Sealed peers acknowledge no more, so their records include all that this node forgot. */
+  private boolean hasCopiedBoth(Replica replica) {
+    List<Listing.Status> copies = new ArrayList<>(List.of(replica.status()));
+    for (Listing listing : heard.values()) {
+      Listing.Status theirs = listing.streams().get(replica.view.stream());
+      if (theirs == null || theirs.length() > replica.view.length()) {
+        return false;
+      }
+      copies.add(theirs);
+    }
+    return Listing.Status.decisive(copies);
+  }
+
+  private void fetch(String peer, Listing listing) {
+    Out wanted = new Out();
+    for (Listing.Status theirs : listing.streams().values()) {
+      Replica mine = holdings.get(theirs.stream());
+      if (mine != null
+          && (mine.sealed || mine.silentTicks >= QUIET_TICKS)
+          && !mine.view.records().head().ended()
+          && theirs.length() > mine.view.length()) {
+        wanted.unsigned(theirs.stream()).unsigned(mine.view.length());
+      }
+    }
+    if (wanted.size() == 0) {
+      busy.remove(peer);
+      return;
+    }
+    step(
+        peer,
+        network.call(peer, LogCalls.FETCH, wanted, LogCalls.WRITE_TIMEOUT),
+        reply -> {
+          List<Entry> entries = new ArrayList<>();
+          Entry.readAll(reply, entries::add);
+          step(peer, journal.record(entries), applied -> busy.remove(peer));
+        });
+  }
+
+  /** Goes on with a peer when a step is done. If it fails, the next tick starts again. */
+  private <T> void step(String peer, CompletableFuture<T> work, Consumer<T> next) {
+    loop.when(
+        work,
+        (result, failure) -> {
+          if (failure == null) {
+            next.accept(result);
+          } else {
+            busy.remove(peer);
+          }
+        });
+  }
+}

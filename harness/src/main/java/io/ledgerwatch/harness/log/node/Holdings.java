@@ -1,0 +1,232 @@
+package io.ledgerwatch.harness.log.node;
+
+import io.ledgerwatch.audit.Hash;
+import io.ledgerwatch.audit.Streams;
+import io.ledgerwatch.harness.RunSpec;
+import io.ledgerwatch.harness.log.format.Closure;
+import io.ledgerwatch.harness.log.format.Cursor;
+import io.ledgerwatch.harness.log.format.Entry;
+import io.ledgerwatch.harness.log.protocol.Listing;
+import io.ledgerwatch.harness.log.stream.Closures;
+import io.ledgerwatch.harness.log.stream.StreamView;
+import io.ledgerwatch.wire.Loop;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** All that one log node holds, in memory. It changes by entries that are on the disk already. */
+final class Holdings {
+  private final Loop loop;
+  private final long hashKey;
+  private final int place;
+  private final long incarnation;
+  private final Closures closures = new Closures();
+  private final NavigableMap<Long, Replica> ordered = new TreeMap<>();
+  private final Long2ObjectHashMap<Replica> replicas = new Long2ObjectHashMap<>();
+  private final Map<Integer, Integer> highestEpochs = new HashMap<>();
+
+  /** Where the streams ended that were retired since the last checkpoint. */
+  private final List<Entry> lastCursors = new ArrayList<>();
+
+  private boolean wiped = true;
+  private boolean knowsAllStreams;
+  private long skips;
+
+  /**
+   * Starts empty.
+   *
+   * @param place the node's place in its group
+   */
+  Holdings(RunSpec spec, int place, Loop loop) {
+    this.loop = loop;
+    this.place = place;
+    hashKey = Hash.key(spec.bank().seed());
+    // An empty disk has no counter to raise. Zero is kept for "not known".
+    incarnation = loop.nanoTime() << 1 | 1;
+  }
+
+  long incarnation() {
+    return incarnation;
+  }
+
+  boolean wiped() {
+    return wiped;
+  }
+
+  boolean knowsAllStreams() {
+    return knowsAllStreams;
+  }
+
+  /** From now on, a stream that this node does not know is one that it never acknowledged. */
+  void learntAllStreams() {
+    knowsAllStreams = true;
+  }
+
+  /** How often it has passed over verified records that it may never have had. */
+  long skips() {
+    return skips;
+  }
+
+  Closures closures() {
+    return closures;
+  }
+
+  @Nullable Replica get(long stream) {
+    return replicas.get(stream);
+  }
+
+  Collection<Replica> all() {
+    return ordered.values();
+  }
+
+  int highestEpoch(int worker) {
+    return highestEpochs.getOrDefault(worker, 0);
+  }
+
+  void verifiedBelow(long stream, long sequence) {
+    Replica replica = replicas.get(stream);
+    if (replica != null) {
+      replica.view.verifiedBelow(sequence);
+    }
+  }
+
+  void apply(Entry entry) {
+    if (entry instanceof Entry.Piece piece) {
+      change(piece.stream(), replica -> append(replica, piece));
+    } else if (entry instanceof Entry.Seal seal) {
+      change(seal.stream(), replica -> replica.sealed = true);
+    } else if (entry instanceof Closure closure) {
+      close(closure);
+    } else if (entry instanceof Entry.CopyLost mark) {
+      change(mark.stream(), replica -> replica.copyLost = mark.copyLost());
+    } else if (entry instanceof Entry.Wiped mark) {
+      wiped = mark.wiped();
+    }
+  }
+
+  /** A closure, with all that is known here: earlier closures, logged outcomes, who listened. */
+  Closure complete(Closure closure) {
+    Closure merged = closures.of(closure.stream()).merge(closure);
+    Replica replica = replicas.get(closure.stream());
+    return replica == null
+        ? merged
+        : merged
+            .withReplies(replica.view.loggedDespite(merged), false)
+            .withListeners(replica.listening ? 1 << place : 0);
+  }
+
+  /** The closures to which this node has something to add, such as that a stream is retired. */
+  List<Closure> newClosures() {
+    List<Closure> news = new ArrayList<>();
+    for (Replica replica : all()) {
+      Closure known = replica.view.closure();
+      if (replica.canRetire()) {
+        news.add(complete(known).retire(replica.view.records().head().cursor()));
+      } else if (!known.settlements().isEmpty() && closures.isNews(complete(known))) {
+        news.add(complete(known));
+      }
+    }
+    return news;
+  }
+
+  /** The entries that rebuild all this, but for the records and the closures. */
+  List<Entry> checkpoint() {
+    List<Entry> entries = new ArrayList<>(List.of(new Entry.Wiped(wiped)));
+    entries.addAll(lastCursors);
+    for (Replica replica : all()) {
+      long stream = replica.view.stream();
+      entries.add(Entry.Piece.empty(stream, replica.view.records().head().cursor()));
+      entries.add(new Entry.CopyLost(stream, replica.copyLost));
+      if (replica.sealed) {
+        entries.add(new Entry.Seal(stream));
+      }
+    }
+    return entries;
+  }
+
+  /** A checkpoint is on the disk. Returns how long the streams are in it. */
+  Map<Long, Long> checkpointed() {
+    lastCursors.clear();
+    Map<Long, Long> lengths = new HashMap<>();
+    all().forEach(replica -> lengths.put(replica.view.stream(), replica.view.length()));
+    return lengths;
+  }
+
+  /** Whether every record below these lengths has been trimmed. */
+  boolean trimmedTo(Map<Long, Long> lengths) {
+    return all().stream()
+        .map(replica -> replica.view.records())
+        .allMatch(records -> records.base().offset() >= lengths.getOrDefault(records.stream(), 0L));
+  }
+
+  /** Lists the streams, and the closures that changed after a number. */
+  Listing listing(long seenChange) {
+    Map<Long, Listing.Status> streams = new LinkedHashMap<>();
+    all().forEach(replica -> streams.put(replica.view.stream(), replica.status()));
+    Closures.Changes changes = closures.after(seenChange);
+    return new Listing(incarnation, knowsAllStreams && !changes.more(), wiped, streams, changes);
+  }
+
+  private void append(Replica replica, Entry.Piece piece) {
+    if (!piece.copy() && replica.sealed) {
+      return;
+    }
+    long before = replica.view.length();
+    Cursor base = piece.base();
+    if (base != null && base.offset() > before) {
+      skips++;
+    }
+    replica.view.add(piece, loop.nanoTime());
+    if (!piece.copy() && replica.view.length() > before) {
+      replica.silentTicks = 0;
+    }
+  }
+
+  private void close(Closure closure) {
+    long stream = closure.stream();
+    Cursor end = closure.retiredAt();
+    if (end != null && !closures.isRetired(stream)) {
+      Replica replica = replicas.remove(stream);
+      ordered.remove(stream);
+      reserve(stream);
+      skips += (replica == null ? 0 : replica.view.length()) < end.offset() ? 1 : 0;
+      if (replica != null) {
+        lastCursors.add(Entry.Piece.empty(stream, end));
+      }
+    }
+    Closure merged = closures.add(closure);
+    change(
+        stream,
+        replica -> {
+          replica.sealed = true;
+          replica.view.setClosure(merged);
+        });
+  }
+
+  private void change(long stream, Consumer<Replica> change) {
+    Replica replica = replicas.get(stream);
+    if (replica == null) {
+      if (closures.isRetired(stream)) {
+        return;
+      }
+      long now = loop.nanoTime();
+      replica = new Replica(new StreamView(stream, hashKey, now), wiped, knowsAllStreams, now);
+      replicas.put(stream, replica);
+      ordered.put(stream, replica);
+      reserve(stream);
+    }
+    change.accept(replica);
+  }
+
+  private void reserve(long stream) {
+    highestEpochs.merge(Streams.worker(stream), Streams.epoch(stream), Math::max);
+  }
+}

@@ -1,0 +1,230 @@
+package io.ledgerwatch.harness.log.node;
+
+import io.ledgerwatch.audit.Streams;
+import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.harness.RunSpec;
+import io.ledgerwatch.harness.log.disk.Disk;
+import io.ledgerwatch.harness.log.format.Closure;
+import io.ledgerwatch.harness.log.format.Codec;
+import io.ledgerwatch.harness.log.format.Cursor;
+import io.ledgerwatch.harness.log.format.Entry;
+import io.ledgerwatch.harness.log.protocol.Append;
+import io.ledgerwatch.harness.log.protocol.Listing;
+import io.ledgerwatch.harness.log.protocol.LogCalls;
+import io.ledgerwatch.harness.log.protocol.Sealed;
+import io.ledgerwatch.harness.log.search.Answers;
+import io.ledgerwatch.wire.In;
+import io.ledgerwatch.wire.Loop;
+import io.ledgerwatch.wire.Network;
+import io.ledgerwatch.wire.Out;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One of the three nodes of a log group. It has no leader and takes no decisions: it stores what
+ * writers and auditors send, and says honestly how much of that it can answer for. Its disk blocks
+ * its loop, so give it one of its own.
+ */
+public final class LogNode {
+  static final Duration TICK = Duration.ofMillis(250);
+
+  /** After so many ticks without a record, a stream's writer is taken for gone. */
+  static final int SILENT_TICKS = 8;
+
+  /** A longer time between two ticks means that the node was paused, or its disk hung. */
+  private static final long PAUSE_NANOS = 2 * TICK.toNanos();
+
+  private final Loop loop;
+  private final Holdings holdings;
+  private final Journal journal;
+  private final CatchUp catchUp;
+
+  /** The last id granted to each worker since this node started. */
+  private final Map<Integer, Long> granted = new HashMap<>();
+
+  private long tickedAtNanos;
+
+  /** Reads the disk, and starts to serve. */
+  public LogNode(RunSpec spec, Network network, Loop loop, Disk disk) {
+    List<String> group =
+        spec.logGroups().stream()
+            .filter(nodes -> nodes.contains(network.self()))
+            .flatMap(List::stream)
+            .toList();
+    List<String> peers = group.stream().filter(node -> !node.equals(network.self())).toList();
+    if (peers.size() != 2) {
+      throw new IllegalArgumentException(network.self() + " is not one of a group of three");
+    }
+    this.loop = loop;
+    holdings = new Holdings(spec, group.indexOf(network.self()), loop);
+    journal = new Journal(disk, loop, holdings, spec.keepLog());
+    catchUp = new CatchUp(peers, network, loop, holdings, journal);
+    LogCalls.serve(network, loop, LogCalls.BEGIN, this::begin);
+    LogCalls.serve(network, loop, LogCalls.EPOCH, this::epoch);
+    LogCalls.serve(network, loop, LogCalls.CLAIM, this::claim);
+    LogCalls.serve(network, loop, LogCalls.APPEND, this::append);
+    LogCalls.serve(network, loop, LogCalls.LIST, this::list);
+    LogCalls.serve(network, loop, LogCalls.FETCH, catchUp::handOver);
+    LogCalls.serve(network, loop, LogCalls.SEAL, this::seal);
+    LogCalls.serve(network, loop, LogCalls.CLOSE, this::close);
+    LogCalls.serve(network, loop, LogCalls.HAND_IN, this::handIn);
+    Answers.serve(network, loop, new DiskHolder(holdings, disk));
+    tickedAtNanos = loop.nanoTime();
+    loop.every(TICK, this::tick);
+    if (spec.keepLog()) {
+      loop.every(TICK, new Archive(peers, network, loop, holdings, disk)::tick);
+    }
+  }
+
+  private void tick() {
+    noticeTrouble();
+    tickedAtNanos = loop.nanoTime();
+    holdings.all().forEach(replica -> replica.tick(tickedAtNanos));
+    journal.record(holdings.newClosures());
+    journal.tick();
+    catchUp.tick();
+  }
+
+  private void noticeTrouble() {
+    long now = loop.nanoTime();
+    if (now - tickedAtNanos > PAUSE_NANOS || journal.failing() || catchUp.cutOff()) {
+      holdings.all().forEach(replica -> replica.troubled(now));
+    }
+  }
+
+  private CompletableFuture<Out> begin(In request) {
+    requireIncarnation(request.fixed());
+    return journal
+        .record(List.of(new Entry.Wiped(false)))
+        .thenApply(
+            applied -> {
+              holdings.learntAllStreams();
+              holdings.all().forEach(replica -> replica.current = true);
+              return new Out();
+            });
+  }
+
+  private CompletableFuture<Out> epoch(In request) {
+    if (journal.failing()) {
+      throw LogCalls.refusal("the disk cannot be written");
+    }
+    Out reply = new Out().fixed(holdings.incarnation()).flag(holdings.wiped());
+    int worker = request.count();
+    // A grant that the disk refused is not among the holdings, yet it cannot be made again.
+    int lastGranted = Streams.epoch(granted.getOrDefault(worker, 0L));
+    reply.unsigned(Math.max(holdings.highestEpoch(worker), lastGranted));
+    return CompletableFuture.completedFuture(reply);
+  }
+
+  private CompletableFuture<Out> claim(In request) {
+    requireIncarnation(request.fixed());
+    long stream = request.unsigned();
+    // The id is above all that this incarnation knew when asked, so only a later grant can clash.
+    if (stream <= granted.getOrDefault(Streams.worker(stream), 0L)) {
+      throw LogCalls.refusal(Streams.name(stream) + " is taken");
+    }
+    granted.put(Streams.worker(stream), stream);
+    return journal.record(List.of(Entry.Piece.empty(stream, null))).thenApply(applied -> new Out());
+  }
+
+  private CompletableFuture<Out> append(In body) {
+    Append request = Append.read(body);
+    boolean addressed = request.incarnation() == holdings.incarnation();
+    List<Entry> pieces = request.parts().stream().<Entry>map(Append.Part::piece).toList();
+    return journal
+        .record(pieces)
+        .whenComplete((applied, refusal) -> noticeTrouble())
+        .thenApply(
+            applied -> {
+              List<Append.Ack> acks = new ArrayList<>(pieces.size());
+              request.parts().forEach(part -> acks.add(acknowledge(part, addressed)));
+              return new Append.Reply(holdings.incarnation(), acks).write();
+            });
+  }
+
+  /**
+   * Says what the writer may rely on.
+   *
+   * @param addressed whether the writer knew of this node's last restart when it sent the part
+   */
+  private Append.Ack acknowledge(Append.Part part, boolean addressed) {
+    Replica replica = holdings.get(part.piece().stream());
+    if (replica == null) {
+      return Append.Ack.RETIRED;
+    }
+    if (replica.sealed) {
+      return new Append.Ack(0, false, true, replica.view.verified());
+    }
+    long length = replica.view.length();
+    boolean fresh = addressed && part.fresh();
+    replica.current |= fresh;
+    if (addressed && part.last() && length >= part.piece().end()) {
+      replica.levelWithWriter(loop.nanoTime());
+    }
+    return new Append.Ack(length, fresh || catchUp.knowsSeals(), false, replica.view.verified());
+  }
+
+  private CompletableFuture<Out> list(In body) {
+    Listing.Request request = Listing.Request.read(body);
+    request.verified().forEach(holdings::verifiedBelow);
+    long seen = request.seen().getOrDefault(holdings.incarnation(), 0L);
+    return CompletableFuture.completedFuture(holdings.listing(seen).write());
+  }
+
+  private CompletableFuture<Out> seal(In request) {
+    List<Long> streams = Codec.list(request, In::unsigned);
+    noticeTrouble();
+    return journal
+        .record(streams.stream().map(Entry.Seal::new).toList())
+        .thenApply(applied -> sealed(streams).write());
+  }
+
+  private Sealed sealed(List<Long> streams) {
+    Map<Long, Sealed.Copy> copies = new LinkedHashMap<>();
+    for (long stream : streams) {
+      Replica replica = holdings.get(stream);
+      if (replica != null) {
+        Closure none = Closure.none(stream);
+        List<Transfer> open =
+            replica.view.records().head().open().stream().map(none::outcome).toList();
+        copies.put(stream, new Sealed.Copy(replica.status(), open, holdings.complete(none)));
+      }
+    }
+    return new Sealed(holdings.incarnation(), copies);
+  }
+
+  private CompletableFuture<Out> close(In request) {
+    Closure closure = holdings.complete((Closure) Entry.read(request));
+    return journal.record(List.of(closure)).thenApply(applied -> new Out());
+  }
+
+  /** Takes replies once the stream is closed, and says whether it has. Until then it seals it. */
+  private CompletableFuture<Out> handIn(In request) {
+    long stream = request.unsigned();
+    Replica replica = holdings.get(stream);
+    Closure known = holdings.closures().of(stream);
+    Cursor end =
+        replica != null && replica.view.closed()
+            ? replica.view.records().head().cursor()
+            : known.retiredAt();
+    if (end != null) {
+      boolean all = request.unsigned() >= end.nextSequence();
+      Closure closure = known.withReplies(Codec.transfers(request), all);
+      return journal.record(List.of(closure)).thenApply(applied -> new Out().flag(true));
+    }
+    return journal
+        .record(replica != null && replica.sealed ? List.of() : List.of(new Entry.Seal(stream)))
+        .thenApply(applied -> new Out().flag(false));
+  }
+
+  private void requireIncarnation(long incarnation) {
+    if (incarnation != holdings.incarnation()) {
+      throw LogCalls.refusal("the node has restarted");
+    }
+  }
+}

@@ -1,0 +1,142 @@
+package io.ledgerwatch.harness.log.protocol;
+
+import io.ledgerwatch.audit.Counts;
+import io.ledgerwatch.harness.log.format.Codec;
+import io.ledgerwatch.harness.log.format.Entry;
+import io.ledgerwatch.harness.log.stream.Closures;
+import io.ledgerwatch.harness.log.stream.StreamView;
+import io.ledgerwatch.wire.In;
+import io.ledgerwatch.wire.Out;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What one log node or worker node holds, stream by stream. Retired streams have only closures.
+ *
+ * @param incarnation differs after each restart
+ * @param knowsAllStreams whether it knows every stream for which it ever acknowledged an intent
+ * @param wiped as in {@link Entry.Wiped}
+ */
+public record Listing(
+    long incarnation,
+    boolean knowsAllStreams,
+    boolean wiped,
+    Map<Long, Status> streams,
+    Closures.Changes changes) {
+
+  /**
+   * Asks for a listing.
+   *
+   * @param seen by incarnation, the last change to a node's closures that the asker has seen
+   * @param verified by stream, the sequence number below which every transfer is verified
+   */
+  public record Request(Map<Long, Long> seen, Map<Long, Long> verified) {
+    public static Request read(In in) {
+      return new Request(Codec.map(in, In::unsigned), Codec.map(in, In::unsigned));
+    }
+
+    public Out write() {
+      return Codec.writeNumbers(Codec.writeNumbers(new Out(), seen), verified);
+    }
+  }
+
+  public static Listing read(In in) {
+    long incarnation = in.fixed();
+    boolean knowsAllStreams = in.flag();
+    boolean wiped = in.flag();
+    Map<Long, Status> streams = new LinkedHashMap<>();
+    Codec.list(in, Status::read).forEach(status -> streams.put(status.stream(), status));
+    return new Listing(incarnation, knowsAllStreams, wiped, streams, Closures.Changes.read(in));
+  }
+
+  public Out write() {
+    Out out = new Out().fixed(incarnation).flag(knowsAllStreams).flag(wiped);
+    return changes.write(Codec.write(out, streams.values(), Status::write));
+  }
+
+  /**
+   * One stream on one node.
+   *
+   * @param firstUnknown every intent below this sequence number has a definite outcome there
+   * @param verified every transfer below this sequence number is verified
+   * @param current whether the node holds all that it ever acknowledged of the stream
+   * @param copyLost as in {@link Entry.CopyLost}
+   * @param silent whether its writer has sent nothing for so long that it is taken for gone
+   */
+  public record Status(
+      long stream,
+      long length,
+      Counts counts,
+      long firstUnknown,
+      long verified,
+      boolean closed,
+      boolean sealed,
+      boolean current,
+      boolean copyLost,
+      boolean silent) {
+    /** The copy that knows most comes last. */
+    public static final Comparator<Status> KNOWLEDGE =
+        Comparator.comparingLong(Status::length)
+            .thenComparing(Status::closed)
+            .thenComparingLong(Status::firstUnknown);
+
+    /** A stream as its writer has it. */
+    public static Status of(StreamView view) {
+      return new Status(
+          view.stream(),
+          view.length(),
+          view.counts(),
+          view.firstUnknown(),
+          view.verified(),
+          view.closed(),
+          false,
+          false,
+          false,
+          false);
+    }
+
+    public static Status read(In in) {
+      return new Status(
+          in.unsigned(),
+          in.unsigned(),
+          Codec.counts(in),
+          in.unsigned(),
+          in.unsigned(),
+          in.flag(),
+          in.flag(),
+          in.flag(),
+          in.flag(),
+          in.flag());
+    }
+
+    /**
+     * Whether the longest of these copies, each from another node, has all that was recorded. Two
+     * that have forgotten nothing do, and so do all three unless two disks were lost.
+     */
+    public static boolean cover(List<Status> copies) {
+      return copies.stream().filter(Status::current).count() >= 2
+          || (copies.size() == 3 && copies.stream().filter(Status::copyLost).count() < 2);
+    }
+
+    /** Whether the longest of the sealed ones has all that will ever be recorded. */
+    public static boolean decisive(List<Status> copies) {
+      return cover(copies.stream().filter(Status::sealed).toList());
+    }
+
+    public void write(Out out) {
+      Codec.write(out.unsigned(stream).unsigned(length), counts);
+      out.unsigned(firstUnknown).unsigned(verified);
+      out.flag(closed).flag(sealed).flag(current).flag(copyLost).flag(silent);
+    }
+  }
+
+  /** The status of a stream, which is empty if the node does not know it. */
+  public Status status(long stream) {
+    Status known = streams.get(stream);
+    return known != null
+        ? known
+        : new Status(stream, 0, Counts.ZERO, 0, 0, false, false, knowsAllStreams, wiped, false);
+  }
+}

@@ -1,0 +1,42 @@
+package io.ledgerwatch.harness.log.protocol;
+
+import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.harness.log.format.Closure;
+import io.ledgerwatch.harness.log.format.Codec;
+import io.ledgerwatch.harness.log.format.Entry;
+import io.ledgerwatch.wire.In;
+import io.ledgerwatch.wire.Out;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A log node's answer to a seal. A stream that it has retired is left out. */
+public record Sealed(long incarnation, Map<Long, Copy> streams) {
+  public static Sealed read(In in) {
+    long incarnation = in.fixed();
+    Map<Long, Copy> streams = new LinkedHashMap<>();
+    for (int left = in.count(); left > 0; left--) {
+      Copy copy = new Copy(Listing.Status.read(in), Codec.transfers(in), (Closure) Entry.read(in));
+      streams.put(copy.status().stream(), copy);
+    }
+    return new Sealed(incarnation, streams);
+  }
+
+  public Out write() {
+    return Codec.write(
+        new Out().fixed(incarnation),
+        streams.values(),
+        (copy, out) -> {
+          copy.status().write(out);
+          copy.known().write(Codec.writeTransfers(out, copy.open()));
+        });
+  }
+
+  /**
+   * One stream on that node.
+   *
+   * @param open the intents that its writer gave no definite outcome
+   * @param known what the node can add to the stream's closure
+   */
+  public record Copy(Listing.Status status, List<Transfer> open, Closure known) {}
+}

@@ -1,0 +1,115 @@
+package io.ledgerwatch.harness.log.reader;
+
+import io.ledgerwatch.audit.Counts;
+import io.ledgerwatch.audit.Dispute;
+import io.ledgerwatch.harness.RunSpec;
+import io.ledgerwatch.harness.log.LedgerKeeper;
+import io.ledgerwatch.harness.log.Settler;
+import io.ledgerwatch.harness.log.format.Closure;
+import io.ledgerwatch.harness.log.format.Cursor;
+import io.ledgerwatch.harness.log.protocol.Listing;
+import io.ledgerwatch.harness.log.protocol.LogCalls;
+import io.ledgerwatch.harness.log.protocol.Poll;
+import io.ledgerwatch.wire.In;
+import io.ledgerwatch.wire.Loop;
+import io.ledgerwatch.wire.Network;
+import io.ledgerwatch.wire.Out;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** A lead auditor's dealings with one log group. It is used on the keeper's loop. */
+final class GroupKeeper {
+  /** A node that misses the beginning needs both peers to catch up, so it is worth a wait. */
+  private static final Duration BEGIN_GRACE = Duration.ofMillis(300);
+
+  final OutcomeReader outcomes;
+  final RecordReader records;
+
+  private final Poll poll;
+  private final Lister lister;
+  private final Closer closer;
+  private Map<Long, Long> verified = Map.of();
+  private Counts lastCounts = Counts.ZERO;
+
+  GroupKeeper(RunSpec spec, int number, Network network, Loop loop, Settler settler) {
+    poll = new Poll(network, loop);
+    lister = new Lister(spec, number, poll);
+    outcomes = new OutcomeReader(lister, poll);
+    records = new RecordReader(lister, poll);
+    closer = new Closer(lister.nodes(), poll, loop, settler);
+  }
+
+  CompletableFuture<Boolean> begin() {
+    Out request = new Listing.Request(Map.of(), Map.of()).write();
+    Poll.Question<Listing> list =
+        new Poll.Question<>(
+            LogCalls.LIST, request, LogCalls.READ_TIMEOUT, BEGIN_GRACE, Listing::read);
+    return poll.ask(lister.nodes(), list, listings -> listings.size() >= 2)
+        .thenCompose(
+            listings ->
+                Poll.all(
+                    listings.entrySet().stream()
+                        .map(node -> begin(node.getKey(), node.getValue()))
+                        .toList()))
+        .thenApply(heard -> Collections.frequency(heard, true) >= 2);
+  }
+
+  void trim(Map<Long, Long> everyGroup) {
+    verified = new TreeMap<>(everyGroup);
+    verified.keySet().removeIf(stream -> !lister.holds(stream));
+  }
+
+  CompletableFuture<LedgerKeeper.Census> census() {
+    return lister.list(verified, Duration.ZERO).thenApply(this::census);
+  }
+
+  CompletableFuture<Void> settle(boolean everyStream) {
+    return lister
+        .list(Map.of(), Duration.ZERO)
+        .thenCompose(view -> closer.close(view.toClose(everyStream)));
+  }
+
+  private CompletableFuture<Boolean> begin(String node, Listing listing) {
+    Out body = new Out().fixed(listing.incarnation());
+    Poll.Question<In> begin =
+        new Poll.Question<>(LogCalls.BEGIN, body, LogCalls.WRITE_TIMEOUT, Duration.ZERO, in -> in);
+    return poll.ask(List.of(node), begin, all -> false).thenApply(heard -> !heard.isEmpty());
+  }
+
+  private LedgerKeeper.Census census(GroupView view) {
+    Counts counts = view.counts();
+    List<Long> awaited = new ArrayList<>();
+    List<Long> atRisk = new ArrayList<>();
+    List<Dispute> disputes = new ArrayList<>();
+    for (Closure closure : lister.closures().all()) {
+      Cursor end = closure.retiredAt();
+      if (end != null) {
+        counts = counts.plus(closure.counts(end.counts(), end.open()));
+      }
+      if (closure.awaitsReplies()) {
+        awaited.add(closure.stream());
+      }
+      if (closure.repliesAtRisk()) {
+        atRisk.add(closure.stream());
+      }
+      disputes.addAll(closure.disputes());
+    }
+    if (view.hasEveryStream() || counts.recorded() >= lastCounts.recorded()) {
+      lastCounts = counts;
+    }
+    return new LedgerKeeper.Census(
+        view.hasEveryStream(),
+        lastCounts,
+        view.openStreams(),
+        lastCounts.wereUnknown(),
+        awaited,
+        atRisk,
+        view.losses(lister.nodes(), counts.recorded() > 0),
+        disputes);
+  }
+}

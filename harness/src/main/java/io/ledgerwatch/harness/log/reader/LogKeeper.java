@@ -1,0 +1,105 @@
+package io.ledgerwatch.harness.log.reader;
+
+import io.ledgerwatch.audit.Counts;
+import io.ledgerwatch.audit.Dispute;
+import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.harness.RunSpec;
+import io.ledgerwatch.harness.log.LedgerKeeper;
+import io.ledgerwatch.harness.log.Settler;
+import io.ledgerwatch.harness.log.format.Acknowledged;
+import io.ledgerwatch.harness.log.protocol.Poll;
+import io.ledgerwatch.harness.log.search.LossSearch;
+import io.ledgerwatch.wire.Loop;
+import io.ledgerwatch.wire.Network;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** The whole intent log, as a lead auditor reads and tends it. Its work is done on one loop. */
+public final class LogKeeper implements LedgerKeeper {
+  private static final int MAX_LOSSES = 8;
+  private static final int MAX_DISPUTES = 8;
+
+  private final Loop loop;
+  private final List<GroupKeeper> groups = new ArrayList<>();
+
+  public LogKeeper(RunSpec spec, Network network, Loop loop, Settler settler) {
+    this.loop = loop;
+    for (int number = 0; number < spec.logGroups().size(); number++) {
+      groups.add(new GroupKeeper(spec, number, network, loop, settler));
+    }
+  }
+
+  @Override
+  public CompletableFuture<Boolean> begin() {
+    return onEachGroup(GroupKeeper::begin).thenApply(begun -> !begun.contains(false));
+  }
+
+  @Override
+  public CompletableFuture<Page> outcomes(Map<Long, Long> from) {
+    Map<Long, Long> asked = new HashMap<>(from);
+    return onEachGroup(group -> group.outcomes.read(asked))
+        .thenApply(
+            pages ->
+                new Page(pages.stream().allMatch(Page::whole), all(pages, Page::streams).toList()));
+  }
+
+  @Override
+  public CompletableFuture<List<Transfer>> transfers(Map<Long, long[]> sequences) {
+    Map<Long, long[]> asked = new TreeMap<>(sequences);
+    return onEachGroup(group -> group.records.transfers(asked))
+        .thenApply(lists -> all(lists, list -> list).toList());
+  }
+
+  @Override
+  public CompletableFuture<Loss> lost(Map<Long, long[]> reached, Map<Long, Long> due) {
+    Map<Long, long[]> slots = new HashMap<>(reached);
+    Map<Long, Long> limits = new HashMap<>(due);
+    return onEachGroup(group -> group.records.lost(slots, limits)).thenApply(LossSearch::sum);
+  }
+
+  @Override
+  public CompletableFuture<Census> census() {
+    return onEachGroup(GroupKeeper::census)
+        .thenApply(
+            parts ->
+                new Census(
+                    parts.stream().allMatch(Census::whole),
+                    parts.stream().map(Census::counts).reduce(Counts.ZERO, Counts::plus),
+                    parts.stream().mapToInt(Census::openStreams).sum(),
+                    parts.stream().mapToLong(Census::unanswered).sum(),
+                    all(parts, Census::awaitsReplies).sorted().toList(),
+                    all(parts, Census::repliesAtRisk).sorted().toList(),
+                    all(parts, Census::losses).limit(MAX_LOSSES).toList(),
+                    all(parts, Census::disputes)
+                        .sorted(Comparator.comparing(Dispute::told, Acknowledged.BY_POSITION))
+                        .limit(MAX_DISPUTES)
+                        .toList()));
+  }
+
+  @Override
+  public CompletableFuture<Void> settle(boolean everyStream) {
+    return onEachGroup(group -> group.settle(everyStream)).thenAccept(done -> {});
+  }
+
+  @Override
+  public void trim(Map<Long, Long> verified) {
+    Map<Long, Long> told = new HashMap<>(verified);
+    loop.execute(() -> groups.forEach(group -> group.trim(told)));
+  }
+
+  private static <P, T> Stream<T> all(List<P> parts, Function<P, List<T>> items) {
+    return parts.stream().map(items).flatMap(List::stream);
+  }
+
+  private <T> CompletableFuture<List<T>> onEachGroup(
+      Function<GroupKeeper, CompletableFuture<T>> work) {
+    return loop.submit(() -> Poll.all(groups.stream().map(work).toList()));
+  }
+}

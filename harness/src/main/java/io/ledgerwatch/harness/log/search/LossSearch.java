@@ -1,0 +1,197 @@
+package io.ledgerwatch.harness.log.search;
+
+import io.ledgerwatch.audit.Ledger;
+import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.harness.log.format.Acknowledged;
+import io.ledgerwatch.harness.log.format.Codec;
+import io.ledgerwatch.harness.log.format.Cursor;
+import io.ledgerwatch.harness.log.stream.OutcomeIndex;
+import io.ledgerwatch.wire.In;
+import io.ledgerwatch.wire.Out;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Holds one stream's acknowledged transfers against a copy's slots. Records are read only around
+ * the sequence numbers that the slots have reached, and around the last that is due. All between is
+ * lost, and is counted from the running totals.
+ */
+public final class LossSearch extends Search {
+  /** How many of the earliest lost transfers are named. */
+  static final int NAMED = 8;
+
+  private static final BigInteger MAX_AMOUNT = BigInteger.valueOf(Long.MAX_VALUE);
+
+  /**
+   * What is asked about one stream.
+   *
+   * @param reached as in {@link Ledger#lost}; may be empty if all the slots are
+   * @param due only transfers below this sequence number count
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Passed along, never compared.
+  public record Slots(long[] reached, long due) {
+    public static Slots read(In in) {
+      return new Slots(Codec.numbers(in), in.unsigned());
+    }
+
+    public void write(Out out) {
+      Codec.writeNumbers(reached, out).unsigned(due);
+    }
+  }
+
+  /**
+   * What one holder found of one stream.
+   *
+   * @param length how much of the stream it has
+   * @param loss with no transfers named, as those are given for all streams together
+   */
+  public record Result(long length, Ledger.Loss loss) {
+    public static Result read(In in) {
+      return new Result(
+          in.unsigned(),
+          new Ledger.Loss(in.unsigned(), in.unsigned(), List.of(), in.unsigned(), in.flag()));
+    }
+
+    public void write(Out out) {
+      out.unsigned(length).unsigned(loss.transfers()).unsigned(loss.amount());
+      out.unsigned(loss.highest()).flag(loss.exact());
+    }
+  }
+
+  /** The earliest lost transfers of several streams: by position, else in the order found. */
+  static final class Earliest {
+    private final List<Transfer> transfers = new ArrayList<>();
+
+    public void add(Transfer lost) {
+      int at = transfers.size();
+      while (at > 0 && Acknowledged.BY_POSITION.compare(lost, transfers.get(at - 1)) < 0) {
+        at--;
+      }
+      if (at < NAMED && !transfers.contains(lost)) {
+        transfers.add(at, lost);
+        transfers.subList(Math.min(NAMED, transfers.size()), transfers.size()).clear();
+      }
+    }
+
+    public List<Transfer> transfers() {
+      return List.copyOf(transfers);
+    }
+  }
+
+  private final long[] reached;
+  private final long due;
+  private final long leastReached;
+  private final long mostReached;
+  private final Earliest earliest;
+  private long transfers;
+  private BigInteger amount = BigInteger.ZERO;
+  private long highest;
+
+  /** How many of the lost transfers were read, rather than counted from totals. */
+  private long read;
+
+  /** No transfer from this sequence number on is among the earliest. */
+  private long earliestBelow = Long.MAX_VALUE;
+
+  private boolean exact = true;
+
+  public LossSearch(long stream, Slots slots, Earliest earliest) {
+    super(stream);
+    this.earliest = earliest;
+    reached = slots.reached().length == 0 ? new long[1] : slots.reached();
+    due = slots.due();
+    leastReached = Arrays.stream(reached).min().orElseThrow();
+    mostReached = Arrays.stream(reached).max().orElseThrow();
+  }
+
+  /** Adds up losses that have no transfer in common. The amount stops at the largest number. */
+  public static Ledger.Loss sum(List<Ledger.Loss> losses) {
+    Earliest first = new Earliest();
+    losses.forEach(loss -> loss.first().forEach(first::add));
+    BigInteger amount =
+        losses.stream()
+            .map(loss -> BigInteger.valueOf(loss.amount()))
+            .reduce(BigInteger.ZERO, BigInteger::add);
+    return new Ledger.Loss(
+        losses.stream().mapToLong(Ledger.Loss::transfers).sum(),
+        amount.min(MAX_AMOUNT).longValueExact(),
+        first.transfers(),
+        losses.stream().mapToLong(Ledger.Loss::highest).max().orElse(0),
+        losses.stream().allMatch(Ledger.Loss::exact));
+  }
+
+  Result result() {
+    long capped = amount.min(MAX_AMOUNT).longValueExact();
+    return new Result(offset(), new Ledger.Loss(transfers, capped, List.of(), highest, exact));
+  }
+
+  @Override
+  boolean wants(Cursor from, Cursor to) {
+    if (read >= NAMED) {
+      // A transfer that committed before those found had been logged before their outcomes.
+      earliestBelow = Math.min(earliestBelow, from.nextSequence());
+    }
+    return !noneLost(from, to) && (!allLost(from, to) || from.firstOpen() < earliestBelow);
+  }
+
+  @Override
+  void found(Transfer transfer) {
+    if (OutcomeIndex.state(transfer) == Ledger.Outcomes.ACKNOWLEDGED
+        && transfer.sequence() < due
+        && lacks(transfer.sequence())) {
+      read++;
+      count(1, BigInteger.valueOf(transfer.amount()), transfer.version());
+      earliest.add(transfer);
+    }
+  }
+
+  @Override
+  void passed(Cursor from, Cursor to) {
+    if (noneLost(from, to)) {
+      return;
+    }
+    Acknowledged before = from.acknowledged();
+    Acknowledged after = to.acknowledged();
+    long passed = after.transfers() - before.transfers();
+    if (allLost(from, to)) {
+      if (before.transfers() == 0) {
+        earliest.add(Objects.requireNonNull(after.earliest()));
+      } else if (transfers == 0) {
+        // The count is right, but the loss begins among records that cannot be named.
+        exact = false;
+      }
+      long newHighest = after.highest() > before.highest() ? after.highest() : 0;
+      count(passed, after.amount().subtract(before.amount()), newHighest);
+    } else if (from.offset() > 0 || after.latest().stream().anyMatch(this::lacks)) {
+      // Only what is older than the log's reach counts as kept because its latest commits are.
+      exact = false;
+      long mayBeKept = Math.max(0, mostReached - from.firstOpen());
+      long notDue = Math.max(0, to.nextSequence() - due);
+      long surelyLost = Math.max(0, passed - mayBeKept - notDue);
+      count(surelyLost, BigInteger.valueOf(surelyLost), 0);
+    }
+  }
+
+  private void count(long moreTransfers, BigInteger moreAmount, long position) {
+    transfers += moreTransfers;
+    amount = amount.add(moreAmount);
+    highest = Math.max(highest, position);
+  }
+
+  private boolean lacks(long sequence) {
+    return reached[(int) (sequence % reached.length)] <= sequence;
+  }
+
+  private boolean noneLost(Cursor from, Cursor to) {
+    return to.acknowledged().transfers() == from.acknowledged().transfers()
+        || to.acknowledged().lastSequence() < leastReached
+        || from.firstOpen() >= due;
+  }
+
+  private boolean allLost(Cursor from, Cursor to) {
+    return from.firstOpen() >= mostReached && to.acknowledged().lastSequence() < due;
+  }
+}

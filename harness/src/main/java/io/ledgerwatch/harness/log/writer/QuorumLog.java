@@ -1,0 +1,206 @@
+package io.ledgerwatch.harness.log.writer;
+
+import io.ledgerwatch.audit.Hash;
+import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.harness.RunSpec;
+import io.ledgerwatch.harness.log.IntentLog;
+import io.ledgerwatch.harness.log.StreamWriter;
+import io.ledgerwatch.harness.log.format.Codec;
+import io.ledgerwatch.harness.log.protocol.Epochs;
+import io.ledgerwatch.harness.log.protocol.Listing;
+import io.ledgerwatch.harness.log.protocol.LogCalls;
+import io.ledgerwatch.harness.log.protocol.Poll;
+import io.ledgerwatch.harness.log.search.Answers;
+import io.ledgerwatch.harness.log.search.Search;
+import io.ledgerwatch.harness.log.stream.Closures;
+import io.ledgerwatch.harness.log.stream.StreamView;
+import io.ledgerwatch.wire.In;
+import io.ledgerwatch.wire.Loop;
+import io.ledgerwatch.wire.Network;
+import io.ledgerwatch.wire.Out;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The intent log as one worker node writes it: to all three nodes of a group, going on at two. It
+ * keeps each record until it is verified, to catch a log node up, and to answer the audit itself
+ * when the log nodes cannot.
+ */
+public final class QuorumLog implements IntentLog {
+  private static final Duration TICK = Duration.ofMillis(100);
+  private static final Duration REOPEN = Duration.ofMillis(100);
+
+  private static final Duration HAND_IN_AGAIN = Duration.ofMillis(250);
+
+  /** The unverified records of one group may take this much memory. Then its streams stall. */
+  private static final long GROUP_BUDGET_BYTES = 1L << 30;
+
+  private final RunSpec spec;
+  private final Network network;
+  private final Loop loop;
+  private final Opener opener;
+  private final int home;
+  private final long budgetBytes;
+  private final Map<Integer, Group> groups = new TreeMap<>();
+  private final Map<Long, QuorumWriter> writers = new LinkedHashMap<>();
+  private boolean overBudget;
+
+  public QuorumLog(RunSpec spec, Network network, Loop loop) {
+    this.spec = spec;
+    this.network = network;
+    this.loop = loop;
+    opener = new Opener(spec, network, loop);
+    int groupCount = spec.logGroups().size();
+    home = Math.max(0, spec.workerNodes().indexOf(network.self())) % groupCount;
+    int sharing = (spec.workerNodes().size() + groupCount - 1) / groupCount;
+    budgetBytes = GROUP_BUDGET_BYTES / sharing;
+    LogCalls.serve(network, loop, LogCalls.LIST, request -> list());
+    Answers.serve(network, loop, new MemoryHolder());
+    loop.every(TICK, this::tick);
+  }
+
+  @Override
+  public CompletableFuture<StreamWriter> open(int worker) {
+    CompletableFuture<StreamWriter> opened = new CompletableFuture<>();
+    open(worker, 0, opened);
+    return opened;
+  }
+
+  @Override
+  public CompletableFuture<Void> handIn(long stream, List<Transfer> told, long wholeBelow) {
+    CompletableFuture<Void> done = new CompletableFuture<>();
+    Out request = new Out().unsigned(stream).unsigned(wholeBelow);
+    handIn(stream, Codec.writeTransfers(request, told), done);
+    return done;
+  }
+
+  private void handIn(long stream, Out request, CompletableFuture<Void> done) {
+    List<String> nodes = spec.logGroups().get(new Epochs(spec.logGroups().size()).group(stream));
+    Poll.Question<Boolean> question =
+        new Poll.Question<>(
+            LogCalls.HAND_IN, request, LogCalls.WRITE_TIMEOUT, Duration.ZERO, In::flag);
+    Predicate<Map<String, Boolean>> taken =
+        answers -> Collections.frequency(answers.values(), true) >= 2;
+    loop.when(
+        new Poll(network, loop).ask(nodes, question, taken),
+        (answers, never) -> {
+          if (taken.test(answers)) {
+            done.complete(null);
+          } else {
+            loop.schedule(HAND_IN_AGAIN, () -> handIn(stream, request, done));
+          }
+        });
+  }
+
+  private void open(int worker, int attempt, CompletableFuture<StreamWriter> opened) {
+    if (overBudget) {
+      loop.schedule(REOPEN, () -> open(worker, attempt, opened));
+      return;
+    }
+    int group = groupFor(attempt);
+    opener.open(
+        worker,
+        group,
+        grant -> {
+          if (grant.isPresent()) {
+            opened.complete(groups.computeIfAbsent(group, Group::new).add(grant.get()));
+          } else {
+            loop.schedule(REOPEN, () -> open(worker, attempt + 1, opened));
+          }
+        });
+  }
+
+  /** The home group first, then the others, from a place that spreads one group's workers out. */
+  private int groupFor(int attempt) {
+    int count = spec.logGroups().size();
+    if (attempt % count == 0) {
+      return home;
+    }
+    int rank = Math.max(0, spec.workerNodes().indexOf(network.self())) / count;
+    return (home + 1 + (rank + attempt % count - 1) % (count - 1)) % count;
+  }
+
+  private CompletableFuture<Out> list() {
+    Map<Long, Listing.Status> streams = new LinkedHashMap<>();
+    writers.forEach((stream, writer) -> streams.put(stream, Listing.Status.of(writer.view())));
+    return CompletableFuture.completedFuture(
+        new Listing(0, false, false, streams, Closures.Changes.NONE).write());
+  }
+
+  private void tick() {
+    overBudget =
+        writers.values().stream().mapToLong(one -> one.view().records().memoryBytes()).sum()
+            > budgetBytes;
+    long now = loop.nanoTime();
+    writers.values().removeIf(writer -> writer.tick(overBudget, now));
+    for (Group group : groups.values()) {
+      group.writers.removeIf(writer -> !writers.containsKey(writer.stream()));
+      group.senders.forEach(sender -> sender.send(true));
+    }
+  }
+
+  /** Answers from the records that are not yet verified. */
+  private final class MemoryHolder implements Answers.Holder {
+    @Override
+    public @Nullable StreamView view(long stream) {
+      QuorumWriter writer = writers.get(stream);
+      return writer == null ? null : writer.view();
+    }
+
+    @Override
+    public CompletableFuture<Void> run(List<? extends Search> searches) {
+      for (Search search : searches) {
+        StreamView view = view(search.stream());
+        if (view != null) {
+          search.read(view.records());
+          search.finish(view.closure());
+        }
+      }
+      return CompletableFuture.completedFuture(null);
+    }
+  }
+
+  /** This node's streams on one log group. */
+  private final class Group {
+    final Collection<QuorumWriter> writers = new LinkedHashSet<>();
+    final List<Sender> senders = new ArrayList<>();
+    private boolean waking;
+
+    Group(int number) {
+      for (String node : spec.logGroups().get(number)) {
+        senders.add(new Sender(node, senders.size(), network, loop, writers));
+      }
+    }
+
+    QuorumWriter add(Opener.Grant grant) {
+      long hashKey = Hash.key(spec.bank().seed());
+      StreamView view = new StreamView(grant.stream(), hashKey, loop.nanoTime());
+      QuorumWriter writer = new QuorumWriter(view, grant.incarnations(), this::wake);
+      writers.add(writer);
+      QuorumLog.this.writers.put(grant.stream(), writer);
+      wake();
+      return writer;
+    }
+
+    private void wake() {
+      if (!waking) {
+        waking = true;
+        loop.execute(
+            () -> {
+              waking = false;
+              senders.forEach(sender -> sender.send(false));
+            });
+      }
+    }
+  }
+}
