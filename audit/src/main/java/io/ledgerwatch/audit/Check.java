@@ -7,5 +7,6 @@ public enum Check {
   CONTINUITY,
   AGREEMENT,
   LEDGER,
-  PROBE
+  PROBE,
+  HEARTBEAT
 }

@@ -11,8 +11,6 @@ public final class Decimal {
   /** The longest text that {@link #write} makes. */
   public static final int MAX_LENGTH = 19;
 
-  private static final int MAX_READ_DIGITS = 18;
-
   private Decimal() {}
 
   public static long read(Values values, int i) {
@@ -21,7 +19,7 @@ public final class Decimal {
   }
 
   public static long read(byte[] bytes, int from, int to) {
-    if (to == from || to - from > MAX_READ_DIGITS || (bytes[from] == '0' && to - from > 1)) {
+    if (to == from || to - from > MAX_LENGTH || (bytes[from] == '0' && to - from > 1)) {
       return MALFORMED;
     }
     long value = 0;
@@ -32,7 +30,13 @@ public final class Decimal {
       }
       value = value * 10 + digit;
     }
-    return value;
+    // Nineteen digits can pass 2^63 but not 2^64, so a number that is too large turns negative.
+    return Math.max(value, MALFORMED);
+  }
+
+  public static long read(String text) {
+    byte[] bytes = text.getBytes(StandardCharsets.ISO_8859_1);
+    return read(bytes, 0, bytes.length);
   }
 
   /** Writes a number that is not negative, and returns the offset after it. */

@@ -22,7 +22,11 @@ public final class Explanation {
     lines.add(finding.summary());
     lines.add(commit(finding));
     list(finding.transfers(), Explanation::transfer, "transfers", lines);
-    list(finding.accounts(), Explanation::account, "accounts", lines);
+    list(
+        finding.accounts().stream().filter(account -> !account.actual().isEmpty()).toList(),
+        Explanation::account,
+        "accounts",
+        lines);
     unexamined(finding).ifPresent(lines::add);
     if (finding.count() > 1) {
       lines.add("It was seen " + finding.count() + " times; this is the first.");
@@ -49,7 +53,7 @@ public final class Explanation {
 
   private static String commit(Finding finding) {
     if (finding.firstBadCommit() == null) {
-      return "No commit is to blame. The last version known to have been right is %d; %d is wrong."
+      return "No commit is named. The last version known to have been right is %d; %d is wrong."
           .formatted(finding.goodThrough(), finding.badAt());
     }
     return finding.firstProven()
@@ -60,7 +64,8 @@ public final class Explanation {
   private static String transfer(Transfer transfer) {
     String outcome =
         switch (transfer.outcome()) {
-          case COMMITTED -> "committed at " + transfer.version();
+          case COMMITTED ->
+              transfer.version() == 0 ? "committed" : "committed at " + transfer.version();
           case ABORTED -> "aborted";
           case UNKNOWN -> "outcome not known";
         };

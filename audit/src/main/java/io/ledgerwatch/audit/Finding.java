@@ -1,13 +1,14 @@
 package io.ledgerwatch.audit;
 
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One fault of the store, with its repeats and knock-on effects.
+ * One fault of the store, with its repeats and knock-on effects. Versions are the members'.
  *
  * @param id names the finding and its evidence; letters, digits and dashes; the same from any node
  * @param kind a short stable name for what is wrong
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param count how many times the fault was seen
  * @param steps the search, one line a step
  * @param unexamined the copies that were out of reach, and so are neither blamed nor cleared
- * @param joined the ids of former entries that turned out to be part of this one
+ * @param lost null unless the store lost acknowledged transfers
  */
 public record Finding(
     String id,
@@ -38,11 +39,14 @@ public record Finding(
     Instant reportedAt,
     Instant namedAt,
     List<String> unexamined,
-    List<String> joined) {
-  /** A saved finding may lack the last two. */
+    @Nullable Lost lost) {
+  /** The order of a report's entries. */
+  public static final Comparator<Finding> ORDER =
+      Comparator.comparingLong(Finding::badAt).thenComparing(Finding::id);
+
+  /** A finding of format 1 may lack the unexamined copies. */
   public Finding {
     unexamined = Objects.requireNonNullElse(unexamined, List.of());
-    joined = Objects.requireNonNullElse(joined, List.of());
   }
 
   /**
@@ -53,4 +57,11 @@ public record Finding(
    */
   public record Account(
       long account, @Nullable Long expected, Map<String, @Nullable String> actual) {}
+
+  /**
+   * The acknowledged transfers that are gone, and the money that they moved.
+   *
+   * @param exact false if the log could only give lower bounds
+   */
+  public record Lost(long transfers, long amount, boolean exact) {}
 }

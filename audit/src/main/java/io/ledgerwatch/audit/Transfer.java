@@ -16,9 +16,22 @@ public record Transfer(
     long version,
     boolean settled) {
 
+  /** The transfer that a receipt describes, with no word from the log. */
+  public static Transfer unknown(long stream, Receipt receipt) {
+    return new Transfer(
+        stream,
+        receipt.sequence(),
+        receipt.from(),
+        receipt.to(),
+        receipt.amount(),
+        Outcome.UNKNOWN,
+        0,
+        false);
+  }
+
   /** The name that users see, such as {@code w17-1-5012}. */
   public String id() {
-    return Streams.name(stream) + "-" + sequence;
+    return TransferId.of(this).toString();
   }
 
   /** By how much it changes an account. */

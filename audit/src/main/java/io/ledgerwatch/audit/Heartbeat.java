@@ -1,0 +1,43 @@
+package io.ledgerwatch.audit;
+
+import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.api.Values;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/**
+ * A commit that every copy shows, and that is never the same twice. All leaders write one row, each
+ * time on condition of what it held, so the heartbeats of one history form a chain.
+ *
+ * @param ordinal one more than that of the heartbeat that it replaced
+ * @param floor a position on the members that comes before it; 0 until the bank is open. After a
+ *     restore, the surviving heartbeat thus tells how much survived
+ */
+public record Heartbeat(long ordinal, long nonce, long floor) {
+  public static final long KEY = Keys.of(Keys.MARKERS, 0);
+
+  /** Stands for a row that is absent, or holds no heartbeat. */
+  public static final Heartbeat NONE = new Heartbeat(0, 0, 0);
+
+  public static Heartbeat read(Values values, int i) {
+    byte[] bytes = values.get(i);
+    String text = bytes == null ? "" : new String(bytes, StandardCharsets.ISO_8859_1);
+    long[] fields = Arrays.stream(text.split(" ", -1)).mapToLong(Decimal::read).toArray();
+    return fields.length == 3 && (fields[0] | fields[1] | fields[2]) >= 0
+        ? new Heartbeat(fields[0], fields[1], fields[2])
+        : NONE;
+  }
+
+  public Heartbeat next(long random, long position) {
+    return new Heartbeat(ordinal + 1, random >>> 4, Math.max(floor, position));
+  }
+
+  /** Whether a history that ends in this heartbeat cannot hold another one. */
+  public boolean lacks(Heartbeat other) {
+    return ordinal <= other.ordinal && !equals(other);
+  }
+
+  public byte[] bytes() {
+    return (ordinal + " " + nonce + " " + floor).getBytes(StandardCharsets.US_ASCII);
+  }
+}

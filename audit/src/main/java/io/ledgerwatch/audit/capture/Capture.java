@@ -1,0 +1,71 @@
+package io.ledgerwatch.audit.capture;
+
+import io.ledgerwatch.api.Changes;
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.Rows;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A store's answer to one piece, page by page: rows for a snapshot, changes for history. */
+public record Capture(List<Rows> rows, List<Changes> changes) {
+  private static final int ROW_BYTES = 12;
+  private static final int CHANGE_BYTES = 24;
+
+  public Capture() {
+    this(new ArrayList<>(), new ArrayList<>());
+  }
+
+  public static Capture join(List<Capture> parts) {
+    Capture all = new Capture();
+    for (Capture part : parts) {
+      all.rows.addAll(part.rows);
+      all.changes.addAll(part.changes);
+    }
+    return all;
+  }
+
+  /** About how much memory it takes. */
+  public long bytes() {
+    return rows.stream()
+            .mapToLong(page -> (long) page.size() * ROW_BYTES + page.values().byteCount())
+            .sum()
+        + changes.stream()
+            .mapToLong(
+                page ->
+                    (long) page.size() * CHANGE_BYTES
+                        + page.before().byteCount()
+                        + page.after().byteCount())
+            .sum();
+  }
+
+  public Capture within(KeyRange range) {
+    return new Capture(List.of(rowsIn(range)), List.of(changesIn(range)));
+  }
+
+  /** The rows of a range, as one page. */
+  public Rows rowsIn(KeyRange range) {
+    Rows some = new Rows(rows.isEmpty() ? 0 : rows.get(0).version(), 64);
+    for (Rows page : rows) {
+      for (int i = 0; i < page.size(); i++) {
+        if (range.contains(page.keys().get(i))) {
+          some.keys().add(page.keys().get(i));
+          some.values().add(page.values(), i);
+        }
+      }
+    }
+    return some;
+  }
+
+  /** The changes to a range, as one page. */
+  public Changes changesIn(KeyRange range) {
+    Changes some = new Changes(64);
+    for (Changes page : changes) {
+      for (int i = 0; i < page.size(); i++) {
+        if (range.contains(page.keys().get(i))) {
+          some.add(page, i);
+        }
+      }
+    }
+    return some;
+  }
+}

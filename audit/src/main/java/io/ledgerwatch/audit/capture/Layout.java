@@ -1,0 +1,89 @@
+package io.ledgerwatch.audit.capture;
+
+import io.ledgerwatch.api.CopyKind;
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.Promise;
+import io.ledgerwatch.api.Store;
+import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.copy.Copies;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What the audit knows of a store's copies. It never changes during a run. */
+public final class Layout {
+  private static final long PIECE_ROWS = 500_000;
+
+  private final Store store;
+  private final long accounts;
+
+  /** Takes a store that {@link Copies#uniform} has made. */
+  public Layout(Store store, Bank bank) {
+    this.store = store;
+    this.accounts = bank.accounts();
+  }
+
+  public List<String> copies() {
+    return store.copies();
+  }
+
+  public CopyKind kind(String copy) {
+    return store.kind(copy);
+  }
+
+  /** The copies that are no downstream system, the first of which gives a commit its label. */
+  public List<String> members() {
+    return copies().stream().filter(copy -> !kind(copy).downstream()).toList();
+  }
+
+  /** The copy whose history serves this one, and whose positions it therefore has. */
+  public String source(String copy) {
+    return Copies.historySource(store, copy);
+  }
+
+  /** Whether a copy's positions are the ones that findings use. */
+  public boolean hasMembersPositions(String copy) {
+    String source = source(copy);
+    return source.equals(members().get(0))
+        || (store.promises().contains(Promise.SAME_POSITIONS) && !kind(source).downstream());
+  }
+
+  /** Whether a copy's history must put each transfer at the position that the members do. */
+  public boolean isNumbered(String copy) {
+    return store.promises().contains(Promise.SAME_POSITIONS)
+        && hasMembersPositions(copy)
+        && listsCommits(copy);
+  }
+
+  /** Whether its history is the store's own record, and not worked out from reads. */
+  public boolean listsCommits(String copy) {
+    return Copies.exactPositions(store, copy);
+  }
+
+  public boolean repliesHavePositions() {
+    return store.promises().contains(Promise.POSITION_IN_REPLY);
+  }
+
+  public int partitions() {
+    return store.partitions().size();
+  }
+
+  public List<String> notChecked() {
+    return Copies.notChecked(store);
+  }
+
+  /** Splits work into the pieces that it is read in. The same work, the same pieces. */
+  public List<Piece> split(Piece whole) {
+    List<Piece> pieces = new ArrayList<>();
+    for (KeyRange partition : store.partitions()) {
+      KeyRange range = partition.intersect(whole.range()).orElse(null);
+      for (long from = range == null ? 0 : range.from(); range != null && from < range.to(); ) {
+        // The last piece takes in the keys beyond the accounts, where no row should be.
+        boolean last = !whole.snapshot() || from + PIECE_ROWS >= Math.min(range.to(), accounts);
+        long to = last ? range.to() : from + PIECE_ROWS;
+        pieces.add(whole.within(new KeyRange(from, to)));
+        from = to;
+      }
+    }
+    return pieces;
+  }
+}

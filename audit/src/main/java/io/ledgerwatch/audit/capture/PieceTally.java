@@ -1,0 +1,40 @@
+package io.ledgerwatch.audit.capture;
+
+import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.Tally;
+
+/**
+ * Everything that the checks need from one piece, or from several added together.
+ *
+ * @param rows of a snapshot, its account rows; of history, the account rows that it added less
+ *     those that it replaced. So a snapshot plus the history after it equals the next snapshot
+ * @param weight the same for the {@link Weights} of the balances
+ * @param unreceipted the weight of each position's changes to balances, less what its receipts say
+ * @param transfers the receipts, with no positions
+ * @param placed the fingerprint of the receipts with their positions
+ * @param malformed how many rows are no balance of a real account, or no receipt
+ */
+public record PieceTally(
+    Tally rows, long weight, long unreceipted, Tally transfers, long placed, long malformed) {
+  public static final PieceTally ZERO = new PieceTally(Tally.ZERO, 0, 0, Tally.ZERO, 0, 0);
+
+  public PieceTally plus(PieceTally other) {
+    return new PieceTally(
+        rows.plus(other.rows),
+        Weights.plus(weight, other.weight),
+        Weights.plus(unreceipted, other.unreceipted),
+        transfers.plus(other.transfers),
+        placed + other.placed,
+        malformed + other.malformed);
+  }
+
+  /** The commit check, for the whole history of one copy in a window. */
+  public boolean commitsMatchReceipts() {
+    return malformed == 0 && unreceipted == 0;
+  }
+
+  /** The total check, for a whole snapshot of one copy. */
+  public boolean conserves(Bank bank) {
+    return malformed == 0 && rows.count() == bank.accounts() && rows.sum() == bank.total();
+  }
+}

@@ -1,0 +1,145 @@
+package io.ledgerwatch.audit.capture;
+
+import io.ledgerwatch.api.Changes;
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.api.Rows;
+import io.ledgerwatch.api.Values;
+import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.Decimal;
+import io.ledgerwatch.audit.Hash;
+import io.ledgerwatch.audit.Receipt;
+import io.ledgerwatch.audit.Tally;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Adds up the pages of one piece. No row can make it throw. */
+public final class Tallier {
+  private final Bank bank;
+  private final long hashKey;
+
+  private final Tally.Builder rows = new Tally.Builder();
+  private final Tally.Builder transfers = new Tally.Builder();
+  private long weight;
+  private long unreceipted;
+  private long placed;
+  private long malformed;
+
+  public Tallier(Bank bank) {
+    this.bank = bank;
+    this.hashKey = Hash.key(bank.seed());
+  }
+
+  /** A range of the bank as it opens. */
+  public static PieceTally opening(Bank bank, KeyRange range) {
+    Tallier tallier = new Tallier(bank);
+    Values balances = new Values(2);
+    balances.add(Decimal.bytes(bank.total() / bank.accounts() + 1));
+    balances.add(Decimal.bytes(bank.total() / bank.accounts()));
+    long richer = bank.total() % bank.accounts();
+    for (long account = range.from(); account < Math.min(range.to(), bank.accounts()); account++) {
+      tallier.addRow(account, balances, account < richer ? 0 : 1);
+    }
+    return tallier.result();
+  }
+
+  /**
+   * The {@link PieceTally#rows} of a capture, in parts.
+   *
+   * @param starts the first key of each part, in order; the last part ends at {@code end}
+   */
+  public static List<Tally> parts(Bank bank, Capture capture, long[] starts, long end) {
+    List<Tallier> parts = Stream.generate(() -> new Tallier(bank)).limit(starts.length).toList();
+    KeyRange range = new KeyRange(starts[0], end);
+    Rows rows = capture.rowsIn(range);
+    for (int i = 0; i < rows.size(); i++) {
+      parts.get(part(starts, rows.keys().get(i))).addRow(rows.keys().get(i), rows.values(), i);
+    }
+    Changes changes = capture.changesIn(range);
+    for (int i = 0; i < changes.size(); i++) {
+      parts.get(part(starts, changes.keys().get(i))).addChange(changes, i);
+    }
+    return parts.stream().map(part -> part.rows.build()).toList();
+  }
+
+  /** Adds a page of account rows. */
+  public void add(Rows page) {
+    for (int i = 0; i < page.size(); i++) {
+      addRow(page.keys().get(i), page.values(), i);
+    }
+  }
+
+  /** Adds a page of changes to any table. */
+  public void add(Changes page) {
+    for (int i = 0; i < page.size(); i++) {
+      int table = Keys.table(page.keys().get(i));
+      if (table == Keys.ACCOUNTS) {
+        addChange(page, i);
+      } else if (table == Keys.RECEIPTS) {
+        addReceipt(page, i);
+      }
+    }
+  }
+
+  public PieceTally result() {
+    return new PieceTally(rows.build(), weight, unreceipted, transfers.build(), placed, malformed);
+  }
+
+  private static int part(long[] starts, long key) {
+    int at = Arrays.binarySearch(starts, key);
+    return at >= 0 ? at : -at - 2;
+  }
+
+  private void addRow(long key, Values values, int i) {
+    long account = Hash.mix(hashKey, key);
+    long balance = balance(key, values, i);
+    rows.add(balance, Hash.mix(account, values, i));
+    weight = Weights.add(weight, account, balance);
+  }
+
+  private void addChange(Changes page, int i) {
+    long key = page.keys().get(i);
+    long account = Hash.mix(hashKey, key);
+    long was = balance(key, page.before(), i);
+    long is = balance(key, page.after(), i);
+    if (!page.before().isAbsent(i)) {
+      rows.remove(was, Hash.mix(account, page.before(), i));
+    }
+    if (!page.after().isAbsent(i)) {
+      rows.add(is, Hash.mix(account, page.after(), i));
+    }
+    weight = Weights.add(weight, account, is - was);
+    move(account, page.versions().get(i), is - was);
+  }
+
+  private void addReceipt(Changes page, int i) {
+    Receipt receipt = Receipt.read(page.after(), i);
+    if (receipt == null) {
+      malformed++;
+    } else if (!receipt.fences()) {
+      long position = page.versions().get(i);
+      long from = Hash.mix(hashKey, receipt.from());
+      long to = Hash.mix(hashKey, receipt.to());
+      move(from, position, receipt.amount());
+      move(to, position, -receipt.amount());
+      long id = Hash.mix(Hash.mix(from, page.keys().get(i)), receipt.sequence());
+      long hash = Hash.mix(Hash.mix(id, to), receipt.amount());
+      transfers.add(receipt.amount(), hash);
+      placed += Hash.mix(hash, position);
+    }
+  }
+
+  private void move(long account, long position, long amount) {
+    unreceipted = Weights.add(unreceipted, Hash.mix(account, position), amount);
+  }
+
+  private long balance(long account, Values values, int i) {
+    long balance = Decimal.read(values, i);
+    if (balance < 0 || account >= bank.accounts()) {
+      malformed++;
+      return 0;
+    }
+    return balance;
+  }
+}

@@ -1,0 +1,301 @@
+package io.ledgerwatch.audit.join;
+
+import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.Hash;
+import io.ledgerwatch.audit.Intents;
+import io.ledgerwatch.audit.Ledger;
+import io.ledgerwatch.audit.TransferId;
+import io.ledgerwatch.audit.capture.Receipts;
+import io.ledgerwatch.audit.capture.Weights;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/**
+ * The ledger check: every receipt in the history is a committed transfer of the log, once, and
+ * every committed transfer is in the history by the first heartbeat that was sent after it was
+ * known. Windows go by their heartbeats' ordinals, and are given in order. Used on one thread.
+ */
+public final class Join {
+  private static final int MAX_SUSPECTS = 16;
+  private static final int MAX_SETTLED = 100_000;
+
+  /** A receipt this far beyond all that is known of its stream gets no room, and is suspect. */
+  private static final long MAX_LEAP = 1 << 18;
+
+  /** A log node that was away may list a stream that has retired, so it is remembered this long. */
+  private static final long RETIRED_WINDOWS = 2400;
+
+  /**
+   * Where a stream stands at a heartbeat.
+   *
+   * @param sequence every transfer below it is verified
+   * @param shown the words of a bit set: which later ones come before the heartbeat
+   */
+  @SuppressWarnings("ArrayRecordComponent") // It is saved and loaded, never compared.
+  public record Floor(long sequence, long[] shown) {
+    static final Floor NEW = new Floor(0, new long[0]);
+  }
+
+  /**
+   * All that is needed to carry a join on from a heartbeat.
+   *
+   * @param retired for each stream that the log has let go, the window in which it did
+   * @param weight the {@link Weights} of all balances, as the transfers so far should have left
+   *     them
+   */
+  public record State(
+      Map<Long, Floor> streams, Map<Long, Long> retired, long transfers, long weight) {
+    public static State opening(long weight) {
+      return new State(Map.of(), Map.of(), 0, weight);
+    }
+
+    /** For each stream, the sequence number below which the log may be trimmed. */
+    public Map<Long, Long> floors() {
+      Map<Long, Long> floors = new HashMap<>();
+      streams.forEach((stream, floor) -> floors.put(stream, floor.sequence()));
+      return floors;
+    }
+  }
+
+  /** How many intents each stream had, at some time after a window's heartbeat. */
+  private record Ends(long window, Map<Long, Long> intents) {}
+
+  private final Intents intents;
+  private final long hashKey;
+  private final Long2ObjectHashMap<StreamJoin> streams = new Long2ObjectHashMap<>();
+  private final Map<Long, Long> retired;
+  private final Deque<Ends> ends = new ArrayDeque<>();
+  private final Map<Long, TreeMap<Long, Set<TransferId>>> suspects = new HashMap<>();
+  private final Map<TransferId, Long> settledAt = new HashMap<>();
+  private final StreamJoin.Listener listener = new Findings();
+  private long transfers;
+  private long weight;
+  private long joined;
+  private long cleared;
+  private long gap;
+  private boolean overtaken;
+  private List<TransferId> overdue = List.of();
+
+  public Join(Bank bank, long window, State from) {
+    intents = new Intents(bank);
+    hashKey = Hash.key(bank.seed());
+    from.streams()
+        .forEach((stream, floor) -> streams.put(stream, new StreamJoin(stream, floor, listener)));
+    retired = new HashMap<>(from.retired());
+    transfers = from.transfers();
+    weight = from.weight();
+    joined = window;
+    cleared = window;
+  }
+
+  /** The last window whose receipts it has been given. */
+  public long joined() {
+    return joined;
+  }
+
+  /** The last window through which every transfer that can have committed is accounted for. */
+  public long cleared() {
+    return cleared;
+  }
+
+  /** The question for {@link Ledger#outcomes}. */
+  public Map<Long, Long> wanted() {
+    Map<Long, Long> from = byStream(StreamJoin::firm);
+    retired.keySet().forEach(stream -> from.put(stream, Long.MAX_VALUE));
+    return from;
+  }
+
+  /** For each stream, the sequence number below which every outcome is known. */
+  public Map<Long, Long> decided() {
+    return byStream(StreamJoin::decided);
+  }
+
+  /** The first few transfers in a window whose receipts the log contradicts. */
+  public List<TransferId> suspects(long window) {
+    return suspects.getOrDefault(window, new TreeMap<>()).values().stream()
+        .flatMap(Set::stream)
+        .toList();
+  }
+
+  /** Some committed transfers that were due by the last window, and are in none. */
+  public List<TransferId> overdue() {
+    return overdue;
+  }
+
+  /** Where a copy showed a transfer that was settled with no reply; 0 if that is not known. */
+  public long settledAt(TransferId id) {
+    return settledAt.getOrDefault(id, 0L);
+  }
+
+  /** The state at the last window, unless the transfers of a gap are still being worked out. */
+  public Optional<State> save() {
+    Map<Long, Floor> floors = new TreeMap<>();
+    streams.forEach((stream, join) -> floors.put(stream, join.save()));
+    retired.values().removeIf(window -> window < joined - RETIRED_WINDOWS);
+    return gap > cleared
+        ? Optional.empty()
+        : Optional.of(new State(floors, new TreeMap<>(retired), transfers, weight));
+  }
+
+  /**
+   * Takes the log's answer.
+   *
+   * @param window the last whose heartbeat had been acknowledged when the question was asked
+   * @param heartbeats how many had been sent when the answer came
+   */
+  public void take(Ledger.Page page, long window, int heartbeats) {
+    Map<Long, Long> intentsOf = new HashMap<>();
+    for (Ledger.Outcomes outcomes : page.streams()) {
+      long id = outcomes.stream();
+      if (!retired.containsKey(id) && (page.whole() || streams.containsKey(id))) {
+        StreamJoin stream = stream(id);
+        // Another leader has verified more, and its progress will replace this join.
+        overtaken |= outcomes.first() > stream.firm();
+        if (!overtaken) {
+          stream.take(outcomes, heartbeats);
+          intentsOf.put(id, outcomes.first() + outcomes.states().length);
+        }
+      }
+    }
+    if (page.whole() && !overtaken) {
+      for (StreamJoin stream : List.copyOf(streams.values())) {
+        stream.endsAt(intentsOf.getOrDefault(stream.stream, 0L), window);
+        if (!intentsOf.containsKey(stream.stream) && stream.floor() == stream.end()) {
+          streams.remove(stream.stream);
+          retired.put(stream.stream, joined);
+        }
+      }
+      if (window > (ends.isEmpty() ? cleared : ends.getLast().window)) {
+        ends.add(new Ends(window, intentsOf));
+      }
+    }
+    clear();
+  }
+
+  /**
+   * Takes the receipts up to a window's heartbeat.
+   *
+   * @param heartbeat its number among those that this leader sent; 0 if another sent it
+   * @param numbered whether the positions are the ones that replies give
+   */
+  public void show(
+      long window, int heartbeat, List<Receipts> pieces, long moved, boolean numbered) {
+    long leap = MAX_LEAP + pieces.stream().mapToLong(Receipts::size).sum();
+    for (Receipts receipts : pieces) {
+      for (int i = 0; i < receipts.size(); i++) {
+        long id = receipts.streams().get(i);
+        StreamJoin stream = streams.get(id);
+        stream = stream != null || retired.containsKey(id) ? stream : stream(id);
+        long sequence = receipts.sequences().get(i);
+        long position = receipts.positions().get(i);
+        if (stream == null || sequence > stream.end() + leap) {
+          listener.contradiction(receipts.id(i), window, position);
+        } else {
+          stream.show(sequence, window, position, (int) receipts.digests().get(i), numbered);
+        }
+      }
+      transfers += receipts.size();
+    }
+    weight = Weights.plus(weight, moved);
+    joined = window;
+    findOverdue(heartbeat);
+    clear();
+  }
+
+  /**
+   * Passes over windows of which no copy has the history. The committed transfers that can have
+   * been in them, and that no later window shows, are taken to be there. The next snapshot tests
+   * that.
+   */
+  public void skip(long window) {
+    joined = window;
+    gap = window;
+  }
+
+  private void findOverdue(int heartbeat) {
+    Ends gapEnds =
+        gap <= cleared
+            ? null
+            : ends.stream().filter(one -> one.window >= gap).findFirst().orElse(null);
+    if (overtaken || (gap > cleared && gapEnds == null)) {
+      return;
+    }
+    List<TransferId> found = new ArrayList<>();
+    for (StreamJoin stream : streams.values()) {
+      long gapEnd = gapEnds == null ? 0 : gapEnds.intents.getOrDefault(stream.stream, 0L);
+      int room = found.size() + MAX_SUSPECTS;
+      for (long sequence : stream.overdue(heartbeat).toArray()) {
+        if (sequence < gapEnd) {
+          stream.assume(sequence);
+          transfers++;
+          weight = Weights.move(weight, hashKey, intents.draw(stream.stream, sequence));
+        } else if (found.size() < room) {
+          found.add(new TransferId(stream.stream, sequence));
+        }
+      }
+    }
+    overdue = found;
+  }
+
+  private void clear() {
+    streams.values().forEach(StreamJoin::raiseFloor);
+    while (!overtaken && !ends.isEmpty() && isAccountedFor(ends.element())) {
+      cleared = Math.max(cleared, Math.min(joined, ends.element().window));
+      if (ends.element().window > joined) {
+        break;
+      }
+      ends.remove();
+    }
+  }
+
+  private boolean isAccountedFor(Ends some) {
+    return some.intents.entrySet().stream()
+        .allMatch(
+            end -> {
+              StreamJoin stream = streams.get(end.getKey());
+              return stream == null || stream.floor() >= end.getValue();
+            });
+  }
+
+  private StreamJoin stream(long id) {
+    return streams.computeIfAbsent(id, (long none) -> new StreamJoin(id, Floor.NEW, listener));
+  }
+
+  private Map<Long, Long> byStream(ToLongFunction<StreamJoin> value) {
+    Map<Long, Long> all = new HashMap<>();
+    streams.forEach((stream, join) -> all.put(stream, value.applyAsLong(join)));
+    return all;
+  }
+
+  private final class Findings implements StreamJoin.Listener {
+    @Override
+    public void contradiction(TransferId id, long window, long position) {
+      TreeMap<Long, Set<TransferId>> byPosition =
+          suspects.computeIfAbsent(window, none -> new TreeMap<>());
+      Set<TransferId> ids = byPosition.computeIfAbsent(position, none -> new LinkedHashSet<>());
+      if (ids.size() < MAX_SUSPECTS) {
+        ids.add(id);
+      }
+      if (byPosition.size() > MAX_SUSPECTS) {
+        byPosition.pollLastEntry();
+      }
+    }
+
+    @Override
+    public void settledAt(TransferId id, long position) {
+      if (settledAt.size() < MAX_SETTLED) {
+        settledAt.put(id, position);
+      }
+    }
+  }
+}

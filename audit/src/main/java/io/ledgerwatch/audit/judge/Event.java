@@ -1,0 +1,69 @@
+package io.ledgerwatch.audit.judge;
+
+import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.TransferId;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Faults of one kind at one place, on however many copies.
+ *
+ * @param faults at least one, with the exhibit of each in {@code filings}
+ */
+record Event(
+    List<Fault> faults,
+    List<Filing> filings,
+    Set<String> copies,
+    Set<Long> accounts,
+    Set<TransferId> transfers) {
+  /** Every fault in some exhibits, the earliest event first. */
+  static List<Event> of(Judge judge, List<Filing> filings) {
+    List<Map.Entry<Fault, Filing>> all = new ArrayList<>();
+    for (Filing filing : filings) {
+      judge.faults(filing.exhibit()).forEach(fault -> all.add(Map.entry(fault, filing)));
+    }
+    all.sort(
+        Map.Entry.<Fault, Filing>comparingByKey(Grouping.EARLIEST)
+            .thenComparing(entry -> entry.getKey().transfers().toString())
+            .thenComparing(entry -> entry.getValue().exhibit().subject()));
+    Map<List<Object>, Event> events = new LinkedHashMap<>();
+    for (Map.Entry<Fault, Filing> entry : all) {
+      Fault fault = entry.getKey();
+      List<Object> place =
+          List.of(fault.kind(), fault.badAt(), fault.blame() == Fault.Blame.INHERITED);
+      events
+          .computeIfAbsent(
+              place,
+              none ->
+                  new Event(
+                      new ArrayList<>(),
+                      new ArrayList<>(),
+                      new TreeSet<>(),
+                      new TreeSet<>(),
+                      new HashSet<>()))
+          .add(fault, entry.getValue());
+    }
+    return List.copyOf(events.values());
+  }
+
+  /** The fault that speaks for the others. */
+  Fault fault() {
+    return faults.get(0);
+  }
+
+  private void add(Fault fault, Filing filing) {
+    faults.add(fault);
+    filings.add(filing);
+    copies.addAll(fault.copies());
+    fault.accounts().forEach(account -> accounts.add(account.account()));
+    for (Transfer transfer : fault.transfers()) {
+      transfers.add(TransferId.of(transfer));
+      accounts.addAll(List.of(transfer.from(), transfer.to()));
+    }
+  }
+}

@@ -1,0 +1,223 @@
+package io.ledgerwatch.audit.judge;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.ledgerwatch.audit.Dispute;
+import io.ledgerwatch.audit.Finding;
+import io.ledgerwatch.audit.Heartbeat;
+import io.ledgerwatch.audit.Outcome;
+import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.TransferId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Raw answers of the store and the log about one thing. A null value is a row that is absent. A
+ * position is on the members unless it is called the copy's own.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "about")
+@JsonSubTypes({
+  @JsonSubTypes.Type(value = Exhibit.Step.class, name = "step"),
+  @JsonSubTypes.Type(value = Exhibit.Placement.class, name = "transfer"),
+  @JsonSubTypes.Type(value = Exhibit.Row.class, name = "row"),
+  @JsonSubTypes.Type(value = Exhibit.Listing.class, name = "listing"),
+  @JsonSubTypes.Type(value = Exhibit.Loss.class, name = "loss"),
+  @JsonSubTypes.Type(value = Exhibit.Disputed.class, name = "dispute")
+})
+public sealed interface Exhibit {
+  /** What it is about. Of two exhibits with one subject, a run keeps the fuller. */
+  String subject();
+
+  /** Grows with what it holds. */
+  long fullness();
+
+  /** A row just before one of the copy's own positions, and at it. */
+  record Change(long own, long key, @Nullable String before, @Nullable String after) {}
+
+  /** A change on another copy, in the same commit. */
+  record Peer(String copy, Change change) {}
+
+  /** How a copy's history tells its commits apart. */
+  enum Grain {
+    /** Each position is listed by itself, though several commits may share it. */
+    POSITION,
+
+    /** The copy lists nothing, and its changes were worked out from reads. */
+    READS
+  }
+
+  /**
+   * What one copy changed in one step, as far as it bears on some rows.
+   *
+   * @param position that of its transfer, or of the heartbeat before it if no member shows one
+   * @param commit the same, or the copy's own position if no member shows its transfer
+   * @param keys the rows to be judged
+   * @param changes every change to those rows in the step, and every receipt that names them
+   */
+  record Step(
+      String copy,
+      Grain grain,
+      long position,
+      long commit,
+      List<Long> keys,
+      List<Change> changes,
+      List<Peer> peers,
+      List<Transfer> logged)
+      implements Exhibit {
+    @Override
+    public String subject() {
+      return "step " + changes.get(0).own() + " of " + copy;
+    }
+
+    @Override
+    public long fullness() {
+      return peers.size() + logged.stream().filter(t -> t.outcome() != Outcome.UNKNOWN).count();
+    }
+  }
+
+  /**
+   * Where the copies show one transfer, between two heartbeats that each of them shows.
+   *
+   * @param logged null if the log has no record within reach
+   */
+  record Placement(TransferId id, @Nullable Transfer logged, List<Shown> copies)
+      implements Exhibit {
+    @Override
+    public String subject() {
+      return "transfer " + id;
+    }
+
+    @Override
+    public long fullness() {
+      return 2L * copies.size() + (logged != null && logged.outcome() != Outcome.UNKNOWN ? 1 : 0);
+    }
+  }
+
+  /**
+   * One copy's part of a {@link Placement}.
+   *
+   * @param numbered whether it promises the members' positions
+   * @param heartbeatAt its own position for the later heartbeat
+   * @param rows the transfer's accounts on this copy at that commit, where they are known
+   */
+  record Shown(
+      String copy, boolean numbered, long heartbeatAt, List<Write> receipts, List<Change> rows) {}
+
+  /** A write of a receipt, with the {@code position} and {@code commit} of its {@link Step}. */
+  record Write(long position, long commit, Change slot) {}
+
+  /** What one copy said of one account over time, in the order of its history. */
+  record Row(String copy, long key, List<Observation> observations) implements Exhibit {
+    @Override
+    public String subject() {
+      long since = observations.get(0).position();
+      return "row " + key + " of " + copy + " since " + since;
+    }
+
+    @Override
+    public long fullness() {
+      return observations.size();
+    }
+  }
+
+  /**
+   * One answer that gives a row's value.
+   *
+   * @param copy the copy that gave it. A snapshot that passed its checks may be another copy's
+   * @param exact false if the copy has positions of its own, so that this is only a heartbeat
+   *     nearby
+   */
+  record Observation(
+      Source source, String copy, long position, boolean exact, @Nullable String value) {}
+
+  /** Where an observation comes from. */
+  enum Source {
+    /** A snapshot that passed its checks. */
+    CHECKED,
+    /** A snapshot of a bank that is not open yet. */
+    OPENING,
+    /** Any other snapshot, or a point read. */
+    READ,
+    /** A read that was made seconds after a wrong one, to see if the row is still wrong. */
+    LATER_READ,
+    /** What a change replaced, by the copy's history. */
+    BEFORE,
+    /** What that change left. */
+    AFTER
+  }
+
+  /** The changes that only one of a copy's two answers about a stretch of history has. */
+  record Listing(String copy, long after, long through, List<Change> first, List<Change> second)
+      implements Exhibit {
+    @Override
+    public String subject() {
+      return "listing " + through + " of " + copy;
+    }
+
+    @Override
+    public long fullness() {
+      return 0;
+    }
+  }
+
+  /**
+   * Commits that the store acknowledged, against what it holds now.
+   *
+   * @param fork null unless a heartbeat is gone
+   * @param first the log's record of the first transfer that is gone, if it is known
+   * @param position where that transfer was, by its reply or by a copy's history; 0 if by neither
+   * @param after a position that has survived
+   * @param through the highest position that is known to be gone, or one read since
+   * @param slots the first transfer's slot on each copy within reach
+   */
+  record Loss(
+      @Nullable Fork fork,
+      @Nullable Transfer first,
+      long position,
+      long after,
+      long through,
+      Finding.Lost lost,
+      List<Slot> slots)
+      implements Exhibit {
+    @Override
+    public String subject() {
+      return "loss";
+    }
+
+    @Override
+    public long fullness() {
+      long copies = slots.size() + slots.stream().filter(Slot::current).count();
+      long facts = (fork == null ? 0 : 1) + (position == 0 ? 0 : 1) + (lost.exact() ? 1 : 0);
+      return lost.transfers() << 16 | copies << 2 | facts;
+    }
+  }
+
+  /** The store acknowledged one heartbeat, and later accepted another on top of an older one. */
+  record Fork(Heartbeat acknowledged, Heartbeat builtOn) {}
+
+  /**
+   * A transfer's slot on one copy.
+   *
+   * @param current whether the same read showed a heartbeat that was sent after the reply
+   */
+  record Slot(String copy, boolean current, @Nullable String value) {}
+
+  /**
+   * What the store told a worker, and how the transfer was settled.
+   *
+   * @param position as in {@link Loss}
+   * @param through a position read since
+   */
+  record Disputed(Dispute dispute, long position, long through, List<Slot> slots)
+      implements Exhibit {
+    @Override
+    public String subject() {
+      return "dispute " + dispute.told().id();
+    }
+
+    @Override
+    public long fullness() {
+      return slots.size() + slots.stream().filter(Slot::current).count();
+    }
+  }
+}

@@ -1,0 +1,85 @@
+package io.ledgerwatch.audit.judge;
+
+import io.ledgerwatch.audit.Finding;
+import io.ledgerwatch.audit.Kind;
+import io.ledgerwatch.audit.Transfer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One wrong thing in one exhibit.
+ *
+ * @param commit null where no commit is to blame
+ * @param examined the copies that the exhibit speaks for, blamed or not
+ * @param remark a sentence that qualifies the finding, or nothing
+ */
+public record Fault(
+    Kind kind,
+    List<String> copies,
+    List<String> examined,
+    Blame blame,
+    @Nullable Long commit,
+    long goodThrough,
+    long badAt,
+    List<Transfer> transfers,
+    List<Finding.Account> accounts,
+    Finding.@Nullable Lost lost,
+    String remark) {
+  /** What the exhibit says of earlier faults. */
+  public enum Blame {
+    /** It is the first, if no copy shows an earlier one. */
+    OWN,
+    /** The method that found it can miss an earlier one. */
+    UNPROVEN,
+    /** The copies differed already, so it has an earlier cause. */
+    INHERITED
+  }
+
+  /** A fault of one commit. */
+  static Fault at(
+      Kind kind,
+      List<String> copies,
+      List<String> examined,
+      Blame blame,
+      long position,
+      long commit,
+      List<Transfer> transfers,
+      List<Finding.Account> accounts,
+      String remark) {
+    return new Fault(
+        kind,
+        copies,
+        examined,
+        blame,
+        commit,
+        position - 1,
+        position,
+        transfers,
+        accounts,
+        null,
+        remark);
+  }
+
+  /** A fault of one copy that lies between two positions, with no commit to blame. */
+  static Fault between(
+      Kind kind,
+      String copy,
+      long after,
+      long through,
+      List<Finding.Account> accounts,
+      String remark) {
+    List<String> copies = List.of(copy);
+    return new Fault(
+        kind,
+        copies,
+        copies,
+        Blame.UNPROVEN,
+        null,
+        Math.max(0, Math.min(after, through - 1)),
+        through,
+        List.of(),
+        accounts,
+        null,
+        remark);
+  }
+}

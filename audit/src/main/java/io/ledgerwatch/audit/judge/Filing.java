@@ -1,0 +1,15 @@
+package io.ledgerwatch.audit.judge;
+
+import io.ledgerwatch.audit.Check;
+import java.time.Instant;
+import java.util.List;
+
+/**
+ * An exhibit, with how and when it was found.
+ *
+ * @param reportedAt when the check failed
+ * @param namedAt when the exhibit was complete
+ * @param steps the search, one line a step
+ */
+public record Filing(
+    Exhibit exhibit, Check check, Instant reportedAt, Instant namedAt, List<String> steps) {}

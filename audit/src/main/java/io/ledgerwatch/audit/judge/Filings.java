@@ -1,0 +1,66 @@
+package io.ledgerwatch.audit.judge;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * The exhibits of a run. The set only grows, apart from a bound that is applied in a fixed order,
+ * so nodes can merge theirs in any order.
+ */
+public final class Filings {
+  /** For each kind of fault and set of copies, the earliest stay. */
+  private static final int MAX_OF_A_KIND = 12;
+
+  private static final Comparator<Filing> FULLEST =
+      Comparator.<Filing>comparingLong(filing -> -filing.exhibit().fullness())
+          .thenComparing(Filing::namedAt)
+          .thenComparing(Filing::toString);
+
+  private Filings() {}
+
+  /** Joins two sets, and leaves out exhibits that show no fault. */
+  public static List<Filing> merge(Judge judge, List<Filing> some, List<Filing> others) {
+    Map<String, Filing> bySubject = new TreeMap<>();
+    Stream.concat(some.stream(), others.stream())
+        .filter(filing -> !judge.faults(filing.exhibit()).isEmpty())
+        .forEach(
+            filing ->
+                bySubject.merge(filing.exhibit().subject(), filing, (a, b) -> fuller(judge, a, b)));
+    Map<List<Object>, Integer> counts = new HashMap<>();
+    List<Filing> kept = new ArrayList<>();
+    bySubject.values().stream()
+        .map(filing -> Map.entry(first(judge, filing), filing))
+        .sorted(Map.Entry.comparingByKey(Grouping.EARLIEST))
+        .forEachOrdered(
+            entry -> {
+              List<Object> kind = List.of(entry.getKey().kind(), entry.getKey().copies());
+              if (counts.merge(kind, 1, Integer::sum) <= MAX_OF_A_KIND) {
+                kept.add(entry.getValue());
+              }
+            });
+    return List.copyOf(kept);
+  }
+
+  /** The fuller exhibit, with the times at which the same was first known. */
+  private static Filing fuller(Judge judge, Filing one, Filing other) {
+    Filing best = FULLEST.compare(one, other) <= 0 ? one : other;
+    boolean sameName = Objects.equals(first(judge, one).commit(), first(judge, other).commit());
+    return new Filing(
+        best.exhibit(),
+        best.check(),
+        Collections.min(List.of(one.reportedAt(), other.reportedAt())),
+        sameName ? Collections.min(List.of(one.namedAt(), other.namedAt())) : best.namedAt(),
+        best.steps());
+  }
+
+  private static Fault first(Judge judge, Filing filing) {
+    return Collections.min(judge.faults(filing.exhibit()), Grouping.EARLIEST);
+  }
+}

@@ -1,0 +1,111 @@
+package io.ledgerwatch.audit.judge;
+
+import io.ledgerwatch.audit.Finding;
+import io.ledgerwatch.audit.Kind;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The one function that decides which faults are one entry. It sorts them first, so its result
+ * depends on the set alone, and no copy's name means anything to it.
+ */
+public final class Grouping {
+  /** The most entries that a run reports. The earliest stay. */
+  public static final int MAX_ENTRIES = 20;
+
+  /** A cause comes before its effects. */
+  static final Comparator<Fault> EARLIEST =
+      Comparator.comparingLong(Fault::goodThrough)
+          .thenComparing(fault -> fault.blame() == Fault.Blame.INHERITED)
+          .thenComparing(Fault::kind)
+          .thenComparingLong(Fault::badAt)
+          .thenComparing(fault -> fault.lost() == null);
+
+  /** After one of these, nothing that any copy shows can be judged by itself. */
+  private static final Set<Kind> SWEEPING = EnumSet.of(Kind.LOST_HISTORY, Kind.RENUMBERED);
+
+  /** These can come of a balance that was wrong already. */
+  private static final Set<Kind> OF_A_BALANCE =
+      EnumSet.of(
+          Kind.WRONG_AMOUNT,
+          Kind.WRONG_BALANCE,
+          Kind.STRAY_WRITE,
+          Kind.DAMAGED_ROW,
+          Kind.UNDONE_COMMIT,
+          Kind.WRONG_READ);
+
+  /** A finding, and the exhibits that it was made from. */
+  public record Entry(Finding finding, List<Filing> filings) {}
+
+  private Grouping() {}
+
+  public static List<Entry> entries(Judge judge, List<Filing> filings, Coverage coverage) {
+    List<Event> events = Event.of(judge, filings);
+    Event sweeping =
+        events.stream()
+            .filter(event -> SWEEPING.contains(event.fault().kind()))
+            .findFirst()
+            .orElse(null);
+    List<List<Event>> groups = new ArrayList<>();
+    List<Event> swept = new ArrayList<>();
+    for (Event event : events) {
+      if (sweeping != null && event.fault().badAt() > sweeping.fault().goodThrough()) {
+        swept.add(event.equals(sweeping) ? 0 : swept.size(), event);
+        continue;
+      }
+      List<Event> group =
+          groups.stream().filter(earlier -> explains(earlier, event)).findFirst().orElse(null);
+      if (group != null) {
+        group.add(event);
+      } else if (groups.size() < MAX_ENTRIES - 1) {
+        groups.add(new ArrayList<>(List.of(event)));
+      }
+    }
+    if (!swept.isEmpty()) {
+      groups.add(swept);
+    }
+    return groups.stream()
+        .map(group -> new Entry(Writeup.finding(judge.setting(), coverage, group), filings(group)))
+        .sorted(Comparator.comparing(Entry::finding, Finding.ORDER))
+        .toList();
+  }
+
+  private static boolean explains(List<Event> group, Event later) {
+    return later.fault().blame() == Fault.Blame.INHERITED
+        || group.stream().anyMatch(earlier -> sameCommit(earlier, later) || spreads(earlier, later))
+        || repeats(group.get(0), later);
+  }
+
+  private static boolean sameCommit(Event one, Event other) {
+    boolean sameStep =
+        one.fault().commit() != null
+            && one.fault().commit().equals(other.fault().commit())
+            && !Collections.disjoint(one.copies(), other.copies());
+    return sameStep || !Collections.disjoint(one.transfers(), other.transfers());
+  }
+
+  private static boolean spreads(Event earlier, Event later) {
+    return OF_A_BALANCE.contains(later.fault().kind())
+        && !Collections.disjoint(earlier.accounts(), later.accounts());
+  }
+
+  /**
+   * A fault of every copy is seen only on those within reach, so a part of several copies counts.
+   */
+  private static boolean repeats(Event first, Event later) {
+    Set<String> fewer =
+        first.copies().size() <= later.copies().size() ? first.copies() : later.copies();
+    Set<String> more = fewer.equals(first.copies()) ? later.copies() : first.copies();
+    return first.fault().kind() == later.fault().kind()
+        && more.containsAll(fewer)
+        && (fewer.size() > 1 || more.size() == 1);
+  }
+
+  private static List<Filing> filings(List<Event> group) {
+    return group.stream().flatMap(event -> event.filings().stream()).distinct().toList();
+  }
+}

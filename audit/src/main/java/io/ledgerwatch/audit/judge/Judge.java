@@ -1,0 +1,35 @@
+package io.ledgerwatch.audit.judge;
+
+import io.ledgerwatch.audit.Intents;
+import java.util.List;
+
+/** The one place that decides what is a violation and who is to blame. It sees only the exhibit. */
+public final class Judge {
+  private final Setting setting;
+  private final Intents intents;
+
+  public Judge(Setting setting) {
+    this.setting = setting;
+    this.intents = new Intents(setting.bank());
+  }
+
+  public Setting setting() {
+    return setting;
+  }
+
+  /** The faults that an exhibit proves; none if it shows nothing wrong. */
+  public List<Fault> faults(Exhibit exhibit) {
+    if (exhibit instanceof Exhibit.Step step) {
+      return StepRule.faults(setting.bank(), step);
+    } else if (exhibit instanceof Exhibit.Placement placement) {
+      return new PlacementRule(setting, intents, placement).faults();
+    } else if (exhibit instanceof Exhibit.Row row) {
+      return RowRule.faults(setting.bank(), row);
+    } else if (exhibit instanceof Exhibit.Listing listing) {
+      return RowRule.faults(listing);
+    } else if (exhibit instanceof Exhibit.Loss loss) {
+      return LossRule.faults(setting, loss);
+    }
+    return LossRule.faults(setting, (Exhibit.Disputed) exhibit);
+  }
+}

@@ -1,0 +1,105 @@
+package io.ledgerwatch.audit.judge;
+
+import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.audit.Explanation;
+import io.ledgerwatch.audit.Finding;
+import io.ledgerwatch.audit.Kind;
+import io.ledgerwatch.audit.Outcome;
+import io.ledgerwatch.audit.Receipt;
+import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.judge.Exhibit.Slot;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What the store told a client must stay true. Slots show whether it has. */
+final class LossRule {
+  private LossRule() {}
+
+  static List<Fault> faults(Setting setting, Exhibit.Loss loss) {
+    Exhibit.Fork fork = loss.fork();
+    boolean forked = fork != null && fork.builtOn().lacks(fork.acknowledged());
+    Transfer first = loss.first();
+    boolean told = first != null && first.outcome() == Outcome.COMMITTED;
+    List<String> lacking =
+        copies(loss.slots(), slot -> slot.current() && !(told && holds(slot, first)));
+    List<String> keeping = copies(loss.slots(), slot -> told && holds(slot, first));
+    if (!forked && (!told || lacking.isEmpty())) {
+      return List.of();
+    }
+    boolean wentBack = forked || !keeping.isEmpty() || loss.lost().transfers() > 1;
+    boolean named = told && loss.position() > 0;
+    long goodThrough = named && loss.lost().exact() ? loss.position() - 1 : loss.after();
+    long badAt = named ? loss.position() : Math.max(loss.after() + 1, loss.through());
+    StringBuilder remark = new StringBuilder();
+    if (forked) {
+      remark.append(
+          "History went back from version %d to %s%d. "
+              .formatted(
+                  loss.through(),
+                  named && loss.lost().exact() ? "" : "no earlier than ",
+                  goodThrough));
+    }
+    if (!keeping.isEmpty()) {
+      remark.append(
+          "The first lost transfer is still on %s.".formatted(Explanation.names(keeping)));
+    }
+    return List.of(
+        new Fault(
+            wentBack ? Kind.LOST_HISTORY : Kind.MISSING_COMMIT,
+            // Until a copy has been read, all that is known is that the store took the write.
+            lacking.isEmpty()
+                ? setting.copies().stream().filter(copy -> !keeping.contains(copy)).toList()
+                : lacking,
+            Stream.concat(lacking.stream(), keeping.stream()).toList(),
+            loss.lost().exact() ? Fault.Blame.OWN : Fault.Blame.UNPROVEN,
+            named ? Long.valueOf(loss.position()) : null,
+            Math.min(goodThrough, badAt - 1),
+            badAt,
+            first == null ? List.of() : List.of(first),
+            List.of(),
+            loss.lost(),
+            remark.toString().strip()));
+  }
+
+  static List<Fault> faults(Setting setting, Exhibit.Disputed exhibit) {
+    Transfer told = exhibit.dispute().told();
+    Transfer settled = exhibit.dispute().settled();
+    if (told.outcome() == Outcome.UNKNOWN
+        || settled.outcome() == Outcome.UNKNOWN
+        || told.outcome() == settled.outcome()) {
+      return List.of();
+    }
+    boolean lost = told.outcome() == Outcome.COMMITTED;
+    List<String> blamed =
+        copies(
+            exhibit.slots(),
+            slot -> lost ? slot.current() && !holds(slot, told) : holds(slot, told));
+    Kind kind =
+        blamed.isEmpty() ? Kind.DISPUTED_OUTCOME : lost ? Kind.MISSING_COMMIT : Kind.ABORTED_COMMIT;
+    boolean named = exhibit.position() > 0;
+    return List.of(
+        new Fault(
+            kind,
+            blamed.isEmpty() ? setting.copies() : blamed,
+            copies(exhibit.slots(), slot -> slot.current() || holds(slot, told)),
+            Fault.Blame.UNPROVEN,
+            named ? Long.valueOf(exhibit.position()) : null,
+            named ? exhibit.position() - 1 : Math.max(0, exhibit.through() - 1),
+            named ? exhibit.position() : Math.max(1, exhibit.through()),
+            List.of(told, settled),
+            List.of(),
+            lost ? new Finding.Lost(1, told.amount(), false) : null,
+            "Its worker handed that reply in after the transfer had been settled."));
+  }
+
+  private static boolean holds(Slot slot, @Nullable Transfer transfer) {
+    Receipt held = Text.receipt(Keys.of(Keys.RECEIPTS, 0), slot.value());
+    return transfer != null && Receipt.reached(held) > transfer.sequence();
+  }
+
+  private static List<String> copies(List<Slot> slots, Predicate<Slot> test) {
+    return slots.stream().filter(test).map(Slot::copy).toList();
+  }
+}

@@ -1,0 +1,170 @@
+package io.ledgerwatch.audit.judge;
+
+import io.ledgerwatch.audit.Decimal;
+import io.ledgerwatch.audit.Finding;
+import io.ledgerwatch.audit.Intents;
+import io.ledgerwatch.audit.Kind;
+import io.ledgerwatch.audit.Outcome;
+import io.ledgerwatch.audit.Receipt;
+import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.TransferId;
+import io.ledgerwatch.audit.judge.Exhibit.Change;
+import io.ledgerwatch.audit.judge.Exhibit.Placement;
+import io.ledgerwatch.audit.judge.Exhibit.Shown;
+import io.ledgerwatch.audit.judge.Exhibit.Write;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A transfer is on every copy once, or on none. A receipt that nothing speaks against is believed
+ * on however few copies, so one copy can be right against three with the log out of reach.
+ */
+final class PlacementRule {
+  private final Setting setting;
+  private final Placement exhibit;
+  private final Transfer transfer;
+  private final List<Fault> faults = new ArrayList<>();
+
+  PlacementRule(Setting setting, Intents intents, Placement exhibit) {
+    this.setting = setting;
+    this.exhibit = exhibit;
+    TransferId id = exhibit.id();
+    transfer =
+        Objects.requireNonNullElseGet(
+            exhibit.logged(),
+            () -> Transfer.unknown(id.stream(), intents.draw(id.stream(), id.sequence())));
+  }
+
+  List<Fault> faults() {
+    Map<Shown, Write> sound = new LinkedHashMap<>();
+    for (Shown shown : exhibit.copies()) {
+      for (Write write : shown.receipts()) {
+        Kind objection = objection(write.slot());
+        if (objection == null && sound.putIfAbsent(shown, write) != null) {
+          objection = Kind.REPEATED_COMMIT;
+        }
+        if (objection != null) {
+          blame(objection, shown, write.position(), write.commit(), "");
+        }
+      }
+    }
+    if (sound.isEmpty()) {
+      return faults;
+    }
+    Map.Entry<Shown, Write> right = believed(sound);
+    Write place = right.getValue();
+    for (Shown shown : exhibit.copies()) {
+      if (shown.receipts().isEmpty()) {
+        blame(Kind.MISSING_COMMIT, shown, place.position(), place.commit(), "");
+      }
+    }
+    judgeNumbers(sound, right.getKey(), place.slot().own());
+    return faults;
+  }
+
+  private @Nullable Kind objection(Change slot) {
+    Receipt before = Text.receipt(slot.key(), slot.before());
+    if (!transfer.receipt().equals(Text.receipt(slot.key(), slot.after()))) {
+      return Kind.INVENTED_COMMIT;
+    } else if (transfer.outcome() == Outcome.ABORTED) {
+      return Kind.ABORTED_COMMIT;
+    } else if (Receipt.reached(before) > transfer.sequence()) {
+      return Kind.REPEATED_COMMIT;
+    }
+    return before != null && before.sequence() >= transfer.sequence() ? Kind.ABORTED_COMMIT : null;
+  }
+
+  /**
+   * The position that most members give. The reply only breaks a tie: it came from one member,
+   * which may be the odd one. A stream-fed follower repeats one member, and has no say.
+   */
+  private Map.Entry<Shown, Write> believed(Map<Shown, Write> sound) {
+    Map<Long, Long> votes = new HashMap<>();
+    sound.forEach(
+        (shown, write) -> votes.merge(write.slot().own(), votes(shown) ? 2L : 0L, Long::sum));
+    votes.computeIfPresent(transfer.version(), (position, count) -> count + 1);
+    return sound.entrySet().stream()
+        .max(
+            Comparator.<Map.Entry<Shown, Write>, Boolean>comparing(entry -> votes(entry.getKey()))
+                .thenComparingLong(entry -> votes.getOrDefault(entry.getValue().slot().own(), 0L))
+                .thenComparingLong(entry -> -entry.getValue().position()))
+        .orElseThrow();
+  }
+
+  private boolean votes(Shown shown) {
+    return shown.numbered() && !setting.isStreamFed(shown.copy());
+  }
+
+  private void judgeNumbers(Map<Shown, Write> sound, Shown model, long right) {
+    if (!model.numbered()) {
+      return;
+    }
+    Set<Long> onMembers = new HashSet<>();
+    sound.forEach((shown, write) -> onMembers.add(votes(shown) ? write.slot().own() : right));
+    long told = transfer.settled() ? 0 : transfer.version();
+    sound.forEach(
+        (shown, write) -> {
+          long own = write.slot().own();
+          if (!shown.numbered() || (own != right && !votes(shown) && onMembers.contains(own))) {
+            return;
+          }
+          if (own != right) {
+            boolean slipped = own - right == shown.heartbeatAt() - model.heartbeatAt();
+            long first = slipped ? right : Math.min(own, right);
+            String remark = "It has version %d there, and %d on the others.".formatted(own, right);
+            blame(slipped ? Kind.RENUMBERED : Kind.MISPLACED_COMMIT, shown, first, first, remark);
+          } else if (told != 0 && !onMembers.contains(told)) {
+            long first = Math.min(own, told);
+            String remark = "It has version %d, and its worker was told %d.".formatted(own, told);
+            blame(Kind.MISPLACED_COMMIT, shown, first, first, remark);
+          }
+        });
+  }
+
+  private void blame(Kind kind, Shown shown, long position, long commit, String remark) {
+    List<String> examined = exhibit.copies().stream().map(Shown::copy).toList();
+    List<Finding.Account> accounts =
+        List.of(account(transfer.from(), kind, shown), account(transfer.to(), kind, shown));
+    faults.add(
+        Fault.at(
+            kind,
+            List.of(shown.copy()),
+            examined,
+            Fault.Blame.OWN,
+            position,
+            commit,
+            List.of(transfer),
+            accounts,
+            remark));
+  }
+
+  private Finding.Account account(long key, Kind kind, Shown blamed) {
+    Map<String, Change> rows = new LinkedHashMap<>();
+    for (Shown shown : exhibit.copies()) {
+      shown.rows().stream()
+          .filter(row -> row.key() == key)
+          .forEach(row -> rows.put(shown.copy(), row));
+    }
+    Map<String, @Nullable String> actual = new LinkedHashMap<>();
+    rows.forEach((copy, row) -> actual.put(copy, row.after()));
+    if (rows.isEmpty()) {
+      return new Finding.Account(key, null, actual);
+    }
+    boolean owed =
+        kind == Kind.MISSING_COMMIT || kind == Kind.MISPLACED_COMMIT || kind == Kind.RENUMBERED;
+    Change any = rows.values().iterator().next();
+    Change own = rows.getOrDefault(blamed.copy(), any);
+    // A copy that lacks the commit is left with what the commit replaced on the others.
+    actual.putIfAbsent(blamed.copy(), own.before());
+    long right = Text.balance(owed ? own.after() : own.before());
+    return new Finding.Account(key, right == Decimal.MALFORMED ? null : right, actual);
+  }
+}

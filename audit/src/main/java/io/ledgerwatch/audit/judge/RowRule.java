@@ -1,0 +1,143 @@
+package io.ledgerwatch.audit.judge;
+
+import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.Decimal;
+import io.ledgerwatch.audit.Finding;
+import io.ledgerwatch.audit.Kind;
+import io.ledgerwatch.audit.judge.Exhibit.Observation;
+import io.ledgerwatch.audit.judge.Exhibit.Row;
+import io.ledgerwatch.audit.judge.Exhibit.Source;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Between two changes a row has one value. A wrong value is called stored only if the next change
+ * replaced it, or if it was still there seconds later. Otherwise a read was wrong.
+ */
+final class RowRule {
+  private RowRule() {}
+
+  static List<Fault> faults(Bank bank, Row row) {
+    List<Observation> all = row.observations();
+    if (all.get(0).source() == Source.OPENING) {
+      return opening(bank, row, all.get(0));
+    }
+    // The history alone goes first: a read that was rolled back shows damage earlier than it came.
+    for (boolean reads : List.of(false, true)) {
+      int right = -1;
+      for (int i = 0; i < all.size(); i++) {
+        Source source = all.get(i).source();
+        boolean isRead = source == Source.READ || source == Source.LATER_READ;
+        if (source == Source.AFTER
+            || source == Source.CHECKED
+            || (right < 0 && source == Source.BEFORE)) {
+          right = i;
+        } else if (isRead && !reads) {
+          continue;
+        } else if (right >= 0 && !same(all.get(i), all.get(right))) {
+          return List.of(fault(row, right, i));
+        } else if (right < 0
+            && i + 1 < all.size()
+            && all.get(i + 1).source() == Source.BEFORE
+            && !same(all.get(i), all.get(i + 1))) {
+          return List.of(fault(row, i + 1, i));
+        } else if (right < 0 && !Text.plausible(bank, row.key(), all.get(i).value())) {
+          return List.of(wrong(Kind.WRONG_READ, row, null, all.get(i).position() - 1, all.get(i)));
+        }
+      }
+    }
+    return List.of();
+  }
+
+  static List<Fault> faults(Exhibit.Listing listing) {
+    if (Set.copyOf(listing.first()).equals(Set.copyOf(listing.second()))) {
+      return List.of();
+    }
+    List<Finding.Account> accounts =
+        Stream.concat(listing.first().stream(), listing.second().stream())
+            .map(Exhibit.Change::key)
+            .filter(Text::isAccount)
+            .distinct()
+            .map(key -> new Finding.Account(key, null, Map.of()))
+            .toList();
+    String remark = "Asked twice what had changed, it gave two answers.";
+    return List.of(
+        Fault.between(
+            Kind.WRONG_READ, listing.copy(), listing.after(), listing.through(), accounts, remark));
+  }
+
+  private static List<Fault> opening(Bank bank, Row row, Observation read) {
+    String right =
+        row.key() < bank.accounts() ? Long.toString(bank.openingBalance(row.key())) : null;
+    if (Objects.equals(read.value(), right)) {
+      return List.of();
+    }
+    boolean lasts = row.observations().stream().allMatch(other -> same(other, read));
+    return List.of(wrong(lasts ? Kind.BAD_OPENING : Kind.WRONG_READ, row, right, 0, read));
+  }
+
+  private static Fault fault(Row row, int rightAt, int wrongAt) {
+    List<Observation> all = row.observations();
+    Observation right = all.get(rightAt);
+    Observation wrong = all.get(wrongAt);
+    if (!isStored(all, wrongAt)) {
+      return wrong(Kind.WRONG_READ, row, right.value(), wrong.position() - 1, wrong);
+    }
+    boolean undone =
+        right.source() == Source.AFTER
+            && right.exact()
+            && rightAt > 0
+            && same(all.get(rightAt - 1), wrong);
+    if (!undone) {
+      return wrong(Kind.DAMAGED_ROW, row, right.value(), right.position(), wrong);
+    }
+    List<String> copies = List.of(row.copy());
+    return Fault.at(
+        Kind.UNDONE_COMMIT,
+        copies,
+        copies,
+        Fault.Blame.UNPROVEN,
+        right.position(),
+        right.position(),
+        List.of(),
+        accounts(row, right.value(), wrong),
+        "That was seen at version %d.".formatted(wrong.position()));
+  }
+
+  private static boolean isStored(List<Observation> all, int wrongAt) {
+    boolean stored = false;
+    for (Observation later : all.subList(wrongAt, all.size())) {
+      if (later.source() == Source.AFTER) {
+        break;
+      } else if (!same(later, all.get(wrongAt))) {
+        return false;
+      }
+      stored |= later.source() == Source.BEFORE || later.source() == Source.LATER_READ;
+    }
+    return stored;
+  }
+
+  private static Fault wrong(
+      Kind kind, Row row, @Nullable String right, long after, Observation wrong) {
+    return Fault.between(
+        kind, row.copy(), after, wrong.position(), accounts(row, right, wrong), "");
+  }
+
+  private static List<Finding.Account> accounts(
+      Row row, @Nullable String right, Observation wrong) {
+    Map<String, @Nullable String> actual = new LinkedHashMap<>();
+    actual.put(row.copy(), wrong.value());
+    long balance = Text.balance(right);
+    return List.of(
+        new Finding.Account(row.key(), balance == Decimal.MALFORMED ? null : balance, actual));
+  }
+
+  private static boolean same(Observation one, Observation other) {
+    return Objects.equals(one.value(), other.value());
+  }
+}

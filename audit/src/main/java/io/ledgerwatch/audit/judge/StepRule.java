@@ -1,0 +1,195 @@
+package io.ledgerwatch.audit.judge;
+
+import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.Decimal;
+import io.ledgerwatch.audit.Finding;
+import io.ledgerwatch.audit.Kind;
+import io.ledgerwatch.audit.Receipt;
+import io.ledgerwatch.audit.Streams;
+import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.TransferId;
+import io.ledgerwatch.audit.judge.Exhibit.Change;
+import io.ledgerwatch.audit.judge.Exhibit.Grain;
+import io.ledgerwatch.audit.judge.Exhibit.Peer;
+import io.ledgerwatch.audit.judge.Exhibit.Step;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** In one step of one copy, each account must change by what the receipts of that step say. */
+final class StepRule {
+  private StepRule() {}
+
+  /** One row over the whole step. */
+  private record Net(long key, List<Change> changes, long receipted) {
+    long moved() {
+      return changes.stream()
+          .mapToLong(c -> Text.balance(c.after()) - Text.balance(c.before()))
+          .sum();
+    }
+
+    @Nullable String left() {
+      return changes.get(changes.size() - 1).after();
+    }
+  }
+
+  static List<Fault> faults(Bank bank, Step step) {
+    List<Transfer> transfers = transfers(step);
+    Map<Long, List<Change>> byKey =
+        step.changes().stream().collect(Collectors.groupingBy(Change::key));
+    Map<Long, Long> receipted = new HashMap<>();
+    for (Transfer transfer : transfers) {
+      receipted.merge(transfer.from(), -transfer.amount(), Long::sum);
+      receipted.merge(transfer.to(), transfer.amount(), Long::sum);
+    }
+    List<Net> wrong =
+        step.keys().stream()
+            .distinct()
+            .map(
+                key ->
+                    new Net(
+                        key, byKey.getOrDefault(key, List.of()), receipted.getOrDefault(key, 0L)))
+            .filter(net -> isMalformed(bank, net) || isOff(bank, net))
+            .toList();
+    if (wrong.isEmpty()) {
+      return List.of();
+    }
+    Map<Long, List<Peer>> peers =
+        step.peers().stream().collect(Collectors.groupingBy(peer -> peer.change().key()));
+    Function<Net, List<Peer>> peersOf = net -> peers.getOrDefault(net.key, List.of());
+    List<Finding.Account> accounts =
+        wrong.stream()
+            .filter(net -> Text.isAccount(net.key))
+            .map(net -> account(step, net, peersOf.apply(net)))
+            .toList();
+    Kind kind = kind(bank, wrong, receipted.keySet());
+    boolean inherited = wrong.stream().allMatch(net -> isInherited(net, peersOf.apply(net)));
+    if (step.grain() == Grain.READS && !inherited) {
+      Net first = wrong.get(0);
+      boolean alone =
+          peersOf.apply(first).stream()
+              .anyMatch(
+                  peer ->
+                      !first.changes.isEmpty()
+                          && !Objects.equals(peer.change().after(), first.left()));
+      if (wrong.size() == 1 && kind == Kind.WRONG_AMOUNT && alone) {
+        String remark =
+            "Without row history, that cannot be told from a wrong write at that version.";
+        return List.of(
+            Fault.between(
+                Kind.DAMAGED_ROW,
+                step.copy(),
+                step.position() - 1,
+                step.position(),
+                accounts,
+                remark));
+      }
+      kind = kind == Kind.MALFORMED_ROW ? kind : Kind.WRONG_BALANCE;
+    }
+    List<String> examined =
+        Stream.concat(Stream.of(step.copy()), step.peers().stream().map(Peer::copy))
+            .distinct()
+            .toList();
+    Fault.Blame blame =
+        inherited
+            ? Fault.Blame.INHERITED
+            : step.grain() == Grain.POSITION ? Fault.Blame.OWN : Fault.Blame.UNPROVEN;
+    return List.of(
+        Fault.at(
+            kind,
+            List.of(step.copy()),
+            examined,
+            blame,
+            step.position(),
+            step.commit(),
+            transfers,
+            accounts,
+            remark(step)));
+  }
+
+  private static boolean isMalformed(Bank bank, Net net) {
+    return net.changes.stream()
+        .anyMatch(
+            change ->
+                Text.isSlot(net.key)
+                    ? Text.receipt(net.key, change.after()) == null
+                    : !Text.plausible(bank, net.key, change.after()));
+  }
+
+  /** A row that was no balance before the step was damaged by something else. */
+  private static boolean isOff(Bank bank, Net net) {
+    return Text.isAccount(net.key)
+        && net.changes.stream().allMatch(change -> Text.plausible(bank, net.key, change.before()))
+        && net.moved() != net.receipted;
+  }
+
+  private static Kind kind(Bank bank, List<Net> wrong, Set<Long> named) {
+    if (wrong.stream().anyMatch(net -> isMalformed(bank, net))) {
+      return Kind.MALFORMED_ROW;
+    }
+    boolean stray = wrong.stream().anyMatch(net -> !named.contains(net.key));
+    if (wrong.stream().anyMatch(net -> net.changes.isEmpty())) {
+      return stray ? Kind.MISPLACED_LEG : Kind.MISSING_LEG;
+    }
+    return stray ? Kind.STRAY_WRITE : Kind.WRONG_AMOUNT;
+  }
+
+  /** Whether another copy wrote the same value over a different one. */
+  private static boolean isInherited(Net net, List<Peer> peers) {
+    return !net.changes.isEmpty()
+        && peers.stream()
+            .map(Peer::change)
+            .anyMatch(
+                other ->
+                    Objects.equals(other.after(), net.left())
+                        && Text.balance(other.after()) - Text.balance(other.before())
+                            == net.receipted);
+  }
+
+  private static Finding.Account account(Step step, Net net, List<Peer> peers) {
+    Map<String, @Nullable String> actual = new LinkedHashMap<>();
+    List<Change> known =
+        net.changes.isEmpty() ? peers.stream().map(Peer::change).toList() : net.changes;
+    if (!known.isEmpty()) {
+      actual.put(step.copy(), net.changes.isEmpty() ? known.get(0).before() : net.left());
+    }
+    peers.forEach(peer -> actual.put(peer.copy(), peer.change().after()));
+    long was = known.isEmpty() ? Decimal.MALFORMED : Text.balance(known.get(0).before());
+    return new Finding.Account(
+        net.key, was == Decimal.MALFORMED ? null : was + net.receipted, actual);
+  }
+
+  private static List<Transfer> transfers(Step step) {
+    Map<TransferId, Transfer> logged = new HashMap<>();
+    step.logged().forEach(record -> logged.put(TransferId.of(record), record));
+    List<Transfer> transfers = new ArrayList<>();
+    for (Change change : step.changes()) {
+      Receipt receipt = Text.receipt(change.key(), change.after());
+      if (receipt != null && !receipt.fences()) {
+        Transfer shown = Transfer.unknown(Streams.ofSlotKey(change.key()), receipt);
+        Transfer record = logged.get(TransferId.of(shown));
+        transfers.add(record != null && record.receipt().equals(receipt) ? record : shown);
+      }
+    }
+    return transfers;
+  }
+
+  private static String remark(Step step) {
+    if (step.position() != step.commit()) {
+      return "No member shows that commit, so the version is this copy's own.";
+    }
+    return switch (step.grain()) {
+      case POSITION -> "";
+
+      case READS -> "It was found by reads alone, which can miss an earlier fault that healed.";
+    };
+  }
+}

@@ -1,0 +1,160 @@
+package io.ledgerwatch.audit.judge;
+
+import io.ledgerwatch.audit.Explanation;
+import io.ledgerwatch.audit.Finding;
+import io.ledgerwatch.audit.Kind;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Makes a finding of a group of events, the first of which is the cause. */
+final class Writeup {
+  private static final int MAX_LISTED = 32;
+
+  private Writeup() {}
+
+  static Finding finding(Setting setting, Coverage coverage, List<Event> group) {
+    Event cause = group.get(0);
+    Fault fault = cause.fault();
+    List<String> copies = setting.copies().stream().filter(cause.copies()::contains).toList();
+    Set<String> examined = new HashSet<>();
+    cause.faults().forEach(one -> examined.addAll(one.examined()));
+    // The slots speak for a loss. Any other fault may have a cause that only a snapshot shows.
+    boolean bySlots = fault.lost() != null;
+    List<String> uncovered =
+        setting.copies().stream().filter(copy -> !coverage.covers(copy, fault.badAt())).toList();
+    List<String> unexamined =
+        (bySlots ? setting.copies() : uncovered)
+            .stream().filter(copy -> !examined.contains(copy) && !copies.contains(copy)).toList();
+    // A transfer writes what it read. If it may have read a copy that is gone, it may be innocent.
+    boolean mayBeInnocent =
+        fault.kind() == Kind.WRONG_AMOUNT
+            && !Collections.disjoint(unexamined, coverage.readForWriting());
+    Long commit = mayBeInnocent ? null : fault.commit();
+    long goodThrough =
+        mayBeInnocent
+            ? Math.min(
+                fault.goodThrough(),
+                unexamined.stream()
+                    .mapToLong(copy -> coverage.examined().getOrDefault(copy, 0L))
+                    .min()
+                    .orElse(0))
+            : fault.goodThrough();
+    String remark =
+        mayBeInnocent
+            ? "The transfer may have read a balance that was already wrong on %s, so it is not named as the cause."
+                .formatted(Explanation.names(unexamined))
+            : fault.remark();
+    Filing filing = cause.filings().get(0);
+    return new Finding(
+        (fault.kind().label() + "-" + fault.badAt() + "-" + String.join("-", copies))
+            .replaceAll("[^A-Za-z0-9-]", "-"),
+        fault.kind().label(),
+        filing.check(),
+        summary(setting, fault, copies, remark),
+        copies,
+        commit,
+        commit != null
+            && fault.blame() == Fault.Blame.OWN
+            && (bySlots || (uncovered.isEmpty() && setting.listsCommits())),
+        goodThrough,
+        fault.badAt(),
+        bySlots && fault.kind() == Kind.LOST_HISTORY
+            ? 1
+            : group.stream().filter(event -> event.fault().kind() == fault.kind()).count(),
+        cause.faults().stream()
+            .flatMap(one -> one.transfers().stream())
+            .distinct()
+            .limit(MAX_LISTED)
+            .toList(),
+        accounts(setting, cause),
+        filing.steps(),
+        earliest(group.stream().flatMap(event -> event.filings().stream()).map(Filing::reportedAt)),
+        earliest(
+            (commit == null
+                    ? group.stream().filter(event -> event.fault().kind() == fault.kind())
+                    : Stream.of(cause))
+                .flatMap(event -> event.filings().stream())
+                .map(Filing::namedAt)),
+        unexamined,
+        group.stream()
+            .map(event -> event.fault().lost())
+            .filter(Objects::nonNull)
+            .max(Comparator.comparingLong(Finding.Lost::transfers))
+            .orElse(null));
+  }
+
+  private static String summary(Setting setting, Fault fault, List<String> copies, String remark) {
+    List<String> sentences = new ArrayList<>();
+    sentences.add(
+        "On %s, at version %d, %s."
+            .formatted(
+                Explanation.names(copies),
+                Objects.requireNonNullElse(fault.commit(), fault.badAt()),
+                fault.kind().meaning()));
+    Finding.Lost lost = fault.lost();
+    if (lost != null
+        && fault.kind() == Kind.LOST_HISTORY
+        && (lost.exact() || lost.transfers() > 0)) {
+      sentences.add(
+          String.format(
+              Locale.ROOT,
+              "The store lost %s%,d acknowledged transfers, which had moved %,d in all.",
+              lost.exact() ? "" : "at least ",
+              lost.transfers(),
+              lost.amount()));
+    }
+    sentences.add(remark);
+    if (copies.stream().allMatch(setting::isStreamFed)) {
+      sentences.add(
+          "Ledgerwatch builds the follower from the store's change stream, so this is about the stream as delivered.");
+    }
+    return sentences.stream()
+        .filter(sentence -> !sentence.isEmpty())
+        .collect(Collectors.joining(" "));
+  }
+
+  private static List<Finding.Account> accounts(Setting setting, Event cause) {
+    Map<Long, List<Finding.Account>> byKey = new TreeMap<>();
+    cause
+        .faults()
+        .forEach(
+            fault ->
+                fault
+                    .accounts()
+                    .forEach(
+                        one ->
+                            byKey
+                                .computeIfAbsent(one.account(), none -> new ArrayList<>())
+                                .add(one)));
+    List<Finding.Account> accounts = new ArrayList<>();
+    byKey.forEach(
+        (key, views) -> {
+          Map<String, @Nullable String> actual = new LinkedHashMap<>();
+          for (String copy : setting.copies()) {
+            views.stream()
+                .filter(view -> view.actual().containsKey(copy))
+                .findFirst()
+                .ifPresent(view -> actual.put(copy, view.actual().get(copy)));
+          }
+          accounts.add(new Finding.Account(key, views.get(0).expected(), actual));
+        });
+    return accounts.stream().limit(MAX_LISTED).toList();
+  }
+
+  private static Instant earliest(Stream<Instant> times) {
+    return times.min(Comparator.naturalOrder()).orElseThrow();
+  }
+}

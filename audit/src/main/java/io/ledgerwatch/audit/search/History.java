@@ -1,0 +1,148 @@
+package io.ledgerwatch.audit.search;
+
+import io.ledgerwatch.api.Changes;
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.Decimal;
+import io.ledgerwatch.audit.Hash;
+import io.ledgerwatch.audit.Receipt;
+import io.ledgerwatch.audit.Streams;
+import io.ledgerwatch.audit.TransferId;
+import io.ledgerwatch.audit.capture.Capture;
+import io.ledgerwatch.audit.judge.Exhibit.Change;
+import io.ledgerwatch.audit.judge.Text;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.agrona.collections.Long2LongHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** One copy's captured changes between two heartbeats, indexed for a search. */
+public final class History {
+  private static final long NONE = -1;
+
+  private final Changes changes;
+
+  /** For each transfer, by a hash of its id, the last change that writes its receipt. */
+  private final Long2LongHashMap lastWrite = new Long2LongHashMap(NONE);
+
+  /** For each such change, the one before it that writes the same receipt. */
+  private final Long2LongHashMap earlierWrite = new Long2LongHashMap(NONE);
+
+  public History(Capture capture) {
+    changes = capture.changesIn(KeyRange.ALL);
+    for (int i = 0; i < changes.size(); i++) {
+      TransferId id = id(i);
+      long earlier = id == null ? NONE : lastWrite.put(hash(id), i);
+      if (earlier != NONE) {
+        earlierWrite.put(i, earlier);
+      }
+    }
+  }
+
+  int size() {
+    return changes.size();
+  }
+
+  long key(int i) {
+    return changes.keys().get(i);
+  }
+
+  long own(int i) {
+    return changes.versions().get(i);
+  }
+
+  Change change(int i) {
+    return change(changes, i);
+  }
+
+  static Change change(Changes page, int i) {
+    return new Change(
+        page.versions().get(i),
+        page.keys().get(i),
+        Text.of(page.before(), i),
+        Text.of(page.after(), i));
+  }
+
+  /** The transfer's receipt that a change writes, if it writes one. */
+  @Nullable Receipt receipt(int i) {
+    Receipt receipt = Text.isSlot(key(i)) ? Receipt.read(changes.after(), i) : null;
+    return receipt == null || receipt.fences() ? null : receipt;
+  }
+
+  @Nullable TransferId id(int i) {
+    Receipt receipt = receipt(i);
+    return receipt == null ? null : new TransferId(Streams.ofSlotKey(key(i)), receipt.sequence());
+  }
+
+  /** The changes that write a transfer's receipt, in order. */
+  List<Integer> writes(TransferId id) {
+    List<Integer> writes = new ArrayList<>(1);
+    for (long i = lastWrite.get(hash(id)); i != NONE; i = earlierWrite.get(i)) {
+      writes.add(0, (int) i);
+    }
+    return writes;
+  }
+
+  boolean sameValue(int i, History other, int j) {
+    return changes.after().same(i, other.changes.after(), j);
+  }
+
+  /** Every change to one row, in order. */
+  public List<Change> of(long key) {
+    return IntStream.range(0, size()).filter(i -> key(i) == key).mapToObj(this::change).toList();
+  }
+
+  /** The earliest positions at which some rows are not what the receipts say, with those rows. */
+  NavigableMap<Long, Set<Long>> wrongSteps(Bank bank, int most) {
+    Long2LongHashMap errors = new Long2LongHashMap(Long.MIN_VALUE);
+    NavigableMap<Long, Set<Long>> wrong = new TreeMap<>();
+    visitMoves(
+        bank,
+        (own, key, amount) -> errors.merge(Hash.mix(own, key), amount, (long a, long b) -> a + b),
+        wrong);
+    visitMoves(
+        bank,
+        (own, key, amount) -> {
+          if (errors.get(Hash.mix(own, key)) != 0) {
+            wrong.computeIfAbsent(own, none -> new TreeSet<>()).add(key);
+          }
+        },
+        wrong);
+    while (wrong.size() > most) {
+      wrong.pollLastEntry();
+    }
+    return wrong;
+  }
+
+  private void visitMoves(Bank bank, MoveVisitor visitor, Map<Long, Set<Long>> malformed) {
+    for (int i = 0; i < size(); i++) {
+      long key = key(i);
+      Receipt receipt = receipt(i);
+      long is = Text.isAccount(key) ? Decimal.read(changes.after(), i) : 0;
+      if (is < 0
+          || (Text.isAccount(key) && key >= bank.accounts())
+          || (Text.isSlot(key) && Receipt.read(changes.after(), i) == null)) {
+        malformed.computeIfAbsent(own(i), none -> new TreeSet<>()).add(key);
+      } else if (Text.isAccount(key)) {
+        visitor.visit(own(i), key, is - Decimal.read(changes.before(), i));
+      } else if (receipt != null) {
+        visitor.visit(own(i), receipt.from(), receipt.amount());
+        visitor.visit(own(i), receipt.to(), -receipt.amount());
+      }
+    }
+  }
+
+  private static long hash(TransferId id) {
+    return Hash.mix(Hash.mix(0, id.stream()), id.sequence());
+  }
+
+  private interface MoveVisitor {
+    void visit(long own, long key, long amount);
+  }
+}

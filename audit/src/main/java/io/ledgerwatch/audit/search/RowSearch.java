@@ -1,0 +1,131 @@
+package io.ledgerwatch.audit.search;
+
+import io.ledgerwatch.api.Rows;
+import io.ledgerwatch.audit.capture.Capture;
+import io.ledgerwatch.audit.capture.Piece;
+import io.ledgerwatch.audit.judge.Exhibit;
+import io.ledgerwatch.audit.judge.Exhibit.Change;
+import io.ledgerwatch.audit.judge.Exhibit.Observation;
+import io.ledgerwatch.audit.judge.Exhibit.Source;
+import io.ledgerwatch.audit.judge.Judge;
+import io.ledgerwatch.audit.judge.Text;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the rows of a snapshot that do not follow from an earlier one and the history between. */
+public final class RowSearch {
+  private RowSearch() {}
+
+  /**
+   * A copy's own positions as the members'. Between two heartbeats only bounds are known, unless
+   * the copy has the members' positions.
+   *
+   * @param heartbeats the members' position of each heartbeat, under the copy's own
+   */
+  public record Scale(String copy, boolean exact, NavigableMap<Long, Long> heartbeats) {
+    public Observation observe(Source source, long own, @Nullable String value) {
+      Map.Entry<Long, Long> near =
+          source == Source.AFTER ? heartbeats.floorEntry(own) : heartbeats.ceilingEntry(own);
+      long position = exact ? own : (near == null ? heartbeats.lastEntry() : near).getValue();
+      return new Observation(source, copy, position, exact, value);
+    }
+
+    public List<Observation> observe(List<Change> changes) {
+      return changes.stream()
+          .flatMap(
+              change ->
+                  Stream.of(
+                      observe(Source.BEFORE, change.own(), change.before()),
+                      observe(Source.AFTER, change.own(), change.after())))
+          .toList();
+    }
+  }
+
+  /**
+   * A snapshot that passed its checks, with the copy that gave it and its position on the members.
+   */
+  public record Base(String copy, long position, Capture rows) {}
+
+  /** What is known of each row of a range that is wrong, the earliest fault first. */
+  public static List<Exhibit.Row> wrongRows(
+      Judge judge, Scale scale, Base base, Capture history, Capture snapshot, long own, int most) {
+    Map<Long, String> was = values(base.rows);
+    Map<Long, String> is = values(snapshot);
+    Map<Long, List<Change>> changes =
+        changes(history).stream()
+            .filter(change -> Text.isAccount(change.key()))
+            .collect(Collectors.groupingBy(Change::key));
+    Set<Long> keys = new TreeSet<>(was.keySet());
+    keys.addAll(is.keySet());
+    keys.addAll(changes.keySet());
+    List<Map.Entry<Long, Exhibit.Row>> wrong = new ArrayList<>();
+    for (long key : keys) {
+      List<Observation> seen = new ArrayList<>();
+      seen.add(new Observation(Source.CHECKED, base.copy, base.position, true, was.get(key)));
+      seen.addAll(scale.observe(changes.getOrDefault(key, List.of())));
+      seen.add(scale.observe(Source.READ, own, is.get(key)));
+      Exhibit.Row row = new Exhibit.Row(scale.copy, key, seen);
+      judge
+          .faults(row)
+          .forEach(
+              fault ->
+                  wrong.add(
+                      Map.entry(
+                          fault.commit() == null ? fault.badAt() : fault.goodThrough(), row)));
+    }
+    return wrong.stream()
+        .sorted(Map.Entry.comparingByKey())
+        .limit(most)
+        .map(Map.Entry::getValue)
+        .toList();
+  }
+
+  /** The first rows of a piece of the opening snapshot that lack their opening balances. */
+  public static List<Exhibit.Row> wrongAtOpening(
+      Judge judge, Scale scale, Piece piece, Capture snapshot, int most) {
+    Map<Long, String> is = values(snapshot);
+    long end = Math.min(piece.range().to(), judge.setting().bank().accounts());
+    return Stream.concat(
+            LongStream.range(piece.range().from(), end).boxed(),
+            is.keySet().stream().filter(key -> key >= end))
+        .map(
+            key ->
+                new Exhibit.Row(
+                    scale.copy,
+                    key,
+                    List.of(scale.observe(Source.OPENING, piece.through(), is.get(key)))))
+        .filter(row -> !judge.faults(row).isEmpty())
+        .limit(most)
+        .toList();
+  }
+
+  /** The text of each row; a row that a scan gave twice reads as both values. */
+  public static Map<Long, String> values(Capture snapshot) {
+    Map<Long, String> values = new HashMap<>();
+    for (Rows page : snapshot.rows()) {
+      for (int i = 0; i < page.size(); i++) {
+        String text = Text.of(page.values(), i);
+        if (text != null) {
+          values.merge(page.keys().get(i), text, (one, other) -> one + " and " + other);
+        }
+      }
+    }
+    return values;
+  }
+
+  public static List<Change> changes(Capture history) {
+    return history.changes().stream()
+        .flatMap(page -> IntStream.range(0, page.size()).mapToObj(i -> History.change(page, i)))
+        .toList();
+  }
+}

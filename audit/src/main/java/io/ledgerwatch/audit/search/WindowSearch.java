@@ -1,0 +1,264 @@
+package io.ledgerwatch.audit.search;
+
+import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.Receipt;
+import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.TransferId;
+import io.ledgerwatch.audit.judge.Exhibit;
+import io.ledgerwatch.audit.judge.Exhibit.Change;
+import io.ledgerwatch.audit.judge.Exhibit.Grain;
+import io.ledgerwatch.audit.judge.Exhibit.Peer;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the first steps and transfers that look wrong in the copies' histories of one window. It
+ * only picks the rows; the judge says what they prove.
+ */
+public final class WindowSearch {
+  private static final int MAX_STEPS = 6;
+  private static final int MAX_TRANSFERS = 8;
+  private static final int MAX_KEYS = 8;
+
+  /**
+   * One copy's part.
+   *
+   * @param labels whether its positions are the members'
+   * @param numbered whether it promises to put each transfer where the members do
+   */
+  public record Side(
+      String copy,
+      History history,
+      Grain grain,
+      boolean labels,
+      boolean numbered,
+      long heartbeatAt) {}
+
+  private record Step(Side side, long own, List<Long> keys, List<Integer> changes) {}
+
+  private final List<Side> sides;
+  private final long after;
+  private final List<Step> steps = new ArrayList<>();
+  private final List<TransferId> transfers;
+  private final Set<TransferId> differing = new HashSet<>();
+
+  /**
+   * Searches. Where no copy has the members' positions, the first side's are used.
+   *
+   * @param after the members' position of the heartbeat before the window
+   * @param suspects the transfers whose receipts the log contradicts
+   * @param known the transfers on which the copies differed in earlier windows
+   */
+  public WindowSearch(
+      Bank bank,
+      List<Side> sides,
+      long after,
+      Collection<TransferId> suspects,
+      Set<TransferId> known) {
+    this.sides = sides;
+    this.after = after;
+    Map<History, NavigableMap<Long, Set<Long>>> searched = new HashMap<>();
+    Map<TransferId, Long> order = new LinkedHashMap<>();
+    for (Side side : sides) {
+      if (!searched.containsKey(side.history)) {
+        searched.put(side.history, side.history.wrongSteps(bank, MAX_STEPS));
+        compare(side, order);
+      }
+      searched.get(side.history).forEach((own, keys) -> steps.add(step(side, own, keys)));
+    }
+    differing.addAll(order.keySet());
+    Stream<TransferId> earliest =
+        order.entrySet().stream()
+            .filter(entry -> !known.contains(entry.getKey()))
+            .sorted(Map.Entry.comparingByValue())
+            .map(Map.Entry::getKey)
+            .limit(MAX_TRANSFERS);
+    transfers =
+        Stream.concat(
+                earliest, suspects.stream().filter(id -> !known.contains(id)).limit(MAX_TRANSFERS))
+            .distinct()
+            .toList();
+  }
+
+  /** Every transfer on which the copies differ. */
+  public Set<TransferId> differing() {
+    return differing;
+  }
+
+  /** The transfers whose records the exhibits need. */
+  public List<TransferId> involved() {
+    return Stream.concat(transfers.stream(), steps.stream().flatMap(step -> ids(step).stream()))
+        .distinct()
+        .toList();
+  }
+
+  public List<Exhibit> exhibits(List<Transfer> records) {
+    Map<TransferId, Transfer> logged = new HashMap<>();
+    records.forEach(record -> logged.put(TransferId.of(record), record));
+    return Stream.<Exhibit>concat(
+            steps.stream().map(step -> exhibit(step, logged)),
+            transfers.stream().map(id -> exhibit(id, logged.get(id))))
+        .toList();
+  }
+
+  private void compare(Side side, Map<TransferId, Long> order) {
+    for (int i = 0; i < side.history.size(); i++) {
+      TransferId id = side.history.id(i);
+      if (id != null && !showsAlike(side, i, id)) {
+        order.merge(id, position(side, side.history.own(i), List.of(id)), Math::min);
+      }
+    }
+  }
+
+  private boolean showsAlike(Side side, int write, TransferId id) {
+    for (Side other : sides) {
+      List<Integer> writes = other.history.writes(id);
+      if (writes.size() != 1
+          || !side.history.sameValue(write, other.history, writes.get(0))
+          || (side.numbered
+              && other.numbered
+              && side.history.own(write) != other.history.own(writes.get(0)))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static Step step(Side side, long own, Set<Long> wrong) {
+    List<Long> keys = wrong.stream().limit(MAX_KEYS).toList();
+    History history = side.history;
+    List<Integer> all =
+        IntStream.range(0, history.size()).filter(i -> history.own(i) == own).boxed().toList();
+    // A commit of its own is shown whole; of a shared position, only what bears on the wrong rows.
+    boolean whole = all.size() <= MAX_KEYS;
+    return new Step(
+        side,
+        own,
+        keys,
+        all.stream()
+            .filter(i -> whole || keys.contains(history.key(i)) || names(history.receipt(i), keys))
+            .toList());
+  }
+
+  private static boolean names(@Nullable Receipt receipt, List<Long> keys) {
+    return receipt != null && (keys.contains(receipt.from()) || keys.contains(receipt.to()));
+  }
+
+  private static List<TransferId> ids(Step step) {
+    return step.changes.stream().map(step.side.history::id).filter(Objects::nonNull).toList();
+  }
+
+  private Exhibit.Step exhibit(Step step, Map<TransferId, Transfer> logged) {
+    Side side = step.side;
+    List<TransferId> ids = ids(step);
+    List<Peer> peers = new ArrayList<>();
+    for (Side other : sides) {
+      if (!other.copy.equals(side.copy)) {
+        ids.stream()
+            .flatMap(id -> other.history.writes(id).stream())
+            .map(other.history::own)
+            .distinct()
+            .limit(MAX_KEYS)
+            .forEach(
+                own ->
+                    rows(other, own, step.keys)
+                        .forEach(row -> peers.add(new Peer(other.copy, row))));
+      }
+    }
+    long position = position(side, step.own, ids);
+    return new Exhibit.Step(
+        side.copy,
+        side.grain,
+        position == 0 ? after : position,
+        position == 0 ? step.own : position,
+        step.keys,
+        step.changes.stream().map(side.history::change).toList(),
+        peers,
+        ids.stream().map(logged::get).filter(Objects::nonNull).toList());
+  }
+
+  private Exhibit.Placement exhibit(TransferId id, @Nullable Transfer logged) {
+    List<Exhibit.Shown> shown = new ArrayList<>();
+    for (Side side : sides) {
+      List<Exhibit.Write> writes = new ArrayList<>();
+      List<Change> rows = new ArrayList<>();
+      for (int i : side.history.writes(id)) {
+        long own = side.history.own(i);
+        long position = position(side, own, besides(side, own, id));
+        if (side.grain == Grain.READS
+            && writes.isEmpty()
+            && logged != null
+            && logged.version() > after) {
+          position = Math.min(position, logged.version());
+        }
+        writes.add(
+            new Exhibit.Write(
+                position == 0 ? after : position,
+                position == 0 ? own : position,
+                side.history.change(i)));
+        Receipt receipt = Objects.requireNonNull(side.history.receipt(i));
+        rows = rows(side, own, List.of(receipt.from(), receipt.to()));
+      }
+      shown.add(new Exhibit.Shown(side.copy, side.numbered, side.heartbeatAt, writes, rows));
+    }
+    return new Exhibit.Placement(id, logged, shown);
+  }
+
+  /** A transfer, and a few others that a copy shows at the same position. */
+  private static List<TransferId> besides(Side side, long own, TransferId id) {
+    Stream<TransferId> others =
+        side.labels
+            ? Stream.empty()
+            : IntStream.range(0, side.history.size())
+                .filter(i -> side.history.own(i) == own)
+                .mapToObj(side.history::id)
+                .filter(Objects::nonNull);
+    return Stream.concat(Stream.of(id), others.limit(MAX_KEYS)).toList();
+  }
+
+  private static List<Change> rows(Side side, long own, List<Long> keys) {
+    History history = side.history;
+    return IntStream.range(0, history.size())
+        .filter(i -> history.own(i) == own && keys.contains(history.key(i)))
+        .limit(2 * MAX_KEYS)
+        .mapToObj(history::change)
+        .toList();
+  }
+
+  /**
+   * The members' position of a copy's step: that of the latest of its transfers. 0 if it has none.
+   */
+  private long position(Side side, long own, List<TransferId> ids) {
+    Side members = sides.stream().filter(Side::labels).findFirst().orElse(sides.get(0));
+    if (side.labels || side.equals(members)) {
+      return own;
+    }
+    int nth =
+        side.history.writes(ids.isEmpty() ? new TransferId(-1, -1) : ids.get(0)).stream()
+            .map(side.history::own)
+            .toList()
+            .indexOf(own);
+    long position = 0;
+    for (TransferId id : ids) {
+      List<Integer> writes = members.history.writes(id);
+      if (!writes.isEmpty()) {
+        position =
+            Math.max(
+                position,
+                members.history.own(writes.get(Math.min(Math.max(nth, 0), writes.size() - 1))));
+      }
+    }
+    return position;
+  }
+}
