@@ -1,0 +1,41 @@
+package io.ledgerwatch.harness.auditor;
+
+import io.ledgerwatch.wire.Loop;
+import java.time.Duration;
+
+/** A loop that can be closed: from then on its timers and callbacks are dropped. */
+final class Scope implements Loop {
+  private final Loop loop;
+  private boolean closed;
+
+  Scope(Loop loop) {
+    this.loop = loop;
+  }
+
+  void close() {
+    closed = true;
+  }
+
+  @Override
+  public long nanoTime() {
+    return loop.nanoTime();
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    loop.execute(whileOpen(task));
+  }
+
+  @Override
+  public void schedule(Duration delay, Runnable task) {
+    loop.schedule(delay, whileOpen(task));
+  }
+
+  private Runnable whileOpen(Runnable task) {
+    return () -> {
+      if (!closed) {
+        task.run();
+      }
+    };
+  }
+}

@@ -1,0 +1,128 @@
+/**
+ * The auditors that are up, as the leader's one way to read the store. Used on its loop, where the
+ * futures complete. They fail with a {@link StoreException}.
+ */
+public final class Auditors {
+  private static final int SNAPSHOT_PIECES_EACH = 4;
+
+  private final Loop loop;
+  private final Layout layout;
+  private final Dispatcher dispatcher;
+  private final Map<Piece, String> holders = new HashMap<>();
+  private final Queue<Runnable> waitingSnapshots = new ArrayDeque<>();
+  private int snapshotsRunning;
+
+  public Auditors(Loop loop, Network network, Layout layout, List<String> auditors) {
+    this.loop = loop;
+    this.layout = layout;
+    dispatcher = new Dispatcher(loop, network, auditors);
+  }
+
+  public Layout layout() {
+    return layout;
+  }
+
+  /** Says which nodes should take new work, and which are up at all. */
+  public void review(List<String> readers, Set<String> up) {
+    dispatcher.review(readers, up);
+    startSnapshots();
+  }
+
+  public void release(Map<String, Released> released) {
+    holders.keySet().removeIf(piece -> Released.covers(released, piece));
+  }
+
+  public CompletableFuture<Long> newest(String copy) {
+    Piece any = Piece.history(copy, KeyRange.ALL, loop.nanoTime(), loop.nanoTime());
+    return send(CaptureCalls.NEWEST, any, new Out().text(copy)).thenApply(answer -> answer.body().unsigned());
+  }
+
+  /** Has a piece read, tallied and kept. Snapshots wait their turn, so history never queues behind them. */
+  public CompletableFuture<PieceTally> tally(Piece piece) {
+    if (!piece.snapshot()) {
+      return tallyNow(piece);
+    }
+    CompletableFuture<Void> turn = new CompletableFuture<>();
+    waitingSnapshots.add(() -> turn.complete(null));
+    startSnapshots();
+    return turn.thenCompose(now -> tallyNow(piece))
+        .whenComplete(
+            (tally, failure) -> {
+              snapshotsRunning--;
+              startSnapshots();
+            });
+  }
+
+  public CompletableFuture<List<Receipts>> receipts(List<Piece> pieces) {
+    return each(pieces, KeyRange.table(Keys.RECEIPTS), piece -> send(CaptureCalls.RECEIPTS, piece, CaptureCalls.encode(piece)).thenApply(answer -> CaptureCalls.receipts(answer.body())));
+  }
+
+  /** The account rows of some pieces, tallied in the parts of a range that start at the keys given. */
+  public CompletableFuture<List<Tally>> parts(List<Piece> pieces, KeyRange range, long[] starts) {
+    Longs column = new Longs(starts.length);
+    Arrays.stream(starts).forEach(column::add);
+    return each(
+            pieces,
+            range,
+            piece -> {
+              Out question = CaptureCalls.write(CaptureCalls.encode(piece), range);
+              Columns.write(question, column);
+              return send(CaptureCalls.PARTS, piece, question);
+            })
+        .thenApply(
+            answers -> {
+              List<Tally> sums = new ArrayList<>(Collections.nCopies(starts.length, Tally.ZERO));
+              answers.forEach(answer -> sums.replaceAll(sum -> sum.plus(CaptureCalls.tally(answer.body()))));
+              return sums;
+            });
+  }
+
+  /** The first answers to some pieces, within a range. Those that nobody has kept are read again. */
+  public CompletableFuture<Capture> captured(List<Piece> pieces, KeyRange range) {
+    return rows(pieces, range, false);
+  }
+
+  /** A new answer of the store, which replaces no capture. */
+  public CompletableFuture<Capture> read(Piece whole) {
+    return rows(layout.split(whole), whole.range(), true);
+  }
+
+  private CompletableFuture<Capture> rows(List<Piece> pieces, KeyRange range, boolean again) {
+    return each(pieces, range, piece -> send(CaptureCalls.ROWS, piece, CaptureCalls.write(CaptureCalls.encode(piece), range).flag(again)).thenApply(answer -> CaptureCalls.capture(answer.body())))
+        .thenApply(Capture::join);
+  }
+
+  private static <T> CompletableFuture<List<T>> each(List<Piece> pieces, KeyRange range, Function<Piece, CompletableFuture<T>> ask) {
+    return Futures.all(pieces.stream().filter(piece -> piece.range().intersect(range).isPresent()).map(ask).toList());
+  }
+
+  private CompletableFuture<PieceTally> tallyNow(Piece piece) {
+    return send(CaptureCalls.TALLY, piece, CaptureCalls.encode(piece))
+        .thenApply(
+            answer -> {
+              holders.put(piece, answer.node());
+              return CaptureCalls.pieceTally(answer.body());
+            });
+  }
+
+  private void startSnapshots() {
+    while (!waitingSnapshots.isEmpty() && snapshotsRunning < SNAPSHOT_PIECES_EACH * dispatcher.readers()) {
+      snapshotsRunning++;
+      waitingSnapshots.remove().run();
+    }
+  }
+
+  /**
+   * A store with no shards has one feed for a copy's history, which only one auditor should open. A
+   * copy that cannot read the past needs that feed for its snapshots too.
+   */
+  private CompletableFuture<Dispatcher.Answer> send(Method method, Piece piece, Out body) {
+    String source = layout.source(piece.copy());
+    boolean needsFeed = !layout.kind(piece.copy()).oldReads() || !source.equals(piece.copy());
+    boolean toFeed = needsFeed || (layout.partitions() == 1 && !piece.snapshot());
+    long hash = Hash.mix(Hash.mix(piece.copy().hashCode(), piece.range().from()), piece.through());
+    int spread = toFeed ? layout.copies().indexOf(source) : (int) (hash >>> 33);
+    String kind = method.name() + piece.snapshot();
+    return dispatcher.send(new Dispatcher.Call(method, body, kind, spread, holders.get(piece), needsFeed));
+  }
+}

@@ -1,0 +1,76 @@
+/** The calls that hand out audit work. A refusal's code is the kind of the store's exception. */
+final class CaptureCalls {
+  /** A copy; answered with its newest position. */
+  static final Method NEWEST = new Method("audit.newest");
+
+  /** A piece, whose capture is then kept; answered with its tally. */
+  static final Method TALLY = new Method("audit.tally");
+
+  /** A piece; answered with its receipts. */
+  static final Method RECEIPTS = new Method("audit.receipts");
+
+  /** A piece, a range and the starts of its parts; answered with a tally of each part. */
+  static final Method PARTS = new Method("audit.parts");
+
+  /** A piece, a range, and whether the store must be asked again; answered with the raw rows. */
+  static final Method ROWS = new Method("audit.rows");
+
+  static final List<StoreException.Kind> KINDS = List.of(StoreException.Kind.values());
+
+  private CaptureCalls() {}
+
+  static Out encode(Piece piece) {
+    Out out = new Out().flag(piece.snapshot()).text(piece.copy());
+    return write(out, piece.range()).unsigned(piece.after()).unsigned(piece.through());
+  }
+
+  static Piece piece(In in) {
+    return new Piece(in.flag(), in.text(), range(in), in.unsigned(), in.unsigned());
+  }
+
+  static Out write(Out out, KeyRange range) {
+    return out.unsigned(range.from()).unsigned(range.to());
+  }
+
+  static KeyRange range(In in) {
+    return new KeyRange(in.unsigned(), in.unsigned());
+  }
+
+  static Out encode(PieceTally tally) {
+    Out out = write(new Out(), tally.rows()).fixed(tally.weight()).fixed(tally.unreceipted());
+    return write(out, tally.transfers()).fixed(tally.placed()).unsigned(tally.malformed());
+  }
+
+  static PieceTally pieceTally(In in) {
+    return new PieceTally(tally(in), in.fixed(), in.fixed(), tally(in), in.fixed(), in.unsigned());
+  }
+
+  static Out write(Out out, Tally tally) {
+    return out.signed(tally.count()).signed(tally.sum()).fixed(tally.fingerprint());
+  }
+
+  static Tally tally(In in) {
+    return new Tally(in.signed(), in.signed(), in.fixed());
+  }
+
+  static Out encode(Receipts receipts) {
+    Out out = new Out(receipts.size() * 10 + 64);
+    List.of(receipts.streams(), receipts.sequences(), receipts.positions(), receipts.digests()).forEach(column -> Columns.write(out, column));
+    return out;
+  }
+
+  static Receipts receipts(In in) {
+    return new Receipts(Columns.longs(in), Columns.longs(in), Columns.longs(in), Columns.longs(in));
+  }
+
+  static Out encode(Capture capture, KeyRange range) {
+    Out out = new Out();
+    Columns.write(out, capture.rowsIn(range));
+    Columns.write(out, capture.changesIn(range));
+    return out;
+  }
+
+  static Capture capture(In in) {
+    return new Capture(List.of(Columns.rows(in)), List.of(Columns.changes(in)));
+  }
+}

@@ -1,0 +1,109 @@
+/**
+ * Reads and tallies the pieces that a leader hands to this node. The store's first answer to a piece
+ * is kept until the leader releases it, and it is what any leader gets who asks for that piece again.
+ * Thread-safe.
+ */
+public final class CaptureServer {
+  private record Kept(Capture capture, PieceTally tally, long bytes) {}
+
+  private final Bank bank;
+  private final Store store;
+  private final long budgetBytes = Runtime.getRuntime().maxMemory() / 3;
+  private final Map<Piece, Kept> kept = new HashMap<>();
+  private long keptBytes;
+
+  public CaptureServer(Bank bank, Store store, Network network) {
+    this.bank = bank;
+    this.store = store;
+    serve(network, CaptureCalls.NEWEST, in -> store.newest(in.text()).thenApply(newest -> new Out().unsigned(newest)));
+    serve(network, CaptureCalls.TALLY, in -> tally(CaptureCalls.piece(in)).thenApply(CaptureCalls::encode));
+    serve(network, CaptureCalls.RECEIPTS, in -> receipts(CaptureCalls.piece(in)));
+    serve(network, CaptureCalls.PARTS, in -> parts(CaptureCalls.piece(in), CaptureCalls.range(in), Columns.longs(in).toArray()));
+    serve(network, CaptureCalls.ROWS, in -> rows(CaptureCalls.piece(in), CaptureCalls.range(in), in.flag()));
+  }
+
+  public synchronized void release(Map<String, Released> released) {
+    kept.keySet().removeIf(piece -> Released.covers(released, piece));
+    keptBytes = kept.values().stream().mapToLong(Kept::bytes).sum();
+  }
+
+  private static void serve(Network network, Method method, Function<In, CompletableFuture<Out>> answer) {
+    network.serve(
+        method,
+        (caller, body) ->
+            answer.apply(body).exceptionally(
+                failure -> {
+                  StoreException cause = StoreException.of(failure);
+                  throw CallException.refusal(CaptureCalls.KINDS.indexOf(cause.kind()), String.valueOf(cause.getMessage()));
+                }));
+  }
+
+  private CompletableFuture<PieceTally> tally(Piece piece) {
+    Kept first = kept(piece);
+    if (first != null) {
+      return CompletableFuture.completedFuture(first.tally);
+    }
+    Tallier tallier = new Tallier(bank);
+    return read(piece, tallier::add, tallier::add)
+        .thenApply(capture -> keep(piece, new Kept(capture, tallier.result(), capture.bytes())));
+  }
+
+  private CompletableFuture<Out> receipts(Piece piece) {
+    return captured(piece, KeyRange.table(Keys.RECEIPTS))
+        .thenApply(capture -> CaptureCalls.encode(Receipts.of(capture, Hash.key(bank.seed()))));
+  }
+
+  private CompletableFuture<Out> parts(Piece piece, KeyRange range, long[] starts) {
+    return captured(piece, range)
+        .thenApply(
+            capture -> {
+              Out out = new Out();
+              Tallier.parts(bank, capture, starts, range.to()).forEach(part -> CaptureCalls.write(out, part));
+              return out;
+            });
+  }
+
+  private CompletableFuture<Out> rows(Piece piece, KeyRange range, boolean again) {
+    return (again ? read(piece, range) : captured(piece, range)).thenApply(capture -> CaptureCalls.encode(capture, range));
+  }
+
+  /** The first answer if this node has it, and otherwise a new one for the range. */
+  private CompletableFuture<Capture> captured(Piece piece, KeyRange range) {
+    Kept first = kept(piece);
+    return first == null ? read(piece, range) : CompletableFuture.completedFuture(first.capture);
+  }
+
+  private CompletableFuture<Capture> read(Piece piece, KeyRange range) {
+    return piece.range().intersect(range)
+        .map(part -> read(piece.within(part), page -> {}, page -> {}))
+        .orElseGet(() -> CompletableFuture.completedFuture(new Capture()));
+  }
+
+  private CompletableFuture<Capture> read(Piece piece, Consumer<Rows> rows, Consumer<Changes> changes) {
+    Capture capture = new Capture();
+    CompletableFuture<Void> done =
+        piece.snapshot()
+            ? store.scan(piece.copy(), piece.through(), piece.range(), rows.andThen(capture.rows()::add))
+            : store.history().orElseThrow().changes(piece.copy(), piece.range(), piece.after(), piece.through(), changes.andThen(capture.changes()::add));
+    return done.thenApply(
+        nothing -> {
+          if (capture.rows().stream().anyMatch(page -> page.version() != piece.through())) {
+            throw new StoreException(StoreException.Kind.UNAVAILABLE, "the store answered at another version");
+          }
+          return capture;
+        });
+  }
+
+  private synchronized @Nullable Kept kept(Piece piece) {
+    return kept.get(piece);
+  }
+
+  /** When full it drops the new, not the old: the first rows that went wrong matter most. */
+  private synchronized PieceTally keep(Piece piece, Kept read) {
+    if (!kept.containsKey(piece) && keptBytes + read.bytes <= budgetBytes) {
+      kept.put(piece, read);
+      keptBytes += read.bytes;
+    }
+    return kept.getOrDefault(piece, read).tally;
+  }
+}

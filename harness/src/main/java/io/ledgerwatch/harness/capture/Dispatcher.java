@@ -1,0 +1,115 @@
+/** Sends each call to an auditor that is up, and to another when that one is slow or gone. */
+final class Dispatcher {
+  private static final int MAX_HOLDERS = 3;
+  private static final int MAX_FAILURES = 12;
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final long SLOW_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /**
+   * One call.
+   *
+   * @param kind calls of one kind take about equally long
+   * @param spread decides the auditor. It does not depend on the leader, so a new leader finds the
+   *     captures that its predecessor left
+   * @param holder the node to ask first, if it is up
+   * @param alone whether only one auditor at a time may read this copy's history
+   */
+  record Call(Method method, Out body, String kind, int spread, @Nullable String holder, boolean alone) {}
+
+  record Answer(String node, In body) {}
+
+  private final Loop loop;
+  private final Network network;
+  private final List<String> auditors;
+  private final Set<Job> running = new LinkedHashSet<>();
+  private final Map<String, Long> usualNanos = new HashMap<>();
+  private List<String> readers = List.of();
+  private Set<String> up = Set.of();
+
+  Dispatcher(Loop loop, Network network, List<String> auditors) {
+    this.loop = loop;
+    this.network = network;
+    this.auditors = auditors;
+  }
+
+  int readers() {
+    return readers.size();
+  }
+
+  /** Says who should read and who is up, and hands out again what is slow or orphaned. */
+  void review(List<String> nowReading, Set<String> nowUp) {
+    readers = nowReading;
+    up = nowUp;
+    long now = loop.nanoTime();
+    for (Job job : List.copyOf(running)) {
+      boolean slow = now - job.issuedAt > SLOW_NANOS + 4 * usualNanos.getOrDefault(job.call.kind, SLOW_NANOS);
+      if (job.holders.stream().noneMatch(up::contains) || (slow && !job.call.alone && job.holders.size() < MAX_HOLDERS)) {
+        issue(job);
+      }
+    }
+  }
+
+  CompletableFuture<Answer> send(Call call) {
+    Job job = new Job(call);
+    running.add(job);
+    issue(job);
+    return job.result;
+  }
+
+  private void issue(Job job) {
+    String node = choose(job);
+    if (node == null) {
+      return;
+    }
+    long issuedAt = loop.nanoTime();
+    job.holders.add(node);
+    job.issuedAt = issuedAt;
+    loop.when(
+        network.call(node, job.call.method, job.call.body, TIMEOUT),
+        (reply, failure) -> {
+          job.holders.remove(node);
+          if (failure != null) {
+            fail(job, node, CallException.of(failure));
+          } else if (running.remove(job)) {
+            usualNanos.merge(job.call.kind, loop.nanoTime() - issuedAt, (a, b) -> (7 * a + b) / 8);
+            job.result.complete(new Answer(node, reply));
+          }
+        });
+  }
+
+  /** If it was the auditor that failed, and not the store, the next review hands it out again. */
+  private void fail(Job job, String node, CallException failure) {
+    boolean byStore = failure.kind() == CallException.Kind.REFUSED;
+    job.failedOn = node;
+    if ((byStore || ++job.failures > MAX_FAILURES) && running.remove(job)) {
+      StoreException.Kind kind = byStore ? CaptureCalls.KINDS.get(failure.code()) : StoreException.Kind.UNAVAILABLE;
+      job.result.completeExceptionally(new StoreException(kind, String.valueOf(failure.getMessage())));
+    }
+  }
+
+  private @Nullable String choose(Job job) {
+    Stream<String> holder = Stream.ofNullable(job.call.holder).filter(up::contains);
+    Stream<String> own = Stream.of(auditors.get(Math.floorMod(job.call.spread, auditors.size()))).filter(readers::contains);
+    Stream<String> others =
+        IntStream.range(0, readers.size())
+            .mapToObj(i -> readers.get(Math.floorMod(job.call.spread / auditors.size() + i, readers.size())));
+    return Stream.of(holder, own, others)
+        .flatMap(nodes -> nodes)
+        .filter(node -> !job.holders.contains(node) && (job.call.alone || readers.size() == 1 || !node.equals(job.failedOn)))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static final class Job {
+    final Call call;
+    final CompletableFuture<Answer> result = new CompletableFuture<>();
+    final List<String> holders = new ArrayList<>();
+    @Nullable String failedOn;
+    long issuedAt;
+    int failures;
+
+    Job(Call call) {
+      this.call = call;
+    }
+  }
+}

@@ -1,0 +1,151 @@
+/**
+ * The audit from one verified heartbeat on: cuts windows, has every check made on them, and moves the
+ * progress to the last snapshot that all have passed.
+ */
+public final class Audit {
+  private static final long MIN_SNAPSHOT_PERIOD_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long MAX_SNAPSHOT_PERIOD_NANOS = Duration.ofMillis(4500).toNanos();
+  private static final long SNAPSHOT_NANOS_PER_ACCOUNT = 1000;
+  private static final int MARKS_HANDED_ON = 256;
+
+  private final Scope scope;
+  private final Layout layout;
+  private final FactKeeper keeper;
+  private final Windows windows;
+  private final Checks checks;
+  private final Map<String, CopyAudit> copies = new LinkedHashMap<>();
+  private final LedgerAudit ledger;
+  private final long snapshotPeriodNanos;
+
+  /** Windows that wait out the plan's delay. */
+  private final Deque<Window> delayed = new ArrayDeque<>();
+
+  private Progress progress;
+  private long snapshotMarkedAt;
+  private long delayNanos;
+
+  public Audit(Loop loop, RunSpec spec, Auditors auditors, Ledger log, FactKeeper keeper, Progress from, IntSupplier heartbeatsSent) {
+    this.scope = new Scope(loop);
+    this.layout = auditors.layout();
+    this.keeper = keeper;
+    progress = from;
+    snapshotMarkedAt = loop.nanoTime();
+    delayNanos = spec.auditDelay().toNanos();
+    snapshotPeriodNanos = Math.max(MIN_SNAPSHOT_PERIOD_NANOS, Math.min(MAX_SNAPSHOT_PERIOD_NANOS, spec.bank().accounts() * SNAPSHOT_NANOS_PER_ACCOUNT));
+    windows = new Windows(layout, from, loop.nanoTime());
+    checks = new Checks(spec.bank(), layout, windows, keeper, loop::nanoTime);
+    for (String copy : layout.copies()) {
+      Function<Runnable, CopyReader> readers = collected -> new CopyReader(scope, auditors, copy, spec.auditors().size(), collected);
+      copies.put(copy, new CopyAudit(scope, windows, checks, copy, readers, this::advance));
+    }
+    ledger = new LedgerAudit(scope, log, auditors, windows, keeper, from, heartbeatsSent, this::advance);
+  }
+
+  public void close() {
+    scope.close();
+  }
+
+  /** A loop whose work ends with this audit. */
+  public Loop scope() {
+    return scope;
+  }
+
+  public Progress progress() {
+    return progress;
+  }
+
+  public Windows windows() {
+    return windows;
+  }
+
+  public LedgerAudit ledger() {
+    return ledger;
+  }
+
+  public Standing standing() {
+    return new Standing(scope, windows, copies, ledger, checks, delayNanos);
+  }
+
+  /** Takes the heartbeats of the leader before. */
+  public void inherit(List<Mark> marks) {
+    for (Mark mark : marks) {
+      add(new Window(mark.heartbeat(), scope.nanoTime() - Duration.ofMillis(mark.ageMillis()).toNanos(), 0, mark.snapshot()));
+    }
+  }
+
+  /** Ends a window at an acknowledged heartbeat, and says whether it was a new one. */
+  public boolean mark(Heartbeat heartbeat, int sent, boolean needsSnapshot) {
+    long now = scope.nanoTime();
+    boolean due = now - snapshotMarkedAt >= snapshotPeriodNanos && !copies.values().stream().allMatch(CopyAudit::owesSnapshot);
+    return add(new Window(heartbeat, now, sent, needsSnapshot || due));
+  }
+
+  /** Stops auditing behind: the load is over. */
+  public void hurry() {
+    delayNanos = 0;
+  }
+
+  public void advance() {
+    while (!delayed.isEmpty() && scope.nanoTime() - delayed.element().markedAt >= delayNanos) {
+      windows.add(delayed.remove());
+    }
+    copies.values().forEach(CopyAudit::advance);
+    ledger.advance(copies.values().stream().mapToLong(CopyAudit::historyThrough).min().orElseThrow());
+    // What a search may need stays pinned, and nothing past a violation is called verified.
+    if (keeper.facts().suspicion() == null && keeper.facts().filings().isEmpty()) {
+      verify();
+    }
+  }
+
+  public List<Mark> marksToHandOn() {
+    List<Window> all = Stream.concat(windows.unverified().stream(), delayed.stream()).toList();
+    int stride = 1 + all.size() / MARKS_HANDED_ON;
+    return IntStream.range(0, all.size())
+        .filter(i -> i % stride == 0 || all.get(i).snapshot)
+        .mapToObj(all::get)
+        .map(window -> new Mark(window.heartbeat, window.snapshot, Duration.ofNanos(scope.nanoTime() - window.markedAt).toMillis()))
+        .toList();
+  }
+
+  /**
+   * The captures that may go. History that has passed its checks can be read again from a copy that
+   * keeps its past. Of any other copy, all since the last verified snapshot is kept.
+   */
+  public Map<String, Released> released() {
+    int witnesses = Math.min(2, copies.size());
+    Map<String, Released> released = new LinkedHashMap<>();
+    for (String copy : copies.keySet()) {
+      Window cleared =
+          windows.reach(
+              window -> layout.kind(copy).oldReads() && window.failure == null && window.histories.size() >= witnesses && window.ordinal() <= ledger.join().cleared(),
+              window -> window.histories.containsKey(copy));
+      Window base =
+          windows.reach(
+              window -> window.isSound() && window.ordinal() <= cleared.ordinal(),
+              window -> window.snapshots.containsKey(copy) && window.snapshots.size() >= witnesses);
+      released.put(copy, new Released(cleared.own(copy), base.own(copy)));
+    }
+    return released;
+  }
+
+  private boolean add(Window window) {
+    boolean later = window.ordinal() > (delayed.isEmpty() ? windows.last() : delayed.getLast()).ordinal();
+    if (later) {
+      delayed.add(window);
+      snapshotMarkedAt = window.snapshot ? window.markedAt : snapshotMarkedAt;
+    }
+    return later;
+  }
+
+  private void verify() {
+    long checked = Math.min(ledger.join().cleared(), copies.values().stream().mapToLong(CopyAudit::checkedThrough).min().orElseThrow());
+    Window end = windows.reach(window -> window.isSound() && window.ordinal() <= checked, window -> window.join != null && window.snapshots.size() == copies.size());
+    Join.State join = end.join;
+    if (end.ordinal() > progress.window() && join != null && checks.balances(end, join)) {
+      Tally rows = end.snapshots.values().iterator().next().total().rows();
+      progress = new Progress(end.heartbeat, windows.position(end), new TreeMap<>(end.positions), rows, join);
+      windows.verify(end);
+      keeper.learn(Facts.of(progress));
+    }
+  }
+}

@@ -1,0 +1,102 @@
+/** The total, commit, continuity and agreement checks, on tallies. */
+final class Checks {
+  private final Bank bank;
+  private final Layout layout;
+  private final Windows windows;
+  private final FactKeeper keeper;
+  private final LongSupplier nanoTime;
+  private final Map<String, Long> drift = new LinkedHashMap<>();
+
+  Checks(Bank bank, Layout layout, Windows windows, FactKeeper keeper, LongSupplier nanoTime) {
+    this.bank = bank;
+    this.layout = layout;
+    this.windows = windows;
+    this.keeper = keeper;
+    this.nanoTime = nanoTime;
+    layout.copies().forEach(copy -> drift.put(copy, 0L));
+  }
+
+  /** For each copy, the sum of its latest snapshot less the bank's total. */
+  Map<String, Long> drift() {
+    return new LinkedHashMap<>(drift);
+  }
+
+  void history(String copy, Window window, Reading reading) {
+    List<String> others = List.copyOf(window.histories.keySet());
+    window.readAt = others.isEmpty() ? nanoTime.getAsLong() : window.readAt;
+    window.histories.put(copy, reading);
+    if (reading.isGap()) {
+      long after = windows.position(windows.commonStart(window, List.of(copy)));
+      keeper.skipped("%s had no history from version %d to %d, so that stretch of it was checked by snapshot only.".formatted(copy, after, windows.position(window)));
+    } else if (!reading.total().commitsMatchReceipts()) {
+      fail(window, Check.COMMITS);
+    } else if (others.stream().anyMatch(other -> disagree(window, copy, other))) {
+      fail(window, Check.AGREEMENT);
+    }
+  }
+
+  void snapshot(String copy, Window window, Reading reading) {
+    Window start = windows.lastSnapshot(window, copy);
+    Reading history = windows.between(start, window, copy);
+    Tally rows = reading.total().rows();
+    Tally earlier = Objects.requireNonNull(start.snapshots.get(copy)).total().rows();
+    window.snapshots.put(copy, reading);
+    drift.put(copy, rows.sum() - bank.total());
+    if (!history.isGap() && !earlier.plus(history.total().rows()).equals(rows)) {
+      fail(window, copy, reading.total().conserves(bank) ? Check.CONTINUITY : Check.TOTAL);
+    }
+    // With no history of its own to follow from, a snapshot is held against the others'.
+    for (String other : window.snapshots.keySet()) {
+      PieceTally total = Objects.requireNonNull(window.snapshots.get(other)).total();
+      boolean differs = window.snapshots.values().stream().anyMatch(one -> !one.total().rows().equals(total.rows()));
+      if ((differs || !total.conserves(bank)) && windows.between(windows.lastSnapshot(window, other), window, other).isGap()) {
+        fail(window, other, differs ? Check.AGREEMENT : Check.TOTAL);
+      }
+    }
+  }
+
+  /**
+   * Whether the snapshots at a heartbeat are the bank that the log's transfers should have left. Other
+   * checks imply it, except after a stretch of which no copy has the history.
+   */
+  boolean balances(Window window, Join.State join) {
+    PieceTally first = window.snapshots.values().iterator().next().total();
+    boolean holds = first.conserves(bank) && first.weight() == join.weight() && window.snapshots.values().stream().allMatch(one -> one.total().equals(first));
+    if (!holds) {
+      keeper.suspect(Check.LEDGER, windows.position(window));
+    }
+    return holds;
+  }
+
+  /** A copy that was replaced starts anew. One that stayed up has broken its promise to keep history. */
+  void lostHistory(String copy, Window last, boolean wasAway, String trouble) {
+    if (!wasAway) {
+      keeper.ruleOutPass(new Reason("history-lost", "%s no longer has versions that the audit needs, after %d: %s".formatted(copy, windows.position(last), trouble)));
+    }
+  }
+
+  private boolean disagree(Window end, String copy, String other) {
+    Window start = windows.commonStart(end, List.of(copy, other));
+    Reading mine = windows.between(start, end, copy);
+    Reading theirs = windows.between(start, end, other);
+    if (mine.isGap() || theirs.isGap()) {
+      return false;
+    }
+    boolean numbered = layout.isNumbered(copy) && layout.isNumbered(other);
+    return !mine.total().transfers().equals(theirs.total().transfers())
+        || !mine.total().rows().equals(theirs.total().rows())
+        || (numbered && mine.total().placed() != theirs.total().placed());
+  }
+
+  private void fail(Window window, Check check) {
+    keeper.suspect(check, windows.position(window));
+    if (window.failure == null) {
+      window.failure = new Window.Failure(check, keeper.now());
+    }
+  }
+
+  private void fail(Window window, String copy, Check check) {
+    keeper.suspect(check, windows.position(window));
+    window.failedSnapshots.putIfAbsent(copy, new Window.Failure(check, keeper.now()));
+  }
+}

@@ -1,0 +1,170 @@
+/**
+ * Takes one copy through the windows: finds each heartbeat on it, has its history and snapshots read,
+ * and hands them to the checks in order. Each copy goes at its own pace, so one that is down holds up
+ * no other.
+ */
+final class CopyAudit {
+  private static final int WINDOWS_IN_FLIGHT = 4;
+
+  /** The history of a copy above a position and up to a window's heartbeat. */
+  private static final class Stretch {
+    final Window end;
+    final long after;
+    boolean started;
+    @Nullable Reading reading;
+
+    Stretch(Window end, long after) {
+      this.end = end;
+      this.after = after;
+    }
+  }
+
+  private final Loop loop;
+  private final Windows windows;
+  private final Checks checks;
+  private final String copy;
+  private final Function<Runnable, CopyReader> readers;
+  private final Runnable moved;
+  private final Deque<Stretch> unchecked = new ArrayDeque<>();
+  private final Deque<Window> unsnapped = new ArrayDeque<>();
+  private CopyReader reader;
+
+  /** The last heartbeat found on the copy, and its position. */
+  private long found;
+
+  private long position;
+  private boolean finding;
+  private boolean inGap;
+  private Window checked;
+  private @Nullable Reading nextSnapshot;
+  private boolean snapping;
+  private long snapshotNanos;
+
+  CopyAudit(Loop loop, Windows windows, Checks checks, String copy, Function<Runnable, CopyReader> readers, Runnable moved) {
+    this.loop = loop;
+    this.windows = windows;
+    this.checks = checks;
+    this.copy = copy;
+    this.readers = readers;
+    this.moved = moved;
+    checked = windows.verified();
+    found = checked.ordinal();
+    position = checked.own(copy);
+    reader = readers.apply(this::startOver);
+  }
+
+  String trouble() {
+    return reader.trouble();
+  }
+
+  long snapshotNanos() {
+    return snapshotNanos;
+  }
+
+  boolean owesSnapshot() {
+    return !unsnapped.isEmpty();
+  }
+
+  /** The window through which its history has been checked, or passed over. */
+  long historyThrough() {
+    return checked.ordinal();
+  }
+
+  /** The same, with every snapshot up to there. */
+  long checkedThrough() {
+    return unsnapped.isEmpty() ? historyThrough() : Math.min(historyThrough(), unsnapped.element().ordinal() - 1);
+  }
+
+  /** Makes the checks that can be made, and starts the reads that may start. */
+  void advance() {
+    while (!unchecked.isEmpty() && unchecked.element().reading != null) {
+      Stretch stretch = unchecked.remove();
+      checks.history(copy, stretch.end, Objects.requireNonNull(stretch.reading));
+      checked = stretch.end;
+    }
+    unchecked.stream().limit(WINDOWS_IN_FLIGHT).filter(stretch -> !stretch.started).forEach(this::read);
+    if (nextSnapshot != null && unsnapped.element().ordinal() <= historyThrough()) {
+      checks.snapshot(copy, unsnapped.remove(), nextSnapshot);
+      nextSnapshot = null;
+      snapping = false;
+    }
+    if (!snapping && !unsnapped.isEmpty()) {
+      snap(unsnapped.element());
+    }
+    if (!finding && windows.last().ordinal() > found) {
+      finding = true;
+      reader.heartbeats(position, this::isAwaited, this::take);
+    }
+  }
+
+  private boolean isAwaited(Heartbeat heartbeat) {
+    return windows.after(Math.max(found, heartbeat.ordinal() - 1)).stream().limit(1).anyMatch(window -> window.heartbeat.equals(heartbeat));
+  }
+
+  private void take(Map<Heartbeat, Long> shown) {
+    for (Window window : windows.after(found)) {
+      Long own = shown.get(window.heartbeat);
+      // Of heartbeats that share a position, the first ends a window and the others merge into the next.
+      if (own != null && own > position) {
+        Stretch stretch = new Stretch(window, position);
+        stretch.started = inGap;
+        stretch.reading = inGap ? Reading.GAP : null;
+        unchecked.add(stretch);
+        window.positions.put(copy, own);
+        if (window.snapshot) {
+          unsnapped.add(window);
+        }
+        inGap = false;
+        found = window.ordinal();
+        position = own;
+      }
+    }
+    finding = false;
+    moved.run();
+  }
+
+  private void read(Stretch stretch) {
+    stretch.started = true;
+    reader.read(
+        Piece.history(copy, KeyRange.ALL, stretch.after, stretch.end.own(copy)),
+        reading -> {
+          stretch.reading = reading;
+          moved.run();
+        });
+  }
+
+  private void snap(Window window) {
+    snapping = true;
+    long startedAt = loop.nanoTime();
+    reader.read(
+        Piece.snapshot(copy, KeyRange.table(Keys.ACCOUNTS), window.own(copy)),
+        reading -> {
+          nextSnapshot = reading;
+          snapshotNanos = loop.nanoTime() - startedAt;
+          moved.run();
+        });
+  }
+
+  /** The copy no longer has what the audit needs, so its audit goes on from where it is now. */
+  private void startOver() {
+    long neededSince = unsnapped.isEmpty() ? checked.markedAt : Math.min(checked.markedAt, unsnapped.element().markedAt);
+    boolean wasAway = inGap || checked.histories.isEmpty() || reader.wasUnavailableSince(neededSince);
+    checks.lostHistory(copy, checked, wasAway, reader.trouble());
+    reader.close();
+    reader = readers.apply(this::startOver);
+    unchecked.forEach(stretch -> stretch.end.positions.remove(copy));
+    unchecked.clear();
+    unsnapped.clear();
+    nextSnapshot = null;
+    snapping = false;
+    inGap = true;
+    finding = true;
+    found = checked.ordinal();
+    reader.newest(
+        newest -> {
+          position = newest;
+          finding = false;
+          moved.run();
+        });
+  }
+}

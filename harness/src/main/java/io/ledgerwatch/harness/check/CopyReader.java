@@ -1,0 +1,140 @@
+/** Reads one copy, and asks again for as long as the copy may yet answer. */
+public final class CopyReader {
+  private static final Duration RETRY = Duration.ofMillis(200);
+  private static final Duration LOOK_AGAIN = Duration.ofMillis(30);
+
+  /** A leader that was cut off needs a moment to hear that another has verified those versions. */
+  private static final long COLLECTED_NANOS = Duration.ofSeconds(3).toNanos();
+
+  private final Scope scope;
+  private final Auditors auditors;
+  private final String copy;
+  private final int snapshotPieces;
+  private final Runnable collected;
+  private long answers;
+  private @Nullable Long unavailableAt;
+  private String trouble = "no answer yet";
+
+  /**
+   * Reads until it is closed.
+   *
+   * @param snapshotPieces its share of the auditors, so that a silent copy cannot take every turn
+   * @param collected runs if the copy no longer has what is asked for
+   */
+  public CopyReader(Loop loop, Auditors auditors, String copy, int snapshotPieces, Runnable collected) {
+    this.scope = new Scope(loop);
+    this.auditors = auditors;
+    this.copy = copy;
+    this.snapshotPieces = snapshotPieces;
+    this.collected = collected;
+  }
+
+  public void close() {
+    scope.close();
+  }
+
+  /** How many answers have come; it grows while the copy makes headway. */
+  public long answers() {
+    return answers;
+  }
+
+  /** The last thing that went wrong. */
+  public String trouble() {
+    return trouble;
+  }
+
+  boolean wasUnavailableSince(long nanos) {
+    return unavailableAt != null && unavailableAt - nanos > 0;
+  }
+
+  public void newest(Consumer<Long> done) {
+    persist(() -> auditors.newest(copy), done);
+  }
+
+  /** Waits until the copy shows some heartbeat above a position, and gives the position of each. */
+  public void heartbeats(long after, Predicate<Heartbeat> wanted, Consumer<Map<Heartbeat, Long>> done) {
+    persist(
+        () -> auditors.newest(copy).thenCompose(newest -> heartbeats(after, newest)),
+        shown -> {
+          shown.keySet().removeIf(wanted.negate());
+          if (shown.isEmpty()) {
+            trouble = "it has not shown the next heartbeat";
+            answers--;
+            scope.schedule(LOOK_AGAIN, () -> heartbeats(after, wanted, done));
+          } else {
+            done.accept(shown);
+          }
+        });
+  }
+
+  public void read(Piece whole, Consumer<Reading> done) {
+    List<Piece> pieces = auditors.layout().split(whole);
+    List<Piece> order = new ArrayList<>(pieces);
+    // In key order, every auditor would ask the same storage node at once.
+    Collections.shuffle(order, new Random(whole.through()));
+    Queue<Piece> unread = new ArrayDeque<>(order);
+    List<PieceTally> tallies = new ArrayList<>();
+    Consumer<PieceTally> add =
+        tally -> {
+          tallies.add(tally);
+          if (tallies.size() == pieces.size()) {
+            done.accept(new Reading(pieces, tallies.stream().reduce(PieceTally.ZERO, PieceTally::plus)));
+          }
+        };
+    for (int i = 0; i < (whole.snapshot() ? snapshotPieces : pieces.size()); i++) {
+      readNext(unread, add);
+    }
+  }
+
+  private void readNext(Queue<Piece> unread, Consumer<PieceTally> add) {
+    Piece piece = unread.poll();
+    if (piece != null) {
+      persist(() -> auditors.tally(piece), add.andThen(tally -> readNext(unread, add)));
+    }
+  }
+
+  private CompletableFuture<Map<Heartbeat, Long>> heartbeats(long after, long newest) {
+    Map<Heartbeat, Long> shown = new HashMap<>();
+    if (newest <= after) {
+      return CompletableFuture.completedFuture(shown);
+    }
+    return auditors
+        .read(Piece.history(copy, KeyRange.single(Heartbeat.KEY), after, newest))
+        .thenApply(
+            capture -> {
+              Changes changes = capture.changesIn(KeyRange.ALL);
+              for (int i = 0; i < changes.size(); i++) {
+                shown.putIfAbsent(Heartbeat.read(changes.after(), i), changes.versions().get(i));
+              }
+              return shown;
+            });
+  }
+
+  private <T> void persist(Supplier<CompletableFuture<T>> ask, Consumer<T> answered) {
+    persist(ask, answered, null);
+  }
+
+  private <T> void persist(Supplier<CompletableFuture<T>> ask, Consumer<T> answered, @Nullable Long goneSince) {
+    scope.when(
+        ask.get(),
+        (answer, failure) -> {
+          if (failure == null) {
+            answers++;
+            answered.accept(answer);
+            return;
+          }
+          StoreException cause = StoreException.of(failure);
+          trouble = String.valueOf(cause.getMessage());
+          long now = scope.nanoTime();
+          if (cause.kind() == StoreException.Kind.UNAVAILABLE) {
+            unavailableAt = now;
+          }
+          Long since = cause.kind() == StoreException.Kind.COLLECTED ? Objects.requireNonNullElse(goneSince, now) : null;
+          if (since != null && now - since > COLLECTED_NANOS) {
+            collected.run();
+          } else {
+            scope.schedule(RETRY, () -> persist(ask, answered, since));
+          }
+        });
+  }
+}

@@ -1,0 +1,140 @@
+/**
+ * Feeds the ledger check: the log's outcomes as they come, and each window's receipts from one copy.
+ * Agreement extends the result to the other copies.
+ */
+public final class LedgerAudit {
+  private static final long POLL_NANOS = Duration.ofMillis(100).toNanos();
+  private static final Duration FETCH_LIMIT = Duration.ofSeconds(5);
+
+  /** How long the first member is waited for, since its positions are the ones that findings use. */
+  private static final long PREFERENCE_NANOS = Duration.ofMillis(400).toNanos();
+
+  private static final long PAST_RECEIPTS = 2_000_000;
+
+  private final Loop loop;
+  private final Ledger ledger;
+  private final Auditors auditors;
+  private final Windows windows;
+  private final FactKeeper keeper;
+  private final IntSupplier heartbeatsSent;
+  private final Runnable moved;
+  private final Join join;
+  private final Past past;
+  private final Set<String> failedCopies = new HashSet<>();
+  private long polledAt;
+  private long polledWindow;
+  private boolean polling;
+  private boolean fetching;
+
+  LedgerAudit(Loop loop, Ledger ledger, Auditors auditors, Windows windows, FactKeeper keeper, Progress from, IntSupplier heartbeatsSent, Runnable moved) {
+    this.loop = loop;
+    this.ledger = ledger;
+    this.auditors = auditors;
+    this.windows = windows;
+    this.keeper = keeper;
+    this.heartbeatsSent = heartbeatsSent;
+    this.moved = moved;
+    join = new Join(keeper.judge().setting().bank(), from.window(), from.join());
+    past = new Past(auditors.layout().repliesHavePositions() ? 0 : PAST_RECEIPTS, from.join().transfers() == 0);
+    polledAt = loop.nanoTime() - POLL_NANOS;
+  }
+
+  public Join join() {
+    return join;
+  }
+
+  public Past past() {
+    return past;
+  }
+
+  /** The last window after whose heartbeat the whole log has answered. */
+  long polledWindow() {
+    return polledWindow;
+  }
+
+  /** Takes the next steps. {@code readThrough} is the window that every copy has been read through. */
+  void advance(long readThrough) {
+    if (!polling && loop.nanoTime() - polledAt >= POLL_NANOS) {
+      poll();
+    }
+    if (!fetching) {
+      fetchNext(readThrough);
+    }
+  }
+
+  private void poll() {
+    polling = true;
+    polledAt = loop.nanoTime();
+    long window = windows.last().ordinal();
+    loop.when(
+        ledger.outcomes(join.wanted()),
+        (page, failure) -> {
+          polling = false;
+          if (failure == null) {
+            join.take(page, window, heartbeatsSent.getAsInt());
+            polledWindow = page.whole() ? window : polledWindow;
+            noteSuspects();
+          }
+        });
+  }
+
+  private void fetchNext(long readThrough) {
+    Layout layout = auditors.layout();
+    List<String> preferred = Stream.concat(layout.members().stream(), layout.copies().stream()).distinct().toList();
+    for (Window window : windows.after(join.joined())) {
+      for (String copy : preferred) {
+        Reading reading = window.histories.getOrDefault(copy, Reading.GAP);
+        if (!reading.isGap() && !failedCopies.contains(copy) && windows.commonStart(window, List.of(copy)).ordinal() == join.joined()) {
+          if (layout.hasMembersPositions(copy) || loop.nanoTime() - window.readAt > PREFERENCE_NANOS) {
+            fetch(window, copy, reading);
+          }
+          return;
+        }
+      }
+      if (!failedCopies.isEmpty()) {
+        failedCopies.clear();
+        return;
+      }
+      // No copy's history starts where the join stands, and none is still to come.
+      if (window.ordinal() <= readThrough && window.histories.size() == layout.copies().size()) {
+        join.skip(window.ordinal());
+        past.interrupt();
+        return;
+      }
+    }
+  }
+
+  private void fetch(Window window, String copy, Reading reading) {
+    fetching = true;
+    Layout layout = auditors.layout();
+    loop.when(
+        Futures.within(loop, FETCH_LIMIT, auditors.receipts(reading.pieces())),
+        (answer, failure) -> {
+          fetching = false;
+          // A capture that was lost has been read again, and the second answer may not be the first.
+          if (answer.isEmpty() || answer.get().stream().mapToLong(Receipts::size).sum() != reading.total().transfers().count()) {
+            failedCopies.add(copy);
+            return;
+          }
+          failedCopies.clear();
+          join.show(window.ordinal(), window.sent, answer.get(), reading.total().weight(), layout.isNumbered(copy) && layout.repliesHavePositions());
+          window.join = window.snapshot ? join.save().orElse(null) : null;
+          if (layout.hasMembersPositions(copy) && layout.listsCommits(copy)) {
+            past.add(answer.get());
+          } else {
+            past.interrupt();
+          }
+          noteSuspects();
+          moved.run();
+        });
+  }
+
+  /** These are not passed on as facts: the next leader meets them again, unless this one is out of date. */
+  private void noteSuspects() {
+    for (Window window : windows.unverified()) {
+      if (window.failure == null && !join.suspects(window.ordinal()).isEmpty()) {
+        window.failure = new Window.Failure(Check.LEDGER, keeper.now());
+      }
+    }
+  }
+}

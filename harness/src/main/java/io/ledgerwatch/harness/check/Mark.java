@@ -1,0 +1,10 @@
+/**
+ * An acknowledged heartbeat that ends a window, as one leader hands it to the next.
+ *
+ * @param snapshot whether the accounts are read whole there
+ */
+public record Mark(Heartbeat heartbeat, boolean snapshot, long ageMillis) {
+  public Mark olderBy(long millis) {
+    return new Mark(heartbeat, snapshot, ageMillis + millis);
+  }
+}

@@ -1,0 +1,69 @@
+/** The commits between two heartbeats, and what the checks have made of them so far. */
+public final class Window {
+  /** A check that did not hold, and when that was first seen. */
+  public record Failure(Check check, Instant at) {}
+
+  final Heartbeat heartbeat;
+
+  /** When the heartbeat was acknowledged. */
+  final long markedAt;
+
+  /** Its number among the heartbeats that this leader sent; 0 if another sent it. */
+  final int sent;
+
+  final boolean snapshot;
+
+  /** The heartbeat's position on each copy that has shown it. */
+  final Map<String, Long> positions = new HashMap<>();
+
+  /** A copy that lacks a heartbeat has no reading there, and its next one covers both windows. */
+  final Map<String, Reading> histories = new HashMap<>();
+
+  final Map<String, Reading> snapshots = new HashMap<>();
+  final Map<String, Failure> failedSnapshots = new LinkedHashMap<>();
+  @Nullable Failure failure;
+
+  /** When the first copy's history was checked. */
+  long readAt;
+
+  /** The ledger check as it stood here, if a new leader could start from it. */
+  Join.@Nullable State join;
+
+  Window(Heartbeat heartbeat, long markedAt, int sent, boolean snapshot) {
+    this.heartbeat = heartbeat;
+    this.markedAt = markedAt;
+    this.sent = sent;
+    this.snapshot = snapshot;
+  }
+
+  public long ordinal() {
+    return heartbeat.ordinal();
+  }
+
+  /** The first check on its history that failed. */
+  public @Nullable Failure failure() {
+    return failure;
+  }
+
+  public Map<String, Failure> failedSnapshots() {
+    return failedSnapshots;
+  }
+
+  public Map<String, Reading> snapshots() {
+    return snapshots;
+  }
+
+  /** The copies whose history has been checked up to this heartbeat. */
+  public Set<String> readOn() {
+    return histories.keySet();
+  }
+
+  /** The heartbeat's position on a copy that has shown it. */
+  public long own(String copy) {
+    return Objects.requireNonNull(positions.get(copy), copy);
+  }
+
+  boolean isSound() {
+    return failure == null && failedSnapshots.isEmpty();
+  }
+}

@@ -1,0 +1,94 @@
+/** The last verified heartbeat, and the windows after it. */
+public final class Windows {
+  private final Layout layout;
+  private final NavigableMap<Long, Window> all = new TreeMap<>();
+
+  Windows(Layout layout, Progress from, long now) {
+    this.layout = layout;
+    Window start = new Window(from.heartbeat(), now, 0, true);
+    start.positions.putAll(from.positions());
+    PieceTally rows = new PieceTally(from.rows(), from.join().weight(), 0, Tally.ZERO, 0, 0);
+    from.positions()
+        .forEach((copy, own) -> start.snapshots.put(copy, new Reading(layout.split(Piece.snapshot(copy, KeyRange.table(Keys.ACCOUNTS), own)), rows)));
+    add(start);
+  }
+
+  public Window verified() {
+    return all.firstEntry().getValue();
+  }
+
+  public Collection<Window> unverified() {
+    return after(all.firstKey());
+  }
+
+  Collection<Window> after(long ordinal) {
+    return all.tailMap(ordinal, false).values();
+  }
+
+  Window last() {
+    return all.lastEntry().getValue();
+  }
+
+  void add(Window window) {
+    all.put(window.ordinal(), window);
+  }
+
+  void verify(Window window) {
+    all.headMap(window.ordinal(), false).clear();
+  }
+
+  /** A heartbeat's position on the members, or that of the last one before it that they have shown. */
+  public long position(Window window) {
+    List<String> preferred = Stream.concat(layout.copies().stream().filter(layout::hasMembersPositions), layout.members().stream()).toList();
+    return all.headMap(window.ordinal(), true).descendingMap().values().stream()
+        .flatMap(one -> preferred.stream().map(one.positions::get).filter(Objects::nonNull))
+        .findFirst()
+        .orElse(0L);
+  }
+
+  public long latestPosition() {
+    return position(last());
+  }
+
+  /** The last heartbeat before a window's at which all of these copies were read. */
+  public Window commonStart(Window end, Collection<String> copies) {
+    return lastBefore(end, window -> window.histories.keySet().containsAll(copies));
+  }
+
+  /** The last heartbeat before a window's at which a copy's snapshot was checked. */
+  public Window lastSnapshot(Window end, String copy) {
+    return lastBefore(end, window -> window.snapshots.containsKey(copy));
+  }
+
+  /** A copy's history between two heartbeats that it shows. */
+  public Reading between(Window start, Window end, String copy) {
+    return all.subMap(start.ordinal(), false, end.ordinal(), true).values().stream()
+        .map(window -> window.histories.get(copy))
+        .filter(Objects::nonNull)
+        .reduce(Reading::plus)
+        .orElse(Reading.GAP);
+  }
+
+  /** How to say a copy's own positions as the members'. */
+  public RowSearch.Scale scale(String copy) {
+    NavigableMap<Long, Long> heartbeats = new TreeMap<>();
+    all.values().stream().filter(window -> window.positions.containsKey(copy)).forEach(window -> heartbeats.put(window.own(copy), position(window)));
+    return new RowSearch.Scale(copy, layout.hasMembersPositions(copy), heartbeats);
+  }
+
+  /** The last window up to which every window is as asked. */
+  Window reach(Predicate<Window> passes, Predicate<Window> counts) {
+    Window reached = verified();
+    for (Window window : unverified()) {
+      if (!passes.test(window)) {
+        break;
+      }
+      reached = counts.test(window) ? window : reached;
+    }
+    return reached;
+  }
+
+  private Window lastBefore(Window end, Predicate<Window> test) {
+    return all.headMap(end.ordinal(), false).descendingMap().values().stream().filter(test).findFirst().orElse(verified());
+  }
+}

@@ -1,0 +1,102 @@
+package io.ledgerwatch.harness.auditor;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.ledgerwatch.wire.Json;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.zip.CRC32C;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.core.JacksonException;
+
+/**
+ * A node's facts and evidence on disk: one JSON file, replaced whole. Facts spread to every node,
+ * so its first field is a checksum of all that follows that field.
+ */
+public final class FactFiles implements FactKeeper.Shelf {
+  private static final Logger LOG = LoggerFactory.getLogger(FactFiles.class);
+
+  private static final String CHECKSUM = "{\"checksum\":\"";
+  private static final int HEAD_BYTES = head(new byte[0], 0).length;
+
+  private final Path file;
+  private final Executor writer;
+
+  public FactFiles(Path dataDir, Executor writer) {
+    this.file = dataDir.resolve("facts.json");
+    this.writer = writer;
+  }
+
+  @Override
+  public Optional<FactKeeper.Saved> load() {
+    try {
+      byte[] bytes = Files.readAllBytes(file);
+      if (isDamaged(bytes)) {
+        throw new IOException("it does not match its checksum");
+      }
+      return Optional.of(Json.MAPPER.readValue(bytes, FactKeeper.Saved.class));
+    } catch (NoSuchFileException e) {
+      return Optional.empty();
+    } catch (IOException | JacksonException e) {
+      LOG.warn("Cannot read {}, so the facts will come from other nodes: {}", file, e.getMessage());
+      return Optional.empty();
+    }
+  }
+
+  @Override
+  public CompletableFuture<Boolean> save(FactKeeper.Saved saved) {
+    return CompletableFuture.supplyAsync(
+        () -> write(withChecksum(Json.MAPPER.writeValueAsBytes(saved))), writer);
+  }
+
+  /** The head takes the place of the object's opening brace. */
+  private static byte[] withChecksum(byte[] json) {
+    byte[] bytes = Arrays.copyOf(head(json, 1), HEAD_BYTES + json.length - 1);
+    System.arraycopy(json, 1, bytes, HEAD_BYTES, json.length - 1);
+    return bytes;
+  }
+
+  /** A file may have been written with no checksum, and is then taken as it is. */
+  private static boolean isDamaged(byte[] bytes) {
+    return bytes.length > HEAD_BYTES
+        && new String(bytes, 0, HEAD_BYTES, US_ASCII).startsWith(CHECKSUM)
+        && !Arrays.equals(Arrays.copyOf(bytes, HEAD_BYTES), head(bytes, HEAD_BYTES));
+  }
+
+  private static byte[] head(byte[] bytes, int from) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes, from, bytes.length - from);
+    return (CHECKSUM + "%08x\",".formatted(checksum.getValue())).getBytes(US_ASCII);
+  }
+
+  private boolean write(byte[] bytes) {
+    Path next = file.resolveSibling("facts.next");
+    try {
+      Files.createDirectories(file.getParent());
+      Files.write(next, bytes);
+      force(next);
+      Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
+      force(file.resolveSibling("."));
+      return true;
+    } catch (IOException e) {
+      LOG.warn("Cannot save {}: {}", file, e.getMessage());
+      return false;
+    }
+  }
+
+  private static void force(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
+      channel.force(true);
+    }
+  }
+}

@@ -1,0 +1,138 @@
+/** One node's facts, in memory and on its disk. Used on the node's loop. */
+public final class FactKeeper {
+  private static final Logger LOG = LoggerFactory.getLogger(FactKeeper.class);
+
+  /** Where facts outlive the process. */
+  public interface Shelf {
+    Optional<Saved> load();
+
+    /** Completes with whether they are now on disk. */
+    CompletableFuture<Boolean> save(Saved saved);
+  }
+
+  /** All that a node keeps. */
+  public record Saved(Setting setting, Facts facts, LeaderView view) {
+    public RunState state(boolean reachesStore) {
+      return view.state(facts, entries().stream().map(Grouping.Entry::finding).toList(), reachesStore);
+    }
+
+    /** A finding's evidence, as JSON text. */
+    public Optional<String> evidence(String findingId) {
+      return entries().stream()
+          .filter(entry -> entry.finding().id().equals(findingId))
+          .findFirst()
+          .map(entry -> Evidence.of(setting, facts.coverage(), entry).toJson());
+    }
+
+    private List<Grouping.Entry> entries() {
+      return facts.filings().isEmpty() ? List.of() : Grouping.entries(new Judge(setting), facts.filings(), facts.coverage());
+    }
+  }
+
+  private final Loop loop;
+  private final Judge judge;
+  private final Shelf shelf;
+  private final Clock wallClock;
+  private Facts saved;
+  private Facts facts;
+  private LeaderView view;
+  private boolean saving;
+
+  public FactKeeper(Loop loop, Setting setting, Shelf shelf, Clock wallClock) {
+    this.loop = loop;
+    this.judge = new Judge(setting);
+    this.shelf = shelf;
+    this.wallClock = wallClock;
+    Saved loaded = shelf.load().orElse(new Saved(setting, Facts.NONE, LeaderView.NONE));
+    saved = loaded.facts();
+    facts = saved;
+    view = loaded.view();
+  }
+
+  public Facts facts() {
+    return facts;
+  }
+
+  public Judge judge() {
+    return judge;
+  }
+
+  public LeaderView view() {
+    return view;
+  }
+
+  public Instant now() {
+    return wallClock.instant();
+  }
+
+  public Saved all() {
+    return new Saved(judge.setting(), facts, view);
+  }
+
+  /** The progress on this node's disk. */
+  public long savedWindow() {
+    return saved.verifiedWindow();
+  }
+
+  public void see(LeaderView latest) {
+    view = latest;
+  }
+
+  public void learn(Facts more) {
+    facts = facts.merge(judge, more);
+    save();
+  }
+
+  /** Notes why the run cannot pass, though the store is not to blame. */
+  public void ruleOutPass(Reason reason) {
+    if (facts.obstacles().stream().noneMatch(known -> known.code().equals(reason.code()))) {
+      LOG.warn("The run cannot pass: {}", reason.text());
+      learn(Facts.of(List.of(), List.of(reason), null, List.of()));
+    }
+  }
+
+  /** Notes that a check has failed. From now on no leader's pass holds. */
+  public void suspect(Check check, long position) {
+    if (facts.suspicion() == null) {
+      String text = "The %s check failed at version %d, and no search has shown the cause.".formatted(check.name().toLowerCase(Locale.ROOT), position);
+      LOG.warn("The {} check failed at version {}", check, position);
+      learn(Facts.of(List.of(), List.of(), new Reason("unexplained", text), List.of()));
+    }
+  }
+
+  /** Adds the exhibits that show a fault. */
+  public void file(List<? extends Exhibit> exhibits, Check check, Instant reportedAt, List<String> steps) {
+    List<Filing> filings = exhibits.stream().map(exhibit -> new Filing(exhibit, check, reportedAt, now(), steps)).toList();
+    learn(Facts.of(filings, List.of(), null, List.of()));
+  }
+
+  public void skipped(String sentence) {
+    LOG.info("{}", sentence);
+    learn(Facts.of(List.of(), List.of(), null, List.of(sentence)));
+  }
+
+  /** A write that fails is tried at the next news. */
+  private void save() {
+    if (saving || worthSaving(facts).equals(worthSaving(saved))) {
+      return;
+    }
+    saving = true;
+    Saved next = all();
+    loop.when(
+        shelf.save(next),
+        (done, failure) -> {
+          if (failure == null && done) {
+            saved = next.facts();
+            saving = false;
+            save();
+          } else {
+            loop.schedule(Duration.ofSeconds(1), () -> saving = false);
+          }
+        });
+  }
+
+  /** The clock and the heartbeat move all the time, and are not worth a write by themselves. */
+  private static List<@Nullable Object> worthSaving(Facts some) {
+    return Arrays.asList(some.phase(), some.digest(), some.coverage(), some.obstacles(), some.suspicion(), some.skipped(), some.ending());
+  }
+}

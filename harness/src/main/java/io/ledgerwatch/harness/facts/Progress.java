@@ -1,0 +1,12 @@
+/**
+ * Every check has passed on every copy through a heartbeat. A new leader starts from here.
+ *
+ * @param position the heartbeat's on the members
+ * @param positions each copy's own
+ * @param rows the accounts there
+ */
+public record Progress(Heartbeat heartbeat, long position, Map<String, Long> positions, Tally rows, Join.State join) {
+  public long window() {
+    return heartbeat.ordinal();
+  }
+}

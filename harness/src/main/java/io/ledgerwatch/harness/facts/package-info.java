@@ -1,0 +1,5 @@
+/** What is known of a run for good. Every member keeps it, and any two sets merge. */
+@NullMarked
+package io.ledgerwatch.harness.facts;
+
+import org.jspecify.annotations.NullMarked;

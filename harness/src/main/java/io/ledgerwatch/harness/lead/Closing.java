@@ -1,0 +1,158 @@
+import io.ledgerwatch.audit.RunState.Ending;
+import io.ledgerwatch.harness.log.LedgerKeeper.Census;
+/**
+ * From the end of the load to the verdict: every stream is closed, every reply is handed in, a last
+ * heartbeat is committed, and all checks are made through it. This is the only place that can say
+ * "pass".
+ */
+final class Closing {
+  /** The time that workers get to close their own streams, before those are sealed. */
+  private static final long OWN_CLOSE_NANOS = Duration.ofMillis(1500).toNanos();
+
+  /** How long a worker that is down gets to come back with its replies, if the log has them all. */
+  private static final long RETURN_NANOS = Duration.ofSeconds(4).toNanos();
+
+  /** How long a run that can no longer pass waits for a check that has stopped moving. */
+  private static final Duration LOST_CAUSE_WAIT = Duration.ofSeconds(10);
+
+  private static final int PATIENCES_IN_ALL = 10;
+
+  private final Loop loop;
+  private final RunSpec spec;
+  private final FactKeeper keeper;
+  private final LogWatch log;
+  private final HeardWorkers workers;
+  private final long startedAt;
+
+  /** The window of the last heartbeat that has to be verified; 0 until there is one. */
+  private long last;
+
+  private long lastAt;
+
+  /** The transfers that the log had when that heartbeat was sent; -1 if a stream was open. */
+  private long recordedAtLast = -1;
+
+  Closing(Loop loop, RunSpec spec, FactKeeper keeper, LogWatch log, HeardWorkers workers) {
+    this.loop = loop;
+    this.spec = spec;
+    this.keeper = keeper;
+    this.log = log;
+    this.workers = workers;
+    startedAt = loop.nanoTime();
+  }
+
+  boolean sealsEveryStream() {
+    return loop.nanoTime() - startedAt > OWN_CLOSE_NANOS;
+  }
+
+  /** Present if a heartbeat sent now should be the last; to be handed to {@link #mark}. */
+  OptionalLong wantedMarker() {
+    boolean wanted = logIsClosed() ? recorded() != recordedAtLast : last == 0 && (!keeper.facts().clean() || loop.nanoTime() - startedAt > 2 * OWN_CLOSE_NANOS);
+    return wanted ? OptionalLong.of(recorded()) : OptionalLong.empty();
+  }
+
+  /** Takes a heartbeat, with what {@link #wantedMarker} said when it was sent. */
+  void mark(Audit audit, Heartbeats.Acknowledged beat, OptionalLong wanted) {
+    boolean isLast = wanted.isPresent() && wanted.equals(wantedMarker());
+    // A copy that lacks the last heartbeat, or has a gap there, needs another snapshot after it.
+    boolean again = last > 0 && audit.progress().window() < last && audit.standing().needsSnapshotFrom(last, keeper.facts().clean());
+    if (audit.mark(beat.heartbeat(), beat.sent(), isLast || again) && isLast) {
+      last = beat.heartbeat().ordinal();
+      lastAt = loop.nanoTime();
+      recordedAtLast = wanted.getAsLong();
+    }
+  }
+
+  void forgetMarker() {
+    last = 0;
+    recordedAtLast = -1;
+  }
+
+  /** Whether the log will not change any more, as far as anyone can wait for that. */
+  boolean logIsFinal() {
+    Census census = log.census();
+    boolean awaited = !census.awaitsReplies().isEmpty() || workers.handingIn();
+    return logIsClosed() && (!awaited || (loop.nanoTime() - startedAt > RETURN_NANOS && census.repliesAtRisk().isEmpty() && !workers.handingIn()));
+  }
+
+  /** A number that changes whenever the closing makes headway. */
+  long headway(Audit audit, Searches searches) {
+    return last + audit.standing().headway(last) + searches.finished();
+  }
+
+  /** The ending, if the time has come for one. */
+  Optional<Ending> ending(Audit audit, Searches searches, boolean forked) {
+    Facts facts = keeper.facts();
+    Standing standing = audit.standing();
+    // The census must be newer than the heartbeat, or a stream opened in between would go unread.
+    boolean counted = last > 0 && logIsFinal() && recorded() == recordedAtLast && log.censusAskedAt() - lastAt > 0;
+    if (facts.clean() && counted && audit.progress().window() >= last && log.census().disputes().isEmpty()) {
+      List<Reason> gaps = gaps(log.census().counts(), audit.progress().join().transfers());
+      return Optional.of(gaps.isEmpty() ? new Ending(Verdict.PASS, gaps) : inconclusive(gaps));
+    }
+    boolean examined = counted && standing.hasSnapshotFrom(last) && standing.hasJoined(last) && searches.idle();
+    // The leader that saw a check fail may be out of reach with its exhibits, which are worth a wait.
+    boolean explained = facts.suspicion() == null || !facts.filings().isEmpty();
+    if (!facts.clean() && explained && searches.knowsLosses() && (forked || examined)) {
+      return Optional.of(inconclusive(List.of()));
+    }
+    Duration patience = facts.clean() || !searches.idle() ? longest() : LOST_CAUSE_WAIT;
+    // Each new leader starts over, which looks like headway, so the whole closing has a limit too.
+    if (facts.clock().stalledMillis() > patience.toMillis() || facts.clock().waitedMillis() > PATIENCES_IN_ALL * longest().toMillis()) {
+      return Optional.of(inconclusive(examined && !facts.clean() ? List.of() : List.of(stalled(audit, searches))));
+    }
+    return Optional.empty();
+  }
+
+  private Duration longest() {
+    Duration limit = spec.maxPause();
+    return limit.compareTo(LOST_CAUSE_WAIT) > 0 ? limit : LOST_CAUSE_WAIT;
+  }
+
+  private long recorded() {
+    return logIsClosed() ? log.census().counts().recorded() : -1;
+  }
+
+  private boolean logIsClosed() {
+    Census census = log.census();
+    return census.whole() && census.openStreams() == 0 && log.censusAskedAt() - startedAt > 0;
+  }
+
+  private List<Reason> gaps(Counts counts, long verified) {
+    List<Reason> gaps = new ArrayList<>();
+    if (counts.unknown() > 0) {
+      gaps.add(new Reason("unknown-outcomes", counts.unknown() + " outcomes could not be settled."));
+    }
+    if (counts.committed() != verified) {
+      gaps.add(new Reason("records-lost", "The log counts %d committed transfers, and the audit verified %d.".formatted(counts.committed(), verified)));
+    }
+    double needed = Math.max(1, spec.minLoad() * spec.rate() * spec.duration().toMillis() / 1000);
+    if (counts.committed() < needed) {
+      gaps.add(new Reason("too-little-load", String.format(Locale.ROOT, "%,d transfers committed, and a pass needs %,.0f. All of them were verified.", counts.committed(), Math.ceil(needed))));
+    }
+    return gaps;
+  }
+
+  private Reason stalled(Audit audit, Searches searches) {
+    List<Long> atRisk = log.census().repliesAtRisk();
+    if (logIsClosed() && !atRisk.isEmpty()) {
+      return new Reason(
+          "replies-lost",
+          "What the store told the workers of %d streams, such as %s, may have been lost with both the log and their disks.".formatted(atRisk.size(), Streams.name(atRisk.get(0))));
+    }
+    String waitingFor = audit.standing().waitingFor(last);
+    if (waitingFor.isEmpty()) {
+      waitingFor = searches.idle() ? "the intent log" : "the search that a failed check began";
+    }
+    return new Reason(
+        "closing-incomplete",
+        "The closing audit could not finish. Every check had passed through version %d; it waited for %s.".formatted(audit.progress().position(), waitingFor));
+  }
+
+  /** A finding turns this into a fail. */
+  private Ending inconclusive(List<Reason> more) {
+    List<Reason> reasons = new ArrayList<>(keeper.facts().obstacles());
+    reasons.addAll(more);
+    return new Ending(Verdict.INCONCLUSIVE, reasons);
+  }
+}

@@ -1,0 +1,54 @@
+package io.ledgerwatch.harness.auditor;
+
+import io.ledgerwatch.audit.RunState.Waits;
+import io.ledgerwatch.harness.worker.Load;
+import io.ledgerwatch.wire.Loop;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** The worker nodes as a leader hears of them. */
+final class HeardWorkers {
+  private static final long SILENCE_NANOS = Duration.ofMillis(1500).toNanos();
+
+  private record Heard(Load.Status status, long at) {}
+
+  private final Loop loop;
+  private final Searches searches;
+  private final Map<String, Heard> nodes = new HashMap<>();
+
+  HeardWorkers(Loop loop, Searches searches) {
+    this.loop = loop;
+    this.searches = searches;
+  }
+
+  void hear(String node, Load.Status status) {
+    nodes.put(node, new Heard(status, loop.nanoTime()));
+    status.disputes().forEach(searches::add);
+  }
+
+  int up() {
+    return (int) recent().count();
+  }
+
+  /** How many nodes could carry load now. */
+  int able() {
+    return (int) recent().filter(Load.Status::able).count();
+  }
+
+  Waits waits() {
+    return recent()
+        .map(Load.Status::waits)
+        .max(Comparator.comparingLong(Waits::maxMicros))
+        .orElse(Waits.NONE);
+  }
+
+  private Stream<Load.Status> recent() {
+    long now = loop.nanoTime();
+    return nodes.values().stream()
+        .filter(heard -> now - heard.at() < SILENCE_NANOS)
+        .map(Heard::status);
+  }
+}

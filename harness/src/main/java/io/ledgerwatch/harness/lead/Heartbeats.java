@@ -1,0 +1,156 @@
+/** Commits heartbeats, notices when the store has lost one, and tells whether it is within reach. */
+public final class Heartbeats {
+  /** A node's probes take turns, so that a stale read of one does not refuse the next. */
+  private static final int PROBE_ROWS = 32;
+
+  private static final int MAX_IN_FLIGHT = 16;
+  private static final long REACH_NANOS = Duration.ofMillis(2500).toNanos();
+
+  /** Two in flight can only refuse each other, so a second waits this long for the first. */
+  private static final long OVERLAP_NANOS = Duration.ofMillis(600).toNanos();
+
+  /** An acknowledged heartbeat, and its number among those that this node has sent. */
+  record Acknowledged(Heartbeat heartbeat, int sent) {}
+
+  private final Loop loop;
+  private final Store store;
+  private final FactKeeper keeper;
+  private final int rank;
+  private final RandomGenerator random;
+  private int sent;
+  private long sentAt;
+  private boolean answered = true;
+  private long probes;
+  private int inFlight;
+  private long reachedAt;
+  private boolean reached;
+
+  public Heartbeats(Loop loop, Store store, FactKeeper keeper, int rank, RandomGenerator random) {
+    this.loop = loop;
+    this.store = store;
+    this.keeper = keeper;
+    this.rank = rank;
+    this.random = random;
+  }
+
+  public boolean reachesStore() {
+    return reached && loop.nanoTime() - reachedAt < REACH_NANOS;
+  }
+
+  /** Sees whether the store commits, with a row of this node's own. */
+  public void probe() {
+    long key = Keys.of(Keys.MARKERS, 1 + (long) rank * PROBE_ROWS + probes++ % PROBE_ROWS);
+    write(key, read -> Decimal.bytes(Math.max(0, Decimal.read(read.values(), 0)) + 1), committed -> {});
+  }
+
+  int sent() {
+    return sent;
+  }
+
+  /**
+   * Tries a heartbeat, unless one has just been sent.
+   *
+   * @param floor a position that the members have shown, or 0 if the bank is not open
+   * @param composed hears of it before the store does
+   */
+  void send(long floor, Consumer<Heartbeat> composed, Consumer<Acknowledged> acknowledged) {
+    if (!answered && loop.nanoTime() - sentAt < OVERLAP_NANOS) {
+      return;
+    }
+    int number = ++sent;
+    sentAt = loop.nanoTime();
+    answered = false;
+    Heartbeat known = keeper.facts().heartbeat();
+    Heartbeat[] builtOnAndNext = new Heartbeat[2];
+    write(
+        Heartbeat.KEY,
+        read -> {
+          Heartbeat builtOn = Heartbeat.read(read.values(), 0);
+          // The floor of an abandoned history would hide how much of it survived.
+          Heartbeat next = builtOn.next(random.nextLong(), builtOn.lacks(known) || fork() != null ? 0 : floor);
+          builtOnAndNext[0] = builtOn;
+          builtOnAndNext[1] = next;
+          noteSource(read);
+          composed.accept(next);
+          return next.bytes();
+        },
+        committed -> {
+          answered |= number == sent;
+          if (!committed) {
+            probe();
+          } else if (fork() == null && builtOnAndNext[0].lacks(known)) {
+            fileFork(new Exhibit.Fork(known, builtOnAndNext[0]));
+          } else if (fork() == null) {
+            keeper.learn(Facts.of(builtOnAndNext[1], Coverage.NONE));
+            acknowledged.accept(new Acknowledged(builtOnAndNext[1], number));
+          }
+        });
+  }
+
+  /** The first sign that the store's history went back, if any node has seen one. */
+  Exhibit.@Nullable Fork fork() {
+    for (Filing filing : keeper.facts().filings()) {
+      if (filing.exhibit() instanceof Exhibit.Loss loss) {
+        return loss.fork();
+      }
+    }
+    return null;
+  }
+
+  private void fileFork(Exhibit.Fork fork) {
+    Exhibit.Loss known =
+        keeper.facts().filings().stream()
+            .map(Filing::exhibit)
+            .filter(Exhibit.Loss.class::isInstance)
+            .map(Exhibit.Loss.class::cast)
+            .findFirst()
+            .orElse(new Exhibit.Loss(null, null, 0, fork.builtOn().floor(), fork.acknowledged().floor(), new Finding.Lost(0, 0, false), List.of()));
+    keeper.file(
+        List.of(new Exhibit.Loss(fork, known.first(), known.position(), known.after(), known.through(), known.lost(), known.slots())),
+        Check.HEARTBEAT,
+        keeper.now(),
+        List.of("The store accepted a heartbeat on top of one that was older than the last it had acknowledged."));
+  }
+
+  /** Transfers read where heartbeats do. If the store does not say where that is, it may be anywhere. */
+  private void noteSource(LatestRows read) {
+    List<String> copies = store.copies();
+    List<String> sources =
+        read.sources().size() == 0
+            ? copies.stream().filter(copy -> !store.kind(copy).downstream() && !keeper.judge().setting().isStreamFed(copy)).toList()
+            : List.of(copies.get((int) read.sources().get(0)));
+    keeper.learn(Facts.of(Heartbeat.NONE, new Coverage(Map.of(), sources)));
+  }
+
+  private void write(long key, Function<LatestRows, byte[]> compose, Consumer<Boolean> done) {
+    if (inFlight == MAX_IN_FLIGHT) {
+      return;
+    }
+    inFlight++;
+    long startedAt = loop.nanoTime();
+    CompletableFuture<Commits> commit =
+        store
+            .readLatest(new long[] {key})
+            .thenComposeAsync(
+                read -> {
+                  byte[] value = compose.apply(read);
+                  Transactions marker = new Transactions(1);
+                  marker.write(key, read, 0, value, value.length);
+                  marker.end();
+                  return store.commit(marker);
+                },
+                loop);
+    loop.when(
+        commit,
+        (answer, failure) -> {
+          inFlight--;
+          boolean committed = failure == null && (answer.status(0) == Commits.Status.COMMITTED || answer.status(0) == Commits.Status.COMMITTED_BY);
+          if (committed) {
+            // An answer that lay in a socket while this process was paused proves nothing now.
+            reachedAt = reached ? Math.max(reachedAt, startedAt) : startedAt;
+            reached = true;
+          }
+          done.accept(committed);
+        });
+  }
+}

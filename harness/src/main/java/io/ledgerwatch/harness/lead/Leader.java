@@ -1,0 +1,272 @@
+import io.ledgerwatch.audit.RunState.Ending;
+import io.ledgerwatch.audit.RunState.Phase;
+/** One node's time as lead auditor: it takes the run through opening, load and closing. */
+public final class Leader {
+  private static final Duration WINDOW = Duration.ofMillis(250);
+  private static final Duration ROUND = Duration.ofMillis(500);
+  private static final Duration CLOSING_ROUND = Duration.ofMillis(100);
+
+  /** A window is one piece of work for each partition, so a wide store gets longer windows and rounds. */
+  private static final int WIDE_PARTITIONS = 24;
+
+  /** Machines of a fleet start at different moments, so the opening is given at least this long. */
+  private static final Duration OPENING_WAIT = Duration.ofSeconds(90);
+
+  /** How long load waits for the last worker nodes once it could start without them. */
+  private static final long STRAGGLER_MILLIS = 10_000;
+
+  /** A closing that stands still this long may be waiting for history that the store has lost. */
+  private static final long STUCK_MILLIS = 3000;
+
+  /**
+   * How long a new leader holds its backlog. By then its rivals have heard it and stepped down, and it
+   * knows who is up. Otherwise each of them reads all of it alone, at the load's expense.
+   */
+  private static final Duration SETTLING_IN = Duration.ofMillis(600);
+
+  /** What a leader needs from outside its loop. {@code slowWork} runs one long task at a time. */
+  public record Tools(Store store, LedgerKeeper ledger, Executor slowWork) {}
+
+  private record Work(Audit audit, Searches searches) {}
+
+  private final Scope scope;
+  private final RunSpec spec;
+  private final Tools tools;
+  private final FactKeeper keeper;
+  private final Heartbeats heartbeats;
+  private final Auditors auditors;
+  private final List<Mark> inherited;
+  private final HeardWorkers workers;
+  private final LogWatch log;
+  private final Pin pin;
+  private final Pacing pacing;
+  private final Viewer viewer;
+  private @Nullable Opening opening;
+  private @Nullable Work work;
+  private @Nullable Closing closing;
+  private boolean settledIn;
+  private boolean running;
+  private long headway;
+  private long savedTwice;
+
+  /** Takes over, with the marks of the last beat that this node heard. */
+  public Leader(Scope scope, RunSpec spec, Tools tools, FactKeeper keeper, Heartbeats heartbeats, Auditors auditors, List<Mark> inherited) {
+    this.scope = scope;
+    this.spec = spec;
+    this.tools = tools;
+    this.keeper = keeper;
+    this.heartbeats = heartbeats;
+    this.auditors = auditors;
+    this.inherited = inherited;
+    workers = new HeardWorkers(scope);
+    log = new LogWatch(scope, tools.ledger(), keeper);
+    pin = new Pin(scope, tools.store().pins(), keeper);
+    pacing = new Pacing(scope, spec, heartbeats, pin, workers);
+    viewer = new Viewer(spec, auditors.layout(), pin, workers, log);
+    scope.schedule(SETTLING_IN, () -> settledIn = true);
+    int slowdown = auditors.layout().partitions() > WIDE_PARTITIONS ? 2 : 1;
+    scope.every(WINDOW.multipliedBy(slowdown), this::mark);
+    scope.every(ROUND.multipliedBy(slowdown), this::round);
+  }
+
+  /** Takes the workers' word, and the window of the newest progress that two nodes have on disk. */
+  public void hear(Map<String, Load.Status> statuses, long savedOnTwo) {
+    statuses.forEach(workers::hear);
+    savedTwice = savedOnTwo;
+  }
+
+  /** Moves the run on by some time. */
+  public void tick(long millis) {
+    Facts facts = keeper.facts();
+    if (facts.phase() == Phase.ENDED) {
+      running = false;
+      return;
+    }
+    // Time in which this node is cut off from the store is never held against the run.
+    long stalled = heartbeats.reachesStore() ? millis : 0;
+    Progress progress = facts.progress();
+    if (progress == null) {
+      open(millis, stalled);
+      return;
+    }
+    Work current = workFrom(progress);
+    advance(current);
+    if (facts.phase() == Phase.CLOSING || !facts.clean() || facts.clock().loadMillis() >= spec.duration().toMillis()) {
+      close(current, millis, stalled);
+    } else if (facts.phase() == Phase.LOAD) {
+      load(current.audit, millis, stalled);
+    } else {
+      start(millis, stalled);
+    }
+  }
+
+  public List<Mark> marks() {
+    return work == null ? inherited : work.audit.marksToHandOn();
+  }
+
+  public Map<String, Released> released() {
+    return work == null ? Map.of() : work.audit.released();
+  }
+
+  public Load.Order order() {
+    boolean over = keeper.facts().phase().compareTo(Phase.CLOSING) >= 0;
+    return new Load.Order(over ? Load.Mode.STOP : running ? Load.Mode.RUN : Load.Mode.PAUSE, pacing.rateOfEachNode());
+  }
+
+  /** Brings this node's view of the run up to date, unless the run has ended. */
+  public void look(String self) {
+    if (keeper.facts().phase() != Phase.ENDED) {
+      keeper.see(viewer.view(self, keeper.view(), work == null ? null : work.audit.standing(), closing != null));
+    }
+  }
+
+  private void mark() {
+    if (keeper.facts().phase() == Phase.ENDED) {
+      return;
+    }
+    OptionalLong last = closing == null ? OptionalLong.empty() : closing.wantedMarker();
+    Work sender = work;
+    heartbeats.send(
+        sender == null ? 0 : sender.audit.windows().latestPosition(),
+        sender == null ? heartbeat -> {} : sender.searches.sending(),
+        beat -> scope.execute(() -> marked(beat, last)));
+  }
+
+  private void marked(Heartbeats.Acknowledged beat, OptionalLong last) {
+    if (opening != null) {
+      opening.heard(beat);
+    } else if (work != null) {
+      if (closing == null) {
+        work.audit.mark(beat.heartbeat(), beat.sent(), false);
+      } else {
+        closing.mark(work.audit, beat, last);
+      }
+      advance(work);
+    }
+  }
+
+  private void advance(Work current) {
+    if (settledIn && keeper.facts().phase() != Phase.ENDED) {
+      current.audit.advance();
+      boolean stuck = closing != null && keeper.facts().clock().stalledMillis() > STUCK_MILLIS;
+      current.searches.advance(heartbeats.fork(), log.census().disputes(), closing != null && closing.logIsFinal(), stuck || workers.slotsBehind());
+    }
+  }
+
+  private void round() {
+    if (keeper.facts().phase() == Phase.ENDED || work == null) {
+      return;
+    }
+    pin.renew(work.audit.progress(), savedTwice);
+    Progress pinned = pin.pinned();
+    if (pinned != null) {
+      tools.ledger().trim(pinned.join().floors());
+    }
+    if (closing == null) {
+      log.round(false);
+    }
+  }
+
+  private void open(long millis, long stalled) {
+    opening = opening == null ? new Opening(scope, spec, tools, auditors, keeper, heartbeats::sent) : opening;
+    RunClock clock = waited(millis, stalled, opening.headway());
+    if (!keeper.facts().clean() && !opening.searching()) {
+      end(new Ending(Verdict.INCONCLUSIVE, keeper.facts().obstacles()));
+    } else if (clock.stalledMillis() > openingLimitMillis()) {
+      endUnopened("The opening audit could not finish. It waited for: " + opening.waitingFor());
+    }
+  }
+
+  /** Load starts only after a heartbeat has told every later leader that the bank is open. */
+  private void start(long millis, long stalled) {
+    int able = keeper.facts().heartbeat().floor() > 0 ? workers.able() : 0;
+    RunClock clock = waited(millis, stalled, able);
+    if (able == spec.workerNodes().size() || (able > 0 && clock.stalledMillis() > STRAGGLER_MILLIS)) {
+      keeper.learn(Facts.of(Phase.LOAD, clock.started(keeper.now())));
+      running = true;
+    } else if (clock.stalledMillis() > openingLimitMillis()) {
+      endUnopened("Load never started: no worker node could open a stream and reach the store.");
+    }
+  }
+
+  private void load(Audit audit, long millis, long stalled) {
+    RunClock clock = keeper.facts().clock();
+    Reason pause = pacing.pause(audit.standing(), clock.paused());
+    running = pause == null;
+    if (pause == null) {
+      set(clock.loaded(millis, spec.duration().toMillis()));
+    } else if (set(clock.paused(millis, stalled, pause)).stalledMillis() > spec.maxPause().toMillis()) {
+      keeper.ruleOutPass(
+          new Reason(pause.code(), "Load was paused for longer than the plan allows. %s Every check had passed through version %d.".formatted(pause.text(), audit.progress().position())));
+    }
+  }
+
+  private void close(Work current, long millis, long stalled) {
+    if (closing == null) {
+      Closing begun = new Closing(scope, spec, keeper, log, workers);
+      closing = begun;
+      running = false;
+      keeper.learn(Facts.of(Phase.CLOSING, RunClock.ZERO));
+      scope.every(CLOSING_ROUND, () -> closingRound(begun));
+      headway = -1;
+    }
+    current.audit.hurry();
+    waited(millis, stalled, closing.headway(current.audit, current.searches));
+    if (heartbeats.reachesStore()) {
+      closing.ending(current.audit, current.searches, heartbeats.fork() != null).ifPresent(this::end);
+    }
+  }
+
+  private void closingRound(Closing begun) {
+    if (keeper.facts().phase() != Phase.ENDED) {
+      log.round(begun.sealsEveryStream());
+    }
+  }
+
+  /** The audit under way, or a new one if another leader has verified more than it has. */
+  private Work workFrom(Progress progress) {
+    if (opening != null) {
+      opening.close();
+      opening = null;
+    }
+    if (work == null || work.audit.progress().window() < progress.window()) {
+      Audit audit = new Audit(scope, spec, auditors, tools.ledger(), keeper, progress, heartbeats::sent);
+      audit.inherit(marks());
+      if (work != null) {
+        work.audit.close();
+      }
+      work = new Work(audit, new Searches(auditors, tools.ledger(), audit, keeper, spec.slots(), tools.slowWork()));
+      if (closing != null) {
+        closing.forgetMarker();
+      }
+    }
+    return work;
+  }
+
+  private long openingLimitMillis() {
+    return Math.max(OPENING_WAIT.toMillis(), spec.maxPause().toMillis());
+  }
+
+  private RunClock waited(long millis, long stalled, long headwayNow) {
+    boolean moved = headwayNow != headway;
+    headway = headwayNow;
+    return set(keeper.facts().clock().waited(millis, stalled, moved));
+  }
+
+  private RunClock set(RunClock clock) {
+    keeper.learn(Facts.of(Phase.OPENING, clock));
+    return clock;
+  }
+
+  private void endUnopened(String why) {
+    end(new Ending(Verdict.INCONCLUSIVE, List.of(new Reason("opening-incomplete", why))));
+  }
+
+  private void end(Ending ending) {
+    look(keeper.view().leader());
+    keeper.learn(Facts.of(ending));
+    if (work != null) {
+      work.audit.close();
+    }
+  }
+}

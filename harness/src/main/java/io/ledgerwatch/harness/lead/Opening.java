@@ -1,0 +1,198 @@
+/**
+ * Creates the accounts, and audits every copy against the opening balances. It pins nothing: two
+ * leaders may open at different heartbeats, and only progress that is kept may move the pin.
+ */
+final class Opening {
+  private static final Duration RETRY = Duration.ofMillis(100);
+  private static final long MIN_FILL_ROWS = 20_000;
+  private static final int MAX_FILLS = 64;
+  private static final int MAX_ROWS = 4;
+
+  private final Scope scope;
+  private final Store store;
+  private final LedgerKeeper ledger;
+  private final Auditors auditors;
+  private final FactKeeper keeper;
+  private final Bank bank;
+  private final int snapshotPieces;
+  private final CompletableFuture<PieceTally> expected;
+  private final Map<String, CopyReader> readers = new LinkedHashMap<>();
+  private final Set<String> waitingFor = new LinkedHashSet<>();
+
+  /** Those acknowledged since every copy answered, while no leader had opened the bank. */
+  private final Set<Heartbeat> usable = new HashSet<>();
+
+  private @Nullable Runnable afterHeartbeat;
+  private long steps;
+  private boolean searching;
+  private String trouble = "the store has not committed anything";
+
+  Opening(Loop loop, RunSpec spec, Leader.Tools tools, Auditors auditors, FactKeeper keeper) {
+    this.scope = new Scope(loop);
+    this.store = tools.store();
+    this.ledger = tools.ledger();
+    this.auditors = auditors;
+    this.keeper = keeper;
+    bank = spec.bank();
+    snapshotPieces = spec.auditors().size();
+    expected = CompletableFuture.supplyAsync(() -> Tallier.opening(bank, bank.keys()), tools.slowWork());
+    afterHeartbeat = () -> persist(this::beginLog, begun -> fill(0));
+  }
+
+  void close() {
+    scope.close();
+  }
+
+  boolean searching() {
+    return searching;
+  }
+
+  /** A number that grows whenever the opening makes headway. */
+  long headway() {
+    return steps + readers.values().stream().mapToLong(CopyReader::answers).sum();
+  }
+
+  /** What the opening is waiting for, in words. */
+  String waitingFor() {
+    return waitingFor.isEmpty()
+        ? trouble
+        : waitingFor.stream().map(copy -> copy + " (" + reader(copy).trouble() + ")").collect(Collectors.joining("; "));
+  }
+
+  /**
+   * Takes an acknowledged heartbeat. A leader that has lost its facts finds that the bank is in use, and
+   * waits for them: it must not hold that bank against the opening balances.
+   */
+  void heard(Heartbeat heartbeat) {
+    if (heartbeat.floor() > 0) {
+      trouble = "the store holds transfers, and no node knows how far they were verified";
+      return;
+    }
+    usable.add(heartbeat);
+    Runnable next = afterHeartbeat;
+    afterHeartbeat = null;
+    if (next != null) {
+      next.run();
+    }
+  }
+
+  private CompletableFuture<Boolean> beginLog() {
+    return ledger
+        .begin()
+        .thenApply(
+            begun -> {
+              if (!begun) {
+                throw new StoreException(StoreException.Kind.UNAVAILABLE, "the log nodes are not up");
+              }
+              return true;
+            });
+  }
+
+  private void fill(long from) {
+    if (from == bank.accounts()) {
+      startAudit();
+      return;
+    }
+    long richer = bank.total() % bank.accounts();
+    long rows = Math.max(MIN_FILL_ROWS, bank.accounts() / MAX_FILLS);
+    long to = Math.min(from + rows, from < richer ? richer : bank.accounts());
+    byte[] balance = Decimal.bytes(bank.openingBalance(from));
+    persist(() -> store.fill(new KeyRange(from, to), balance), done -> fill(to));
+  }
+
+  /** A follower holds nothing from before it started, so the opening heartbeat comes after that. */
+  private void startAudit() {
+    readers.values().forEach(CopyReader::close);
+    store.copies().forEach(copy -> readers.put(copy, new CopyReader(scope, auditors, copy, snapshotPieces, this::startAudit)));
+    this.<Long>onEveryCopy(
+        (copy, done) -> reader(copy).newest(done),
+        newest -> {
+          // One that is in flight now may have committed before the last account was made.
+          long filledAt = keeper.facts().heartbeat().ordinal();
+          afterHeartbeat = () -> findHeartbeat(newest, filledAt);
+        });
+  }
+
+  private void findHeartbeat(Map<String, Long> after, long above) {
+    this.<Map<Heartbeat, Long>>onEveryCopy(
+        (copy, done) -> reader(copy).heartbeats(Objects.requireNonNull(after.get(copy)), one -> one.ordinal() > above && usable.contains(one), done),
+        shown -> {
+          Heartbeat common =
+              usable.stream().filter(one -> shown.values().stream().allMatch(its -> its.containsKey(one))).max(Comparator.comparingLong(Heartbeat::ordinal)).orElse(null);
+          if (common == null) {
+            afterHeartbeat = () -> findHeartbeat(after, above);
+            return;
+          }
+          Map<String, Long> positions = new TreeMap<>();
+          shown.forEach((copy, its) -> positions.put(copy, its.get(common)));
+          audit(common, positions);
+        });
+  }
+
+  private void audit(Heartbeat heartbeat, Map<String, Long> positions) {
+    long position = Objects.requireNonNull(positions.get(auditors.layout().members().get(0)));
+    this.<Reading>onEveryCopy(
+        (copy, done) -> reader(copy).read(Piece.snapshot(copy, KeyRange.table(Keys.ACCOUNTS), Objects.requireNonNull(positions.get(copy))), done),
+        snapshots ->
+            scope.when(
+                expected,
+                (right, failure) -> {
+                  List<Reading> wrong = snapshots.values().stream().filter(one -> !one.total().equals(right)).toList();
+                  if (wrong.isEmpty()) {
+                    keeper.learn(Facts.of(new Progress(heartbeat, position, positions, right.rows(), Join.State.opening(right.weight()))));
+                  } else {
+                    search(wrong, position);
+                  }
+                }));
+  }
+
+  private void search(List<Reading> wrong, long position) {
+    Instant failedAt = keeper.now();
+    keeper.suspect(Check.TOTAL, position);
+    searching = true;
+    scope.when(
+        Futures.all(wrong.stream().map(reading -> OpeningExaminer.examine(scope, auditors, keeper.judge(), reading.pieces(), position, MAX_ROWS)).toList()),
+        (rows, failure) -> {
+          Futures.crashOn(failure);
+          searching = false;
+          keeper.file(rows.stream().flatMap(List::stream).toList(), Check.TOTAL, failedAt, List.of("Held the captured rows against the opening balances."));
+          Map<String, Long> examined = new TreeMap<>();
+          store.copies().forEach(copy -> examined.put(copy, position));
+          keeper.learn(Facts.of(Heartbeat.NONE, new Coverage(examined, List.of())));
+        });
+  }
+
+  private <T> void onEveryCopy(BiConsumer<String, Consumer<T>> ask, Consumer<Map<String, T>> next) {
+    Map<String, T> answers = new LinkedHashMap<>();
+    waitingFor.addAll(store.copies());
+    for (String copy : store.copies()) {
+      ask.accept(
+          copy,
+          answer -> {
+            answers.put(copy, answer);
+            waitingFor.remove(copy);
+            if (answers.size() == store.copies().size()) {
+              next.accept(answers);
+            }
+          });
+    }
+  }
+
+  private CopyReader reader(String copy) {
+    return Objects.requireNonNull(readers.get(copy));
+  }
+
+  private <T> void persist(Supplier<CompletableFuture<T>> step, Consumer<T> next) {
+    scope.when(
+        step.get(),
+        (result, failure) -> {
+          if (failure == null) {
+            steps++;
+            next.accept(result);
+          } else {
+            trouble = String.valueOf(StoreException.of(failure).getMessage());
+            scope.schedule(RETRY, () -> persist(step, next));
+          }
+        });
+  }
+}

@@ -1,0 +1,81 @@
+/** The leader's hold on the store's history. */
+final class Pin {
+  /** Outlasts the five minutes in which a commit is to be named, even if nobody renews it. */
+  private static final Duration LEASE = Duration.ofMinutes(6);
+
+  private static final double FULL = 0.8;
+  private static final double ROOMY = 0.6;
+
+  private final Loop loop;
+  private final Optional<Pins> pins;
+  private final FactKeeper keeper;
+
+  /** Progress that this leader has seen, and that may not be on two disks yet. */
+  private final NavigableMap<Long, Progress> seen = new TreeMap<>();
+
+  private @Nullable Progress pinned;
+  private double used;
+  private boolean full;
+  private boolean renewing;
+  private String failure = "";
+
+  /** Takes over, with the share in use as the leader before last saw it. */
+  Pin(Loop loop, Optional<Pins> pins, FactKeeper keeper) {
+    this.loop = loop;
+    this.pins = pins;
+    this.keeper = keeper;
+    used = keeper.view().gauges().historyUsed();
+    full = used > FULL;
+  }
+
+  /** The progress from which history is kept; null before the first. */
+  @Nullable Progress pinned() {
+    return pinned;
+  }
+
+  /** The share of the store's budget for history that is in use. */
+  double used() {
+    return used;
+  }
+
+  /** Whether load must pause, so that no pinned history is lost. */
+  boolean full() {
+    return full;
+  }
+
+  /** A sentence, after a space, on why the pin cannot do its work; or nothing. */
+  String trouble() {
+    String cause = pins.flatMap(Pins::trouble).orElse(failure);
+    return cause.isEmpty() ? "" : " The store said: " + cause;
+  }
+
+  /**
+   * Renews the pin and moves it forward.
+   *
+   * @param savedTwice the window of the progress on two nodes' disks, where any successor can start
+   */
+  void renew(Progress latest, long savedTwice) {
+    seen.put(latest.window(), latest);
+    Map.Entry<Long, Progress> safe = seen.floorEntry(savedTwice);
+    if (safe != null) {
+      pinned = safe.getValue();
+      seen.headMap(safe.getKey()).clear();
+    }
+    if (renewing || pinned == null || pins.isEmpty()) {
+      return;
+    }
+    renewing = true;
+    loop.when(
+        pins.get().pin("audit", pinned.positions(), LEASE),
+        (share, error) -> {
+          renewing = false;
+          failure = error == null ? "" : String.valueOf(StoreException.of(error).getMessage());
+          if (error == null) {
+            used = share;
+            full = used > (full ? ROOMY : FULL);
+          } else if (StoreException.of(error).kind() == StoreException.Kind.COLLECTED) {
+            keeper.ruleOutPass(new Reason("history-lost", "The store has dropped pinned history: " + failure));
+          }
+        });
+  }
+}

@@ -1,0 +1,23 @@
+import io.ledgerwatch.audit.RunState.Gauges;
+/** Puts together what a leader shows of its run. No verdict rests on it. */
+record Viewer(RunSpec spec, Layout layout, Pin pin, HeardWorkers workers, LogWatch log) {
+  LeaderView view(String self, LeaderView before, @Nullable Standing audit, boolean closing) {
+    List<String> gaps = notChecked(closing);
+    if (audit == null) {
+      return new LeaderView(self, before.counts(), before.unanswered(), Map.of(), Map.of(), gaps, before.gauges());
+    }
+    Gauges gauges =
+        new Gauges(audit.drift(), Duration.ofNanos(audit.lagNanos()).toMillis(), Duration.ofNanos(audit.snapshotNanos()).toMillis(), pin.used(), workers.up(), workers.waits());
+    long unanswered = Math.max(before.unanswered(), log.census().unanswered());
+    return new LeaderView(self, log.counts(), log.census().whole() ? log.census().unanswered() : unanswered, audit.verifiedThrough(), audit.checkedThrough(), gaps, gauges);
+  }
+
+  private List<String> notChecked(boolean closing) {
+    List<String> gaps = new ArrayList<>(layout.notChecked());
+    int unheard = log.census().awaitsReplies().size();
+    if (closing && unheard > 0) {
+      gaps.add("The workers of " + unheard + " streams never handed in their last replies. Those transfers were settled from the store; a reply that only they had heard could not be compared.");
+    }
+    return gaps;
+  }
+}

@@ -1,0 +1,20 @@
+/**
+ * What a leader sends every member a few times a second.
+ *
+ * @param facts the leader's, less the large parts that this member has
+ * @param digest of all the leader's facts
+ * @param marks the heartbeats that are not verified yet, where a successor will cut its windows
+ */
+record Beat(Claim claim, Facts facts, Facts.Digest digest, LeaderView view, Load.Order order, List<Mark> marks, Map<String, Released> released) {
+  static final Method METHOD = new Method("audit.beat");
+  static final Duration PERIOD = Duration.ofMillis(200);
+
+  /**
+   * A member's answer.
+   *
+   * @param facts its own, less the large parts that the leader has
+   * @param savedWindow the progress on its disk
+   * @param workers the worker nodes that have checked in with it since the last beat
+   */
+  record Reply(Facts facts, Facts.Digest digest, long savedWindow, Map<String, Load.Status> workers) {}
+}

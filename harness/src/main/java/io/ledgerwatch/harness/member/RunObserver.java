@@ -1,0 +1,111 @@
+package io.ledgerwatch.harness.auditor;
+
+import io.ledgerwatch.audit.Investigator.Case;
+import io.ledgerwatch.audit.RunState;
+import io.ledgerwatch.harness.RunSpec;
+import io.ledgerwatch.wire.Method;
+import io.ledgerwatch.wire.Network;
+import io.ledgerwatch.wire.Out;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Watches a run from outside, through whichever members are up. Its futures do not fail. */
+public final class RunObserver {
+  static final Method STATE = new Method("audit.state");
+  private static final Duration TIMEOUT = Duration.ofMillis(500);
+  private static final Comparator<RunState> FURTHER =
+      Comparator.<RunState, Boolean>comparing(state -> !state.findings().isEmpty())
+          .thenComparing(state -> state.ending() != null)
+          .thenComparing(RunState::reachesStore)
+          // Not before those: a node that is cut off may list an entry that has been taken back.
+          .thenComparingInt(state -> state.findings().size())
+          .thenComparing(RunState::phase)
+          .thenComparingLong(RunState::loadMillis);
+
+  private record Answer(String member, RunState state) {}
+
+  private final Network network;
+  private final List<String> contacts;
+  private final List<String> candidates;
+  private volatile String contact;
+
+  public RunObserver(RunSpec spec, Network network) {
+    this.network = network;
+    Roster roster = Roster.of(spec);
+    contacts = roster.contacts(network.self().hashCode());
+    candidates = roster.candidates();
+    contact = contacts.get(0);
+  }
+
+  /** The run as a node last saved it in its data folder. */
+  public static Optional<RunState> kept(Path dataDir) {
+    return load(dataDir).map(saved -> saved.view().state(saved.facts(), false));
+  }
+
+  public static Optional<String> keptEvidence(Path dataDir, String findingId) {
+    return load(dataDir).map(saved -> saved.cases().get(findingId)).map(Case::evidence);
+  }
+
+  /** The state of the run, or nothing if no member answers. */
+  public CompletableFuture<Optional<RunState>> poll() {
+    return ask(contact)
+        .thenCompose(
+            first ->
+                first.filter(answer -> answer.state().reachesStore()).isPresent()
+                    ? CompletableFuture.completedFuture(first)
+                    : askAll())
+        .thenApply(
+            best -> {
+              best.ifPresent(answer -> contact = answer.member());
+              return best.map(Answer::state);
+            });
+  }
+
+  /** A finding's evidence, from the first node that has it. */
+  public CompletableFuture<Optional<String>> evidence(String findingId) {
+    CompletableFuture<Optional<String>> found = evidence(contact, findingId);
+    for (String member : candidates) {
+      found =
+          found.thenCompose(
+              text ->
+                  text.isPresent()
+                      ? CompletableFuture.completedFuture(text)
+                      : evidence(member, findingId));
+    }
+    return found;
+  }
+
+  private CompletableFuture<Optional<String>> evidence(String member, String findingId) {
+    return network
+        .call(member, FactKeeper.EVIDENCE, new Out().text(findingId), FactKeeper.EVIDENCE_TIMEOUT)
+        .handle(
+            (reply, failure) ->
+                Optional.ofNullable(reply).map(in -> in.json(Case.class).evidence()));
+  }
+
+  private CompletableFuture<Optional<Answer>> askAll() {
+    List<CompletableFuture<Optional<Answer>>> asked = contacts.stream().map(this::ask).toList();
+    return CompletableFuture.allOf(asked.toArray(CompletableFuture[]::new))
+        .thenApply(
+            done ->
+                asked.stream()
+                    .flatMap(answer -> answer.join().stream())
+                    .max(Comparator.comparing(Answer::state, FURTHER)));
+  }
+
+  private CompletableFuture<Optional<Answer>> ask(String member) {
+    return network
+        .call(member, STATE, new Out(), TIMEOUT)
+        .handle(
+            (reply, failure) ->
+                Optional.ofNullable(reply).map(in -> new Answer(member, in.json(RunState.class))));
+  }
+
+  private static Optional<FactKeeper.Saved> load(Path dataDir) {
+    return new FactFiles(dataDir, Runnable::run).load();
+  }
+}

@@ -1,0 +1,220 @@
+import io.ledgerwatch.audit.judge.Exhibit.Slot;
+/**
+ * Finds out whether the store still holds all that it acknowledged. A slot remembers the last transfer
+ * that committed in it, and no worker writes over one that has lost a transfer. So the slots, held
+ * against the log, give exactly what is gone, however far back the store went.
+ */
+final class LossExaminer {
+  private static final Duration LOOK_LIMIT = Duration.ofMillis(1500);
+  private static final Duration SLOTS_LIMIT = Duration.ofSeconds(10);
+  private static final int MAX_HEARTBEATS = 1024;
+  private static final int MAX_CANDIDATES = 4096;
+
+  /** What was known when a heartbeat was sent. A copy that shows the heartbeat must hold all of it. */
+  record Due(Map<Long, Long> decided, List<TransferId> overdue, List<Dispute> disputes, boolean logClosed) {}
+
+  /** A copy at its newest position; {@code due} is null unless it shows one of this leader's heartbeats. */
+  private record Look(String copy, long own, @Nullable Due due) {}
+
+  /** The first lost transfer on one copy, and the totals. */
+  private record Found(Transfer first, long position, Ledger.Loss totals) {}
+
+  private final Loop loop;
+  private final Auditors auditors;
+  private final Layout layout;
+  private final Ledger ledger;
+  private final Audit audit;
+  private final FactKeeper keeper;
+  private final int slots;
+  private final Map<Heartbeat, Due> dueAt = new LinkedHashMap<>();
+  private @Nullable TransferId firstSeen;
+  private boolean looked;
+  private boolean complete;
+
+  LossExaminer(Auditors auditors, Ledger ledger, Audit audit, FactKeeper keeper, int slots) {
+    this.loop = audit.scope();
+    this.auditors = auditors;
+    this.layout = auditors.layout();
+    this.ledger = ledger;
+    this.audit = audit;
+    this.keeper = keeper;
+    this.slots = slots;
+  }
+
+  /** Whether some member's slots have been held against the log. */
+  boolean hasLooked() {
+    return looked;
+  }
+
+  /** Whether the last look was made after the log had closed, and left no copy out. */
+  boolean isComplete() {
+    return complete;
+  }
+
+  void sent(Heartbeat heartbeat, Due due) {
+    dueAt.put(heartbeat, due);
+    if (dueAt.size() > MAX_HEARTBEATS) {
+      dueAt.remove(dueAt.keySet().iterator().next());
+    }
+  }
+
+  CompletableFuture<Void> examine(Exhibit.@Nullable Fork fork, List<Dispute> disputes, Instant since) {
+    return Futures.some(loop, LOOK_LIMIT, layout.copies(), this::look)
+        .thenCompose(
+            byCopy -> {
+              List<Look> looks = List.copyOf(byCopy.values());
+              List<Look> current = looks.stream().filter(look -> look.due != null && layout.members().contains(look.copy)).toList();
+              CompletableFuture<Boolean> done = CompletableFuture.completedFuture(false);
+              for (Look look : current) {
+                done = done.thenCompose(ended -> ended ? CompletableFuture.completedFuture(true) : examine(look, looks, fork, since));
+              }
+              return done.thenCompose(ended -> Futures.all(disputes.stream().limit(4).map(dispute -> file(dispute, looks, since)).toList()))
+                  .thenAccept(filed -> {});
+            });
+  }
+
+  private CompletableFuture<Look> look(String copy) {
+    return auditors
+        .newest(copy)
+        .thenCompose(
+            own ->
+                auditors
+                    .read(Piece.snapshot(copy, KeyRange.single(Heartbeat.KEY), own))
+                    .thenApply(
+                        capture -> {
+                          Rows marker = capture.rowsIn(KeyRange.ALL);
+                          return new Look(copy, own, marker.size() == 0 ? null : dueAt.get(Heartbeat.read(marker.values(), 0)));
+                        }));
+  }
+
+  /** Completes with false if what this member lacks is its own fault, or it cannot be read. */
+  private CompletableFuture<Boolean> examine(Look member, List<Look> looks, Exhibit.@Nullable Fork fork, Instant since) {
+    Due due = Objects.requireNonNull(member.due);
+    CompletableFuture<Capture> read = auditors.read(Piece.snapshot(member.copy, KeyRange.table(Keys.RECEIPTS), member.own));
+    return Futures.within(loop, SLOTS_LIMIT, read)
+        .thenCompose(
+            capture -> {
+              if (capture.isEmpty()) {
+                return CompletableFuture.completedFuture(false);
+              }
+              return find(reached(capture.get()), due)
+                  .thenCompose(
+                      found -> {
+                        looked = true;
+                        if (found.isPresent()) {
+                          return slots(found.get().first, looks).thenApply(views -> file(found.get(), views, member, fork, since));
+                        }
+                        complete = due.logClosed;
+                        if (fork != null) {
+                          List<Slot> views = looks.stream().map(look -> new Slot(look.copy, look.due != null, null)).toList();
+                          file(new Exhibit.Loss(fork, null, 0, fork.builtOn().floor(), audit.windows().latestPosition(), new Finding.Lost(0, 0, false), views), since);
+                        }
+                        return CompletableFuture.completedFuture(true);
+                      });
+            });
+  }
+
+  private Map<Long, long[]> reached(Capture capture) {
+    Map<Long, long[]> reached = new HashMap<>();
+    Rows rows = capture.rowsIn(KeyRange.table(Keys.RECEIPTS));
+    for (int i = 0; i < rows.size(); i++) {
+      long stream = Streams.ofSlotKey(rows.keys().get(i));
+      long slot = rows.keys().get(i) - Streams.slotKeys(stream).from();
+      if (slot < slots) {
+        reached.computeIfAbsent(stream, none -> new long[slots])[(int) slot] = Receipt.reached(Receipt.read(rows.values(), i));
+      }
+    }
+    return reached;
+  }
+
+  private CompletableFuture<Optional<Found>> find(Map<Long, long[]> reached, Due due) {
+    Predicate<TransferId> isLost =
+        id -> {
+          long[] ring = reached.get(id.stream());
+          return ring == null || ring[(int) (id.sequence() % slots)] <= id.sequence();
+        };
+    // The past may reach beyond the position at which the slots were read.
+    Optional<Past.Place> seen = audit.ledger().past().firstLost(id -> id.sequence() < due.decided.getOrDefault(id.stream(), Long.MAX_VALUE) && isLost.test(id));
+    List<TransferId> wanted = Stream.concat(seen.stream().map(Past.Place::id), due.overdue.stream().filter(isLost)).limit(MAX_CANDIDATES).toList();
+    return ledger
+        .lost(reached, due.decided)
+        .thenCombineAsync(
+            ledger.transfers(TransferId.byStream(wanted)),
+            (loss, records) -> {
+              // With the log down, the workers' own records and late replies still show a part.
+              Map<TransferId, Transfer> lost = new LinkedHashMap<>();
+              Stream.of(loss.first().stream(), records.stream(), due.disputes.stream().map(Dispute::told))
+                  .flatMap(some -> some)
+                  .filter(one -> one.outcome() == Outcome.COMMITTED && isLost.test(TransferId.of(one)))
+                  .forEach(one -> lost.putIfAbsent(TransferId.of(one), one));
+              ToLongFunction<Transfer> position = one -> seen.filter(place -> place.id().equals(TransferId.of(one))).map(Past.Place::position).orElse(one.version());
+              List<Transfer> told = lost.values().stream().filter(one -> !one.settled()).toList();
+              long amount = told.stream().mapToLong(Transfer::amount).sum();
+              Ledger.Loss totals = told.size() > loss.transfers() ? new Ledger.Loss(told.size(), amount, told, loss.highest(), false) : loss;
+              return lost.values().stream()
+                  .min(Comparator.comparingLong(one -> position.applyAsLong(one) == 0 ? Long.MAX_VALUE : position.applyAsLong(one)))
+                  .map(first -> new Found(first, position.applyAsLong(first), totals));
+            },
+            loop);
+  }
+
+  private CompletableFuture<List<Slot>> slots(Transfer transfer, List<Look> looks) {
+    long key = Streams.slotKey(transfer.stream(), transfer.sequence(), slots);
+    return Futures.some(loop, LOOK_LIMIT, looks, look -> auditors.read(Piece.snapshot(look.copy, KeyRange.single(key), look.own)))
+        .thenApply(
+            answers ->
+                answers.entrySet().stream()
+                    .map(answer -> new Slot(answer.getKey().copy, isCurrent(answer.getKey(), transfer), RowSearch.values(answer.getValue()).get(key)))
+                    .toList());
+  }
+
+  private static boolean isCurrent(Look look, Transfer transfer) {
+    TransferId id = TransferId.of(transfer);
+    Due due = look.due;
+    return due != null
+        && (id.sequence() < due.decided.getOrDefault(id.stream(), Long.MAX_VALUE) || due.overdue.contains(id));
+  }
+
+  /** Files a loss of the whole store. What one copy lacks is left to the checks on its history. */
+  private boolean file(Found found, List<Slot> views, Look member, Exhibit.@Nullable Fork fork, Instant since) {
+    Transfer first = found.first;
+    long key = Streams.slotKey(first.stream(), first.sequence(), slots);
+    Predicate<Slot> holds = slot -> Receipt.reached(Text.receipt(key, slot.value())) > first.sequence();
+    List<Slot> members = views.stream().filter(slot -> slot.current() && layout.members().contains(slot.copy())).toList();
+    if (fork == null && (members.isEmpty() || members.stream().anyMatch(holds))) {
+      return false;
+    }
+    // One member's word may be a wrong read, so without the others it must be said twice.
+    boolean confirmed = fork != null || members.size() == layout.members().size() || TransferId.of(first).equals(firstSeen);
+    firstSeen = TransferId.of(first);
+    if (confirmed) {
+      Ledger.Loss totals = found.totals;
+      long verified = Objects.requireNonNull(member.due).disputes.isEmpty() ? audit.progress().position() : 0;
+      long after = fork == null ? verified : fork.builtOn().floor();
+      long through = Math.max(totals.highest(), audit.windows().latestPosition());
+      file(new Exhibit.Loss(fork, first, found.position, after, through, new Finding.Lost(totals.transfers(), totals.amount(), totals.exact()), views), since);
+      complete = member.due.logClosed && views.stream().filter(slot -> slot.current() || holds.test(slot)).count() == layout.copies().size();
+    }
+    return true;
+  }
+
+  private void file(Exhibit.Loss loss, Instant since) {
+    List<String> steps =
+        List.of(
+            loss.fork() == null ? "A committed transfer was in no window by the time it was due." : "The store accepted a heartbeat on top of one that was older than the last it had acknowledged.",
+            "Held every slot against the transfers that the log has as acknowledged.",
+            "Read the first lost transfer's slot on each copy.");
+    keeper.file(List.of(loss), loss.fork() == null ? Check.LEDGER : Check.HEARTBEAT, since, steps);
+  }
+
+  private CompletableFuture<Boolean> file(Dispute dispute, List<Look> looks, Instant since) {
+    long position = LongStream.of(dispute.told().version(), audit.ledger().join().settledAt(TransferId.of(dispute.told())), dispute.settled().version()).filter(one -> one > 0).findFirst().orElse(0);
+    return slots(dispute.told(), looks)
+        .thenApply(
+            views -> {
+              Exhibit exhibit = new Exhibit.Disputed(dispute, position, audit.windows().latestPosition(), views);
+              keeper.file(List.of(exhibit), Check.LEDGER, since, List.of("A worker handed in a reply that contradicts a settlement.", "Read that transfer's slot on each copy."));
+              return true;
+            });
+  }
+}

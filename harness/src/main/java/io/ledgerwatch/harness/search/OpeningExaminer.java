@@ -1,0 +1,27 @@
+/** Turns an opening snapshot that failed its check into exhibits. */
+public final class OpeningExaminer {
+  private static final Duration LIMIT = Duration.ofSeconds(10);
+
+  private OpeningExaminer() {}
+
+  /** The first wrong rows of one copy's pieces, each with a second read. */
+  public static CompletableFuture<List<Exhibit.Row>> examine(Loop loop, Auditors auditors, Judge judge, List<Piece> pieces, long position, int most) {
+    if (pieces.isEmpty()) {
+      return CompletableFuture.completedFuture(List.of());
+    }
+    Piece piece = pieces.get(0);
+    RowSearch.Scale scale = new RowSearch.Scale(piece.copy(), false, new TreeMap<>(Map.of(piece.through(), position)));
+    return Futures.within(loop, LIMIT, auditors.captured(List.of(piece), piece.range()))
+        .thenApply(capture -> capture.map(rows -> RowSearch.wrongAtOpening(judge, scale, piece, rows, most)).orElse(List.of()))
+        .thenCompose(
+            rows ->
+                rows.isEmpty()
+                    ? examine(loop, auditors, judge, pieces.subList(1, pieces.size()), position, most)
+                    : Futures.all(rows.stream().map(row -> readAgain(loop, auditors, scale, piece, row)).toList()));
+  }
+
+  private static CompletableFuture<Exhibit.Row> readAgain(Loop loop, Auditors auditors, RowSearch.Scale scale, Piece piece, Exhibit.Row row) {
+    return Futures.within(loop, LIMIT, auditors.read(piece.within(KeyRange.single(row.key()))))
+        .thenApply(again -> again.map(rows -> row.with(List.of(scale.observe(Exhibit.Source.READ, piece.through(), RowSearch.values(rows).get(row.key()))))).orElse(row));
+  }
+}

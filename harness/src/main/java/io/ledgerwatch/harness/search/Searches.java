@@ -1,0 +1,175 @@
+/**
+ * Has every failed check examined, and examined again when there is more to see: a copy that has
+ * returned, or an outcome that has been settled. What is owed follows from the audit's windows, so a
+ * new leader, who reads the same windows, carries on.
+ */
+public final class Searches {
+  /** Later windows hold mostly the effects of the first faults. */
+  private static final int MAX_WINDOWS = 12;
+
+  private static final int MAX_SNAPSHOTS_EACH = 2;
+  private static final int MAX_ATTEMPTS = 5;
+
+  /** Copies report a window within moments of each other, and are best compared all at once. */
+  private static final Duration GATHER = Duration.ofMillis(300);
+
+  private static final long RETRY_NANOS = Duration.ofMillis(600).toNanos();
+
+  /** A leader that is out of date hears of another's progress within this time. */
+  private static final Duration UNEXPLAINED = Duration.ofSeconds(15);
+
+  /** A window's history, or one copy's snapshot at its end. */
+  private record Subject(Window window, @Nullable String snapshotOf) {}
+
+  /** What there is to see of a subject. */
+  private record Inputs(Set<String> copies, List<TransferId> suspects) {}
+
+  /** The last search of a subject. {@code attempts} counts those that lacked something. */
+  private record Done(Inputs inputs, boolean complete, boolean logClosed, int attempts, long at) {}
+
+  private final Loop loop;
+  private final Layout layout;
+  private final Audit audit;
+  private final FactKeeper keeper;
+  private final WindowExaminer histories;
+  private final SnapshotExaminer snapshots;
+  private final LossExaminer losses;
+  private final Map<Subject, Done> done = new HashMap<>();
+  private final Set<Subject> running = new HashSet<>();
+  private @Nullable Instant contradictedSince;
+  private @Nullable Long closedAt;
+  private boolean forked;
+  private long finished;
+
+  public Searches(Auditors auditors, Ledger ledger, Audit audit, FactKeeper keeper, int slots, Executor slowWork) {
+    this.loop = audit.scope();
+    this.layout = auditors.layout();
+    this.audit = audit;
+    this.keeper = keeper;
+    histories = new WindowExaminer(auditors, ledger, audit, keeper, slowWork);
+    snapshots = new SnapshotExaminer(auditors, audit, keeper, slowWork);
+    losses = new LossExaminer(auditors, ledger, audit, keeper, slots);
+  }
+
+  /** To be called as a heartbeat is about to be sent. The result takes it once it has its value. */
+  public Consumer<Heartbeat> sending() {
+    return losses.sending();
+  }
+
+  /** Whether nothing is left to examine, for now. */
+  public boolean idle() {
+    return running.isEmpty() && (forked || owed().isEmpty());
+  }
+
+  /** Whether the slots have been held against a closed log. */
+  public boolean knowsLosses() {
+    return losses.isComplete();
+  }
+
+  /** How many searches have ended; it grows while they make headway. */
+  public long finished() {
+    return finished;
+  }
+
+  /**
+   * Starts what is due.
+   *
+   * @param closed whether the log will not change any more
+   * @param hint whether something else suggests that the store has lost commits
+   */
+  public void advance(Exhibit.@Nullable Fork fork, List<Dispute> disputes, boolean closed, boolean hint) {
+    forked = fork != null;
+    closedAt = closed ? Objects.requireNonNullElse(closedAt, loop.nanoTime()) : null;
+    boolean contradicted = failedWindows().findAny().isPresent() || !audit.ledger().join().overdue().isEmpty() || !disputes.isEmpty();
+    contradictedSince = contradicted ? Objects.requireNonNullElse(contradictedSince, keeper.now()) : null;
+    if (!contradicted && !hint && keeper.facts().clean()) {
+      losses.rest();
+      return;
+    }
+    losses.advance(new LossExaminer.Known(fork, disputes, logClosed(), contradicted), Objects.requireNonNullElse(contradictedSince, keeper.now()));
+    // Once history has gone back, positions are used again and no window can be read.
+    if (!forked) {
+      owed().stream().filter(this::mayStart).forEachOrdered(this::start);
+    }
+    if (!forked && idle() && losses.hasLooked() && !keeper.facts().filings().isEmpty()) {
+      Map<String, Long> examined = new TreeMap<>();
+      layout.copies().forEach(copy -> examined.put(copy, audit.windows().position(audit.standing().lastSnapshot(copy))));
+      keeper.learn(Facts.of(Heartbeat.NONE, new Coverage(examined, List.of())));
+    }
+    if (contradictedSince != null && keeper.facts().filings().isEmpty() && idle() && contradictedSince.plus(UNEXPLAINED).isBefore(keeper.now())) {
+      keeper.ruleOutPass(new Reason("records-lost", "The log and the store's history differ after version %d, and no rows show that the store is wrong.".formatted(audit.progress().position())));
+    }
+  }
+
+  private boolean logClosed() {
+    return closedAt != null && audit.ledger().polledWholeSince(closedAt);
+  }
+
+  private Stream<Window> failedWindows() {
+    return audit.windows().unverified().stream().filter(window -> window.failure() != null).limit(MAX_WINDOWS);
+  }
+
+  private List<Subject> owed() {
+    Windows windows = audit.windows();
+    Stream<Subject> ofSnapshots =
+        layout.copies().stream()
+            .flatMap(
+                copy ->
+                    windows.unverified().stream()
+                        .filter(end -> end.failedSnapshots().containsKey(copy))
+                        .limit(MAX_SNAPSHOTS_EACH)
+                        .filter(end -> !histories.isWithdrawn(copy, windows.lastSnapshot(end, copy).ordinal(), end.ordinal()))
+                        .map(end -> new Subject(end, copy)));
+    return Stream.concat(failedWindows().map(window -> new Subject(window, null)), ofSnapshots).filter(this::isOwed).toList();
+  }
+
+  private boolean isOwed(Subject subject) {
+    Done last = done.get(subject);
+    return last == null
+        || !last.inputs.equals(inputs(subject))
+        || (!last.complete && (last.attempts < MAX_ATTEMPTS || last.logClosed != logClosed()));
+  }
+
+  private boolean mayStart(Subject subject) {
+    Done last = done.get(subject);
+    if (running.contains(subject) || (last != null && !last.complete && loop.nanoTime() - last.at < RETRY_NANOS)) {
+      return false;
+    }
+    Window window = subject.window;
+    String copy = subject.snapshotOf;
+    if (copy == null) {
+      return running.stream().allMatch(other -> other.snapshotOf != null)
+          && (window.readOn().size() == layout.copies().size() || Objects.requireNonNull(window.failure()).at().plus(GATHER).isBefore(keeper.now()));
+    }
+    // A wrong listing also makes the next snapshot look wrong, so the windows go first.
+    return failedWindows()
+        .filter(earlier -> earlier.ordinal() <= window.ordinal() && earlier.readOn().contains(copy))
+        .map(earlier -> done.get(new Subject(earlier, null)))
+        .allMatch(search -> search != null && search.inputs.copies.contains(copy));
+  }
+
+  private Inputs inputs(Subject subject) {
+    return subject.snapshotOf == null
+        ? new Inputs(Set.copyOf(subject.window.readOn()), audit.ledger().join().suspects(subject.window.ordinal()))
+        : new Inputs(Set.of(), List.of());
+  }
+
+  private void start(Subject subject) {
+    Window window = subject.window;
+    String copy = subject.snapshotOf;
+    Inputs inputs = inputs(subject);
+    boolean logClosed = logClosed();
+    running.add(subject);
+    loop.when(
+        copy == null
+            ? histories.examine(window, Objects.requireNonNull(window.failure()))
+            : snapshots.examine(window, copy, Objects.requireNonNull(window.failedSnapshots().get(copy))),
+        (complete, failure) -> {
+          Futures.crashOn(failure);
+          running.remove(subject);
+          finished++;
+          Done last = done.get(subject);
+          done.put(subject, new Done(inputs, complete, logClosed, last == null ? 1 : last.attempts + 1, loop.nanoTime()));
+        });
+  }
+}

@@ -1,0 +1,170 @@
+import io.ledgerwatch.audit.judge.Exhibit.Observation;
+import io.ledgerwatch.audit.judge.Exhibit.Source;
+/**
+ * Turns a snapshot that failed a check into exhibits. It bisects the captured rows by key, against an
+ * earlier snapshot and the history between, down to the rows that do not follow from those.
+ */
+final class SnapshotExaminer {
+  private static final int WAYS = 64;
+  private static final long RAW_ROWS = 40_000;
+  private static final int MAX_RANGES = 4;
+  private static final int MAX_ROWS = 4;
+  private static final Duration LIMIT = Duration.ofSeconds(20);
+  private static final Duration LOOK_LIMIT = Duration.ofSeconds(3);
+
+  /** A wrong value that lasts this long is called stored. */
+  private static final Duration LASTING = Duration.ofMillis(2500);
+
+  /** A snapshot that should lead, through some history, to the one that failed. */
+  private record Base(String copy, Window window, Reading snapshot, List<Piece> history) {}
+
+  private final Loop loop;
+  private final Auditors auditors;
+  private final Windows windows;
+  private final FactKeeper keeper;
+  private final Executor slowWork;
+
+  SnapshotExaminer(Auditors auditors, Audit audit, FactKeeper keeper, Executor slowWork) {
+    this.loop = audit.scope();
+    this.auditors = auditors;
+    this.windows = audit.windows();
+    this.keeper = keeper;
+    this.slowWork = slowWork;
+  }
+
+  /** Files what a copy's snapshot shows. Completes with whether it showed anything. */
+  CompletableFuture<Boolean> examine(Window end, String copy, Window.Failure failure) {
+    CompletableFuture<List<Exhibit.Row>> found = CompletableFuture.completedFuture(List.of());
+    for (Base base : bases(end, copy)) {
+      found =
+          found.thenCompose(
+              rows ->
+                  rows.isEmpty()
+                      ? Futures.within(loop, LIMIT, search(end, copy, base)).thenApply(some -> some.orElse(List.of()))
+                      : CompletableFuture.completedFuture(rows));
+    }
+    List<String> steps =
+        List.of(
+            "The %s check failed on %s at version %d.".formatted(failure.check().name().toLowerCase(Locale.ROOT), copy, windows.position(end)),
+            "Bisected the captured snapshot by key, against an earlier one and the history between.",
+            "Read the wrong rows again, at the copy's newest version.");
+    Consumer<Exhibit.Row> file = row -> keeper.file(List.of(row), failure.check(), failure.at(), steps);
+    return found.thenCompose(rows -> Futures.all(rows.stream().map(row -> follow(row, end.own(copy), file)).toList()).thenApply(done -> !rows.isEmpty()));
+  }
+
+  /** The copy's own last snapshot, then equal ones, then another copy's at the same heartbeat. */
+  private List<Base> bases(Window end, String copy) {
+    Window start = windows.lastSnapshot(end, copy);
+    Reading history = windows.between(start, end, copy);
+    Reading own = Objects.requireNonNull(start.snapshots().get(copy));
+    List<Base> bases = new ArrayList<>();
+    if (!history.isGap()) {
+      start.snapshots().forEach(
+          (other, snapshot) -> {
+            if (snapshot.total().rows().equals(own.total().rows())) {
+              bases.add(other.equals(copy) ? 0 : bases.size(), new Base(other, start, snapshot, history.pieces()));
+            }
+          });
+    }
+    Bank bank = keeper.judge().setting().bank();
+    end.snapshots().forEach(
+        (other, snapshot) -> {
+          boolean sound = history.isGap() || own.total().rows().plus(history.total().rows()).equals(snapshot.total().rows());
+          if (sound && !end.failedSnapshots().containsKey(other) && snapshot.total().conserves(bank)) {
+            bases.add(new Base(other, end, snapshot, List.of()));
+          }
+        });
+    return bases;
+  }
+
+  private CompletableFuture<List<Exhibit.Row>> search(Window end, String copy, Base base) {
+    List<Piece> snapshot = Objects.requireNonNull(end.snapshots().get(copy)).pieces();
+    KeyRange all = KeyRange.table(Keys.ACCOUNTS);
+    // A base that nobody kept is read again, and may have been damaged since it passed.
+    return auditors
+        .parts(base.snapshot.pieces(), all, new long[] {0})
+        .thenCompose(
+            sum -> sum.get(0).equals(base.snapshot.total().rows()) ? narrow(base, snapshot, List.of(all)) : CompletableFuture.completedFuture(List.<KeyRange>of()))
+        .thenCompose(ranges -> Futures.all(ranges.stream().map(range -> rows(end, copy, base, snapshot, range)).toList()))
+        .thenApply(lists -> lists.stream().flatMap(List::stream).toList());
+  }
+
+  private CompletableFuture<List<KeyRange>> narrow(Base base, List<Piece> snapshot, List<KeyRange> ranges) {
+    if (ranges.stream().allMatch(range -> width(range) <= RAW_ROWS)) {
+      return CompletableFuture.completedFuture(ranges);
+    }
+    return Futures.all(ranges.stream().map(range -> differingParts(base, snapshot, range)).toList())
+        .thenCompose(lists -> narrow(base, snapshot, lists.stream().flatMap(List::stream).limit(MAX_RANGES).toList()));
+  }
+
+  private CompletableFuture<List<KeyRange>> differingParts(Base base, List<Piece> snapshot, KeyRange range) {
+    long step = Math.max(1, (width(range) + WAYS - 1) / WAYS);
+    long[] starts = LongStream.iterate(range.from(), key -> key == range.from() || key < range.from() + width(range), key -> key + step).toArray();
+    List<Piece> expected = Stream.concat(base.snapshot.pieces().stream(), base.history.stream()).toList();
+    return auditors
+        .parts(expected, range, starts)
+        .thenCombine(
+            auditors.parts(snapshot, range, starts),
+            (should, is) ->
+                IntStream.range(0, starts.length)
+                    .filter(i -> !should.get(i).equals(is.get(i)))
+                    .mapToObj(i -> new KeyRange(starts[i], i + 1 < starts.length ? starts[i + 1] : range.to()))
+                    .toList());
+  }
+
+  /** How many accounts a range has. The last range also takes in the keys beyond them. */
+  private long width(KeyRange range) {
+    return Math.min(range.to(), keeper.judge().setting().bank().accounts()) - range.from();
+  }
+
+  private CompletableFuture<List<Exhibit.Row>> rows(Window end, String copy, Base base, List<Piece> snapshot, KeyRange range) {
+    RowSearch.Scale scale = windows.scale(copy);
+    long position = windows.position(base.window);
+    return Futures.all(Stream.of(base.snapshot.pieces(), base.history, snapshot).map(pieces -> auditors.captured(pieces, range)).toList())
+        .thenApplyAsync(
+            raw -> RowSearch.wrongRows(keeper.judge(), scale, new RowSearch.Base(base.copy, position, raw.get(0)), raw.get(1), raw.get(2), end.own(copy), MAX_ROWS),
+            slowWork);
+  }
+
+  /** Sees what becomes of a wrong row, which tells a wrong read from damage. */
+  private CompletableFuture<Boolean> follow(Exhibit.Row row, long own, Consumer<Exhibit.Row> file) {
+    return look(row, own, Source.READ)
+        .thenCompose(
+            first -> {
+              file.accept(first);
+              List<Observation> seen = first.observations();
+              Observation wrong = row.observations().get(row.observations().size() - 1);
+              boolean open =
+                  keeper.judge().faults(first).stream().allMatch(fault -> fault.kind() == Kind.WRONG_READ)
+                      && seen.subList(row.observations().size(), seen.size()).stream().allMatch(later -> Objects.equals(later.value(), wrong.value()));
+              return open
+                  ? Futures.after(loop, LASTING).thenCompose(due -> look(row, own, Source.LATER_READ)).thenAccept(file).thenApply(done -> true)
+                  : CompletableFuture.completedFuture(true);
+            });
+  }
+
+  private CompletableFuture<Exhibit.Row> look(Exhibit.Row row, long own, Source source) {
+    KeyRange key = KeyRange.single(row.key());
+    CompletableFuture<Exhibit.Row> longer =
+        auditors
+            .newest(row.copy())
+            .thenCompose(
+                newest ->
+                    auditors
+                        .read(Piece.history(row.copy(), key, own, Math.max(own, newest)))
+                        .thenCombine(
+                            auditors.read(Piece.snapshot(row.copy(), key, Math.max(own, newest))),
+                            (history, read) -> {
+                              RowSearch.Scale scale = windows.scale(row.copy());
+                              List<Observation> seen = new ArrayList<>(row.observations());
+                              // The next change settles it, and later ones say no more.
+                              seen.addAll(scale.observe(RowSearch.changes(history).stream().limit(1).toList()));
+                              if (seen.size() == row.observations().size()) {
+                                Observation now = scale.observe(source, Math.max(own, newest), RowSearch.values(read).get(row.key()));
+                                seen.addAll(source == Source.READ ? List.of(now) : List.of(scale.observe(Source.READ, own, row.observations().get(seen.size() - 1).value()), now));
+                              }
+                              return new Exhibit.Row(row.copy(), row.key(), seen);
+                            }));
+    return Futures.within(loop, LOOK_LIMIT, longer).thenApply(some -> some.orElse(row));
+  }
+}

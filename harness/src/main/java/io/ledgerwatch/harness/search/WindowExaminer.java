@@ -1,0 +1,158 @@
+import io.ledgerwatch.audit.judge.Exhibit.Change;
+import io.ledgerwatch.audit.search.WindowSearch.Side;
+/** Turns a window whose history failed a check into exhibits, from the copies' first answers. */
+final class WindowExaminer {
+  private static final Duration FETCH_LIMIT = Duration.ofSeconds(8);
+  private static final Duration SECOND_ANSWER_LIMIT = Duration.ofMillis(1500);
+  private static final int MAX_KNOWN = 200_000;
+
+  private record Question(String copy, long key) {}
+
+  private final Loop loop;
+  private final Auditors auditors;
+  private final Layout layout;
+  private final Ledger ledger;
+  private final Audit audit;
+  private final FactKeeper keeper;
+  private final Executor slowWork;
+
+  /** For each window, the transfers on which its copies differed. */
+  private final NavigableMap<Long, Set<TransferId>> differing = new TreeMap<>();
+
+  /** For each copy, the windows about which it has given two answers. Neither is built on. */
+  private final Map<String, NavigableSet<Long>> withdrawn = new HashMap<>();
+
+  WindowExaminer(Auditors auditors, Ledger ledger, Audit audit, FactKeeper keeper, Executor slowWork) {
+    this.loop = audit.scope();
+    this.auditors = auditors;
+    this.layout = auditors.layout();
+    this.ledger = ledger;
+    this.audit = audit;
+    this.keeper = keeper;
+    this.slowWork = slowWork;
+  }
+
+  boolean isWithdrawn(String copy, long after, long through) {
+    return !withdrawn(copy).subSet(after, false, through, true).isEmpty();
+  }
+
+  /** Files what the window shows. Completes with whether every copy and every outcome could be had. */
+  CompletableFuture<Boolean> examine(Window end, Window.Failure failure) {
+    Windows windows = audit.windows();
+    List<String> read = layout.copies().stream().filter(copy -> end.readOn().contains(copy) && !withdrawn(copy).contains(end.ordinal())).toList();
+    Window start = windows.commonStart(end, read.stream().filter(copy -> !windows.between(windows.commonStart(end, List.of(copy)), end, copy).isGap()).toList());
+    Map<String, Reading> readings = new LinkedHashMap<>();
+    read.forEach(copy -> readings.put(copy, windows.between(start, end, copy)));
+    readings.values().removeIf(Reading::isGap);
+    return histories(readings)
+        .thenCompose(
+            histories -> {
+              if (histories.isEmpty()) {
+                return CompletableFuture.completedFuture(readings.isEmpty());
+              }
+              List<Side> sides = histories.entrySet().stream().map(entry -> side(entry.getKey(), entry.getValue(), end)).toList();
+              return search(start, end, sides, failure).thenApply(complete -> complete && sides.size() == readings.size());
+            });
+  }
+
+  /** Copies whose tallies are equal in every way gave the same answer, so one speaks for all. */
+  private CompletableFuture<Map<String, History>> histories(Map<String, Reading> readings) {
+    Map<PieceTally, CompletableFuture<History>> byTally = new HashMap<>();
+    return Futures.some(
+        loop,
+        FETCH_LIMIT,
+        List.copyOf(readings.keySet()),
+        copy -> {
+          Reading reading = Objects.requireNonNull(readings.get(copy));
+          Supplier<CompletableFuture<History>> own = () -> auditors.captured(reading.pieces(), KeyRange.ALL).thenApplyAsync(History::new, slowWork);
+          return byTally.compute(reading.total(), (tally, same) -> same == null ? own.get() : same.exceptionallyComposeAsync(failure -> own.get(), loop));
+        });
+  }
+
+  private Side side(String copy, History history, Window end) {
+    Exhibit.Grain grain = layout.listsCommits(copy) ? Exhibit.Grain.POSITION : Exhibit.Grain.READS;
+    return new Side(copy, history, grain, layout.hasMembersPositions(copy), layout.isNumbered(copy), end.own(copy));
+  }
+
+  private CompletableFuture<Boolean> search(Window start, Window end, List<Side> sides, Window.Failure failure) {
+    Judge judge = keeper.judge();
+    long after = audit.windows().position(start);
+    List<TransferId> suspects = audit.ledger().join().suspects(end.ordinal());
+    Set<TransferId> known = new HashSet<>();
+    differing.headMap(end.ordinal(), false).values().stream().filter(ids -> known.size() < MAX_KNOWN).forEach(known::addAll);
+    return CompletableFuture.supplyAsync(() -> new WindowSearch(judge.setting().bank(), sides, after, suspects, known), slowWork)
+        .thenCompose(
+            search ->
+                ledger
+                    .transfers(TransferId.byStream(search.involved()))
+                    .thenApplyAsync(search::exhibits, slowWork)
+                    .thenComposeAsync(
+                        all -> {
+                          differing.put(end.ordinal(), search.differing());
+                          List<Exhibit> faulty = all.stream().filter(exhibit -> !judge.faults(exhibit).isEmpty()).toList();
+                          return askAgain(start, end, sides, faulty).thenApply(listings -> file(start, end, sides, failure, faulty, listings));
+                        },
+                        loop));
+  }
+
+  private boolean file(Window start, Window end, List<Side> sides, Window.Failure failure, List<Exhibit> faulty, List<Exhibit.Listing> listings) {
+    List<String> steps =
+        List.of(
+            "The %s check failed between versions %d and %d.".formatted(failure.check().name().toLowerCase(Locale.ROOT), audit.windows().position(start), audit.windows().position(end)),
+            "Compared the captured changes of %s, commit by commit.".formatted(Explanation.names(sides.stream().map(Side::copy).toList())),
+            listings.isEmpty() ? "Asked the blamed copies again, and none took its answer back." : "Asked again, a copy gave another answer.");
+    listings.forEach(listing -> withdrawn(listing.copy()).add(end.ordinal()));
+    keeper.file(listings.isEmpty() ? faulty : listings, failure.check(), failure.at(), steps);
+    return listings.isEmpty() && faulty.stream().noneMatch(WindowExaminer::lacksOutcome);
+  }
+
+  private static boolean lacksOutcome(Exhibit exhibit) {
+    return exhibit instanceof Exhibit.Placement placement && (placement.logged() == null || placement.logged().outcome() == Outcome.UNKNOWN);
+  }
+
+  /** A listing that was wrong only once is a wrong read, and no commit is to blame for it. */
+  private CompletableFuture<List<Exhibit.Listing>> askAgain(Window start, Window end, List<Side> sides, List<Exhibit> faulty) {
+    Set<Question> questions = new LinkedHashSet<>();
+    for (Exhibit exhibit : faulty) {
+      keeper.judge().faults(exhibit).stream()
+          .flatMap(fault -> fault.copies().stream())
+          .filter(layout::listsCommits)
+          .forEach(copy -> keys(exhibit).forEach(key -> questions.add(new Question(copy, key))));
+    }
+    return Futures.some(
+            loop,
+            SECOND_ANSWER_LIMIT,
+            List.copyOf(questions),
+            question -> auditors.read(Piece.history(question.copy, KeyRange.single(question.key), start.own(question.copy), end.own(question.copy))))
+        .thenApply(answers -> sides.stream().flatMap(side -> listing(start, end, side, answers).stream()).toList());
+  }
+
+  private Optional<Exhibit.Listing> listing(Window start, Window end, Side side, Map<Question, Capture> answers) {
+    Set<Change> first = new LinkedHashSet<>();
+    Set<Change> second = new LinkedHashSet<>();
+    answers.forEach(
+        (question, answer) -> {
+          if (question.copy.equals(side.copy())) {
+            first.addAll(side.history().of(question.key));
+            second.addAll(RowSearch.changes(answer));
+          }
+        });
+    List<Change> onlyFirst = first.stream().filter(change -> !second.contains(change)).limit(100).toList();
+    List<Change> onlySecond = second.stream().filter(change -> !first.contains(change)).limit(100).toList();
+    Windows windows = audit.windows();
+    return first.equals(second)
+        ? Optional.empty()
+        : Optional.of(new Exhibit.Listing(side.copy(), windows.position(start), windows.position(end), onlyFirst, onlySecond));
+  }
+
+  private static Stream<Long> keys(Exhibit exhibit) {
+    if (exhibit instanceof Exhibit.Placement placement) {
+      return placement.copies().stream().flatMap(shown -> shown.receipts().stream()).map(write -> write.slot().key());
+    }
+    return ((Exhibit.Step) exhibit).keys().stream();
+  }
+
+  private NavigableSet<Long> withdrawn(String copy) {
+    return withdrawn.computeIfAbsent(copy, none -> new TreeSet<>());
+  }
+}
