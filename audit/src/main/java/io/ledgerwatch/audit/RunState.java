@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param elapsedMillis wall time since load first started; after the end, up to the verdict, so it
  *     includes the closing audit
  * @param loadMillis the same less pauses and the closing audit; it stops at the plan's duration
+ * @param unanswered the transfers that were settled with no reply on record
  * @param verifiedThrough for each copy, the version through which every check has passed
  * @param checkedThrough for each check that this run makes, how far it has got on every copy
  * @param verifiedTransfers the commits that have passed every check on every copy
@@ -28,6 +29,7 @@ public record RunState(
     long elapsedMillis,
     long loadMillis,
     Counts counts,
+    long unanswered,
     Map<String, Long> verifiedThrough,
     Map<Check, Long> checkedThrough,
     long verifiedTransfers,
@@ -48,6 +50,7 @@ public record RunState(
         elapsedMillis,
         loadMillis,
         counts,
+        unanswered,
         verifiedThrough,
         checkedThrough,
         verifiedTransfers,

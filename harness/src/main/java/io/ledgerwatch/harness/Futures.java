@@ -1,3 +1,16 @@
+package io.ledgerwatch.harness;
+
+import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.wire.Loop;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
 /** Ways to wait for futures. */
 public final class Futures {
   private Futures() {}
@@ -8,15 +21,21 @@ public final class Futures {
         .thenApply(done -> futures.stream().map(CompletableFuture::join).toList());
   }
 
-  /** The result, on the loop, unless the store fails to give it in time. Any other failure is a crash. */
-  public static <T> CompletableFuture<Optional<T>> within(Loop loop, Duration limit, CompletableFuture<T> future) {
+  /**
+   * The result, on the loop, unless the store fails to give it in time. Any other failure is a
+   * crash.
+   */
+  public static <T> CompletableFuture<Optional<T>> within(
+      Loop loop, Duration limit, CompletableFuture<T> future) {
     CompletableFuture<Optional<T>> result = new CompletableFuture<>();
     loop.schedule(limit, () -> result.complete(Optional.empty()));
     loop.when(
         future,
         (value, failure) -> {
-          if (failure != null && !(failure instanceof StoreException || failure.getCause() instanceof StoreException)) {
-            throw new IllegalStateException(failure);
+          if (failure != null
+              && !(failure instanceof StoreException
+                  || failure.getCause() instanceof StoreException)) {
+            crashOn(failure);
           }
           result.complete(Optional.ofNullable(value));
         });
@@ -24,7 +43,8 @@ public final class Futures {
   }
 
   /** The results that come in time, under their keys and in that order. */
-  public static <K, T> CompletableFuture<Map<K, T>> some(Loop loop, Duration limit, List<K> keys, Function<K, CompletableFuture<T>> ask) {
+  public static <K, T> CompletableFuture<Map<K, T>> some(
+      Loop loop, Duration limit, List<K> keys, Function<K, CompletableFuture<T>> ask) {
     return all(keys.stream().map(key -> within(loop, limit, ask.apply(key))).toList())
         .thenApply(
             answers -> {
@@ -35,6 +55,13 @@ public final class Futures {
               }
               return found;
             });
+  }
+
+  /** For a callback on a loop, whose future fails only through a bug. */
+  public static void crashOn(@Nullable Throwable failure) {
+    if (failure != null) {
+      throw new IllegalStateException(failure);
+    }
   }
 
   public static CompletableFuture<Void> after(Loop loop, Duration delay) {

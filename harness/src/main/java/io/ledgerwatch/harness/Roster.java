@@ -1,6 +1,5 @@
-package io.ledgerwatch.harness.auditor;
+package io.ledgerwatch.harness;
 
-import io.ledgerwatch.harness.RunSpec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -36,7 +35,7 @@ public record Roster(List<String> auditors, List<String> standIns, List<String> 
   }
 
   /** The few members that a node asks for the leader's word, in order. Nodes spread over them. */
-  List<String> contacts(int spread) {
+  public List<String> contacts(int spread) {
     return IntStream.range(0, 2 + candidates.size())
         .mapToObj(
             i ->

@@ -1,18 +1,18 @@
-package io.ledgerwatch.harness.auditor;
+package io.ledgerwatch.harness;
 
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 
 /** A loop that can be closed: from then on its timers and callbacks are dropped. */
-final class Scope implements Loop {
+public final class Scope implements Loop {
   private final Loop loop;
   private boolean closed;
 
-  Scope(Loop loop) {
+  public Scope(Loop loop) {
     this.loop = loop;
   }
 
-  void close() {
+  public void close() {
     closed = true;
   }
 

@@ -77,7 +77,7 @@ public final class Join {
   private final Deque<Ends> ends = new ArrayDeque<>();
   private final Map<Long, TreeMap<Long, Set<TransferId>>> suspects = new HashMap<>();
   private final Map<TransferId, Long> settledAt = new HashMap<>();
-  private final StreamJoin.Listener listener = new Findings();
+  private final StreamJoin.Listener listener = new Notes();
   private long transfers;
   private long weight;
   private long joined;
@@ -172,9 +172,17 @@ public final class Join {
         stream.endsAt(intentsOf.getOrDefault(stream.stream, 0L), window);
         if (!intentsOf.containsKey(stream.stream) && stream.floor() == stream.end()) {
           streams.remove(stream.stream);
-          retired.put(stream.stream, joined);
+          // One with no intent may only be in the middle of opening.
+          if (stream.end() > 0) {
+            retired.put(stream.stream, joined);
+          }
         }
       }
+      // An intent that this page lacks was never recorded, so it never reached the store.
+      ends.forEach(
+          earlier ->
+              earlier.intents.replaceAll(
+                  (id, end) -> Math.min(end, intentsOf.getOrDefault(id, 0L))));
       if (window > (ends.isEmpty() ? cleared : ends.getLast().window)) {
         ends.add(new Ends(window, intentsOf));
       }
@@ -277,7 +285,7 @@ public final class Join {
     return all;
   }
 
-  private final class Findings implements StreamJoin.Listener {
+  private final class Notes implements StreamJoin.Listener {
     @Override
     public void contradiction(TransferId id, long window, long position) {
       TreeMap<Long, Set<TransferId>> byPosition =

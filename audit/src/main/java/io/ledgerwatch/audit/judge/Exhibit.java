@@ -9,6 +9,7 @@ import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -108,6 +109,10 @@ public sealed interface Exhibit {
 
   /** What one copy said of one account over time, in the order of its history. */
   record Row(String copy, long key, List<Observation> observations) implements Exhibit {
+    public Row with(List<Observation> later) {
+      return new Row(copy, key, Stream.concat(observations.stream(), later.stream()).toList());
+    }
+
     @Override
     public String subject() {
       long since = observations.get(0).position();
@@ -187,7 +192,7 @@ public sealed interface Exhibit {
     @Override
     public long fullness() {
       long copies = slots.size() + slots.stream().filter(Slot::current).count();
-      long facts = (fork == null ? 0 : 1) + (position == 0 ? 0 : 1) + (lost.exact() ? 1 : 0);
+      long facts = (fork == null ? 0L : 1L) + (position == 0 ? 0 : 1) + (lost.exact() ? 1 : 0);
       return lost.transfers() << 16 | copies << 2 | facts;
     }
   }

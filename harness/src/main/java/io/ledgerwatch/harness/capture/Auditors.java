@@ -1,3 +1,33 @@
+package io.ledgerwatch.harness.capture;
+
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.api.Longs;
+import io.ledgerwatch.audit.Hash;
+import io.ledgerwatch.audit.Tally;
+import io.ledgerwatch.audit.capture.Capture;
+import io.ledgerwatch.audit.capture.Layout;
+import io.ledgerwatch.audit.capture.Piece;
+import io.ledgerwatch.audit.capture.PieceTally;
+import io.ledgerwatch.audit.capture.Receipts;
+import io.ledgerwatch.harness.Futures;
+import io.ledgerwatch.wire.Columns;
+import io.ledgerwatch.wire.Loop;
+import io.ledgerwatch.wire.Method;
+import io.ledgerwatch.wire.Network;
+import io.ledgerwatch.wire.Out;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
 /**
  * The auditors that are up, as the leader's one way to read the store. Used on its loop, where the
  * futures complete. They fail with a {@link StoreException}.
@@ -34,10 +64,14 @@ public final class Auditors {
 
   public CompletableFuture<Long> newest(String copy) {
     Piece any = Piece.history(copy, KeyRange.ALL, loop.nanoTime(), loop.nanoTime());
-    return send(CaptureCalls.NEWEST, any, new Out().text(copy)).thenApply(answer -> answer.body().unsigned());
+    return send(CaptureCalls.NEWEST, any, new Out().text(copy))
+        .thenApply(answer -> answer.body().unsigned());
   }
 
-  /** Has a piece read, tallied and kept. Snapshots wait their turn, so history never queues behind them. */
+  /**
+   * Has a piece read, tallied and kept. Snapshots wait their turn, so history never queues behind
+   * them.
+   */
   public CompletableFuture<PieceTally> tally(Piece piece) {
     if (!piece.snapshot()) {
       return tallyNow(piece);
@@ -54,10 +88,17 @@ public final class Auditors {
   }
 
   public CompletableFuture<List<Receipts>> receipts(List<Piece> pieces) {
-    return each(pieces, KeyRange.table(Keys.RECEIPTS), piece -> send(CaptureCalls.RECEIPTS, piece, CaptureCalls.encode(piece)).thenApply(answer -> CaptureCalls.receipts(answer.body())));
+    return each(
+        pieces,
+        KeyRange.table(Keys.RECEIPTS),
+        piece ->
+            send(CaptureCalls.RECEIPTS, piece, CaptureCalls.encode(piece))
+                .thenApply(answer -> CaptureCalls.receipts(answer.body())));
   }
 
-  /** The account rows of some pieces, tallied in the parts of a range that start at the keys given. */
+  /**
+   * The account rows of some pieces, tallied in the parts of a range that start at the keys given.
+   */
   public CompletableFuture<List<Tally>> parts(List<Piece> pieces, KeyRange range, long[] starts) {
     Longs column = new Longs(starts.length);
     Arrays.stream(starts).forEach(column::add);
@@ -72,12 +113,15 @@ public final class Auditors {
         .thenApply(
             answers -> {
               List<Tally> sums = new ArrayList<>(Collections.nCopies(starts.length, Tally.ZERO));
-              answers.forEach(answer -> sums.replaceAll(sum -> sum.plus(CaptureCalls.tally(answer.body()))));
+              answers.forEach(
+                  answer -> sums.replaceAll(sum -> sum.plus(CaptureCalls.tally(answer.body()))));
               return sums;
             });
   }
 
-  /** The first answers to some pieces, within a range. Those that nobody has kept are read again. */
+  /**
+   * The first answers to some pieces, within a range. Those that nobody has kept are read again.
+   */
   public CompletableFuture<Capture> captured(List<Piece> pieces, KeyRange range) {
     return rows(pieces, range, false);
   }
@@ -88,12 +132,25 @@ public final class Auditors {
   }
 
   private CompletableFuture<Capture> rows(List<Piece> pieces, KeyRange range, boolean again) {
-    return each(pieces, range, piece -> send(CaptureCalls.ROWS, piece, CaptureCalls.write(CaptureCalls.encode(piece), range).flag(again)).thenApply(answer -> CaptureCalls.capture(answer.body())))
+    return each(
+            pieces,
+            range,
+            piece ->
+                send(
+                        CaptureCalls.ROWS,
+                        piece,
+                        CaptureCalls.write(CaptureCalls.encode(piece), range).flag(again))
+                    .thenApply(answer -> CaptureCalls.capture(answer.body())))
         .thenApply(Capture::join);
   }
 
-  private static <T> CompletableFuture<List<T>> each(List<Piece> pieces, KeyRange range, Function<Piece, CompletableFuture<T>> ask) {
-    return Futures.all(pieces.stream().filter(piece -> piece.range().intersect(range).isPresent()).map(ask).toList());
+  private static <T> CompletableFuture<List<T>> each(
+      List<Piece> pieces, KeyRange range, Function<Piece, CompletableFuture<T>> ask) {
+    return Futures.all(
+        pieces.stream()
+            .filter(piece -> piece.range().intersect(range).isPresent())
+            .map(ask)
+            .toList());
   }
 
   private CompletableFuture<PieceTally> tallyNow(Piece piece) {
@@ -106,7 +163,8 @@ public final class Auditors {
   }
 
   private void startSnapshots() {
-    while (!waitingSnapshots.isEmpty() && snapshotsRunning < SNAPSHOT_PIECES_EACH * dispatcher.readers()) {
+    while (!waitingSnapshots.isEmpty()
+        && snapshotsRunning < SNAPSHOT_PIECES_EACH * dispatcher.readers()) {
       snapshotsRunning++;
       waitingSnapshots.remove().run();
     }
@@ -123,6 +181,7 @@ public final class Auditors {
     long hash = Hash.mix(Hash.mix(piece.copy().hashCode(), piece.range().from()), piece.through());
     int spread = toFeed ? layout.copies().indexOf(source) : (int) (hash >>> 33);
     String kind = method.name() + piece.snapshot();
-    return dispatcher.send(new Dispatcher.Call(method, body, kind, spread, holders.get(piece), needsFeed));
+    return dispatcher.send(
+        new Dispatcher.Call(method, body, kind, spread, holders.get(piece), needsFeed));
   }
 }

@@ -1,3 +1,18 @@
+package io.ledgerwatch.harness.capture;
+
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.audit.Tally;
+import io.ledgerwatch.audit.capture.Capture;
+import io.ledgerwatch.audit.capture.Piece;
+import io.ledgerwatch.audit.capture.PieceTally;
+import io.ledgerwatch.audit.capture.Receipts;
+import io.ledgerwatch.wire.Columns;
+import io.ledgerwatch.wire.In;
+import io.ledgerwatch.wire.Method;
+import io.ledgerwatch.wire.Out;
+import java.util.List;
+
 /** The calls that hand out audit work. A refusal's code is the kind of the store's exception. */
 final class CaptureCalls {
   /** A copy; answered with its newest position. */
@@ -55,7 +70,8 @@ final class CaptureCalls {
 
   static Out encode(Receipts receipts) {
     Out out = new Out(receipts.size() * 10 + 64);
-    List.of(receipts.streams(), receipts.sequences(), receipts.positions(), receipts.digests()).forEach(column -> Columns.write(out, column));
+    List.of(receipts.streams(), receipts.sequences(), receipts.positions(), receipts.digests())
+        .forEach(column -> Columns.write(out, column));
     return out;
   }
 

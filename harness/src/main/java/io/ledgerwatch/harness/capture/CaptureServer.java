@@ -1,7 +1,35 @@
+package io.ledgerwatch.harness.capture;
+
+import io.ledgerwatch.api.Changes;
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.api.Rows;
+import io.ledgerwatch.api.Store;
+import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.Hash;
+import io.ledgerwatch.audit.capture.Capture;
+import io.ledgerwatch.audit.capture.Piece;
+import io.ledgerwatch.audit.capture.PieceTally;
+import io.ledgerwatch.audit.capture.Receipts;
+import io.ledgerwatch.audit.capture.Tallier;
+import io.ledgerwatch.wire.CallException;
+import io.ledgerwatch.wire.Columns;
+import io.ledgerwatch.wire.In;
+import io.ledgerwatch.wire.Method;
+import io.ledgerwatch.wire.Network;
+import io.ledgerwatch.wire.Out;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
 /**
- * Reads and tallies the pieces that a leader hands to this node. The store's first answer to a piece
- * is kept until the leader releases it, and it is what any leader gets who asks for that piece again.
- * Thread-safe.
+ * Reads and tallies the pieces that a leader hands to this node. The store's first answer to a
+ * piece is kept until the leader releases it, and it is what any leader gets who asks for that
+ * piece again. Thread-safe.
  */
 public final class CaptureServer {
   private record Kept(Capture capture, PieceTally tally, long bytes) {}
@@ -15,11 +43,23 @@ public final class CaptureServer {
   public CaptureServer(Bank bank, Store store, Network network) {
     this.bank = bank;
     this.store = store;
-    serve(network, CaptureCalls.NEWEST, in -> store.newest(in.text()).thenApply(newest -> new Out().unsigned(newest)));
-    serve(network, CaptureCalls.TALLY, in -> tally(CaptureCalls.piece(in)).thenApply(CaptureCalls::encode));
+    serve(
+        network,
+        CaptureCalls.NEWEST,
+        in -> store.newest(in.text()).thenApply(newest -> new Out().unsigned(newest)));
+    serve(
+        network,
+        CaptureCalls.TALLY,
+        in -> tally(CaptureCalls.piece(in)).thenApply(CaptureCalls::encode));
     serve(network, CaptureCalls.RECEIPTS, in -> receipts(CaptureCalls.piece(in)));
-    serve(network, CaptureCalls.PARTS, in -> parts(CaptureCalls.piece(in), CaptureCalls.range(in), Columns.longs(in).toArray()));
-    serve(network, CaptureCalls.ROWS, in -> rows(CaptureCalls.piece(in), CaptureCalls.range(in), in.flag()));
+    serve(
+        network,
+        CaptureCalls.PARTS,
+        in -> parts(CaptureCalls.piece(in), CaptureCalls.range(in), Columns.longs(in).toArray()));
+    serve(
+        network,
+        CaptureCalls.ROWS,
+        in -> rows(CaptureCalls.piece(in), CaptureCalls.range(in), in.flag()));
   }
 
   public synchronized void release(Map<String, Released> released) {
@@ -27,15 +67,20 @@ public final class CaptureServer {
     keptBytes = kept.values().stream().mapToLong(Kept::bytes).sum();
   }
 
-  private static void serve(Network network, Method method, Function<In, CompletableFuture<Out>> answer) {
+  private static void serve(
+      Network network, Method method, Function<In, CompletableFuture<Out>> answer) {
     network.serve(
         method,
         (caller, body) ->
-            answer.apply(body).exceptionally(
-                failure -> {
-                  StoreException cause = StoreException.of(failure);
-                  throw CallException.refusal(CaptureCalls.KINDS.indexOf(cause.kind()), String.valueOf(cause.getMessage()));
-                }));
+            answer
+                .apply(body)
+                .exceptionally(
+                    failure -> {
+                      StoreException cause = StoreException.of(failure);
+                      throw CallException.refusal(
+                          CaptureCalls.KINDS.indexOf(cause.kind()),
+                          String.valueOf(cause.getMessage()));
+                    }));
   }
 
   private CompletableFuture<PieceTally> tally(Piece piece) {
@@ -58,13 +103,15 @@ public final class CaptureServer {
         .thenApply(
             capture -> {
               Out out = new Out();
-              Tallier.parts(bank, capture, starts, range.to()).forEach(part -> CaptureCalls.write(out, part));
+              Tallier.parts(bank, capture, starts, range.to())
+                  .forEach(part -> CaptureCalls.write(out, part));
               return out;
             });
   }
 
   private CompletableFuture<Out> rows(Piece piece, KeyRange range, boolean again) {
-    return (again ? read(piece, range) : captured(piece, range)).thenApply(capture -> CaptureCalls.encode(capture, range));
+    return (again ? read(piece, range) : captured(piece, range))
+        .thenApply(capture -> CaptureCalls.encode(capture, range));
   }
 
   /** The first answer if this node has it, and otherwise a new one for the range. */
@@ -74,21 +121,34 @@ public final class CaptureServer {
   }
 
   private CompletableFuture<Capture> read(Piece piece, KeyRange range) {
-    return piece.range().intersect(range)
+    return piece
+        .range()
+        .intersect(range)
         .map(part -> read(piece.within(part), page -> {}, page -> {}))
         .orElseGet(() -> CompletableFuture.completedFuture(new Capture()));
   }
 
-  private CompletableFuture<Capture> read(Piece piece, Consumer<Rows> rows, Consumer<Changes> changes) {
+  private CompletableFuture<Capture> read(
+      Piece piece, Consumer<Rows> rows, Consumer<Changes> changes) {
     Capture capture = new Capture();
     CompletableFuture<Void> done =
         piece.snapshot()
-            ? store.scan(piece.copy(), piece.through(), piece.range(), rows.andThen(capture.rows()::add))
-            : store.history().orElseThrow().changes(piece.copy(), piece.range(), piece.after(), piece.through(), changes.andThen(capture.changes()::add));
+            ? store.scan(
+                piece.copy(), piece.through(), piece.range(), rows.andThen(capture.rows()::add))
+            : store
+                .history()
+                .orElseThrow()
+                .changes(
+                    piece.copy(),
+                    piece.range(),
+                    piece.after(),
+                    piece.through(),
+                    changes.andThen(capture.changes()::add));
     return done.thenApply(
         nothing -> {
           if (capture.rows().stream().anyMatch(page -> page.version() != piece.through())) {
-            throw new StoreException(StoreException.Kind.UNAVAILABLE, "the store answered at another version");
+            throw new StoreException(
+                StoreException.Kind.UNAVAILABLE, "the store answered at another version");
           }
           return capture;
         });

@@ -1,3 +1,24 @@
+package io.ledgerwatch.harness.capture;
+
+import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.wire.CallException;
+import io.ledgerwatch.wire.In;
+import io.ledgerwatch.wire.Loop;
+import io.ledgerwatch.wire.Method;
+import io.ledgerwatch.wire.Network;
+import io.ledgerwatch.wire.Out;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /** Sends each call to an auditor that is up, and to another when that one is slow or gone. */
 final class Dispatcher {
   private static final int MAX_HOLDERS = 3;
@@ -14,7 +35,8 @@ final class Dispatcher {
    * @param holder the node to ask first, if it is up
    * @param alone whether only one auditor at a time may read this copy's history
    */
-  record Call(Method method, Out body, String kind, int spread, @Nullable String holder, boolean alone) {}
+  record Call(
+      Method method, Out body, String kind, int spread, @Nullable String holder, boolean alone) {}
 
   record Answer(String node, In body) {}
 
@@ -42,8 +64,10 @@ final class Dispatcher {
     up = nowUp;
     long now = loop.nanoTime();
     for (Job job : List.copyOf(running)) {
-      boolean slow = now - job.issuedAt > SLOW_NANOS + 4 * usualNanos.getOrDefault(job.call.kind, SLOW_NANOS);
-      if (job.holders.stream().noneMatch(up::contains) || (slow && !job.call.alone && job.holders.size() < MAX_HOLDERS)) {
+      boolean slow =
+          now - job.issuedAt > SLOW_NANOS + 4 * usualNanos.getOrDefault(job.call.kind, SLOW_NANOS);
+      if (job.holders.stream().noneMatch(up::contains)
+          || (slow && !job.call.alone && job.holders.size() < MAX_HOLDERS)) {
         issue(job);
       }
     }
@@ -82,20 +106,30 @@ final class Dispatcher {
     boolean byStore = failure.kind() == CallException.Kind.REFUSED;
     job.failedOn = node;
     if ((byStore || ++job.failures > MAX_FAILURES) && running.remove(job)) {
-      StoreException.Kind kind = byStore ? CaptureCalls.KINDS.get(failure.code()) : StoreException.Kind.UNAVAILABLE;
-      job.result.completeExceptionally(new StoreException(kind, String.valueOf(failure.getMessage())));
+      StoreException.Kind kind =
+          byStore ? CaptureCalls.KINDS.get(failure.code()) : StoreException.Kind.UNAVAILABLE;
+      job.result.completeExceptionally(
+          new StoreException(kind, String.valueOf(failure.getMessage())));
     }
   }
 
   private @Nullable String choose(Job job) {
     Stream<String> holder = Stream.ofNullable(job.call.holder).filter(up::contains);
-    Stream<String> own = Stream.of(auditors.get(Math.floorMod(job.call.spread, auditors.size()))).filter(readers::contains);
+    Stream<String> own =
+        Stream.of(auditors.get(Math.floorMod(job.call.spread, auditors.size())))
+            .filter(readers::contains);
     Stream<String> others =
         IntStream.range(0, readers.size())
-            .mapToObj(i -> readers.get(Math.floorMod(job.call.spread / auditors.size() + i, readers.size())));
+            .mapToObj(
+                i ->
+                    readers.get(
+                        Math.floorMod(job.call.spread / auditors.size() + i, readers.size())));
     return Stream.of(holder, own, others)
         .flatMap(nodes -> nodes)
-        .filter(node -> !job.holders.contains(node) && (job.call.alone || readers.size() == 1 || !node.equals(job.failedOn)))
+        .filter(
+            node ->
+                !job.holders.contains(node)
+                    && (job.call.alone || readers.size() == 1 || !node.equals(job.failedOn)))
         .findFirst()
         .orElse(null);
   }

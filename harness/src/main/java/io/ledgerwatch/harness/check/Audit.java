@@ -1,6 +1,33 @@
+package io.ledgerwatch.harness.check;
+
+import io.ledgerwatch.audit.Heartbeat;
+import io.ledgerwatch.audit.Ledger;
+import io.ledgerwatch.audit.Tally;
+import io.ledgerwatch.audit.capture.Layout;
+import io.ledgerwatch.audit.join.Join;
+import io.ledgerwatch.harness.RunSpec;
+import io.ledgerwatch.harness.Scope;
+import io.ledgerwatch.harness.capture.Auditors;
+import io.ledgerwatch.harness.capture.Released;
+import io.ledgerwatch.harness.facts.FactKeeper;
+import io.ledgerwatch.harness.facts.Facts;
+import io.ledgerwatch.harness.facts.Progress;
+import io.ledgerwatch.wire.Loop;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.IntSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
 /**
- * The audit from one verified heartbeat on: cuts windows, has every check made on them, and moves the
- * progress to the last snapshot that all have passed.
+ * The audit from one verified heartbeat on: cuts windows, has every check made on them, and moves
+ * the progress to the last snapshot that all have passed.
  */
 public final class Audit {
   private static final long MIN_SNAPSHOT_PERIOD_NANOS = Duration.ofSeconds(2).toNanos();
@@ -24,21 +51,34 @@ public final class Audit {
   private long snapshotMarkedAt;
   private long delayNanos;
 
-  public Audit(Loop loop, RunSpec spec, Auditors auditors, Ledger log, FactKeeper keeper, Progress from, IntSupplier heartbeatsSent) {
+  public Audit(
+      Loop loop,
+      RunSpec spec,
+      Auditors auditors,
+      Ledger log,
+      FactKeeper keeper,
+      Progress from,
+      IntSupplier heartbeatsSent) {
     this.scope = new Scope(loop);
     this.layout = auditors.layout();
     this.keeper = keeper;
     progress = from;
     snapshotMarkedAt = loop.nanoTime();
     delayNanos = spec.auditDelay().toNanos();
-    snapshotPeriodNanos = Math.max(MIN_SNAPSHOT_PERIOD_NANOS, Math.min(MAX_SNAPSHOT_PERIOD_NANOS, spec.bank().accounts() * SNAPSHOT_NANOS_PER_ACCOUNT));
+    snapshotPeriodNanos =
+        Math.max(
+            MIN_SNAPSHOT_PERIOD_NANOS,
+            Math.min(
+                MAX_SNAPSHOT_PERIOD_NANOS, spec.bank().accounts() * SNAPSHOT_NANOS_PER_ACCOUNT));
     windows = new Windows(layout, from, loop.nanoTime());
     checks = new Checks(spec.bank(), layout, windows, keeper, loop::nanoTime);
     for (String copy : layout.copies()) {
-      Function<Runnable, CopyReader> readers = collected -> new CopyReader(scope, auditors, copy, spec.auditors().size(), collected);
+      Function<Runnable, CopyReader> readers =
+          collected -> new CopyReader(scope, auditors, copy, spec.auditors().size(), collected);
       copies.put(copy, new CopyAudit(scope, windows, checks, copy, readers, this::advance));
     }
-    ledger = new LedgerAudit(scope, log, auditors, windows, keeper, from, heartbeatsSent, this::advance);
+    ledger =
+        new LedgerAudit(scope, log, auditors, windows, keeper, from, heartbeatsSent, this::advance);
   }
 
   public void close() {
@@ -69,14 +109,21 @@ public final class Audit {
   /** Takes the heartbeats of the leader before. */
   public void inherit(List<Mark> marks) {
     for (Mark mark : marks) {
-      add(new Window(mark.heartbeat(), scope.nanoTime() - Duration.ofMillis(mark.ageMillis()).toNanos(), 0, mark.snapshot()));
+      add(
+          new Window(
+              mark.heartbeat(),
+              scope.nanoTime() - Duration.ofMillis(mark.ageMillis()).toNanos(),
+              0,
+              mark.snapshot()));
     }
   }
 
   /** Ends a window at an acknowledged heartbeat, and says whether it was a new one. */
   public boolean mark(Heartbeat heartbeat, int sent, boolean needsSnapshot) {
     long now = scope.nanoTime();
-    boolean due = now - snapshotMarkedAt >= snapshotPeriodNanos && !copies.values().stream().allMatch(CopyAudit::owesSnapshot);
+    boolean due =
+        now - snapshotMarkedAt >= snapshotPeriodNanos
+            && !copies.values().stream().allMatch(CopyAudit::owesSnapshot);
     return add(new Window(heartbeat, now, sent, needsSnapshot || due));
   }
 
@@ -90,7 +137,8 @@ public final class Audit {
       windows.add(delayed.remove());
     }
     copies.values().forEach(CopyAudit::advance);
-    ledger.advance(copies.values().stream().mapToLong(CopyAudit::historyThrough).min().orElseThrow());
+    ledger.advance(
+        copies.values().stream().mapToLong(CopyAudit::historyThrough).min().orElseThrow());
     // What a search may need stays pinned, and nothing past a violation is called verified.
     if (keeper.facts().suspicion() == null && keeper.facts().filings().isEmpty()) {
       verify();
@@ -103,7 +151,12 @@ public final class Audit {
     return IntStream.range(0, all.size())
         .filter(i -> i % stride == 0 || all.get(i).snapshot)
         .mapToObj(all::get)
-        .map(window -> new Mark(window.heartbeat, window.snapshot, Duration.ofNanos(scope.nanoTime() - window.markedAt).toMillis()))
+        .map(
+            window ->
+                new Mark(
+                    window.heartbeat,
+                    window.snapshot,
+                    Duration.ofNanos(scope.nanoTime() - window.markedAt).toMillis()))
         .toList();
   }
 
@@ -117,7 +170,11 @@ public final class Audit {
     for (String copy : copies.keySet()) {
       Window cleared =
           windows.reach(
-              window -> layout.kind(copy).oldReads() && window.failure == null && window.histories.size() >= witnesses && window.ordinal() <= ledger.join().cleared(),
+              window ->
+                  layout.kind(copy).oldReads()
+                      && window.failure == null
+                      && window.histories.size() >= witnesses
+                      && window.ordinal() <= ledger.join().cleared(),
               window -> window.histories.containsKey(copy));
       Window base =
           windows.reach(
@@ -129,7 +186,8 @@ public final class Audit {
   }
 
   private boolean add(Window window) {
-    boolean later = window.ordinal() > (delayed.isEmpty() ? windows.last() : delayed.getLast()).ordinal();
+    boolean later =
+        window.ordinal() > (delayed.isEmpty() ? windows.last() : delayed.getLast()).ordinal();
     if (later) {
       delayed.add(window);
       snapshotMarkedAt = window.snapshot ? window.markedAt : snapshotMarkedAt;
@@ -138,12 +196,20 @@ public final class Audit {
   }
 
   private void verify() {
-    long checked = Math.min(ledger.join().cleared(), copies.values().stream().mapToLong(CopyAudit::checkedThrough).min().orElseThrow());
-    Window end = windows.reach(window -> window.isSound() && window.ordinal() <= checked, window -> window.join != null && window.snapshots.size() == copies.size());
+    long checked =
+        Math.min(
+            ledger.join().cleared(),
+            copies.values().stream().mapToLong(CopyAudit::checkedThrough).min().orElseThrow());
+    Window end =
+        windows.reach(
+            window -> window.isSound() && window.ordinal() <= checked,
+            window -> window.join != null && window.snapshots.size() == copies.size());
     Join.State join = end.join;
     if (end.ordinal() > progress.window() && join != null && checks.balances(end, join)) {
       Tally rows = end.snapshots.values().iterator().next().total().rows();
-      progress = new Progress(end.heartbeat, windows.position(end), new TreeMap<>(end.positions), rows, join);
+      progress =
+          new Progress(
+              end.heartbeat, windows.position(end), new TreeMap<>(end.positions), rows, join);
       windows.verify(end);
       keeper.learn(Facts.of(progress));
     }

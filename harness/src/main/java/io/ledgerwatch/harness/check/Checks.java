@@ -1,3 +1,19 @@
+package io.ledgerwatch.harness.check;
+
+import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.Check;
+import io.ledgerwatch.audit.Reason;
+import io.ledgerwatch.audit.Tally;
+import io.ledgerwatch.audit.capture.Layout;
+import io.ledgerwatch.audit.capture.PieceTally;
+import io.ledgerwatch.audit.join.Join;
+import io.ledgerwatch.harness.facts.FactKeeper;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.LongSupplier;
+
 /** The total, commit, continuity and agreement checks, on tallies. */
 final class Checks {
   private final Bank bank;
@@ -27,7 +43,9 @@ final class Checks {
     window.histories.put(copy, reading);
     if (reading.isGap()) {
       long after = windows.position(windows.commonStart(window, List.of(copy)));
-      keeper.skipped("%s had no history from version %d to %d, so that stretch of it was checked by snapshot only.".formatted(copy, after, windows.position(window)));
+      keeper.skipped(
+          "%s had no history from version %d to %d, so that stretch of it was checked by snapshot only."
+              .formatted(copy, after, windows.position(window)));
     } else if (!reading.total().commitsMatchReceipts()) {
       fail(window, Check.COMMITS);
     } else if (others.stream().anyMatch(other -> disagree(window, copy, other))) {
@@ -48,30 +66,43 @@ final class Checks {
     // With no history of its own to follow from, a snapshot is held against the others'.
     for (String other : window.snapshots.keySet()) {
       PieceTally total = Objects.requireNonNull(window.snapshots.get(other)).total();
-      boolean differs = window.snapshots.values().stream().anyMatch(one -> !one.total().rows().equals(total.rows()));
-      if ((differs || !total.conserves(bank)) && windows.between(windows.lastSnapshot(window, other), window, other).isGap()) {
+      boolean differs =
+          window.snapshots.values().stream()
+              .anyMatch(one -> !one.total().rows().equals(total.rows()));
+      if ((differs || !total.conserves(bank))
+          && windows.between(windows.lastSnapshot(window, other), window, other).isGap()) {
         fail(window, other, differs ? Check.AGREEMENT : Check.TOTAL);
       }
     }
   }
 
   /**
-   * Whether the snapshots at a heartbeat are the bank that the log's transfers should have left. Other
-   * checks imply it, except after a stretch of which no copy has the history.
+   * Whether the snapshots at a heartbeat are the bank that the log's transfers should have left.
+   * Other checks imply it, except after a stretch of which no copy has the history.
    */
   boolean balances(Window window, Join.State join) {
     PieceTally first = window.snapshots.values().iterator().next().total();
-    boolean holds = first.conserves(bank) && first.weight() == join.weight() && window.snapshots.values().stream().allMatch(one -> one.total().equals(first));
+    boolean holds =
+        first.conserves(bank)
+            && first.weight() == join.weight()
+            && window.snapshots.values().stream().allMatch(one -> one.total().equals(first));
     if (!holds) {
       keeper.suspect(Check.LEDGER, windows.position(window));
     }
     return holds;
   }
 
-  /** A copy that was replaced starts anew. One that stayed up has broken its promise to keep history. */
+  /**
+   * A copy that was replaced starts anew. One that stayed up has broken its promise to keep
+   * history.
+   */
   void lostHistory(String copy, Window last, boolean wasAway, String trouble) {
     if (!wasAway) {
-      keeper.ruleOutPass(new Reason("history-lost", "%s no longer has versions that the audit needs, after %d: %s".formatted(copy, windows.position(last), trouble)));
+      keeper.ruleOutPass(
+          new Reason(
+              "history-lost",
+              "%s no longer has versions that the audit needs, after %d: %s"
+                  .formatted(copy, windows.position(last), trouble)));
     }
   }
 

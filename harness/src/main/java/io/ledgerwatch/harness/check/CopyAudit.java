@@ -1,7 +1,21 @@
+package io.ledgerwatch.harness.check;
+
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.audit.Heartbeat;
+import io.ledgerwatch.audit.capture.Piece;
+import io.ledgerwatch.wire.Loop;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
 /**
- * Takes one copy through the windows: finds each heartbeat on it, has its history and snapshots read,
- * and hands them to the checks in order. Each copy goes at its own pace, so one that is down holds up
- * no other.
+ * Takes one copy through the windows: finds each heartbeat on it, has its history and snapshots
+ * read, and hands them to the checks in order. Each copy goes at its own pace, so one that is down
+ * holds up no other.
  */
 final class CopyAudit {
   private static final int WINDOWS_IN_FLIGHT = 4;
@@ -40,7 +54,13 @@ final class CopyAudit {
   private boolean snapping;
   private long snapshotNanos;
 
-  CopyAudit(Loop loop, Windows windows, Checks checks, String copy, Function<Runnable, CopyReader> readers, Runnable moved) {
+  CopyAudit(
+      Loop loop,
+      Windows windows,
+      Checks checks,
+      String copy,
+      Function<Runnable, CopyReader> readers,
+      Runnable moved) {
     this.loop = loop;
     this.windows = windows;
     this.checks = checks;
@@ -72,7 +92,9 @@ final class CopyAudit {
 
   /** The same, with every snapshot up to there. */
   long checkedThrough() {
-    return unsnapped.isEmpty() ? historyThrough() : Math.min(historyThrough(), unsnapped.element().ordinal() - 1);
+    return unsnapped.isEmpty()
+        ? historyThrough()
+        : Math.min(historyThrough(), unsnapped.element().ordinal() - 1);
   }
 
   /** Makes the checks that can be made, and starts the reads that may start. */
@@ -82,7 +104,10 @@ final class CopyAudit {
       checks.history(copy, stretch.end, Objects.requireNonNull(stretch.reading));
       checked = stretch.end;
     }
-    unchecked.stream().limit(WINDOWS_IN_FLIGHT).filter(stretch -> !stretch.started).forEach(this::read);
+    unchecked.stream()
+        .limit(WINDOWS_IN_FLIGHT)
+        .filter(stretch -> !stretch.started)
+        .forEach(this::read);
     if (nextSnapshot != null && unsnapped.element().ordinal() <= historyThrough()) {
       checks.snapshot(copy, unsnapped.remove(), nextSnapshot);
       nextSnapshot = null;
@@ -98,13 +123,16 @@ final class CopyAudit {
   }
 
   private boolean isAwaited(Heartbeat heartbeat) {
-    return windows.after(Math.max(found, heartbeat.ordinal() - 1)).stream().limit(1).anyMatch(window -> window.heartbeat.equals(heartbeat));
+    return windows.after(Math.max(found, heartbeat.ordinal() - 1)).stream()
+        .limit(1)
+        .anyMatch(window -> window.heartbeat.equals(heartbeat));
   }
 
   private void take(Map<Heartbeat, Long> shown) {
     for (Window window : windows.after(found)) {
       Long own = shown.get(window.heartbeat);
-      // Of heartbeats that share a position, the first ends a window and the others merge into the next.
+      // Of heartbeats that share a position, the first ends a window and the others merge into the
+      // next.
       if (own != null && own > position) {
         Stretch stretch = new Stretch(window, position);
         stretch.started = inGap;
@@ -147,8 +175,12 @@ final class CopyAudit {
 
   /** The copy no longer has what the audit needs, so its audit goes on from where it is now. */
   private void startOver() {
-    long neededSince = unsnapped.isEmpty() ? checked.markedAt : Math.min(checked.markedAt, unsnapped.element().markedAt);
-    boolean wasAway = inGap || checked.histories.isEmpty() || reader.wasUnavailableSince(neededSince);
+    long neededSince =
+        unsnapped.isEmpty()
+            ? checked.markedAt
+            : Math.min(checked.markedAt, unsnapped.element().markedAt);
+    boolean wasAway =
+        inGap || checked.histories.isEmpty() || reader.wasUnavailableSince(neededSince);
     checks.lostHistory(copy, checked, wasAway, reader.trouble());
     reader.close();
     reader = readers.apply(this::startOver);

@@ -1,3 +1,30 @@
+package io.ledgerwatch.harness.check;
+
+import io.ledgerwatch.api.Changes;
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.audit.Heartbeat;
+import io.ledgerwatch.audit.capture.Piece;
+import io.ledgerwatch.audit.capture.PieceTally;
+import io.ledgerwatch.harness.Scope;
+import io.ledgerwatch.harness.capture.Auditors;
+import io.ledgerwatch.wire.Loop;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /** Reads one copy, and asks again for as long as the copy may yet answer. */
 public final class CopyReader {
   private static final Duration RETRY = Duration.ofMillis(200);
@@ -21,7 +48,8 @@ public final class CopyReader {
    * @param snapshotPieces its share of the auditors, so that a silent copy cannot take every turn
    * @param collected runs if the copy no longer has what is asked for
    */
-  public CopyReader(Loop loop, Auditors auditors, String copy, int snapshotPieces, Runnable collected) {
+  public CopyReader(
+      Loop loop, Auditors auditors, String copy, int snapshotPieces, Runnable collected) {
     this.scope = new Scope(loop);
     this.auditors = auditors;
     this.copy = copy;
@@ -52,7 +80,8 @@ public final class CopyReader {
   }
 
   /** Waits until the copy shows some heartbeat above a position, and gives the position of each. */
-  public void heartbeats(long after, Predicate<Heartbeat> wanted, Consumer<Map<Heartbeat, Long>> done) {
+  public void heartbeats(
+      long after, Predicate<Heartbeat> wanted, Consumer<Map<Heartbeat, Long>> done) {
     persist(
         () -> auditors.newest(copy).thenCompose(newest -> heartbeats(after, newest)),
         shown -> {
@@ -78,7 +107,8 @@ public final class CopyReader {
         tally -> {
           tallies.add(tally);
           if (tallies.size() == pieces.size()) {
-            done.accept(new Reading(pieces, tallies.stream().reduce(PieceTally.ZERO, PieceTally::plus)));
+            done.accept(
+                new Reading(pieces, tallies.stream().reduce(PieceTally.ZERO, PieceTally::plus)));
           }
         };
     for (int i = 0; i < (whole.snapshot() ? snapshotPieces : pieces.size()); i++) {
@@ -114,7 +144,8 @@ public final class CopyReader {
     persist(ask, answered, null);
   }
 
-  private <T> void persist(Supplier<CompletableFuture<T>> ask, Consumer<T> answered, @Nullable Long goneSince) {
+  private <T> void persist(
+      Supplier<CompletableFuture<T>> ask, Consumer<T> answered, @Nullable Long goneSince) {
     scope.when(
         ask.get(),
         (answer, failure) -> {
@@ -129,7 +160,10 @@ public final class CopyReader {
           if (cause.kind() == StoreException.Kind.UNAVAILABLE) {
             unavailableAt = now;
           }
-          Long since = cause.kind() == StoreException.Kind.COLLECTED ? Objects.requireNonNullElse(goneSince, now) : null;
+          Long since =
+              cause.kind() == StoreException.Kind.COLLECTED
+                  ? Objects.requireNonNullElse(goneSince, now)
+                  : null;
           if (since != null && now - since > COLLECTED_NANOS) {
             collected.run();
           } else {

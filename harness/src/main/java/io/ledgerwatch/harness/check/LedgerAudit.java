@@ -1,12 +1,35 @@
+package io.ledgerwatch.harness.check;
+
+import io.ledgerwatch.audit.Check;
+import io.ledgerwatch.audit.Ledger;
+import io.ledgerwatch.audit.capture.Layout;
+import io.ledgerwatch.audit.capture.Receipts;
+import io.ledgerwatch.audit.join.Join;
+import io.ledgerwatch.audit.join.Past;
+import io.ledgerwatch.harness.Futures;
+import io.ledgerwatch.harness.capture.Auditors;
+import io.ledgerwatch.harness.facts.FactKeeper;
+import io.ledgerwatch.harness.facts.Progress;
+import io.ledgerwatch.wire.Loop;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
- * Feeds the ledger check: the log's outcomes as they come, and each window's receipts from one copy.
- * Agreement extends the result to the other copies.
+ * Feeds the ledger check: the log's outcomes as they come, and each window's receipts from one
+ * copy. Agreement extends the result to the other copies.
  */
 public final class LedgerAudit {
   private static final long POLL_NANOS = Duration.ofMillis(100).toNanos();
   private static final Duration FETCH_LIMIT = Duration.ofSeconds(5);
 
-  /** How long the first member is waited for, since its positions are the ones that findings use. */
+  /**
+   * How long the first member is waited for, since its positions are the ones that findings use.
+   */
   private static final long PREFERENCE_NANOS = Duration.ofMillis(400).toNanos();
 
   private static final long PAST_RECEIPTS = 2_000_000;
@@ -23,10 +46,19 @@ public final class LedgerAudit {
   private final Set<String> failedCopies = new HashSet<>();
   private long polledAt;
   private long polledWindow;
+  private @Nullable Long polledWholeAt;
   private boolean polling;
   private boolean fetching;
 
-  LedgerAudit(Loop loop, Ledger ledger, Auditors auditors, Windows windows, FactKeeper keeper, Progress from, IntSupplier heartbeatsSent, Runnable moved) {
+  LedgerAudit(
+      Loop loop,
+      Ledger ledger,
+      Auditors auditors,
+      Windows windows,
+      FactKeeper keeper,
+      Progress from,
+      IntSupplier heartbeatsSent,
+      Runnable moved) {
     this.loop = loop;
     this.ledger = ledger;
     this.auditors = auditors;
@@ -35,7 +67,10 @@ public final class LedgerAudit {
     this.heartbeatsSent = heartbeatsSent;
     this.moved = moved;
     join = new Join(keeper.judge().setting().bank(), from.window(), from.join());
-    past = new Past(auditors.layout().repliesHavePositions() ? 0 : PAST_RECEIPTS, from.join().transfers() == 0);
+    past =
+        new Past(
+            auditors.layout().repliesHavePositions() ? 0 : PAST_RECEIPTS,
+            from.join().transfers() == 0);
     polledAt = loop.nanoTime() - POLL_NANOS;
   }
 
@@ -47,12 +82,18 @@ public final class LedgerAudit {
     return past;
   }
 
+  public boolean polledWholeSince(long nanos) {
+    return polledWholeAt != null && polledWholeAt - nanos > 0;
+  }
+
   /** The last window after whose heartbeat the whole log has answered. */
   long polledWindow() {
     return polledWindow;
   }
 
-  /** Takes the next steps. {@code readThrough} is the window that every copy has been read through. */
+  /**
+   * Takes the next steps. {@code readThrough} is the window that every copy has been read through.
+   */
   void advance(long readThrough) {
     if (!polling && loop.nanoTime() - polledAt >= POLL_NANOS) {
       poll();
@@ -72,7 +113,10 @@ public final class LedgerAudit {
           polling = false;
           if (failure == null) {
             join.take(page, window, heartbeatsSent.getAsInt());
-            polledWindow = page.whole() ? window : polledWindow;
+            if (page.whole()) {
+              polledWindow = window;
+              polledWholeAt = polledAt;
+            }
             noteSuspects();
           }
         });
@@ -80,12 +124,16 @@ public final class LedgerAudit {
 
   private void fetchNext(long readThrough) {
     Layout layout = auditors.layout();
-    List<String> preferred = Stream.concat(layout.members().stream(), layout.copies().stream()).distinct().toList();
+    List<String> preferred =
+        Stream.concat(layout.members().stream(), layout.copies().stream()).distinct().toList();
     for (Window window : windows.after(join.joined())) {
       for (String copy : preferred) {
         Reading reading = window.histories.getOrDefault(copy, Reading.GAP);
-        if (!reading.isGap() && !failedCopies.contains(copy) && windows.commonStart(window, List.of(copy)).ordinal() == join.joined()) {
-          if (layout.hasMembersPositions(copy) || loop.nanoTime() - window.readAt > PREFERENCE_NANOS) {
+        if (!reading.isGap()
+            && !failedCopies.contains(copy)
+            && windows.commonStart(window, List.of(copy)).ordinal() == join.joined()) {
+          if (layout.hasMembersPositions(copy)
+              || loop.nanoTime() - window.readAt > PREFERENCE_NANOS) {
             fetch(window, copy, reading);
           }
           return;
@@ -111,13 +159,21 @@ public final class LedgerAudit {
         Futures.within(loop, FETCH_LIMIT, auditors.receipts(reading.pieces())),
         (answer, failure) -> {
           fetching = false;
-          // A capture that was lost has been read again, and the second answer may not be the first.
-          if (answer.isEmpty() || answer.get().stream().mapToLong(Receipts::size).sum() != reading.total().transfers().count()) {
+          // A capture that was lost has been read again, and the second answer may not be the
+          // first.
+          if (answer.isEmpty()
+              || answer.get().stream().mapToLong(Receipts::size).sum()
+                  != reading.total().transfers().count()) {
             failedCopies.add(copy);
             return;
           }
           failedCopies.clear();
-          join.show(window.ordinal(), window.sent, answer.get(), reading.total().weight(), layout.isNumbered(copy) && layout.repliesHavePositions());
+          join.show(
+              window.ordinal(),
+              window.sent,
+              answer.get(),
+              reading.total().weight(),
+              layout.isNumbered(copy) && layout.repliesHavePositions());
           window.join = window.snapshot ? join.save().orElse(null) : null;
           if (layout.hasMembersPositions(copy) && layout.listsCommits(copy)) {
             past.add(answer.get());
@@ -129,7 +185,10 @@ public final class LedgerAudit {
         });
   }
 
-  /** These are not passed on as facts: the next leader meets them again, unless this one is out of date. */
+  /**
+   * These are not passed on as facts: the next leader meets them again, unless this one is out of
+   * date.
+   */
   private void noteSuspects() {
     for (Window window : windows.unverified()) {
       if (window.failure == null && !join.suspects(window.ordinal()).isEmpty()) {

@@ -1,3 +1,7 @@
+package io.ledgerwatch.harness.check;
+
+import io.ledgerwatch.audit.Heartbeat;
+
 /**
  * An acknowledged heartbeat that ends a window, as one leader hands it to the next.
  *

@@ -1,3 +1,10 @@
+package io.ledgerwatch.harness.check;
+
+import io.ledgerwatch.audit.capture.Piece;
+import io.ledgerwatch.audit.capture.PieceTally;
+import java.util.List;
+import java.util.stream.Stream;
+
 /**
  * One copy's history since its last heartbeat, or its snapshot, tallied.
  *
@@ -11,6 +18,10 @@ public record Reading(List<Piece> pieces, PieceTally total) {
   }
 
   Reading plus(Reading later) {
-    return isGap() || later.isGap() ? GAP : new Reading(Stream.concat(pieces.stream(), later.pieces.stream()).toList(), total.plus(later.total));
+    return isGap() || later.isGap()
+        ? GAP
+        : new Reading(
+            Stream.concat(pieces.stream(), later.pieces.stream()).toList(),
+            total.plus(later.total));
   }
 }

@@ -1,3 +1,14 @@
+package io.ledgerwatch.harness.check;
+
+import io.ledgerwatch.audit.Check;
+import io.ledgerwatch.wire.Loop;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+
 /** How far an audit has got, for those who pace the load, close the run or report on it. */
 public final class Standing {
   private final Loop loop;
@@ -7,7 +18,13 @@ public final class Standing {
   private final Checks checks;
   private final long delayNanos;
 
-  Standing(Loop loop, Windows windows, Map<String, CopyAudit> copies, LedgerAudit ledger, Checks checks, long delayNanos) {
+  Standing(
+      Loop loop,
+      Windows windows,
+      Map<String, CopyAudit> copies,
+      LedgerAudit ledger,
+      Checks checks,
+      long delayNanos) {
     this.loop = loop;
     this.windows = windows;
     this.copies = copies;
@@ -16,15 +33,24 @@ public final class Standing {
     this.delayNanos = delayNanos;
   }
 
-  /** Whether every copy has been checked through a snapshot at or after a window, with any result. */
+  /**
+   * Whether every copy has been checked through a snapshot at or after a window, with any result.
+   */
   public boolean hasSnapshotFrom(long window) {
     return copies.keySet().stream().allMatch(copy -> lastSnapshot(copy).ordinal() >= window);
   }
 
-  /** Whether some copy is still working on a snapshot at or after a window. */
-  public boolean awaitsSnapshotFrom(long window) {
-    return windows.after(window - 1).stream()
-        .anyMatch(one -> one.snapshot && (one.ordinal() > slowest(CopyAudit::checkedThrough) || one.ordinal() > ledger.join().joined() || isVerifiable(one)));
+  /**
+   * Whether the snapshots from a window on have been dealt with, and none of them will do.
+   *
+   * @param toVerify whether all copies must have it at one heartbeat
+   */
+  public boolean needsSnapshotFrom(long window, boolean toVerify) {
+    long dealtWith = Math.min(slowest(CopyAudit::checkedThrough), ledger.join().joined());
+    List<Window> snapshots =
+        windows.after(window - 1).stream().filter(one -> one.snapshot).toList();
+    return snapshots.stream().allMatch(one -> one.ordinal() <= dealtWith)
+        && (toVerify ? snapshots.stream().noneMatch(this::isVerifiable) : !hasSnapshotFrom(window));
   }
 
   /** Whether the ledger check has been given all that it needs through a window. */
@@ -54,13 +80,25 @@ public final class Standing {
 
   /** What the next step of progress is waiting for. */
   public String waitingFor() {
-    return waitingFor(windows.unverified().stream().filter(window -> window.snapshot).findFirst().orElse(windows.last()).ordinal());
+    return waitingFor(
+        windows.unverified().stream()
+            .filter(window -> window.snapshot)
+            .findFirst()
+            .orElse(windows.last())
+            .ordinal());
   }
 
   /** A number that changes whenever a check through this window makes headway. */
   public long headway(long window) {
-    long done = Math.min(window, ledger.join().cleared()) + Math.min(window, ledger.join().joined());
-    return done + copies.values().stream().mapToLong(copy -> Math.min(window, copy.checkedThrough()) + Math.min(window, copy.historyThrough())).sum();
+    long done =
+        Math.min(window, ledger.join().cleared()) + Math.min(window, ledger.join().joined());
+    return done
+        + copies.values().stream()
+            .mapToLong(
+                copy ->
+                    Math.min(window, copy.checkedThrough())
+                        + Math.min(window, copy.historyThrough()))
+            .sum();
   }
 
   /** How old the last verified heartbeat is. */
@@ -71,13 +109,20 @@ public final class Standing {
   /** How long the oldest window has waited, beyond the plan's delay, for any copy to be read. */
   public long backlogNanos() {
     long read = copies.values().stream().mapToLong(CopyAudit::historyThrough).max().orElseThrow();
-    return windows.after(Math.min(read, ledger.join().joined())).stream().limit(1).mapToLong(window -> loop.nanoTime() - window.markedAt - delayNanos).findFirst().orElse(0);
+    return windows.after(Math.min(read, ledger.join().joined())).stream()
+        .limit(1)
+        .mapToLong(window -> loop.nanoTime() - window.markedAt - delayNanos)
+        .findFirst()
+        .orElse(0);
   }
 
   public Map<String, Long> verifiedThrough() {
     Map<String, Long> verified = new LinkedHashMap<>();
     for (String copy : copies.keySet()) {
-      Window end = windows.reach(window -> window.isSound() && window.ordinal() <= ledger.join().cleared(), window -> window.snapshots.containsKey(copy));
+      Window end =
+          windows.reach(
+              window -> window.isSound() && window.ordinal() <= ledger.join().cleared(),
+              window -> window.snapshots.containsKey(copy));
       verified.put(copy, windows.position(end));
     }
     return verified;
@@ -85,7 +130,11 @@ public final class Standing {
 
   public Map<Check, Long> checkedThrough() {
     long histories = position(slowest(CopyAudit::historyThrough));
-    long snapshots = copies.keySet().stream().mapToLong(copy -> windows.position(lastSnapshot(copy))).min().orElseThrow();
+    long snapshots =
+        copies.keySet().stream()
+            .mapToLong(copy -> windows.position(lastSnapshot(copy)))
+            .min()
+            .orElseThrow();
     Map<Check, Long> checked = new EnumMap<>(Check.class);
     checked.put(Check.TOTAL, snapshots);
     checked.put(Check.COMMITS, histories);

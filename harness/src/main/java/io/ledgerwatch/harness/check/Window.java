@@ -1,3 +1,16 @@
+package io.ledgerwatch.harness.check;
+
+import io.ledgerwatch.audit.Check;
+import io.ledgerwatch.audit.Heartbeat;
+import io.ledgerwatch.audit.join.Join;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
 /** The commits between two heartbeats, and what the checks have made of them so far. */
 public final class Window {
   /** A check that did not hold, and when that was first seen. */

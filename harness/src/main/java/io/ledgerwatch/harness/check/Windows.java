@@ -1,3 +1,21 @@
+package io.ledgerwatch.harness.check;
+
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.audit.Tally;
+import io.ledgerwatch.audit.capture.Layout;
+import io.ledgerwatch.audit.capture.Piece;
+import io.ledgerwatch.audit.capture.PieceTally;
+import io.ledgerwatch.audit.search.RowSearch;
+import io.ledgerwatch.harness.facts.Progress;
+import java.util.Collection;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
 /** The last verified heartbeat, and the windows after it. */
 public final class Windows {
   private final Layout layout;
@@ -9,7 +27,13 @@ public final class Windows {
     start.positions.putAll(from.positions());
     PieceTally rows = new PieceTally(from.rows(), from.join().weight(), 0, Tally.ZERO, 0, 0);
     from.positions()
-        .forEach((copy, own) -> start.snapshots.put(copy, new Reading(layout.split(Piece.snapshot(copy, KeyRange.table(Keys.ACCOUNTS), own)), rows)));
+        .forEach(
+            (copy, own) ->
+                start.snapshots.put(
+                    copy,
+                    new Reading(
+                        layout.split(Piece.snapshot(copy, KeyRange.table(Keys.ACCOUNTS), own)),
+                        rows)));
     add(start);
   }
 
@@ -37,9 +61,15 @@ public final class Windows {
     all.headMap(window.ordinal(), false).clear();
   }
 
-  /** A heartbeat's position on the members, or that of the last one before it that they have shown. */
+  /**
+   * A heartbeat's position on the members, or that of the last one before it that they have shown.
+   */
   public long position(Window window) {
-    List<String> preferred = Stream.concat(layout.copies().stream().filter(layout::hasMembersPositions), layout.members().stream()).toList();
+    List<String> preferred =
+        Stream.concat(
+                layout.copies().stream().filter(layout::hasMembersPositions),
+                layout.members().stream())
+            .toList();
     return all.headMap(window.ordinal(), true).descendingMap().values().stream()
         .flatMap(one -> preferred.stream().map(one.positions::get).filter(Objects::nonNull))
         .findFirst()
@@ -72,7 +102,9 @@ public final class Windows {
   /** How to say a copy's own positions as the members'. */
   public RowSearch.Scale scale(String copy) {
     NavigableMap<Long, Long> heartbeats = new TreeMap<>();
-    all.values().stream().filter(window -> window.positions.containsKey(copy)).forEach(window -> heartbeats.put(window.own(copy), position(window)));
+    all.values().stream()
+        .filter(window -> window.positions.containsKey(copy))
+        .forEach(window -> heartbeats.put(window.own(copy), position(window)));
     return new RowSearch.Scale(copy, layout.hasMembersPositions(copy), heartbeats);
   }
 
@@ -89,6 +121,9 @@ public final class Windows {
   }
 
   private Window lastBefore(Window end, Predicate<Window> test) {
-    return all.headMap(end.ordinal(), false).descendingMap().values().stream().filter(test).findFirst().orElse(verified());
+    return all.headMap(end.ordinal(), false).descendingMap().values().stream()
+        .filter(test)
+        .findFirst()
+        .orElse(verified());
   }
 }

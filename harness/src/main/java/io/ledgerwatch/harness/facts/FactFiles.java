@@ -1,4 +1,4 @@
-package io.ledgerwatch.harness.auditor;
+package io.ledgerwatch.harness.facts;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
@@ -66,11 +66,9 @@ public final class FactFiles implements FactKeeper.Shelf {
     return bytes;
   }
 
-  /** A file may have been written with no checksum, and is then taken as it is. */
   private static boolean isDamaged(byte[] bytes) {
-    return bytes.length > HEAD_BYTES
-        && new String(bytes, 0, HEAD_BYTES, US_ASCII).startsWith(CHECKSUM)
-        && !Arrays.equals(Arrays.copyOf(bytes, HEAD_BYTES), head(bytes, HEAD_BYTES));
+    return bytes.length <= HEAD_BYTES
+        || !Arrays.equals(Arrays.copyOf(bytes, HEAD_BYTES), head(bytes, HEAD_BYTES));
   }
 
   private static byte[] head(byte[] bytes, int from) {

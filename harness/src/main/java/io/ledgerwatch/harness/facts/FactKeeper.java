@@ -1,3 +1,27 @@
+package io.ledgerwatch.harness.facts;
+
+import io.ledgerwatch.audit.Check;
+import io.ledgerwatch.audit.Reason;
+import io.ledgerwatch.audit.RunState;
+import io.ledgerwatch.audit.evidence.Evidence;
+import io.ledgerwatch.audit.judge.Exhibit;
+import io.ledgerwatch.audit.judge.Filing;
+import io.ledgerwatch.audit.judge.Grouping;
+import io.ledgerwatch.audit.judge.Judge;
+import io.ledgerwatch.audit.judge.Setting;
+import io.ledgerwatch.wire.Loop;
+import java.time.Clock;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** One node's facts, in memory and on its disk. Used on the node's loop. */
 public final class FactKeeper {
   private static final Logger LOG = LoggerFactory.getLogger(FactKeeper.class);
@@ -13,7 +37,8 @@ public final class FactKeeper {
   /** All that a node keeps. */
   public record Saved(Setting setting, Facts facts, LeaderView view) {
     public RunState state(boolean reachesStore) {
-      return view.state(facts, entries().stream().map(Grouping.Entry::finding).toList(), reachesStore);
+      return view.state(
+          facts, entries().stream().map(Grouping.Entry::finding).toList(), reachesStore);
     }
 
     /** A finding's evidence, as JSON text. */
@@ -25,7 +50,9 @@ public final class FactKeeper {
     }
 
     private List<Grouping.Entry> entries() {
-      return facts.filings().isEmpty() ? List.of() : Grouping.entries(new Judge(setting), facts.filings(), facts.coverage());
+      return facts.filings().isEmpty()
+          ? List.of()
+          : Grouping.entries(new Judge(setting), facts.filings(), facts.coverage());
     }
   }
 
@@ -94,15 +121,21 @@ public final class FactKeeper {
   /** Notes that a check has failed. From now on no leader's pass holds. */
   public void suspect(Check check, long position) {
     if (facts.suspicion() == null) {
-      String text = "The %s check failed at version %d, and no search has shown the cause.".formatted(check.name().toLowerCase(Locale.ROOT), position);
+      String text =
+          "The %s check failed at version %d, and no search has shown the cause."
+              .formatted(check.name().toLowerCase(Locale.ROOT), position);
       LOG.warn("The {} check failed at version {}", check, position);
       learn(Facts.of(List.of(), List.of(), new Reason("unexplained", text), List.of()));
     }
   }
 
   /** Adds the exhibits that show a fault. */
-  public void file(List<? extends Exhibit> exhibits, Check check, Instant reportedAt, List<String> steps) {
-    List<Filing> filings = exhibits.stream().map(exhibit -> new Filing(exhibit, check, reportedAt, now(), steps)).toList();
+  public void file(
+      List<? extends Exhibit> exhibits, Check check, Instant reportedAt, List<String> steps) {
+    List<Filing> filings =
+        exhibits.stream()
+            .map(exhibit -> new Filing(exhibit, check, reportedAt, now(), steps))
+            .toList();
     learn(Facts.of(filings, List.of(), null, List.of()));
   }
 
@@ -133,6 +166,13 @@ public final class FactKeeper {
 
   /** The clock and the heartbeat move all the time, and are not worth a write by themselves. */
   private static List<@Nullable Object> worthSaving(Facts some) {
-    return Arrays.asList(some.phase(), some.digest(), some.coverage(), some.obstacles(), some.suspicion(), some.skipped(), some.ending());
+    return Arrays.asList(
+        some.phase(),
+        some.digest(),
+        some.coverage(),
+        some.obstacles(),
+        some.suspicion(),
+        some.skipped(),
+        some.ending());
   }
 }

@@ -1,11 +1,28 @@
+package io.ledgerwatch.harness.facts;
+
+import io.ledgerwatch.audit.Finding;
+import io.ledgerwatch.audit.Heartbeat;
+import io.ledgerwatch.audit.Reason;
+import io.ledgerwatch.audit.RunState.Ending;
+import io.ledgerwatch.audit.RunState.Phase;
+import io.ledgerwatch.audit.Verdict;
+import io.ledgerwatch.audit.judge.Coverage;
+import io.ledgerwatch.audit.judge.Filing;
+import io.ledgerwatch.audit.judge.Filings;
+import io.ledgerwatch.audit.judge.Judge;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What is known of a run for good. Facts only accumulate, so any two sets merge, in any order.
  *
  * @param heartbeat the latest that the store has acknowledged
  * @param progress null until the opening audit has passed
  * @param obstacles why the run cannot pass although nothing is contradicted; one for each code
- * @param suspicion the first check that failed for certain. It bars a pass even if the rows behind it
- *     are lost with their node
+ * @param suspicion the first check that failed for certain. It bars a pass even if the rows behind
+ *     it are lost with their node
  * @param skipped sentences on stretches of history that a copy could not give
  */
 public record Facts(
@@ -20,7 +37,17 @@ public record Facts(
     List<String> skipped,
     @Nullable Ending ending) {
   public static final Facts NONE =
-      new Facts(Phase.OPENING, RunClock.ZERO, Heartbeat.NONE, null, List.of(), Coverage.NONE, List.of(), null, List.of(), null);
+      new Facts(
+          Phase.OPENING,
+          RunClock.ZERO,
+          Heartbeat.NONE,
+          null,
+          List.of(),
+          Coverage.NONE,
+          List.of(),
+          null,
+          List.of(),
+          null);
 
   private static final int MAX_SKIPPED = 50;
 
@@ -31,8 +58,12 @@ public record Facts(
 
   Facts merge(Judge judge, Facts other) {
     List<Reason> allObstacles = new ArrayList<>(obstacles);
-    other.obstacles.stream().filter(one -> obstacles.stream().noneMatch(known -> known.code().equals(one.code()))).forEach(allObstacles::add);
-    boolean theirEnding = ending == null || (other.ending != null && other.ending.verdict().compareTo(ending.verdict()) > 0);
+    other.obstacles.stream()
+        .filter(one -> obstacles.stream().noneMatch(known -> known.code().equals(one.code())))
+        .forEach(allObstacles::add);
+    boolean theirEnding =
+        ending == null
+            || (other.ending != null && other.ending.verdict().compareTo(ending.verdict()) > 0);
     return new Facts(
         phase.compareTo(other.phase) >= 0 ? phase : other.phase,
         clock.later(other.clock),
@@ -42,22 +73,46 @@ public record Facts(
         coverage.merge(other.coverage),
         List.copyOf(allObstacles),
         suspicion == null ? other.suspicion : suspicion,
-        Stream.concat(skipped.stream(), other.skipped.stream()).distinct().sorted().limit(MAX_SKIPPED).toList(),
+        Stream.concat(skipped.stream(), other.skipped.stream())
+            .distinct()
+            .sorted()
+            .limit(MAX_SKIPPED)
+            .toList(),
         theirEnding ? other.ending : ending);
   }
 
   public Digest digest() {
-    List<String> parts = filings.stream().map(one -> one.exhibit().subject() + one.exhibit().fullness() + one.reportedAt() + one.namedAt()).toList();
+    List<String> parts =
+        filings.stream()
+            .map(
+                one ->
+                    one.exhibit().subject()
+                        + one.exhibit().fullness()
+                        + one.reportedAt()
+                        + one.namedAt())
+            .toList();
     return new Digest(verifiedWindow(), parts.hashCode());
   }
 
   /** These facts, less the large parts that another node has. */
   public Facts beyond(Digest theirs) {
     Digest mine = digest();
-    return new Facts(phase, clock, heartbeat, mine.window > theirs.window ? progress : null, mine.filings == theirs.filings ? List.of() : filings, coverage, obstacles, suspicion, skipped, ending);
+    return new Facts(
+        phase,
+        clock,
+        heartbeat,
+        mine.window > theirs.window ? progress : null,
+        mine.filings == theirs.filings ? List.of() : filings,
+        coverage,
+        obstacles,
+        suspicion,
+        skipped,
+        ending);
   }
 
-  /** The ordinal of the heartbeat through which every check has passed; 0 before the opening has. */
+  /**
+   * The ordinal of the heartbeat through which every check has passed; 0 before the opening has.
+   */
   public long verifiedWindow() {
     return progress == null ? 0 : progress.window();
   }
@@ -67,35 +122,96 @@ public record Facts(
     return filings.isEmpty() && obstacles.isEmpty() && suspicion == null;
   }
 
-  /** The ending as it stands: a finding or a suspicion outranks what a leader concluded without it. */
+  /**
+   * The ending as it stands: a finding or a suspicion outranks what a leader concluded without it.
+   */
   @Nullable Ending verdict(List<Finding> findings) {
     if (ending == null) {
       return null;
     }
     if (!findings.isEmpty()) {
-      Stream<Reason> violations = findings.stream().map(one -> new Reason("violation", one.summary()));
+      Stream<Reason> violations =
+          findings.stream().map(one -> new Reason("violation", one.summary()));
       return new Ending(Verdict.FAIL, Stream.concat(violations, obstacles.stream()).toList());
     }
-    return suspicion == null ? ending : new Ending(Verdict.INCONCLUSIVE, Stream.concat(ending.reasons().stream(), Stream.of(suspicion)).distinct().toList());
+    return suspicion == null
+        ? ending
+        : new Ending(
+            Verdict.INCONCLUSIVE,
+            Stream.concat(ending.reasons().stream(), Stream.of(suspicion)).distinct().toList());
   }
 
   public static Facts of(Phase phase, RunClock clock) {
-    return new Facts(phase, clock, Heartbeat.NONE, null, List.of(), Coverage.NONE, List.of(), null, List.of(), null);
+    return new Facts(
+        phase,
+        clock,
+        Heartbeat.NONE,
+        null,
+        List.of(),
+        Coverage.NONE,
+        List.of(),
+        null,
+        List.of(),
+        null);
   }
 
   public static Facts of(Heartbeat heartbeat, Coverage coverage) {
-    return new Facts(Phase.OPENING, RunClock.ZERO, heartbeat, null, List.of(), coverage, List.of(), null, List.of(), null);
+    return new Facts(
+        Phase.OPENING,
+        RunClock.ZERO,
+        heartbeat,
+        null,
+        List.of(),
+        coverage,
+        List.of(),
+        null,
+        List.of(),
+        null);
   }
 
   public static Facts of(Progress progress) {
-    return new Facts(Phase.OPENING, RunClock.ZERO, Heartbeat.NONE, progress, List.of(), Coverage.NONE, List.of(), null, List.of(), null);
+    return new Facts(
+        Phase.OPENING,
+        RunClock.ZERO,
+        Heartbeat.NONE,
+        progress,
+        List.of(),
+        Coverage.NONE,
+        List.of(),
+        null,
+        List.of(),
+        null);
   }
 
   public static Facts of(Ending ending) {
-    return new Facts(Phase.ENDED, RunClock.ZERO, Heartbeat.NONE, null, List.of(), Coverage.NONE, List.of(), null, List.of(), ending);
+    return new Facts(
+        Phase.ENDED,
+        RunClock.ZERO,
+        Heartbeat.NONE,
+        null,
+        List.of(),
+        Coverage.NONE,
+        List.of(),
+        null,
+        List.of(),
+        ending);
   }
 
-  static Facts of(List<Filing> filings, List<Reason> obstacles, @Nullable Reason suspicion, List<String> skipped) {
-    return new Facts(Phase.OPENING, RunClock.ZERO, Heartbeat.NONE, null, filings, Coverage.NONE, obstacles, suspicion, skipped, null);
+  static Facts of(
+      List<Filing> filings,
+      List<Reason> obstacles,
+      @Nullable Reason suspicion,
+      List<String> skipped) {
+    return new Facts(
+        Phase.OPENING,
+        RunClock.ZERO,
+        Heartbeat.NONE,
+        null,
+        filings,
+        Coverage.NONE,
+        obstacles,
+        suspicion,
+        skipped,
+        null);
   }
 }

@@ -1,4 +1,4 @@
-package io.ledgerwatch.harness.auditor;
+package io.ledgerwatch.harness.facts;
 
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Counts;
@@ -13,9 +13,10 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /** What one leader sees beside the facts. The next leader works it out again. */
-record LeaderView(
+public record LeaderView(
     String leader,
     Counts counts,
+    long unanswered,
     Map<String, Long> verifiedThrough,
     Map<Check, Long> checkedThrough,
     List<String> notChecked,
@@ -24,13 +25,16 @@ record LeaderView(
       new LeaderView(
           "",
           Counts.ZERO,
+          0,
           Map.of(),
           Map.of(),
           List.of(),
           new Gauges(Map.of(), 0, 0, 0, 0, Waits.NONE));
 
-  RunState state(Facts facts, boolean reachesStore) {
+  RunState state(Facts facts, List<Finding> findings, boolean reachesStore) {
     Progress progress = facts.progress();
+    Stream<String> unexamined =
+        findings.stream().flatMap(one -> Explanation.unexamined(one).stream());
     return new RunState(
         leader,
         reachesStore,
@@ -39,30 +43,32 @@ record LeaderView(
         facts.clock().elapsedMillis(),
         facts.clock().loadMillis(),
         counts,
-        stillVerified(facts),
+        unanswered,
+        stillVerified(findings),
         checkedThrough,
-        progress == null ? 0 : progress.transfers(),
-        facts.findings(),
+        progress == null ? 0 : progress.join().transfers(),
+        findings,
         facts.clock().pauses(),
-        Stream.concat(
-                notChecked.stream(),
-                facts.findings().stream().flatMap(one -> Explanation.unexamined(one).stream()))
+        Stream.of(notChecked.stream(), facts.skipped().stream(), unexamined)
+            .flatMap(some -> some)
             .toList(),
         gauges,
-        facts.verdict());
+        facts.verdict(findings));
   }
 
   /**
-   * A worker that wakes can convict a commit that every check had passed. Earlier progress is not
-   * kept, so such a claim is withdrawn whole.
+   * A store can lose commits that every check had passed, and a worker that wakes can convict one.
+   * Earlier progress is not kept, so such a claim is withdrawn whole.
    */
-  private Map<String, Long> stillVerified(Facts facts) {
+  private Map<String, Long> stillVerified(List<Finding> findings) {
     Map<String, Long> standing = new LinkedHashMap<>(verifiedThrough);
-    for (Finding finding : facts.findings()) {
-      Long bad = finding.firstBadCommit();
+    for (Finding finding : findings) {
+      boolean convicts = finding.firstBadCommit() != null || finding.lost() != null;
       standing.replaceAll(
           (copy, version) ->
-              bad != null && version >= bad && finding.copies().contains(copy) ? 0 : version);
+              convicts && version > finding.goodThrough() && finding.copies().contains(copy)
+                  ? 0
+                  : version);
     }
     return standing;
   }

@@ -1,3 +1,10 @@
+package io.ledgerwatch.harness.facts;
+
+import io.ledgerwatch.audit.Heartbeat;
+import io.ledgerwatch.audit.Tally;
+import io.ledgerwatch.audit.join.Join;
+import java.util.Map;
+
 /**
  * Every check has passed on every copy through a heartbeat. A new leader starts from here.
  *
@@ -5,7 +12,8 @@
  * @param positions each copy's own
  * @param rows the accounts there
  */
-public record Progress(Heartbeat heartbeat, long position, Map<String, Long> positions, Tally rows, Join.State join) {
+public record Progress(
+    Heartbeat heartbeat, long position, Map<String, Long> positions, Tally rows, Join.State join) {
   public long window() {
     return heartbeat.ordinal();
   }

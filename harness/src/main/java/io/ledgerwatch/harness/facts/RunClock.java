@@ -1,4 +1,4 @@
-package io.ledgerwatch.harness.auditor;
+package io.ledgerwatch.harness.facts;
 
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.RunState;
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *     reached the store
  * @param waitedMillis the length of the opening, and later of the closing, counted the same way
  */
-record RunClock(
+public record RunClock(
     long ageMillis,
     @Nullable Instant loadStartedAt,
     long elapsedMillis,
@@ -25,7 +25,7 @@ record RunClock(
     long stalledMillis,
     long waitedMillis,
     List<Pause> pauses) {
-  static final RunClock ZERO = new RunClock(0, null, 0, 0, 0, 0, List.of());
+  public static final RunClock ZERO = new RunClock(0, null, 0, 0, 0, 0, List.of());
 
   /** Of two leaders' clocks, the one that saw load start, or saw more of it, is the truer. */
   RunClock later(RunClock other) {
@@ -39,21 +39,21 @@ record RunClock(
     return mine ? this : other;
   }
 
-  boolean paused() {
+  public boolean paused() {
     return !pauses.isEmpty() && pauses.get(pauses.size() - 1).ongoing();
   }
 
-  RunClock started(Instant now) {
+  public RunClock started(Instant now) {
     return new RunClock(ageMillis + 1, now, 0, 0, 0, 0, pauses);
   }
 
   /** Time under load, which counts up to the plan's duration. */
-  RunClock loaded(long millis, long durationMillis) {
+  public RunClock loaded(long millis, long durationMillis) {
     return next(millis, Math.min(loadMillis + millis, durationMillis), 0, 0, resumed());
   }
 
   /** Time in a pause; {@code stalled} is the part that counts towards the plan's limit. */
-  RunClock paused(long millis, long stalled, Reason reason) {
+  public RunClock paused(long millis, long stalled, Reason reason) {
     List<Pause> all = new ArrayList<>(pauses);
     Pause last = paused() ? all.remove(all.size() - 1) : new Pause(elapsedMillis, 0, reason, true);
     all.add(new Pause(last.atMillis(), last.millis() + millis, last.reason(), true));
@@ -62,7 +62,7 @@ record RunClock(
   }
 
   /** Time in the opening or the closing, where any step forward ends a stall. */
-  RunClock waited(long millis, long stalled, boolean moved) {
+  public RunClock waited(long millis, long stalled, boolean moved) {
     return next(
         millis, loadMillis, moved ? 0 : stalledMillis + stalled, waitedMillis + stalled, resumed());
   }

@@ -1,5 +1,25 @@
+package io.ledgerwatch.harness.lead;
+
+import io.ledgerwatch.audit.Counts;
+import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.RunState.Ending;
+import io.ledgerwatch.audit.Streams;
+import io.ledgerwatch.audit.Verdict;
+import io.ledgerwatch.harness.RunSpec;
+import io.ledgerwatch.harness.check.Audit;
+import io.ledgerwatch.harness.check.Standing;
+import io.ledgerwatch.harness.facts.FactKeeper;
+import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.log.LedgerKeeper.Census;
+import io.ledgerwatch.harness.search.Searches;
+import io.ledgerwatch.wire.Loop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.OptionalLong;
+
 /**
  * From the end of the load to the verdict: every stream is closed, every reply is handed in, a last
  * heartbeat is committed, and all checks are made through it. This is the only place that can say
@@ -47,7 +67,11 @@ final class Closing {
 
   /** Present if a heartbeat sent now should be the last; to be handed to {@link #mark}. */
   OptionalLong wantedMarker() {
-    boolean wanted = logIsClosed() ? recorded() != recordedAtLast : last == 0 && (!keeper.facts().clean() || loop.nanoTime() - startedAt > 2 * OWN_CLOSE_NANOS);
+    boolean wanted =
+        logIsClosed()
+            ? recorded() != recordedAtLast
+            : last == 0
+                && (!keeper.facts().clean() || loop.nanoTime() - startedAt > 2 * OWN_CLOSE_NANOS);
     return wanted ? OptionalLong.of(recorded()) : OptionalLong.empty();
   }
 
@@ -55,7 +79,10 @@ final class Closing {
   void mark(Audit audit, Heartbeats.Acknowledged beat, OptionalLong wanted) {
     boolean isLast = wanted.isPresent() && wanted.equals(wantedMarker());
     // A copy that lacks the last heartbeat, or has a gap there, needs another snapshot after it.
-    boolean again = last > 0 && audit.progress().window() < last && audit.standing().needsSnapshotFrom(last, keeper.facts().clean());
+    boolean again =
+        last > 0
+            && audit.progress().window() < last
+            && audit.standing().needsSnapshotFrom(last, keeper.facts().clean());
     if (audit.mark(beat.heartbeat(), beat.sent(), isLast || again) && isLast) {
       last = beat.heartbeat().ordinal();
       lastAt = loop.nanoTime();
@@ -72,7 +99,11 @@ final class Closing {
   boolean logIsFinal() {
     Census census = log.census();
     boolean awaited = !census.awaitsReplies().isEmpty() || workers.handingIn();
-    return logIsClosed() && (!awaited || (loop.nanoTime() - startedAt > RETURN_NANOS && census.repliesAtRisk().isEmpty() && !workers.handingIn()));
+    return logIsClosed()
+        && (!awaited
+            || (loop.nanoTime() - startedAt > RETURN_NANOS
+                && census.repliesAtRisk().isEmpty()
+                && !workers.handingIn()));
   }
 
   /** A number that changes whenever the closing makes headway. */
@@ -85,21 +116,32 @@ final class Closing {
     Facts facts = keeper.facts();
     Standing standing = audit.standing();
     // The census must be newer than the heartbeat, or a stream opened in between would go unread.
-    boolean counted = last > 0 && logIsFinal() && recorded() == recordedAtLast && log.censusAskedAt() - lastAt > 0;
-    if (facts.clean() && counted && audit.progress().window() >= last && log.census().disputes().isEmpty()) {
+    boolean counted =
+        last > 0
+            && logIsFinal()
+            && recorded() == recordedAtLast
+            && log.censusAskedAt() - lastAt > 0;
+    if (facts.clean()
+        && counted
+        && audit.progress().window() >= last
+        && log.census().disputes().isEmpty()) {
       List<Reason> gaps = gaps(log.census().counts(), audit.progress().join().transfers());
       return Optional.of(gaps.isEmpty() ? new Ending(Verdict.PASS, gaps) : inconclusive(gaps));
     }
-    boolean examined = counted && standing.hasSnapshotFrom(last) && standing.hasJoined(last) && searches.idle();
-    // The leader that saw a check fail may be out of reach with its exhibits, which are worth a wait.
+    boolean examined =
+        counted && standing.hasSnapshotFrom(last) && standing.hasJoined(last) && searches.idle();
+    // The leader that saw a check fail may be out of reach with its exhibits, which are worth a
+    // wait.
     boolean explained = facts.suspicion() == null || !facts.filings().isEmpty();
     if (!facts.clean() && explained && searches.knowsLosses() && (forked || examined)) {
       return Optional.of(inconclusive(List.of()));
     }
     Duration patience = facts.clean() || !searches.idle() ? longest() : LOST_CAUSE_WAIT;
     // Each new leader starts over, which looks like headway, so the whole closing has a limit too.
-    if (facts.clock().stalledMillis() > patience.toMillis() || facts.clock().waitedMillis() > PATIENCES_IN_ALL * longest().toMillis()) {
-      return Optional.of(inconclusive(examined && !facts.clean() ? List.of() : List.of(stalled(audit, searches))));
+    if (facts.clock().stalledMillis() > patience.toMillis()
+        || facts.clock().waitedMillis() > PATIENCES_IN_ALL * longest().toMillis()) {
+      return Optional.of(
+          inconclusive(examined && !facts.clean() ? List.of() : List.of(stalled(audit, searches))));
     }
     return Optional.empty();
   }
@@ -121,14 +163,26 @@ final class Closing {
   private List<Reason> gaps(Counts counts, long verified) {
     List<Reason> gaps = new ArrayList<>();
     if (counts.unknown() > 0) {
-      gaps.add(new Reason("unknown-outcomes", counts.unknown() + " outcomes could not be settled."));
+      gaps.add(
+          new Reason("unknown-outcomes", counts.unknown() + " outcomes could not be settled."));
     }
     if (counts.committed() != verified) {
-      gaps.add(new Reason("records-lost", "The log counts %d committed transfers, and the audit verified %d.".formatted(counts.committed(), verified)));
+      gaps.add(
+          new Reason(
+              "records-lost",
+              "The log counts %d committed transfers, and the audit verified %d."
+                  .formatted(counts.committed(), verified)));
     }
     double needed = Math.max(1, spec.minLoad() * spec.rate() * spec.duration().toMillis() / 1000);
     if (counts.committed() < needed) {
-      gaps.add(new Reason("too-little-load", String.format(Locale.ROOT, "%,d transfers committed, and a pass needs %,.0f. All of them were verified.", counts.committed(), Math.ceil(needed))));
+      gaps.add(
+          new Reason(
+              "too-little-load",
+              String.format(
+                  Locale.ROOT,
+                  "%,d transfers committed, and a pass needs %,.0f. All of them were verified.",
+                  counts.committed(),
+                  Math.ceil(needed))));
     }
     return gaps;
   }
@@ -138,7 +192,8 @@ final class Closing {
     if (logIsClosed() && !atRisk.isEmpty()) {
       return new Reason(
           "replies-lost",
-          "What the store told the workers of %d streams, such as %s, may have been lost with both the log and their disks.".formatted(atRisk.size(), Streams.name(atRisk.get(0))));
+          "What the store told the workers of %d streams, such as %s, may have been lost with both the log and their disks."
+              .formatted(atRisk.size(), Streams.name(atRisk.get(0))));
     }
     String waitingFor = audit.standing().waitingFor(last);
     if (waitingFor.isEmpty()) {
@@ -146,7 +201,8 @@ final class Closing {
     }
     return new Reason(
         "closing-incomplete",
-        "The closing audit could not finish. Every check had passed through version %d; it waited for %s.".formatted(audit.progress().position(), waitingFor));
+        "The closing audit could not finish. Every check had passed through version %d; it waited for %s."
+            .formatted(audit.progress().position(), waitingFor));
   }
 
   /** A finding turns this into a fail. */

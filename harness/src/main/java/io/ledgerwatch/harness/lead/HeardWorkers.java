@@ -1,4 +1,4 @@
-package io.ledgerwatch.harness.auditor;
+package io.ledgerwatch.harness.lead;
 
 import io.ledgerwatch.audit.RunState.Waits;
 import io.ledgerwatch.harness.worker.Load;
@@ -16,17 +16,15 @@ final class HeardWorkers {
   private record Heard(Load.Status status, long at) {}
 
   private final Loop loop;
-  private final Searches searches;
+
   private final Map<String, Heard> nodes = new HashMap<>();
 
-  HeardWorkers(Loop loop, Searches searches) {
+  HeardWorkers(Loop loop) {
     this.loop = loop;
-    this.searches = searches;
   }
 
   void hear(String node, Load.Status status) {
     nodes.put(node, new Heard(status, loop.nanoTime()));
-    status.disputes().forEach(searches::add);
   }
 
   int up() {
@@ -36,6 +34,14 @@ final class HeardWorkers {
   /** How many nodes could carry load now. */
   int able() {
     return (int) recent().filter(Load.Status::able).count();
+  }
+
+  boolean handingIn() {
+    return recent().anyMatch(Load.Status::handingIn);
+  }
+
+  boolean slotsBehind() {
+    return recent().anyMatch(Load.Status::slotsBehind);
   }
 
   Waits waits() {

@@ -1,4 +1,32 @@
-/** Commits heartbeats, notices when the store has lost one, and tells whether it is within reach. */
+package io.ledgerwatch.harness.lead;
+
+import io.ledgerwatch.api.Commits;
+import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.api.LatestRows;
+import io.ledgerwatch.api.Store;
+import io.ledgerwatch.api.Transactions;
+import io.ledgerwatch.audit.Check;
+import io.ledgerwatch.audit.Decimal;
+import io.ledgerwatch.audit.Finding;
+import io.ledgerwatch.audit.Heartbeat;
+import io.ledgerwatch.audit.judge.Coverage;
+import io.ledgerwatch.audit.judge.Exhibit;
+import io.ledgerwatch.audit.judge.Filing;
+import io.ledgerwatch.harness.facts.FactKeeper;
+import io.ledgerwatch.harness.facts.Facts;
+import io.ledgerwatch.wire.Loop;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Commits heartbeats, notices when the store has lost one, and tells whether it is within reach.
+ */
 public final class Heartbeats {
   /** A node's probes take turns, so that a stale read of one does not refuse the next. */
   private static final int PROBE_ROWS = 32;
@@ -40,7 +68,10 @@ public final class Heartbeats {
   /** Sees whether the store commits, with a row of this node's own. */
   public void probe() {
     long key = Keys.of(Keys.MARKERS, 1 + (long) rank * PROBE_ROWS + probes++ % PROBE_ROWS);
-    write(key, read -> Decimal.bytes(Math.max(0, Decimal.read(read.values(), 0)) + 1), committed -> {});
+    write(
+        key,
+        read -> Decimal.bytes(Math.max(0, Decimal.read(read.values(), 0)) + 1),
+        committed -> {});
   }
 
   int sent() {
@@ -67,7 +98,8 @@ public final class Heartbeats {
         read -> {
           Heartbeat builtOn = Heartbeat.read(read.values(), 0);
           // The floor of an abandoned history would hide how much of it survived.
-          Heartbeat next = builtOn.next(random.nextLong(), builtOn.lacks(known) || fork() != null ? 0 : floor);
+          Heartbeat next =
+              builtOn.next(random.nextLong(), builtOn.lacks(known) || fork() != null ? 0 : floor);
           builtOnAndNext[0] = builtOn;
           builtOnAndNext[1] = next;
           noteSource(read);
@@ -104,20 +136,45 @@ public final class Heartbeats {
             .filter(Exhibit.Loss.class::isInstance)
             .map(Exhibit.Loss.class::cast)
             .findFirst()
-            .orElse(new Exhibit.Loss(null, null, 0, fork.builtOn().floor(), fork.acknowledged().floor(), new Finding.Lost(0, 0, false), List.of()));
+            .orElse(
+                new Exhibit.Loss(
+                    null,
+                    null,
+                    0,
+                    fork.builtOn().floor(),
+                    fork.acknowledged().floor(),
+                    new Finding.Lost(0, 0, false),
+                    List.of()));
     keeper.file(
-        List.of(new Exhibit.Loss(fork, known.first(), known.position(), known.after(), known.through(), known.lost(), known.slots())),
+        List.of(
+            new Exhibit.Loss(
+                fork,
+                known.first(),
+                known.position(),
+                known.after(),
+                known.through(),
+                known.lost(),
+                known.slots())),
         Check.HEARTBEAT,
         keeper.now(),
-        List.of("The store accepted a heartbeat on top of one that was older than the last it had acknowledged."));
+        List.of(
+            "The store accepted a heartbeat on top of one that was older than the last it had acknowledged."));
   }
 
-  /** Transfers read where heartbeats do. If the store does not say where that is, it may be anywhere. */
+  /**
+   * Transfers read where heartbeats do. If the store does not say where that is, it may be
+   * anywhere.
+   */
   private void noteSource(LatestRows read) {
     List<String> copies = store.copies();
     List<String> sources =
         read.sources().size() == 0
-            ? copies.stream().filter(copy -> !store.kind(copy).downstream() && !keeper.judge().setting().isStreamFed(copy)).toList()
+            ? copies.stream()
+                .filter(
+                    copy ->
+                        !store.kind(copy).downstream()
+                            && !keeper.judge().setting().isStreamFed(copy))
+                .toList()
             : List.of(copies.get((int) read.sources().get(0)));
     keeper.learn(Facts.of(Heartbeat.NONE, new Coverage(Map.of(), sources)));
   }
@@ -144,7 +201,10 @@ public final class Heartbeats {
         commit,
         (answer, failure) -> {
           inFlight--;
-          boolean committed = failure == null && (answer.status(0) == Commits.Status.COMMITTED || answer.status(0) == Commits.Status.COMMITTED_BY);
+          boolean committed =
+              failure == null
+                  && (answer.status(0) == Commits.Status.COMMITTED
+                      || answer.status(0) == Commits.Status.COMMITTED_BY);
           if (committed) {
             // An answer that lay in a socket while this process was paused proves nothing now.
             reachedAt = reached ? Math.max(reachedAt, startedAt) : startedAt;

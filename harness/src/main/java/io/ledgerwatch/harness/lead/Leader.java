@@ -1,12 +1,40 @@
+package io.ledgerwatch.harness.lead;
+
+import io.ledgerwatch.api.Store;
+import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.RunState.Ending;
 import io.ledgerwatch.audit.RunState.Phase;
+import io.ledgerwatch.audit.Verdict;
+import io.ledgerwatch.harness.RunSpec;
+import io.ledgerwatch.harness.Scope;
+import io.ledgerwatch.harness.capture.Auditors;
+import io.ledgerwatch.harness.capture.Released;
+import io.ledgerwatch.harness.check.Audit;
+import io.ledgerwatch.harness.check.Mark;
+import io.ledgerwatch.harness.facts.FactKeeper;
+import io.ledgerwatch.harness.facts.Facts;
+import io.ledgerwatch.harness.facts.Progress;
+import io.ledgerwatch.harness.facts.RunClock;
+import io.ledgerwatch.harness.log.LedgerKeeper;
+import io.ledgerwatch.harness.search.Searches;
+import io.ledgerwatch.harness.worker.Load;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
 /** One node's time as lead auditor: it takes the run through opening, load and closing. */
 public final class Leader {
   private static final Duration WINDOW = Duration.ofMillis(250);
   private static final Duration ROUND = Duration.ofMillis(500);
   private static final Duration CLOSING_ROUND = Duration.ofMillis(100);
 
-  /** A window is one piece of work for each partition, so a wide store gets longer windows and rounds. */
+  /**
+   * A window is one piece of work for each partition, so a wide store gets longer windows and
+   * rounds.
+   */
   private static final int WIDE_PARTITIONS = 24;
 
   /** Machines of a fleet start at different moments, so the opening is given at least this long. */
@@ -19,8 +47,8 @@ public final class Leader {
   private static final long STUCK_MILLIS = 3000;
 
   /**
-   * How long a new leader holds its backlog. By then its rivals have heard it and stepped down, and it
-   * knows who is up. Otherwise each of them reads all of it alone, at the load's expense.
+   * How long a new leader holds its backlog. By then its rivals have heard it and stepped down, and
+   * it knows who is up. Otherwise each of them reads all of it alone, at the load's expense.
    */
   private static final Duration SETTLING_IN = Duration.ofMillis(600);
 
@@ -50,7 +78,14 @@ public final class Leader {
   private long savedTwice;
 
   /** Takes over, with the marks of the last beat that this node heard. */
-  public Leader(Scope scope, RunSpec spec, Tools tools, FactKeeper keeper, Heartbeats heartbeats, Auditors auditors, List<Mark> inherited) {
+  public Leader(
+      Scope scope,
+      RunSpec spec,
+      Tools tools,
+      FactKeeper keeper,
+      Heartbeats heartbeats,
+      Auditors auditors,
+      List<Mark> inherited) {
     this.scope = scope;
     this.spec = spec;
     this.tools = tools;
@@ -91,7 +126,9 @@ public final class Leader {
     }
     Work current = workFrom(progress);
     advance(current);
-    if (facts.phase() == Phase.CLOSING || !facts.clean() || facts.clock().loadMillis() >= spec.duration().toMillis()) {
+    if (facts.phase() == Phase.CLOSING
+        || !facts.clean()
+        || facts.clock().loadMillis() >= spec.duration().toMillis()) {
       close(current, millis, stalled);
     } else if (facts.phase() == Phase.LOAD) {
       load(current.audit, millis, stalled);
@@ -110,13 +147,16 @@ public final class Leader {
 
   public Load.Order order() {
     boolean over = keeper.facts().phase().compareTo(Phase.CLOSING) >= 0;
-    return new Load.Order(over ? Load.Mode.STOP : running ? Load.Mode.RUN : Load.Mode.PAUSE, pacing.rateOfEachNode());
+    return new Load.Order(
+        over ? Load.Mode.STOP : running ? Load.Mode.RUN : Load.Mode.PAUSE, pacing.rateOfEachNode());
   }
 
   /** Brings this node's view of the run up to date, unless the run has ended. */
   public void look(String self) {
     if (keeper.facts().phase() != Phase.ENDED) {
-      keeper.see(viewer.view(self, keeper.view(), work == null ? null : work.audit.standing(), closing != null));
+      keeper.see(
+          viewer.view(
+              self, keeper.view(), work == null ? null : work.audit.standing(), closing != null));
     }
   }
 
@@ -149,7 +189,11 @@ public final class Leader {
     if (settledIn && keeper.facts().phase() != Phase.ENDED) {
       current.audit.advance();
       boolean stuck = closing != null && keeper.facts().clock().stalledMillis() > STUCK_MILLIS;
-      current.searches.advance(heartbeats.fork(), log.census().disputes(), closing != null && closing.logIsFinal(), stuck || workers.slotsBehind());
+      current.searches.advance(
+          heartbeats.fork(),
+          log.census().disputes(),
+          closing != null && closing.logIsFinal(),
+          stuck || workers.slotsBehind());
     }
   }
 
@@ -168,7 +212,10 @@ public final class Leader {
   }
 
   private void open(long millis, long stalled) {
-    opening = opening == null ? new Opening(scope, spec, tools, auditors, keeper, heartbeats::sent) : opening;
+    opening =
+        opening == null
+            ? new Opening(scope, spec, tools, auditors, keeper, heartbeats::sent)
+            : opening;
     RunClock clock = waited(millis, stalled, opening.headway());
     if (!keeper.facts().clean() && !opening.searching()) {
       end(new Ending(Verdict.INCONCLUSIVE, keeper.facts().obstacles()));
@@ -181,7 +228,8 @@ public final class Leader {
   private void start(long millis, long stalled) {
     int able = keeper.facts().heartbeat().floor() > 0 ? workers.able() : 0;
     RunClock clock = waited(millis, stalled, able);
-    if (able == spec.workerNodes().size() || (able > 0 && clock.stalledMillis() > STRAGGLER_MILLIS)) {
+    if (able == spec.workerNodes().size()
+        || (able > 0 && clock.stalledMillis() > STRAGGLER_MILLIS)) {
       keeper.learn(Facts.of(Phase.LOAD, clock.started(keeper.now())));
       running = true;
     } else if (clock.stalledMillis() > openingLimitMillis()) {
@@ -195,9 +243,13 @@ public final class Leader {
     running = pause == null;
     if (pause == null) {
       set(clock.loaded(millis, spec.duration().toMillis()));
-    } else if (set(clock.paused(millis, stalled, pause)).stalledMillis() > spec.maxPause().toMillis()) {
+    } else if (set(clock.paused(millis, stalled, pause)).stalledMillis()
+        > spec.maxPause().toMillis()) {
       keeper.ruleOutPass(
-          new Reason(pause.code(), "Load was paused for longer than the plan allows. %s Every check had passed through version %d.".formatted(pause.text(), audit.progress().position())));
+          new Reason(
+              pause.code(),
+              "Load was paused for longer than the plan allows. %s Every check had passed through version %d."
+                  .formatted(pause.text(), audit.progress().position())));
     }
   }
 
@@ -213,7 +265,9 @@ public final class Leader {
     current.audit.hurry();
     waited(millis, stalled, closing.headway(current.audit, current.searches));
     if (heartbeats.reachesStore()) {
-      closing.ending(current.audit, current.searches, heartbeats.fork() != null).ifPresent(this::end);
+      closing
+          .ending(current.audit, current.searches, heartbeats.fork() != null)
+          .ifPresent(this::end);
     }
   }
 
@@ -230,12 +284,17 @@ public final class Leader {
       opening = null;
     }
     if (work == null || work.audit.progress().window() < progress.window()) {
-      Audit audit = new Audit(scope, spec, auditors, tools.ledger(), keeper, progress, heartbeats::sent);
+      Audit audit =
+          new Audit(scope, spec, auditors, tools.ledger(), keeper, progress, heartbeats::sent);
       audit.inherit(marks());
       if (work != null) {
         work.audit.close();
       }
-      work = new Work(audit, new Searches(auditors, tools.ledger(), audit, keeper, spec.slots(), tools.slowWork()));
+      work =
+          new Work(
+              audit,
+              new Searches(
+                  auditors, tools.ledger(), audit, keeper, spec.slots(), tools.slowWork()));
       if (closing != null) {
         closing.forgetMarker();
       }

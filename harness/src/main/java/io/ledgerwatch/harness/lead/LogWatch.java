@@ -1,7 +1,9 @@
-package io.ledgerwatch.harness.auditor;
+package io.ledgerwatch.harness.lead;
 
 import io.ledgerwatch.audit.Counts;
 import io.ledgerwatch.audit.Reason;
+import io.ledgerwatch.harness.facts.FactKeeper;
+import io.ledgerwatch.harness.log.LedgerKeeper;
 import io.ledgerwatch.harness.log.LedgerKeeper.Census;
 import io.ledgerwatch.wire.Loop;
 import java.util.List;
@@ -9,17 +11,20 @@ import java.util.List;
 /** The leader's rounds of the intent log: it counts transfers and settles silent streams. */
 final class LogWatch {
   private final Loop loop;
-  private final Parts parts;
-  private Census census = new Census(false, Counts.ZERO, 0, List.of(), List.of());
+  private final LedgerKeeper ledger;
+  private final FactKeeper keeper;
+  private Census census =
+      new Census(false, Counts.ZERO, 0, 0, List.of(), List.of(), List.of(), List.of());
   private Counts counts;
   private long censusAskedAt;
   private boolean counting;
   private boolean settling;
 
-  LogWatch(Loop loop, Parts parts) {
+  LogWatch(Loop loop, LedgerKeeper ledger, FactKeeper keeper) {
     this.loop = loop;
-    this.parts = parts;
-    counts = parts.keeper().view().counts();
+    this.ledger = ledger;
+    this.keeper = keeper;
+    counts = keeper.view().counts();
     censusAskedAt = loop.nanoTime();
   }
 
@@ -40,13 +45,13 @@ final class LogWatch {
   void round(boolean settleEveryStream) {
     if (!settling) {
       settling = true;
-      loop.when(parts.ledger().settle(settleEveryStream), (done, failure) -> settling = false);
+      loop.when(ledger.settle(settleEveryStream), (done, failure) -> settling = false);
     }
     if (!counting) {
       counting = true;
       long askedAt = loop.nanoTime();
       loop.when(
-          parts.ledger().census(),
+          ledger.census(),
           (answer, failure) -> {
             counting = false;
             if (failure == null) {
@@ -62,9 +67,9 @@ final class LogWatch {
     if (answer.counts().recorded() >= counts.recorded() || answer.whole()) {
       counts = answer.counts();
     }
-    answer.disputes().forEach(parts.searches()::add);
+
     if (!answer.losses().isEmpty()) {
-      parts.keeper().doubt(new Reason("records-lost", answer.losses().get(0)));
+      keeper.ruleOutPass(new Reason("records-lost", answer.losses().get(0)));
     }
   }
 }

@@ -1,3 +1,49 @@
+package io.ledgerwatch.harness.lead;
+
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.api.Store;
+import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.Check;
+import io.ledgerwatch.audit.Decimal;
+import io.ledgerwatch.audit.Heartbeat;
+import io.ledgerwatch.audit.capture.Piece;
+import io.ledgerwatch.audit.capture.PieceTally;
+import io.ledgerwatch.audit.capture.Tallier;
+import io.ledgerwatch.audit.join.Join;
+import io.ledgerwatch.audit.judge.Coverage;
+import io.ledgerwatch.harness.Futures;
+import io.ledgerwatch.harness.RunSpec;
+import io.ledgerwatch.harness.Scope;
+import io.ledgerwatch.harness.capture.Auditors;
+import io.ledgerwatch.harness.check.CopyReader;
+import io.ledgerwatch.harness.check.Reading;
+import io.ledgerwatch.harness.facts.FactKeeper;
+import io.ledgerwatch.harness.facts.Facts;
+import io.ledgerwatch.harness.facts.Progress;
+import io.ledgerwatch.harness.log.LedgerKeeper;
+import io.ledgerwatch.harness.search.OpeningExaminer;
+import io.ledgerwatch.wire.Loop;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Creates the accounts, and audits every copy against the opening balances. It pins nothing: two
  * leaders may open at different heartbeats, and only progress that is kept may move the pin.
@@ -13,21 +59,29 @@ final class Opening {
   private final LedgerKeeper ledger;
   private final Auditors auditors;
   private final FactKeeper keeper;
+  private final IntSupplier heartbeatsSent;
   private final Bank bank;
   private final int snapshotPieces;
   private final CompletableFuture<PieceTally> expected;
   private final Map<String, CopyReader> readers = new LinkedHashMap<>();
   private final Set<String> waitingFor = new LinkedHashSet<>();
 
-  /** Those acknowledged since every copy answered, while no leader had opened the bank. */
-  private final Set<Heartbeat> usable = new HashSet<>();
+  /** The heartbeats that were acknowledged before any leader had opened the bank, by number. */
+  private final Map<Heartbeat, Integer> usable = new HashMap<>();
 
   private @Nullable Runnable afterHeartbeat;
   private long steps;
   private boolean searching;
   private String trouble = "the store has not committed anything";
 
-  Opening(Loop loop, RunSpec spec, Leader.Tools tools, Auditors auditors, FactKeeper keeper) {
+  Opening(
+      Loop loop,
+      RunSpec spec,
+      Leader.Tools tools,
+      Auditors auditors,
+      FactKeeper keeper,
+      IntSupplier heartbeatsSent) {
+    this.heartbeatsSent = heartbeatsSent;
     this.scope = new Scope(loop);
     this.store = tools.store();
     this.ledger = tools.ledger();
@@ -35,7 +89,8 @@ final class Opening {
     this.keeper = keeper;
     bank = spec.bank();
     snapshotPieces = spec.auditors().size();
-    expected = CompletableFuture.supplyAsync(() -> Tallier.opening(bank, bank.keys()), tools.slowWork());
+    expected =
+        CompletableFuture.supplyAsync(() -> Tallier.opening(bank, bank.keys()), tools.slowWork());
     afterHeartbeat = () -> persist(this::beginLog, begun -> fill(0));
   }
 
@@ -56,19 +111,21 @@ final class Opening {
   String waitingFor() {
     return waitingFor.isEmpty()
         ? trouble
-        : waitingFor.stream().map(copy -> copy + " (" + reader(copy).trouble() + ")").collect(Collectors.joining("; "));
+        : waitingFor.stream()
+            .map(copy -> copy + " (" + reader(copy).trouble() + ")")
+            .collect(Collectors.joining("; "));
   }
 
   /**
-   * Takes an acknowledged heartbeat. A leader that has lost its facts finds that the bank is in use, and
-   * waits for them: it must not hold that bank against the opening balances.
+   * Takes an acknowledged heartbeat. A leader that has lost its facts finds that the bank is in
+   * use, and waits for them: it must not hold that bank against the opening balances.
    */
-  void heard(Heartbeat heartbeat) {
-    if (heartbeat.floor() > 0) {
+  void heard(Heartbeats.Acknowledged beat) {
+    if (beat.heartbeat().floor() > 0) {
       trouble = "the store holds transfers, and no node knows how far they were verified";
       return;
     }
-    usable.add(heartbeat);
+    usable.put(beat.heartbeat(), beat.sent());
     Runnable next = afterHeartbeat;
     afterHeartbeat = null;
     if (next != null) {
@@ -82,7 +139,8 @@ final class Opening {
         .thenApply(
             begun -> {
               if (!begun) {
-                throw new StoreException(StoreException.Kind.UNAVAILABLE, "the log nodes are not up");
+                throw new StoreException(
+                    StoreException.Kind.UNAVAILABLE, "the log nodes are not up");
               }
               return true;
             });
@@ -103,22 +161,35 @@ final class Opening {
   /** A follower holds nothing from before it started, so the opening heartbeat comes after that. */
   private void startAudit() {
     readers.values().forEach(CopyReader::close);
-    store.copies().forEach(copy -> readers.put(copy, new CopyReader(scope, auditors, copy, snapshotPieces, this::startAudit)));
+    store
+        .copies()
+        .forEach(
+            copy ->
+                readers.put(
+                    copy, new CopyReader(scope, auditors, copy, snapshotPieces, this::startAudit)));
     this.<Long>onEveryCopy(
         (copy, done) -> reader(copy).newest(done),
         newest -> {
           // One that is in flight now may have committed before the last account was made.
-          long filledAt = keeper.facts().heartbeat().ordinal();
+          int filledAt = heartbeatsSent.getAsInt();
           afterHeartbeat = () -> findHeartbeat(newest, filledAt);
         });
   }
 
-  private void findHeartbeat(Map<String, Long> after, long above) {
+  private void findHeartbeat(Map<String, Long> after, int above) {
     this.<Map<Heartbeat, Long>>onEveryCopy(
-        (copy, done) -> reader(copy).heartbeats(Objects.requireNonNull(after.get(copy)), one -> one.ordinal() > above && usable.contains(one), done),
+        (copy, done) ->
+            reader(copy)
+                .heartbeats(
+                    Objects.requireNonNull(after.get(copy)),
+                    one -> usable.getOrDefault(one, 0) > above,
+                    done),
         shown -> {
           Heartbeat common =
-              usable.stream().filter(one -> shown.values().stream().allMatch(its -> its.containsKey(one))).max(Comparator.comparingLong(Heartbeat::ordinal)).orElse(null);
+              usable.keySet().stream()
+                  .filter(one -> shown.values().stream().allMatch(its -> its.containsKey(one)))
+                  .max(Comparator.comparingLong(Heartbeat::ordinal))
+                  .orElse(null);
           if (common == null) {
             afterHeartbeat = () -> findHeartbeat(after, above);
             return;
@@ -132,14 +203,31 @@ final class Opening {
   private void audit(Heartbeat heartbeat, Map<String, Long> positions) {
     long position = Objects.requireNonNull(positions.get(auditors.layout().members().get(0)));
     this.<Reading>onEveryCopy(
-        (copy, done) -> reader(copy).read(Piece.snapshot(copy, KeyRange.table(Keys.ACCOUNTS), Objects.requireNonNull(positions.get(copy))), done),
+        (copy, done) ->
+            reader(copy)
+                .read(
+                    Piece.snapshot(
+                        copy,
+                        KeyRange.table(Keys.ACCOUNTS),
+                        Objects.requireNonNull(positions.get(copy))),
+                    done),
         snapshots ->
             scope.when(
                 expected,
                 (right, failure) -> {
-                  List<Reading> wrong = snapshots.values().stream().filter(one -> !one.total().equals(right)).toList();
+                  List<Reading> wrong =
+                      snapshots.values().stream()
+                          .filter(one -> !one.total().equals(right))
+                          .toList();
                   if (wrong.isEmpty()) {
-                    keeper.learn(Facts.of(new Progress(heartbeat, position, positions, right.rows(), Join.State.opening(right.weight()))));
+                    keeper.learn(
+                        Facts.of(
+                            new Progress(
+                                heartbeat,
+                                position,
+                                positions,
+                                right.rows(),
+                                Join.State.opening(right.weight()))));
                   } else {
                     search(wrong, position);
                   }
@@ -151,11 +239,21 @@ final class Opening {
     keeper.suspect(Check.TOTAL, position);
     searching = true;
     scope.when(
-        Futures.all(wrong.stream().map(reading -> OpeningExaminer.examine(scope, auditors, keeper.judge(), reading.pieces(), position, MAX_ROWS)).toList()),
+        Futures.all(
+            wrong.stream()
+                .map(
+                    reading ->
+                        OpeningExaminer.examine(
+                            scope, auditors, keeper.judge(), reading.pieces(), position, MAX_ROWS))
+                .toList()),
         (rows, failure) -> {
           Futures.crashOn(failure);
           searching = false;
-          keeper.file(rows.stream().flatMap(List::stream).toList(), Check.TOTAL, failedAt, List.of("Held the captured rows against the opening balances."));
+          keeper.file(
+              rows.stream().flatMap(List::stream).toList(),
+              Check.TOTAL,
+              failedAt,
+              List.of("Held the captured rows against the opening balances."));
           Map<String, Long> examined = new TreeMap<>();
           store.copies().forEach(copy -> examined.put(copy, position));
           keeper.learn(Facts.of(Heartbeat.NONE, new Coverage(examined, List.of())));

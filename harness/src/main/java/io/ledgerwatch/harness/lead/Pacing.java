@@ -1,3 +1,12 @@
+package io.ledgerwatch.harness.lead;
+
+import io.ledgerwatch.audit.Reason;
+import io.ledgerwatch.harness.RunSpec;
+import io.ledgerwatch.harness.check.Standing;
+import io.ledgerwatch.wire.Loop;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
 /** Decides whether load may run now, and how it is shared among the worker nodes. */
 final class Pacing {
   /** A new leader has not heard the workers yet, and should not take that for their absence. */
@@ -36,7 +45,9 @@ final class Pacing {
   @Nullable Reason pause(Standing audit, boolean pausedAlready) {
     // A store that is out of room for history commits nothing either, and that is the cause.
     if (pin.full()) {
-      return new Reason("history-budget", "The store's budget for history is nearly used" + heldBy(audit) + pin.trouble());
+      return new Reason(
+          "history-budget",
+          "The store's budget for history is nearly used" + heldBy(audit) + pin.trouble());
     }
     if (!heartbeats.reachesStore()) {
       return new Reason("store-unavailable", "The store commits nothing." + pin.trouble());
@@ -44,9 +55,11 @@ final class Pacing {
     if (workers.able() == 0 && (!isNew() || pausedAlready)) {
       return workers.up() == 0
           ? new Reason("load-lost", "No worker node is up.")
-          : new Reason("quorum-lost", "No worker can reach both the store and two log nodes of a group.");
+          : new Reason(
+              "quorum-lost", "No worker can reach both the store and two log nodes of a group.");
     }
-    if (audit.backlogNanos() > MAX_BACKLOG_NANOS || audit.lagNanos() > MAX_LAG.plus(spec.auditDelay()).toNanos()) {
+    if (audit.backlogNanos() > MAX_BACKLOG_NANOS
+        || audit.lagNanos() > MAX_LAG.plus(spec.auditDelay()).toNanos()) {
       return new Reason("audit-behind", "The audit is too far behind the load" + heldBy(audit));
     }
     return null;

@@ -1,3 +1,18 @@
+package io.ledgerwatch.harness.lead;
+
+import io.ledgerwatch.api.Pins;
+import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.audit.Reason;
+import io.ledgerwatch.harness.facts.FactKeeper;
+import io.ledgerwatch.harness.facts.Progress;
+import io.ledgerwatch.wire.Loop;
+import java.time.Duration;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
 /** The leader's hold on the store's history. */
 final class Pin {
   /** Outlasts the five minutes in which a commit is to be named, even if nobody renews it. */
@@ -74,7 +89,8 @@ final class Pin {
             used = share;
             full = used > (full ? ROOMY : FULL);
           } else if (StoreException.of(error).kind() == StoreException.Kind.COLLECTED) {
-            keeper.ruleOutPass(new Reason("history-lost", "The store has dropped pinned history: " + failure));
+            keeper.ruleOutPass(
+                new Reason("history-lost", "The store has dropped pinned history: " + failure));
           }
         });
   }

@@ -1,22 +1,51 @@
+package io.ledgerwatch.harness.lead;
+
 import io.ledgerwatch.audit.RunState.Gauges;
+import io.ledgerwatch.audit.capture.Layout;
+import io.ledgerwatch.harness.RunSpec;
+import io.ledgerwatch.harness.check.Standing;
+import io.ledgerwatch.harness.facts.LeaderView;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
 /** Puts together what a leader shows of its run. No verdict rests on it. */
 record Viewer(RunSpec spec, Layout layout, Pin pin, HeardWorkers workers, LogWatch log) {
   LeaderView view(String self, LeaderView before, @Nullable Standing audit, boolean closing) {
     List<String> gaps = notChecked(closing);
     if (audit == null) {
-      return new LeaderView(self, before.counts(), before.unanswered(), Map.of(), Map.of(), gaps, before.gauges());
+      return new LeaderView(
+          self, before.counts(), before.unanswered(), Map.of(), Map.of(), gaps, before.gauges());
     }
     Gauges gauges =
-        new Gauges(audit.drift(), Duration.ofNanos(audit.lagNanos()).toMillis(), Duration.ofNanos(audit.snapshotNanos()).toMillis(), pin.used(), workers.up(), workers.waits());
+        new Gauges(
+            audit.drift(),
+            Duration.ofNanos(audit.lagNanos()).toMillis(),
+            Duration.ofNanos(audit.snapshotNanos()).toMillis(),
+            pin.used(),
+            workers.up(),
+            workers.waits());
     long unanswered = Math.max(before.unanswered(), log.census().unanswered());
-    return new LeaderView(self, log.counts(), log.census().whole() ? log.census().unanswered() : unanswered, audit.verifiedThrough(), audit.checkedThrough(), gaps, gauges);
+    return new LeaderView(
+        self,
+        log.counts(),
+        log.census().whole() ? log.census().unanswered() : unanswered,
+        audit.verifiedThrough(),
+        audit.checkedThrough(),
+        gaps,
+        gauges);
   }
 
   private List<String> notChecked(boolean closing) {
     List<String> gaps = new ArrayList<>(layout.notChecked());
     int unheard = log.census().awaitsReplies().size();
     if (closing && unheard > 0) {
-      gaps.add("The workers of " + unheard + " streams never handed in their last replies. Those transfers were settled from the store; a reply that only they had heard could not be compared.");
+      gaps.add(
+          "The workers of "
+              + unheard
+              + " streams never handed in their last replies. Those transfers were settled from the store; a reply that only they had heard could not be compared.");
     }
     return gaps;
   }

@@ -1,3 +1,15 @@
+package io.ledgerwatch.harness.member;
+
+import io.ledgerwatch.harness.capture.Released;
+import io.ledgerwatch.harness.check.Mark;
+import io.ledgerwatch.harness.facts.Facts;
+import io.ledgerwatch.harness.facts.LeaderView;
+import io.ledgerwatch.harness.worker.Load;
+import io.ledgerwatch.wire.Method;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+
 /**
  * What a leader sends every member a few times a second.
  *
@@ -5,7 +17,14 @@
  * @param digest of all the leader's facts
  * @param marks the heartbeats that are not verified yet, where a successor will cut its windows
  */
-record Beat(Claim claim, Facts facts, Facts.Digest digest, LeaderView view, Load.Order order, List<Mark> marks, Map<String, Released> released) {
+record Beat(
+    Claim claim,
+    Facts facts,
+    Facts.Digest digest,
+    LeaderView view,
+    Load.Order order,
+    List<Mark> marks,
+    Map<String, Released> released) {
   static final Method METHOD = new Method("audit.beat");
   static final Duration PERIOD = Duration.ofMillis(200);
 
@@ -16,5 +35,6 @@ record Beat(Claim claim, Facts facts, Facts.Digest digest, LeaderView view, Load
    * @param savedWindow the progress on its disk
    * @param workers the worker nodes that have checked in with it since the last beat
    */
-  record Reply(Facts facts, Facts.Digest digest, long savedWindow, Map<String, Load.Status> workers) {}
+  record Reply(
+      Facts facts, Facts.Digest digest, long savedWindow, Map<String, Load.Status> workers) {}
 }

@@ -1,4 +1,4 @@
-package io.ledgerwatch.harness.auditor;
+package io.ledgerwatch.harness.member;
 
 import java.util.Comparator;
 

@@ -1,4 +1,4 @@
-package io.ledgerwatch.harness.auditor;
+package io.ledgerwatch.harness.member;
 
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;

@@ -1,3 +1,21 @@
+package io.ledgerwatch.harness.member;
+
+import io.ledgerwatch.harness.Roster;
+import io.ledgerwatch.harness.facts.Facts;
+import io.ledgerwatch.wire.Loop;
+import io.ledgerwatch.wire.Network;
+import io.ledgerwatch.wire.Out;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
 /** The members as a leader hears of them, through their replies to its beats. */
 final class HeardMembers {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
@@ -24,7 +42,10 @@ final class HeardMembers {
     Map<Facts.Digest, Out> bodies = new HashMap<>();
     for (String member : roster.members()) {
       Heard last = members.get(member);
-      Out body = bodies.computeIfAbsent(last == null ? Facts.Digest.NONE : last.reply.digest(), digest -> new Out().json(beat.apply(digest)));
+      Out body =
+          bodies.computeIfAbsent(
+              last == null ? Facts.Digest.NONE : last.reply.digest(),
+              digest -> new Out().json(beat.apply(digest)));
       loop.when(
           network.call(member, Beat.METHOD, body, TIMEOUT),
           (in, failure) -> {
@@ -65,6 +86,7 @@ final class HeardMembers {
 
   private boolean isUp(String member) {
     Heard heard = members.get(member);
-    return member.equals(network.self()) || (heard != null && loop.nanoTime() - heard.at() < SILENCE_NANOS);
+    return member.equals(network.self())
+        || (heard != null && loop.nanoTime() - heard.at() < SILENCE_NANOS);
   }
 }

@@ -1,8 +1,47 @@
+package io.ledgerwatch.harness.member;
+
+import io.ledgerwatch.api.Store;
+import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.RunState.Phase;
+import io.ledgerwatch.audit.capture.Layout;
+import io.ledgerwatch.audit.copy.Copies;
+import io.ledgerwatch.audit.judge.Setting;
+import io.ledgerwatch.harness.Futures;
+import io.ledgerwatch.harness.Roster;
+import io.ledgerwatch.harness.RunSpec;
+import io.ledgerwatch.harness.Scope;
+import io.ledgerwatch.harness.capture.Auditors;
+import io.ledgerwatch.harness.capture.CaptureServer;
+import io.ledgerwatch.harness.capture.Released;
+import io.ledgerwatch.harness.check.Mark;
+import io.ledgerwatch.harness.facts.FactKeeper;
+import io.ledgerwatch.harness.facts.Facts;
+import io.ledgerwatch.harness.lead.Heartbeats;
+import io.ledgerwatch.harness.lead.Leader;
+import io.ledgerwatch.harness.log.LedgerKeeper;
+import io.ledgerwatch.harness.worker.Load;
+import io.ledgerwatch.wire.CallException;
+import io.ledgerwatch.wire.In;
+import io.ledgerwatch.wire.Loop;
+import io.ledgerwatch.wire.Method;
+import io.ledgerwatch.wire.Network;
+import io.ledgerwatch.wire.Out;
+import java.time.Clock;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
- * An auditor or a stand-in. It reads the pieces that it is handed, keeps the facts, passes the leader's
- * word on to workers and launchers, and leads when nobody else does.
+ * An auditor or a stand-in. It reads the pieces that it is handed, keeps the facts, passes the
+ * leader's word on to workers and launchers, and leads when nobody else does.
  */
 public final class Member {
   private static final Logger LOG = LoggerFactory.getLogger(Member.class);
@@ -20,7 +59,13 @@ public final class Member {
    * @param slowWork runs what takes long, one task at a time
    * @param random must differ between the lives of a process
    */
-  public record Tools(Store store, LedgerKeeper ledger, FactKeeper.Shelf shelf, Executor slowWork, Clock wallClock, RandomGenerator random) {}
+  public record Tools(
+      Store store,
+      LedgerKeeper ledger,
+      FactKeeper.Shelf shelf,
+      Executor slowWork,
+      Clock wallClock,
+      RandomGenerator random) {}
 
   /** One time as leader. */
   private record Term(Scope scope, Leader leader, HeardMembers members, Auditors auditors) {}
@@ -45,12 +90,26 @@ public final class Member {
     this.spec = spec;
     this.network = network;
     this.loop = loop;
-    Store store = Copies.uniform(given.store(), given.ledger(), spec.bank(), spec.slots(), millis -> Futures.after(loop, Duration.ofMillis(millis)));
+    Store store =
+        Copies.uniform(
+            given.store(),
+            given.ledger(),
+            spec.bank(),
+            spec.slots(),
+            millis -> Futures.after(loop, Duration.ofMillis(millis)));
     tools = new Leader.Tools(store, given.ledger(), given.slowWork());
     roster = Roster.of(spec);
     int rank = roster.candidates().indexOf(network.self());
-    boolean streamFed = store.changeStream().isPresent() && store.copies().contains("follower") && !store.kind("follower").downstream();
-    Setting setting = new Setting(spec.bank(), store.copies(), streamFed, Copies.exactPositions(store, store.copies().get(0)));
+    boolean streamFed =
+        store.changeStream().isPresent()
+            && store.copies().contains("follower")
+            && !store.kind("follower").downstream();
+    Setting setting =
+        new Setting(
+            spec.bank(),
+            store.copies(),
+            streamFed,
+            Copies.exactPositions(store, store.copies().get(0)));
     keeper = new FactKeeper(loop, setting, given.shelf(), given.wallClock());
     captures = new CaptureServer(spec.bank(), store, network);
     heartbeats = new Heartbeats(loop, store, keeper, rank, given.random());
@@ -59,7 +118,13 @@ public final class Member {
     serve(Beat.METHOD, (from, body) -> hear(from, body.json(Beat.class)));
     serve(WorkerLink.CHECK_IN, (from, body) -> checkIn(from, body.json(Load.Status.class)));
     serve(RunObserver.STATE, (from, body) -> state());
-    serve(RunObserver.EVIDENCE, (from, body) -> keeper.all().evidence(body.text()).orElseThrow(() -> CallException.refusal(0, "no such finding")));
+    serve(
+        RunObserver.EVIDENCE,
+        (from, body) ->
+            keeper
+                .all()
+                .evidence(body.text())
+                .orElseThrow(() -> CallException.refusal(0, "no such finding")));
     if (rank >= 0) {
       loop.every(TICK, this::tick);
       loop.every(PROBE, this::probeStore);
@@ -72,14 +137,19 @@ public final class Member {
   }
 
   private void serve(Method method, BiFunction<String, In, Object> answer) {
-    network.serve(method, (from, body) -> CompletableFuture.supplyAsync(() -> new Out().json(answer.apply(from, body)), loop));
+    network.serve(
+        method,
+        (from, body) ->
+            CompletableFuture.supplyAsync(() -> new Out().json(answer.apply(from, body)), loop));
   }
 
   private Beat.Reply hear(String from, Beat beat) {
     boolean own = from.equals(network.self());
     keeper.learn(beat.facts());
     Map<String, Load.Status> workers = Map.of();
-    if (own ? term != null : election.hear(beat.claim(), heartbeats.reachesStore(), relieves(from, beat))) {
+    if (own
+        ? term != null
+        : election.hear(beat.claim(), heartbeats.reachesStore(), relieves(from, beat))) {
       if (!own) {
         stepDown(from + " leads");
         keeper.see(beat.view());
@@ -96,7 +166,9 @@ public final class Member {
 
   /** A stand-in has other work, so an auditor relieves it, unless that would delay a verdict. */
   private boolean relieves(String leading, Beat beat) {
-    return roster.standIns().contains(leading) && roster.auditors().contains(network.self()) && beat.facts().phase().compareTo(Phase.CLOSING) < 0;
+    return roster.standIns().contains(leading)
+        && roster.auditors().contains(network.self())
+        && beat.facts().phase().compareTo(Phase.CLOSING) < 0;
   }
 
   private Load.Order checkIn(String worker, Load.Status status) {
@@ -105,11 +177,15 @@ public final class Member {
       throw CallException.refusal(0, "no leader that reaches the store");
     }
     // A leader that has just restarted may not have heard yet that the load is over.
-    return keeper.facts().phase().compareTo(Phase.CLOSING) < 0 ? heard.order() : new Load.Order(Load.Mode.STOP, 0);
+    return keeper.facts().phase().compareTo(Phase.CLOSING) < 0
+        ? heard.order()
+        : new Load.Order(Load.Mode.STOP, 0);
   }
 
   private boolean hearsWorkingLeader() {
-    return heard != null && loop.nanoTime() - heardAt < FRESH_NANOS && (heard.claim().reachesStore() || heard.facts().phase() == Phase.ENDED);
+    return heard != null
+        && loop.nanoTime() - heardAt < FRESH_NANOS
+        && (heard.claim().reachesStore() || heard.facts().phase() == Phase.ENDED);
   }
 
   private void probeStore() {
@@ -128,7 +204,8 @@ public final class Member {
       election.listen();
     } else if (term != null) {
       tick(term, millis);
-    } else if (keeper.facts().phase() != Phase.ENDED && election.takeOver(heartbeats.reachesStore())) {
+    } else if (keeper.facts().phase() != Phase.ENDED
+        && election.takeOver(heartbeats.reachesStore())) {
       lead(now);
     }
   }
@@ -141,11 +218,20 @@ public final class Member {
   private void lead(long now) {
     LOG.info("Leading, from heartbeat {}", keeper.facts().verifiedWindow());
     Scope scope = new Scope(loop);
-    Auditors auditors = new Auditors(scope, network, new Layout(tools.store(), spec.bank()), roster.auditors());
+    Auditors auditors =
+        new Auditors(scope, network, new Layout(tools.store(), spec.bank()), roster.auditors());
     // Workers ran on under their lease while nobody led, so that time counts.
     long gapMillis = heard == null ? 0 : Duration.ofNanos(now - heardAt).toMillis();
-    List<Mark> marks = heard == null ? List.of() : heard.marks().stream().map(mark -> mark.olderBy(gapMillis)).toList();
-    Term begun = new Term(scope, new Leader(scope, spec, tools, keeper, heartbeats, auditors, marks), new HeardMembers(scope, network, roster), auditors);
+    List<Mark> marks =
+        heard == null
+            ? List.of()
+            : heard.marks().stream().map(mark -> mark.olderBy(gapMillis)).toList();
+    Term begun =
+        new Term(
+            scope,
+            new Leader(scope, spec, tools, keeper, heartbeats, auditors, marks),
+            new HeardMembers(scope, network, roster),
+            auditors);
     term = begun;
     tick(begun, Math.min(gapMillis, Load.LEASE.toMillis()));
     scope.every(Beat.PERIOD, () -> beat(begun));
@@ -160,7 +246,15 @@ public final class Member {
     Facts facts = keeper.facts();
     List<Mark> marks = leader.marks();
     current.members.send(
-        theirs -> new Beat(claim, facts.beyond(theirs), facts.digest(), keeper.view(), leader.order(), marks, released),
+        theirs ->
+            new Beat(
+                claim,
+                facts.beyond(theirs),
+                facts.digest(),
+                keeper.view(),
+                leader.order(),
+                marks,
+                released),
         reply -> {
           keeper.learn(reply.facts());
           leader.hear(reply.workers(), current.members.savedTwice());

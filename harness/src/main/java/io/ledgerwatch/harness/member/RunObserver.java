@@ -1,8 +1,10 @@
-package io.ledgerwatch.harness.auditor;
+package io.ledgerwatch.harness.member;
 
-import io.ledgerwatch.audit.Investigator.Case;
 import io.ledgerwatch.audit.RunState;
+import io.ledgerwatch.harness.Roster;
 import io.ledgerwatch.harness.RunSpec;
+import io.ledgerwatch.harness.facts.FactFiles;
+import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.wire.Method;
 import io.ledgerwatch.wire.Network;
 import io.ledgerwatch.wire.Out;
@@ -16,6 +18,8 @@ import java.util.concurrent.CompletableFuture;
 /** Watches a run from outside, through whichever members are up. Its futures do not fail. */
 public final class RunObserver {
   static final Method STATE = new Method("audit.state");
+  static final Method EVIDENCE = new Method("audit.evidence");
+  private static final Duration EVIDENCE_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration TIMEOUT = Duration.ofMillis(500);
   private static final Comparator<RunState> FURTHER =
       Comparator.<RunState, Boolean>comparing(state -> !state.findings().isEmpty())
@@ -43,11 +47,11 @@ public final class RunObserver {
 
   /** The run as a node last saved it in its data folder. */
   public static Optional<RunState> kept(Path dataDir) {
-    return load(dataDir).map(saved -> saved.view().state(saved.facts(), false));
+    return load(dataDir).map(saved -> saved.state(false));
   }
 
   public static Optional<String> keptEvidence(Path dataDir, String findingId) {
-    return load(dataDir).map(saved -> saved.cases().get(findingId)).map(Case::evidence);
+    return load(dataDir).flatMap(saved -> saved.evidence(findingId));
   }
 
   /** The state of the run, or nothing if no member answers. */
@@ -81,10 +85,8 @@ public final class RunObserver {
 
   private CompletableFuture<Optional<String>> evidence(String member, String findingId) {
     return network
-        .call(member, FactKeeper.EVIDENCE, new Out().text(findingId), FactKeeper.EVIDENCE_TIMEOUT)
-        .handle(
-            (reply, failure) ->
-                Optional.ofNullable(reply).map(in -> in.json(Case.class).evidence()));
+        .call(member, EVIDENCE, new Out().text(findingId), EVIDENCE_TIMEOUT)
+        .handle((reply, failure) -> Optional.ofNullable(reply).map(in -> in.json(String.class)));
   }
 
   private CompletableFuture<Optional<Answer>> askAll() {

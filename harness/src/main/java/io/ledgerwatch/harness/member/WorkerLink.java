@@ -1,5 +1,6 @@
-package io.ledgerwatch.harness.auditor;
+package io.ledgerwatch.harness.member;
 
+import io.ledgerwatch.harness.Roster;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.worker.Load;
 import io.ledgerwatch.wire.Loop;

@@ -1,19 +1,77 @@
+package io.ledgerwatch.harness.search;
+
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.api.Rows;
+import io.ledgerwatch.audit.Check;
+import io.ledgerwatch.audit.Dispute;
+import io.ledgerwatch.audit.Finding;
+import io.ledgerwatch.audit.Heartbeat;
+import io.ledgerwatch.audit.Ledger;
+import io.ledgerwatch.audit.Outcome;
+import io.ledgerwatch.audit.Receipt;
+import io.ledgerwatch.audit.Streams;
+import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.TransferId;
+import io.ledgerwatch.audit.capture.Capture;
+import io.ledgerwatch.audit.capture.Layout;
+import io.ledgerwatch.audit.capture.Piece;
+import io.ledgerwatch.audit.join.Join;
+import io.ledgerwatch.audit.join.Past;
+import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.audit.judge.Exhibit.Slot;
+import io.ledgerwatch.audit.judge.Text;
+import io.ledgerwatch.audit.search.RowSearch;
+import io.ledgerwatch.harness.Futures;
+import io.ledgerwatch.harness.capture.Auditors;
+import io.ledgerwatch.harness.check.Audit;
+import io.ledgerwatch.harness.facts.FactKeeper;
+import io.ledgerwatch.wire.Loop;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
- * Finds out whether the store still holds all that it acknowledged. A slot remembers the last transfer
- * that committed in it, and no worker writes over one that has lost a transfer. So the slots, held
- * against the log, give exactly what is gone, however far back the store went.
+ * Finds out whether the store still holds all that it acknowledged. A slot remembers the last
+ * transfer that committed in it, and no worker writes over one that has lost a transfer. So the
+ * slots, held against the log, give exactly what is gone, however far back the store went.
  */
 final class LossExaminer {
   private static final Duration LOOK_LIMIT = Duration.ofMillis(1500);
   private static final Duration SLOTS_LIMIT = Duration.ofSeconds(10);
+  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(300);
   private static final int MAX_HEARTBEATS = 1024;
   private static final int MAX_CANDIDATES = 4096;
 
-  /** What was known when a heartbeat was sent. A copy that shows the heartbeat must hold all of it. */
-  record Due(Map<Long, Long> decided, List<TransferId> overdue, List<Dispute> disputes, boolean logClosed) {}
+  /**
+   * What was known when a heartbeat was sent. A copy that shows the heartbeat must hold all of it.
+   */
+  private record Due(Map<Long, Long> decided, List<TransferId> overdue, Known known) {}
 
-  /** A copy at its newest position; {@code due} is null unless it shows one of this leader's heartbeats. */
+  /** What the rest of the audit knows. When it changes, the slots are looked at again. */
+  record Known(
+      Exhibit.@Nullable Fork fork,
+      List<Dispute> disputes,
+      boolean logClosed,
+      boolean contradicted) {}
+
+  /**
+   * A copy at its newest position; {@code due} is null unless it shows one of this leader's
+   * heartbeats.
+   */
   private record Look(String copy, long own, @Nullable Due due) {}
 
   /** The first lost transfer on one copy, and the totals. */
@@ -29,7 +87,9 @@ final class LossExaminer {
   private final Map<Heartbeat, Due> dueAt = new LinkedHashMap<>();
   private @Nullable TransferId firstSeen;
   private boolean looked;
-  private boolean complete;
+  private boolean looking;
+  private @Nullable Known known;
+  private @Nullable Known completeFor;
 
   LossExaminer(Auditors auditors, Ledger ledger, Audit audit, FactKeeper keeper, int slots) {
     this.loop = audit.scope();
@@ -48,27 +108,68 @@ final class LossExaminer {
 
   /** Whether the last look was made after the log had closed, and left no copy out. */
   boolean isComplete() {
-    return complete;
+    return known != null && known.equals(completeFor);
   }
 
-  void sent(Heartbeat heartbeat, Due due) {
-    dueAt.put(heartbeat, due);
-    if (dueAt.size() > MAX_HEARTBEATS) {
-      dueAt.remove(dueAt.keySet().iterator().next());
+  Consumer<Heartbeat> sending() {
+    if (known == null) {
+      return heartbeat -> {};
+    }
+    Join join = audit.ledger().join();
+    Due due = new Due(join.decided(), join.overdue(), known);
+    return heartbeat -> {
+      dueAt.put(heartbeat, due);
+      if (dueAt.size() > MAX_HEARTBEATS) {
+        dueAt.remove(dueAt.keySet().iterator().next());
+      }
+    };
+  }
+
+  /** Nothing suggests a loss. */
+  void rest() {
+    known = null;
+    dueAt.clear();
+  }
+
+  void advance(Known now, Instant since) {
+    known = now;
+    if (!looking && !isComplete() && !dueAt.isEmpty()) {
+      looking = true;
+      loop.when(
+          examine(now.fork, now.disputes, since),
+          (done, failure) -> {
+            Futures.crashOn(failure);
+            loop.schedule(BETWEEN_LOOKS, () -> looking = false);
+          });
     }
   }
 
-  CompletableFuture<Void> examine(Exhibit.@Nullable Fork fork, List<Dispute> disputes, Instant since) {
+  private CompletableFuture<Void> examine(
+      Exhibit.@Nullable Fork fork, List<Dispute> disputes, Instant since) {
     return Futures.some(loop, LOOK_LIMIT, layout.copies(), this::look)
         .thenCompose(
             byCopy -> {
               List<Look> looks = List.copyOf(byCopy.values());
-              List<Look> current = looks.stream().filter(look -> look.due != null && layout.members().contains(look.copy)).toList();
+              List<Look> current =
+                  looks.stream()
+                      .filter(look -> look.due != null && layout.members().contains(look.copy))
+                      .toList();
               CompletableFuture<Boolean> done = CompletableFuture.completedFuture(false);
               for (Look look : current) {
-                done = done.thenCompose(ended -> ended ? CompletableFuture.completedFuture(true) : examine(look, looks, fork, since));
+                done =
+                    done.thenCompose(
+                        ended ->
+                            ended
+                                ? CompletableFuture.completedFuture(true)
+                                : examine(look, looks, fork, since));
               }
-              return done.thenCompose(ended -> Futures.all(disputes.stream().limit(4).map(dispute -> file(dispute, looks, since)).toList()))
+              return done.thenCompose(
+                      ended ->
+                          Futures.all(
+                              disputes.stream()
+                                  .limit(4)
+                                  .map(dispute -> file(dispute, looks, since))
+                                  .toList()))
                   .thenAccept(filed -> {});
             });
   }
@@ -83,14 +184,21 @@ final class LossExaminer {
                     .thenApply(
                         capture -> {
                           Rows marker = capture.rowsIn(KeyRange.ALL);
-                          return new Look(copy, own, marker.size() == 0 ? null : dueAt.get(Heartbeat.read(marker.values(), 0)));
+                          return new Look(
+                              copy,
+                              own,
+                              marker.size() == 0
+                                  ? null
+                                  : dueAt.get(Heartbeat.read(marker.values(), 0)));
                         }));
   }
 
   /** Completes with false if what this member lacks is its own fault, or it cannot be read. */
-  private CompletableFuture<Boolean> examine(Look member, List<Look> looks, Exhibit.@Nullable Fork fork, Instant since) {
+  private CompletableFuture<Boolean> examine(
+      Look member, List<Look> looks, Exhibit.@Nullable Fork fork, Instant since) {
     Due due = Objects.requireNonNull(member.due);
-    CompletableFuture<Capture> read = auditors.read(Piece.snapshot(member.copy, KeyRange.table(Keys.RECEIPTS), member.own));
+    CompletableFuture<Capture> read =
+        auditors.read(Piece.snapshot(member.copy, KeyRange.table(Keys.RECEIPTS), member.own));
     return Futures.within(loop, SLOTS_LIMIT, read)
         .thenCompose(
             capture -> {
@@ -102,12 +210,25 @@ final class LossExaminer {
                       found -> {
                         looked = true;
                         if (found.isPresent()) {
-                          return slots(found.get().first, looks).thenApply(views -> file(found.get(), views, member, fork, since));
+                          return slots(found.get().first, looks)
+                              .thenApply(views -> file(found.get(), views, member, fork, since));
                         }
-                        complete = due.logClosed;
+                        completeFor = due.known.logClosed ? due.known : null;
                         if (fork != null) {
-                          List<Slot> views = looks.stream().map(look -> new Slot(look.copy, look.due != null, null)).toList();
-                          file(new Exhibit.Loss(fork, null, 0, fork.builtOn().floor(), audit.windows().latestPosition(), new Finding.Lost(0, 0, false), views), since);
+                          List<Slot> views =
+                              looks.stream()
+                                  .map(look -> new Slot(look.copy, look.due != null, null))
+                                  .toList();
+                          file(
+                              new Exhibit.Loss(
+                                  fork,
+                                  null,
+                                  0,
+                                  fork.builtOn().floor(),
+                                  audit.windows().latestPosition(),
+                                  new Finding.Lost(0, 0, false),
+                                  views),
+                              since);
                         }
                         return CompletableFuture.completedFuture(true);
                       });
@@ -121,7 +242,8 @@ final class LossExaminer {
       long stream = Streams.ofSlotKey(rows.keys().get(i));
       long slot = rows.keys().get(i) - Streams.slotKeys(stream).from();
       if (slot < slots) {
-        reached.computeIfAbsent(stream, none -> new long[slots])[(int) slot] = Receipt.reached(Receipt.read(rows.values(), i));
+        reached.computeIfAbsent(stream, none -> new long[slots])[(int) slot] =
+            Receipt.reached(Receipt.read(rows.values(), i));
       }
     }
     return reached;
@@ -134,8 +256,18 @@ final class LossExaminer {
           return ring == null || ring[(int) (id.sequence() % slots)] <= id.sequence();
         };
     // The past may reach beyond the position at which the slots were read.
-    Optional<Past.Place> seen = audit.ledger().past().firstLost(id -> id.sequence() < due.decided.getOrDefault(id.stream(), Long.MAX_VALUE) && isLost.test(id));
-    List<TransferId> wanted = Stream.concat(seen.stream().map(Past.Place::id), due.overdue.stream().filter(isLost)).limit(MAX_CANDIDATES).toList();
+    Optional<Past.Place> seen =
+        audit
+            .ledger()
+            .past()
+            .firstLost(
+                id ->
+                    id.sequence() < due.decided.getOrDefault(id.stream(), Long.MAX_VALUE)
+                        && isLost.test(id));
+    List<TransferId> wanted =
+        Stream.concat(seen.stream().map(Past.Place::id), due.overdue.stream().filter(isLost))
+            .limit(MAX_CANDIDATES)
+            .toList();
     return ledger
         .lost(reached, due.decided)
         .thenCombineAsync(
@@ -143,16 +275,32 @@ final class LossExaminer {
             (loss, records) -> {
               // With the log down, the workers' own records and late replies still show a part.
               Map<TransferId, Transfer> lost = new LinkedHashMap<>();
-              Stream.of(loss.first().stream(), records.stream(), due.disputes.stream().map(Dispute::told))
+              Stream.of(
+                      loss.first().stream(),
+                      records.stream(),
+                      due.known.disputes.stream().map(Dispute::told))
                   .flatMap(some -> some)
-                  .filter(one -> one.outcome() == Outcome.COMMITTED && isLost.test(TransferId.of(one)))
+                  .filter(
+                      one -> one.outcome() == Outcome.COMMITTED && isLost.test(TransferId.of(one)))
                   .forEach(one -> lost.putIfAbsent(TransferId.of(one), one));
-              ToLongFunction<Transfer> position = one -> seen.filter(place -> place.id().equals(TransferId.of(one))).map(Past.Place::position).orElse(one.version());
+              ToLongFunction<Transfer> position =
+                  one ->
+                      seen.filter(place -> place.id().equals(TransferId.of(one)))
+                          .map(Past.Place::position)
+                          .orElse(one.version());
               List<Transfer> told = lost.values().stream().filter(one -> !one.settled()).toList();
               long amount = told.stream().mapToLong(Transfer::amount).sum();
-              Ledger.Loss totals = told.size() > loss.transfers() ? new Ledger.Loss(told.size(), amount, told, loss.highest(), false) : loss;
+              Ledger.Loss totals =
+                  told.size() > loss.transfers()
+                      ? new Ledger.Loss(told.size(), amount, told, loss.highest(), false)
+                      : loss;
               return lost.values().stream()
-                  .min(Comparator.comparingLong(one -> position.applyAsLong(one) == 0 ? Long.MAX_VALUE : position.applyAsLong(one)))
+                  .min(
+                      Comparator.comparingLong(
+                          one ->
+                              position.applyAsLong(one) == 0
+                                  ? Long.MAX_VALUE
+                                  : position.applyAsLong(one)))
                   .map(first -> new Found(first, position.applyAsLong(first), totals));
             },
             loop);
@@ -160,11 +308,20 @@ final class LossExaminer {
 
   private CompletableFuture<List<Slot>> slots(Transfer transfer, List<Look> looks) {
     long key = Streams.slotKey(transfer.stream(), transfer.sequence(), slots);
-    return Futures.some(loop, LOOK_LIMIT, looks, look -> auditors.read(Piece.snapshot(look.copy, KeyRange.single(key), look.own)))
+    return Futures.some(
+            loop,
+            LOOK_LIMIT,
+            looks,
+            look -> auditors.read(Piece.snapshot(look.copy, KeyRange.single(key), look.own)))
         .thenApply(
             answers ->
                 answers.entrySet().stream()
-                    .map(answer -> new Slot(answer.getKey().copy, isCurrent(answer.getKey(), transfer), RowSearch.values(answer.getValue()).get(key)))
+                    .map(
+                        answer ->
+                            new Slot(
+                                answer.getKey().copy,
+                                isCurrent(answer.getKey(), transfer),
+                                RowSearch.values(answer.getValue()).get(key)))
                     .toList());
   }
 
@@ -172,28 +329,53 @@ final class LossExaminer {
     TransferId id = TransferId.of(transfer);
     Due due = look.due;
     return due != null
-        && (id.sequence() < due.decided.getOrDefault(id.stream(), Long.MAX_VALUE) || due.overdue.contains(id));
+        && (id.sequence() < due.decided.getOrDefault(id.stream(), Long.MAX_VALUE)
+            || due.overdue.contains(id));
   }
 
   /** Files a loss of the whole store. What one copy lacks is left to the checks on its history. */
-  private boolean file(Found found, List<Slot> views, Look member, Exhibit.@Nullable Fork fork, Instant since) {
+  private boolean file(
+      Found found, List<Slot> views, Look member, Exhibit.@Nullable Fork fork, Instant since) {
     Transfer first = found.first;
     long key = Streams.slotKey(first.stream(), first.sequence(), slots);
-    Predicate<Slot> holds = slot -> Receipt.reached(Text.receipt(key, slot.value())) > first.sequence();
-    List<Slot> members = views.stream().filter(slot -> slot.current() && layout.members().contains(slot.copy())).toList();
+    Predicate<Slot> holds =
+        slot -> Receipt.reached(Text.receipt(key, slot.value())) > first.sequence();
+    List<Slot> members =
+        views.stream()
+            .filter(slot -> slot.current() && layout.members().contains(slot.copy()))
+            .toList();
     if (fork == null && (members.isEmpty() || members.stream().anyMatch(holds))) {
       return false;
     }
     // One member's word may be a wrong read, so without the others it must be said twice.
-    boolean confirmed = fork != null || members.size() == layout.members().size() || TransferId.of(first).equals(firstSeen);
+    boolean confirmed =
+        fork != null
+            || members.size() == layout.members().size()
+            || TransferId.of(first).equals(firstSeen);
     firstSeen = TransferId.of(first);
     if (confirmed) {
       Ledger.Loss totals = found.totals;
-      long verified = Objects.requireNonNull(member.due).disputes.isEmpty() ? audit.progress().position() : 0;
+      long verified =
+          Objects.requireNonNull(member.due).known.disputes.isEmpty()
+              ? audit.progress().position()
+              : 0;
       long after = fork == null ? verified : fork.builtOn().floor();
       long through = Math.max(totals.highest(), audit.windows().latestPosition());
-      file(new Exhibit.Loss(fork, first, found.position, after, through, new Finding.Lost(totals.transfers(), totals.amount(), totals.exact()), views), since);
-      complete = member.due.logClosed && views.stream().filter(slot -> slot.current() || holds.test(slot)).count() == layout.copies().size();
+      file(
+          new Exhibit.Loss(
+              fork,
+              first,
+              found.position,
+              after,
+              through,
+              new Finding.Lost(totals.transfers(), totals.amount(), totals.exact()),
+              views),
+          since);
+      boolean everyCopy =
+          views.stream().filter(slot -> slot.current() || holds.test(slot)).count()
+              == layout.copies().size();
+      Known then = member.due.known;
+      completeFor = then.logClosed && everyCopy ? then : null;
     }
     return true;
   }
@@ -201,19 +383,35 @@ final class LossExaminer {
   private void file(Exhibit.Loss loss, Instant since) {
     List<String> steps =
         List.of(
-            loss.fork() == null ? "A committed transfer was in no window by the time it was due." : "The store accepted a heartbeat on top of one that was older than the last it had acknowledged.",
+            loss.fork() == null
+                ? "A committed transfer was in no window by the time it was due."
+                : "The store accepted a heartbeat on top of one that was older than the last it had acknowledged.",
             "Held every slot against the transfers that the log has as acknowledged.",
             "Read the first lost transfer's slot on each copy.");
     keeper.file(List.of(loss), loss.fork() == null ? Check.LEDGER : Check.HEARTBEAT, since, steps);
   }
 
   private CompletableFuture<Boolean> file(Dispute dispute, List<Look> looks, Instant since) {
-    long position = LongStream.of(dispute.told().version(), audit.ledger().join().settledAt(TransferId.of(dispute.told())), dispute.settled().version()).filter(one -> one > 0).findFirst().orElse(0);
+    long position =
+        LongStream.of(
+                dispute.told().version(),
+                audit.ledger().join().settledAt(TransferId.of(dispute.told())),
+                dispute.settled().version())
+            .filter(one -> one > 0)
+            .findFirst()
+            .orElse(0);
     return slots(dispute.told(), looks)
         .thenApply(
             views -> {
-              Exhibit exhibit = new Exhibit.Disputed(dispute, position, audit.windows().latestPosition(), views);
-              keeper.file(List.of(exhibit), Check.LEDGER, since, List.of("A worker handed in a reply that contradicts a settlement.", "Read that transfer's slot on each copy."));
+              Exhibit exhibit =
+                  new Exhibit.Disputed(dispute, position, audit.windows().latestPosition(), views);
+              keeper.file(
+                  List.of(exhibit),
+                  Check.LEDGER,
+                  since,
+                  List.of(
+                      "A worker handed in a reply that contradicts a settlement.",
+                      "Read that transfer's slot on each copy."));
               return true;
             });
   }

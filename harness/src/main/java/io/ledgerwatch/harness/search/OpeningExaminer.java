@@ -1,3 +1,19 @@
+package io.ledgerwatch.harness.search;
+
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.audit.capture.Piece;
+import io.ledgerwatch.audit.judge.Exhibit;
+import io.ledgerwatch.audit.judge.Judge;
+import io.ledgerwatch.audit.search.RowSearch;
+import io.ledgerwatch.harness.Futures;
+import io.ledgerwatch.harness.capture.Auditors;
+import io.ledgerwatch.wire.Loop;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
 /** Turns an opening snapshot that failed its check into exhibits. */
 public final class OpeningExaminer {
   private static final Duration LIMIT = Duration.ofSeconds(10);
@@ -5,23 +21,45 @@ public final class OpeningExaminer {
   private OpeningExaminer() {}
 
   /** The first wrong rows of one copy's pieces, each with a second read. */
-  public static CompletableFuture<List<Exhibit.Row>> examine(Loop loop, Auditors auditors, Judge judge, List<Piece> pieces, long position, int most) {
+  public static CompletableFuture<List<Exhibit.Row>> examine(
+      Loop loop, Auditors auditors, Judge judge, List<Piece> pieces, long position, int most) {
     if (pieces.isEmpty()) {
       return CompletableFuture.completedFuture(List.of());
     }
     Piece piece = pieces.get(0);
-    RowSearch.Scale scale = new RowSearch.Scale(piece.copy(), false, new TreeMap<>(Map.of(piece.through(), position)));
+    RowSearch.Scale scale =
+        new RowSearch.Scale(piece.copy(), false, new TreeMap<>(Map.of(piece.through(), position)));
     return Futures.within(loop, LIMIT, auditors.captured(List.of(piece), piece.range()))
-        .thenApply(capture -> capture.map(rows -> RowSearch.wrongAtOpening(judge, scale, piece, rows, most)).orElse(List.of()))
+        .thenApply(
+            capture ->
+                capture
+                    .map(rows -> RowSearch.wrongAtOpening(judge, scale, piece, rows, most))
+                    .orElse(List.of()))
         .thenCompose(
             rows ->
                 rows.isEmpty()
-                    ? examine(loop, auditors, judge, pieces.subList(1, pieces.size()), position, most)
-                    : Futures.all(rows.stream().map(row -> readAgain(loop, auditors, scale, piece, row)).toList()));
+                    ? examine(
+                        loop, auditors, judge, pieces.subList(1, pieces.size()), position, most)
+                    : Futures.all(
+                        rows.stream()
+                            .map(row -> readAgain(loop, auditors, scale, piece, row))
+                            .toList()));
   }
 
-  private static CompletableFuture<Exhibit.Row> readAgain(Loop loop, Auditors auditors, RowSearch.Scale scale, Piece piece, Exhibit.Row row) {
+  private static CompletableFuture<Exhibit.Row> readAgain(
+      Loop loop, Auditors auditors, RowSearch.Scale scale, Piece piece, Exhibit.Row row) {
     return Futures.within(loop, LIMIT, auditors.read(piece.within(KeyRange.single(row.key()))))
-        .thenApply(again -> again.map(rows -> row.with(List.of(scale.observe(Exhibit.Source.READ, piece.through(), RowSearch.values(rows).get(row.key()))))).orElse(row));
+        .thenApply(
+            again ->
+                again
+                    .map(
+                        rows ->
+                            row.with(
+                                List.of(
+                                    scale.observe(
+                                        Exhibit.Source.READ,
+                                        piece.through(),
+                                        RowSearch.values(rows).get(row.key())))))
+                    .orElse(row));
   }
 }

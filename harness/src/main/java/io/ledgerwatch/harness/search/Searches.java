@@ -1,7 +1,39 @@
+package io.ledgerwatch.harness.search;
+
+import io.ledgerwatch.audit.Dispute;
+import io.ledgerwatch.audit.Heartbeat;
+import io.ledgerwatch.audit.Ledger;
+import io.ledgerwatch.audit.Reason;
+import io.ledgerwatch.audit.TransferId;
+import io.ledgerwatch.audit.capture.Layout;
+import io.ledgerwatch.audit.judge.Coverage;
+import io.ledgerwatch.audit.judge.Exhibit;
+import io.ledgerwatch.harness.Futures;
+import io.ledgerwatch.harness.capture.Auditors;
+import io.ledgerwatch.harness.check.Audit;
+import io.ledgerwatch.harness.check.Window;
+import io.ledgerwatch.harness.check.Windows;
+import io.ledgerwatch.harness.facts.FactKeeper;
+import io.ledgerwatch.harness.facts.Facts;
+import io.ledgerwatch.wire.Loop;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Has every failed check examined, and examined again when there is more to see: a copy that has
- * returned, or an outcome that has been settled. What is owed follows from the audit's windows, so a
- * new leader, who reads the same windows, carries on.
+ * returned, or an outcome that has been settled. What is owed follows from the audit's windows, so
+ * a new leader, who reads the same windows, carries on.
  */
 public final class Searches {
   /** Later windows hold mostly the effects of the first faults. */
@@ -41,7 +73,13 @@ public final class Searches {
   private boolean forked;
   private long finished;
 
-  public Searches(Auditors auditors, Ledger ledger, Audit audit, FactKeeper keeper, int slots, Executor slowWork) {
+  public Searches(
+      Auditors auditors,
+      Ledger ledger,
+      Audit audit,
+      FactKeeper keeper,
+      int slots,
+      Executor slowWork) {
     this.loop = audit.scope();
     this.layout = auditors.layout();
     this.audit = audit;
@@ -77,27 +115,46 @@ public final class Searches {
    * @param closed whether the log will not change any more
    * @param hint whether something else suggests that the store has lost commits
    */
-  public void advance(Exhibit.@Nullable Fork fork, List<Dispute> disputes, boolean closed, boolean hint) {
+  public void advance(
+      Exhibit.@Nullable Fork fork, List<Dispute> disputes, boolean closed, boolean hint) {
     forked = fork != null;
     closedAt = closed ? Objects.requireNonNullElse(closedAt, loop.nanoTime()) : null;
-    boolean contradicted = failedWindows().findAny().isPresent() || !audit.ledger().join().overdue().isEmpty() || !disputes.isEmpty();
-    contradictedSince = contradicted ? Objects.requireNonNullElse(contradictedSince, keeper.now()) : null;
+    boolean contradicted =
+        failedWindows().findAny().isPresent()
+            || !audit.ledger().join().overdue().isEmpty()
+            || !disputes.isEmpty();
+    contradictedSince =
+        contradicted ? Objects.requireNonNullElse(contradictedSince, keeper.now()) : null;
     if (!contradicted && !hint && keeper.facts().clean()) {
       losses.rest();
       return;
     }
-    losses.advance(new LossExaminer.Known(fork, disputes, logClosed(), contradicted), Objects.requireNonNullElse(contradictedSince, keeper.now()));
+    losses.advance(
+        new LossExaminer.Known(fork, disputes, logClosed(), contradicted),
+        Objects.requireNonNullElse(contradictedSince, keeper.now()));
     // Once history has gone back, positions are used again and no window can be read.
     if (!forked) {
       owed().stream().filter(this::mayStart).forEachOrdered(this::start);
     }
     if (!forked && idle() && losses.hasLooked() && !keeper.facts().filings().isEmpty()) {
       Map<String, Long> examined = new TreeMap<>();
-      layout.copies().forEach(copy -> examined.put(copy, audit.windows().position(audit.standing().lastSnapshot(copy))));
+      layout
+          .copies()
+          .forEach(
+              copy ->
+                  examined.put(
+                      copy, audit.windows().position(audit.standing().lastSnapshot(copy))));
       keeper.learn(Facts.of(Heartbeat.NONE, new Coverage(examined, List.of())));
     }
-    if (contradictedSince != null && keeper.facts().filings().isEmpty() && idle() && contradictedSince.plus(UNEXPLAINED).isBefore(keeper.now())) {
-      keeper.ruleOutPass(new Reason("records-lost", "The log and the store's history differ after version %d, and no rows show that the store is wrong.".formatted(audit.progress().position())));
+    if (contradictedSince != null
+        && keeper.facts().filings().isEmpty()
+        && idle()
+        && contradictedSince.plus(UNEXPLAINED).isBefore(keeper.now())) {
+      keeper.ruleOutPass(
+          new Reason(
+              "records-lost",
+              "The log and the store's history differ after version %d, and no rows show that the store is wrong."
+                  .formatted(audit.progress().position())));
     }
   }
 
@@ -106,7 +163,9 @@ public final class Searches {
   }
 
   private Stream<Window> failedWindows() {
-    return audit.windows().unverified().stream().filter(window -> window.failure() != null).limit(MAX_WINDOWS);
+    return audit.windows().unverified().stream()
+        .filter(window -> window.failure() != null)
+        .limit(MAX_WINDOWS);
   }
 
   private List<Subject> owed() {
@@ -118,9 +177,14 @@ public final class Searches {
                     windows.unverified().stream()
                         .filter(end -> end.failedSnapshots().containsKey(copy))
                         .limit(MAX_SNAPSHOTS_EACH)
-                        .filter(end -> !histories.isWithdrawn(copy, windows.lastSnapshot(end, copy).ordinal(), end.ordinal()))
+                        .filter(
+                            end ->
+                                !histories.isWithdrawn(
+                                    copy, windows.lastSnapshot(end, copy).ordinal(), end.ordinal()))
                         .map(end -> new Subject(end, copy)));
-    return Stream.concat(failedWindows().map(window -> new Subject(window, null)), ofSnapshots).filter(this::isOwed).toList();
+    return Stream.concat(failedWindows().map(window -> new Subject(window, null)), ofSnapshots)
+        .filter(this::isOwed)
+        .toList();
   }
 
   private boolean isOwed(Subject subject) {
@@ -132,14 +196,16 @@ public final class Searches {
 
   private boolean mayStart(Subject subject) {
     Done last = done.get(subject);
-    if (running.contains(subject) || (last != null && !last.complete && loop.nanoTime() - last.at < RETRY_NANOS)) {
+    if (running.contains(subject)
+        || (last != null && !last.complete && loop.nanoTime() - last.at < RETRY_NANOS)) {
       return false;
     }
     Window window = subject.window;
     String copy = subject.snapshotOf;
     if (copy == null) {
       return running.stream().allMatch(other -> other.snapshotOf != null)
-          && (window.readOn().size() == layout.copies().size() || Objects.requireNonNull(window.failure()).at().plus(GATHER).isBefore(keeper.now()));
+          && (window.readOn().size() == layout.copies().size()
+              || Objects.requireNonNull(window.failure()).at().plus(GATHER).isBefore(keeper.now()));
     }
     // A wrong listing also makes the next snapshot look wrong, so the windows go first.
     return failedWindows()
@@ -150,7 +216,9 @@ public final class Searches {
 
   private Inputs inputs(Subject subject) {
     return subject.snapshotOf == null
-        ? new Inputs(Set.copyOf(subject.window.readOn()), audit.ledger().join().suspects(subject.window.ordinal()))
+        ? new Inputs(
+            Set.copyOf(subject.window.readOn()),
+            audit.ledger().join().suspects(subject.window.ordinal()))
         : new Inputs(Set.of(), List.of());
   }
 
@@ -163,13 +231,21 @@ public final class Searches {
     loop.when(
         copy == null
             ? histories.examine(window, Objects.requireNonNull(window.failure()))
-            : snapshots.examine(window, copy, Objects.requireNonNull(window.failedSnapshots().get(copy))),
+            : snapshots.examine(
+                window, copy, Objects.requireNonNull(window.failedSnapshots().get(copy))),
         (complete, failure) -> {
           Futures.crashOn(failure);
           running.remove(subject);
           finished++;
           Done last = done.get(subject);
-          done.put(subject, new Done(inputs, complete, logClosed, last == null ? 1 : last.attempts + 1, loop.nanoTime()));
+          done.put(
+              subject,
+              new Done(
+                  inputs,
+                  complete,
+                  logClosed,
+                  last == null ? 1 : last.attempts + 1,
+                  loop.nanoTime()));
         });
   }
 }

@@ -1,8 +1,37 @@
+package io.ledgerwatch.harness.search;
+
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.Kind;
+import io.ledgerwatch.audit.capture.Piece;
+import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.audit.judge.Exhibit.Observation;
 import io.ledgerwatch.audit.judge.Exhibit.Source;
+import io.ledgerwatch.audit.search.RowSearch;
+import io.ledgerwatch.harness.Futures;
+import io.ledgerwatch.harness.capture.Auditors;
+import io.ledgerwatch.harness.check.Audit;
+import io.ledgerwatch.harness.check.Reading;
+import io.ledgerwatch.harness.check.Window;
+import io.ledgerwatch.harness.check.Windows;
+import io.ledgerwatch.harness.facts.FactKeeper;
+import io.ledgerwatch.wire.Loop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
 /**
- * Turns a snapshot that failed a check into exhibits. It bisects the captured rows by key, against an
- * earlier snapshot and the history between, down to the rows that do not follow from those.
+ * Turns a snapshot that failed a check into exhibits. It bisects the captured rows by key, against
+ * an earlier snapshot and the history between, down to the rows that do not follow from those.
  */
 final class SnapshotExaminer {
   private static final int WAYS = 64;
@@ -40,16 +69,23 @@ final class SnapshotExaminer {
           found.thenCompose(
               rows ->
                   rows.isEmpty()
-                      ? Futures.within(loop, LIMIT, search(end, copy, base)).thenApply(some -> some.orElse(List.of()))
+                      ? Futures.within(loop, LIMIT, search(end, copy, base))
+                          .thenApply(some -> some.orElse(List.of()))
                       : CompletableFuture.completedFuture(rows));
     }
     List<String> steps =
         List.of(
-            "The %s check failed on %s at version %d.".formatted(failure.check().name().toLowerCase(Locale.ROOT), copy, windows.position(end)),
+            "The %s check failed on %s at version %d."
+                .formatted(
+                    failure.check().name().toLowerCase(Locale.ROOT), copy, windows.position(end)),
             "Bisected the captured snapshot by key, against an earlier one and the history between.",
             "Read the wrong rows again, at the copy's newest version.");
-    Consumer<Exhibit.Row> file = row -> keeper.file(List.of(row), failure.check(), failure.at(), steps);
-    return found.thenCompose(rows -> Futures.all(rows.stream().map(row -> follow(row, end.own(copy), file)).toList()).thenApply(done -> !rows.isEmpty()));
+    Consumer<Exhibit.Row> file =
+        row -> keeper.file(List.of(row), failure.check(), failure.at(), steps);
+    return found.thenCompose(
+        rows ->
+            Futures.all(rows.stream().map(row -> follow(row, end.own(copy), file)).toList())
+                .thenApply(done -> !rows.isEmpty()));
   }
 
   /** The copy's own last snapshot, then equal ones, then another copy's at the same heartbeat. */
@@ -59,21 +95,33 @@ final class SnapshotExaminer {
     Reading own = Objects.requireNonNull(start.snapshots().get(copy));
     List<Base> bases = new ArrayList<>();
     if (!history.isGap()) {
-      start.snapshots().forEach(
-          (other, snapshot) -> {
-            if (snapshot.total().rows().equals(own.total().rows())) {
-              bases.add(other.equals(copy) ? 0 : bases.size(), new Base(other, start, snapshot, history.pieces()));
-            }
-          });
+      start
+          .snapshots()
+          .forEach(
+              (other, snapshot) -> {
+                if (snapshot.total().rows().equals(own.total().rows())) {
+                  bases.add(
+                      other.equals(copy) ? 0 : bases.size(),
+                      new Base(other, start, snapshot, history.pieces()));
+                }
+              });
     }
     Bank bank = keeper.judge().setting().bank();
-    end.snapshots().forEach(
-        (other, snapshot) -> {
-          boolean sound = history.isGap() || own.total().rows().plus(history.total().rows()).equals(snapshot.total().rows());
-          if (sound && !end.failedSnapshots().containsKey(other) && snapshot.total().conserves(bank)) {
-            bases.add(new Base(other, end, snapshot, List.of()));
-          }
-        });
+    end.snapshots()
+        .forEach(
+            (other, snapshot) -> {
+              boolean sound =
+                  history.isGap()
+                      || own.total()
+                          .rows()
+                          .plus(history.total().rows())
+                          .equals(snapshot.total().rows());
+              if (sound
+                  && !end.failedSnapshots().containsKey(other)
+                  && snapshot.total().conserves(bank)) {
+                bases.add(new Base(other, end, snapshot, List.of()));
+              }
+            });
     return bases;
   }
 
@@ -84,23 +132,42 @@ final class SnapshotExaminer {
     return auditors
         .parts(base.snapshot.pieces(), all, new long[] {0})
         .thenCompose(
-            sum -> sum.get(0).equals(base.snapshot.total().rows()) ? narrow(base, snapshot, List.of(all)) : CompletableFuture.completedFuture(List.<KeyRange>of()))
-        .thenCompose(ranges -> Futures.all(ranges.stream().map(range -> rows(end, copy, base, snapshot, range)).toList()))
+            sum ->
+                sum.get(0).equals(base.snapshot.total().rows())
+                    ? narrow(base, snapshot, List.of(all))
+                    : CompletableFuture.completedFuture(List.<KeyRange>of()))
+        .thenCompose(
+            ranges ->
+                Futures.all(
+                    ranges.stream().map(range -> rows(end, copy, base, snapshot, range)).toList()))
         .thenApply(lists -> lists.stream().flatMap(List::stream).toList());
   }
 
-  private CompletableFuture<List<KeyRange>> narrow(Base base, List<Piece> snapshot, List<KeyRange> ranges) {
+  private CompletableFuture<List<KeyRange>> narrow(
+      Base base, List<Piece> snapshot, List<KeyRange> ranges) {
     if (ranges.stream().allMatch(range -> width(range) <= RAW_ROWS)) {
       return CompletableFuture.completedFuture(ranges);
     }
     return Futures.all(ranges.stream().map(range -> differingParts(base, snapshot, range)).toList())
-        .thenCompose(lists -> narrow(base, snapshot, lists.stream().flatMap(List::stream).limit(MAX_RANGES).toList()));
+        .thenCompose(
+            lists ->
+                narrow(
+                    base,
+                    snapshot,
+                    lists.stream().flatMap(List::stream).limit(MAX_RANGES).toList()));
   }
 
-  private CompletableFuture<List<KeyRange>> differingParts(Base base, List<Piece> snapshot, KeyRange range) {
+  private CompletableFuture<List<KeyRange>> differingParts(
+      Base base, List<Piece> snapshot, KeyRange range) {
     long step = Math.max(1, (width(range) + WAYS - 1) / WAYS);
-    long[] starts = LongStream.iterate(range.from(), key -> key == range.from() || key < range.from() + width(range), key -> key + step).toArray();
-    List<Piece> expected = Stream.concat(base.snapshot.pieces().stream(), base.history.stream()).toList();
+    long[] starts =
+        LongStream.iterate(
+                range.from(),
+                key -> key == range.from() || key < range.from() + width(range),
+                key -> key + step)
+            .toArray();
+    List<Piece> expected =
+        Stream.concat(base.snapshot.pieces().stream(), base.history.stream()).toList();
     return auditors
         .parts(expected, range, starts)
         .thenCombine(
@@ -108,7 +175,10 @@ final class SnapshotExaminer {
             (should, is) ->
                 IntStream.range(0, starts.length)
                     .filter(i -> !should.get(i).equals(is.get(i)))
-                    .mapToObj(i -> new KeyRange(starts[i], i + 1 < starts.length ? starts[i + 1] : range.to()))
+                    .mapToObj(
+                        i ->
+                            new KeyRange(
+                                starts[i], i + 1 < starts.length ? starts[i + 1] : range.to()))
                     .toList());
   }
 
@@ -117,12 +187,24 @@ final class SnapshotExaminer {
     return Math.min(range.to(), keeper.judge().setting().bank().accounts()) - range.from();
   }
 
-  private CompletableFuture<List<Exhibit.Row>> rows(Window end, String copy, Base base, List<Piece> snapshot, KeyRange range) {
+  private CompletableFuture<List<Exhibit.Row>> rows(
+      Window end, String copy, Base base, List<Piece> snapshot, KeyRange range) {
     RowSearch.Scale scale = windows.scale(copy);
     long position = windows.position(base.window);
-    return Futures.all(Stream.of(base.snapshot.pieces(), base.history, snapshot).map(pieces -> auditors.captured(pieces, range)).toList())
+    return Futures.all(
+            Stream.of(base.snapshot.pieces(), base.history, snapshot)
+                .map(pieces -> auditors.captured(pieces, range))
+                .toList())
         .thenApplyAsync(
-            raw -> RowSearch.wrongRows(keeper.judge(), scale, new RowSearch.Base(base.copy, position, raw.get(0)), raw.get(1), raw.get(2), end.own(copy), MAX_ROWS),
+            raw ->
+                RowSearch.wrongRows(
+                    keeper.judge(),
+                    scale,
+                    new RowSearch.Base(base.copy, position, raw.get(0)),
+                    raw.get(1),
+                    raw.get(2),
+                    end.own(copy),
+                    MAX_ROWS),
             slowWork);
   }
 
@@ -135,10 +217,15 @@ final class SnapshotExaminer {
               List<Observation> seen = first.observations();
               Observation wrong = row.observations().get(row.observations().size() - 1);
               boolean open =
-                  keeper.judge().faults(first).stream().allMatch(fault -> fault.kind() == Kind.WRONG_READ)
-                      && seen.subList(row.observations().size(), seen.size()).stream().allMatch(later -> Objects.equals(later.value(), wrong.value()));
+                  keeper.judge().faults(first).stream()
+                          .allMatch(fault -> fault.kind() == Kind.WRONG_READ)
+                      && seen.subList(row.observations().size(), seen.size()).stream()
+                          .allMatch(later -> Objects.equals(later.value(), wrong.value()));
               return open
-                  ? Futures.after(loop, LASTING).thenCompose(due -> look(row, own, Source.LATER_READ)).thenAccept(file).thenApply(done -> true)
+                  ? Futures.after(loop, LASTING)
+                      .thenCompose(due -> look(first, own, Source.LATER_READ))
+                      .thenAccept(file)
+                      .thenApply(done -> true)
                   : CompletableFuture.completedFuture(true);
             });
   }
@@ -156,14 +243,15 @@ final class SnapshotExaminer {
                             auditors.read(Piece.snapshot(row.copy(), key, Math.max(own, newest))),
                             (history, read) -> {
                               RowSearch.Scale scale = windows.scale(row.copy());
-                              List<Observation> seen = new ArrayList<>(row.observations());
                               // The next change settles it, and later ones say no more.
-                              seen.addAll(scale.observe(RowSearch.changes(history).stream().limit(1).toList()));
-                              if (seen.size() == row.observations().size()) {
-                                Observation now = scale.observe(source, Math.max(own, newest), RowSearch.values(read).get(row.key()));
-                                seen.addAll(source == Source.READ ? List.of(now) : List.of(scale.observe(Source.READ, own, row.observations().get(seen.size() - 1).value()), now));
-                              }
-                              return new Exhibit.Row(row.copy(), row.key(), seen);
+                              List<Observation> next =
+                                  scale.observe(
+                                      RowSearch.changes(history).stream().limit(1).toList());
+                              String now = RowSearch.values(read).get(row.key());
+                              return row.with(
+                                  next.isEmpty()
+                                      ? List.of(scale.observe(source, Math.max(own, newest), now))
+                                      : next);
                             }));
     return Futures.within(loop, LOOK_LIMIT, longer).thenApply(some -> some.orElse(row));
   }

@@ -1,5 +1,47 @@
+package io.ledgerwatch.harness.search;
+
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.audit.Explanation;
+import io.ledgerwatch.audit.Ledger;
+import io.ledgerwatch.audit.Outcome;
+import io.ledgerwatch.audit.TransferId;
+import io.ledgerwatch.audit.capture.Capture;
+import io.ledgerwatch.audit.capture.Layout;
+import io.ledgerwatch.audit.capture.Piece;
+import io.ledgerwatch.audit.capture.PieceTally;
+import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.audit.judge.Exhibit.Change;
-import io.ledgerwatch.audit.search.WindowSearch.Side;
+import io.ledgerwatch.audit.judge.Judge;
+import io.ledgerwatch.audit.search.History;
+import io.ledgerwatch.audit.search.RowSearch;
+import io.ledgerwatch.audit.search.WindowSearch;
+import io.ledgerwatch.harness.Futures;
+import io.ledgerwatch.harness.capture.Auditors;
+import io.ledgerwatch.harness.check.Audit;
+import io.ledgerwatch.harness.check.Reading;
+import io.ledgerwatch.harness.check.Window;
+import io.ledgerwatch.harness.check.Windows;
+import io.ledgerwatch.harness.facts.FactKeeper;
+import io.ledgerwatch.wire.Loop;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
 /** Turns a window whose history failed a check into exhibits, from the copies' first answers. */
 final class WindowExaminer {
   private static final Duration FETCH_LIMIT = Duration.ofSeconds(8);
@@ -22,7 +64,8 @@ final class WindowExaminer {
   /** For each copy, the windows about which it has given two answers. Neither is built on. */
   private final Map<String, NavigableSet<Long>> withdrawn = new HashMap<>();
 
-  WindowExaminer(Auditors auditors, Ledger ledger, Audit audit, FactKeeper keeper, Executor slowWork) {
+  WindowExaminer(
+      Auditors auditors, Ledger ledger, Audit audit, FactKeeper keeper, Executor slowWork) {
     this.loop = audit.scope();
     this.auditors = auditors;
     this.layout = auditors.layout();
@@ -36,11 +79,25 @@ final class WindowExaminer {
     return !withdrawn(copy).subSet(after, false, through, true).isEmpty();
   }
 
-  /** Files what the window shows. Completes with whether every copy and every outcome could be had. */
+  /**
+   * Files what the window shows. Completes with whether every copy and every outcome could be had.
+   */
   CompletableFuture<Boolean> examine(Window end, Window.Failure failure) {
     Windows windows = audit.windows();
-    List<String> read = layout.copies().stream().filter(copy -> end.readOn().contains(copy) && !withdrawn(copy).contains(end.ordinal())).toList();
-    Window start = windows.commonStart(end, read.stream().filter(copy -> !windows.between(windows.commonStart(end, List.of(copy)), end, copy).isGap()).toList());
+    List<String> read =
+        layout.copies().stream()
+            .filter(copy -> end.readOn().contains(copy) && !withdrawn(copy).contains(end.ordinal()))
+            .toList();
+    Window start =
+        windows.commonStart(
+            end,
+            read.stream()
+                .filter(
+                    copy ->
+                        !windows
+                            .between(windows.commonStart(end, List.of(copy)), end, copy)
+                            .isGap())
+                .toList());
     Map<String, Reading> readings = new LinkedHashMap<>();
     read.forEach(copy -> readings.put(copy, windows.between(start, end, copy)));
     readings.values().removeIf(Reading::isGap);
@@ -50,8 +107,12 @@ final class WindowExaminer {
               if (histories.isEmpty()) {
                 return CompletableFuture.completedFuture(readings.isEmpty());
               }
-              List<Side> sides = histories.entrySet().stream().map(entry -> side(entry.getKey(), entry.getValue(), end)).toList();
-              return search(start, end, sides, failure).thenApply(complete -> complete && sides.size() == readings.size());
+              List<Side> sides =
+                  histories.entrySet().stream()
+                      .map(entry -> side(entry.getKey(), entry.getValue(), end))
+                      .toList();
+              return search(start, end, sides, failure)
+                  .thenApply(complete -> complete && sides.size() == readings.size());
             });
   }
 
@@ -64,23 +125,42 @@ final class WindowExaminer {
         List.copyOf(readings.keySet()),
         copy -> {
           Reading reading = Objects.requireNonNull(readings.get(copy));
-          Supplier<CompletableFuture<History>> own = () -> auditors.captured(reading.pieces(), KeyRange.ALL).thenApplyAsync(History::new, slowWork);
-          return byTally.compute(reading.total(), (tally, same) -> same == null ? own.get() : same.exceptionallyComposeAsync(failure -> own.get(), loop));
+          Supplier<CompletableFuture<History>> own =
+              () ->
+                  auditors
+                      .captured(reading.pieces(), KeyRange.ALL)
+                      .thenApplyAsync(History::new, slowWork);
+          return byTally.compute(
+              reading.total(),
+              (tally, same) ->
+                  same == null
+                      ? own.get()
+                      : same.exceptionallyComposeAsync(failure -> own.get(), loop));
         });
   }
 
   private Side side(String copy, History history, Window end) {
     Exhibit.Grain grain = layout.listsCommits(copy) ? Exhibit.Grain.POSITION : Exhibit.Grain.READS;
-    return new Side(copy, history, grain, layout.hasMembersPositions(copy), layout.isNumbered(copy), end.own(copy));
+    return new Side(
+        copy,
+        history,
+        grain,
+        layout.hasMembersPositions(copy),
+        layout.isNumbered(copy),
+        end.own(copy));
   }
 
-  private CompletableFuture<Boolean> search(Window start, Window end, List<Side> sides, Window.Failure failure) {
+  private CompletableFuture<Boolean> search(
+      Window start, Window end, List<Side> sides, Window.Failure failure) {
     Judge judge = keeper.judge();
     long after = audit.windows().position(start);
     List<TransferId> suspects = audit.ledger().join().suspects(end.ordinal());
     Set<TransferId> known = new HashSet<>();
-    differing.headMap(end.ordinal(), false).values().stream().filter(ids -> known.size() < MAX_KNOWN).forEach(known::addAll);
-    return CompletableFuture.supplyAsync(() -> new WindowSearch(judge.setting().bank(), sides, after, suspects, known), slowWork)
+    differing.headMap(end.ordinal(), false).values().stream()
+        .filter(ids -> known.size() < MAX_KNOWN)
+        .forEach(known::addAll);
+    return CompletableFuture.supplyAsync(
+            () -> new WindowSearch(judge.setting().bank(), sides, after, suspects, known), slowWork)
         .thenCompose(
             search ->
                 ledger
@@ -89,29 +169,49 @@ final class WindowExaminer {
                     .thenComposeAsync(
                         all -> {
                           differing.put(end.ordinal(), search.differing());
-                          List<Exhibit> faulty = all.stream().filter(exhibit -> !judge.faults(exhibit).isEmpty()).toList();
-                          return askAgain(start, end, sides, faulty).thenApply(listings -> file(start, end, sides, failure, faulty, listings));
+                          List<Exhibit> faulty =
+                              all.stream()
+                                  .filter(exhibit -> !judge.faults(exhibit).isEmpty())
+                                  .toList();
+                          return askAgain(start, end, sides, faulty)
+                              .thenApply(
+                                  listings -> file(start, end, sides, failure, faulty, listings));
                         },
                         loop));
   }
 
-  private boolean file(Window start, Window end, List<Side> sides, Window.Failure failure, List<Exhibit> faulty, List<Exhibit.Listing> listings) {
+  private boolean file(
+      Window start,
+      Window end,
+      List<Side> sides,
+      Window.Failure failure,
+      List<Exhibit> faulty,
+      List<Exhibit.Listing> listings) {
     List<String> steps =
         List.of(
-            "The %s check failed between versions %d and %d.".formatted(failure.check().name().toLowerCase(Locale.ROOT), audit.windows().position(start), audit.windows().position(end)),
-            "Compared the captured changes of %s, commit by commit.".formatted(Explanation.names(sides.stream().map(Side::copy).toList())),
-            listings.isEmpty() ? "Asked the blamed copies again, and none took its answer back." : "Asked again, a copy gave another answer.");
+            "The %s check failed between versions %d and %d."
+                .formatted(
+                    failure.check().name().toLowerCase(Locale.ROOT),
+                    audit.windows().position(start),
+                    audit.windows().position(end)),
+            "Compared the captured changes of %s, commit by commit."
+                .formatted(Explanation.names(sides.stream().map(Side::copy).toList())),
+            listings.isEmpty()
+                ? "Asked the blamed copies again, and none took its answer back."
+                : "Asked again, a copy gave another answer.");
     listings.forEach(listing -> withdrawn(listing.copy()).add(end.ordinal()));
     keeper.file(listings.isEmpty() ? faulty : listings, failure.check(), failure.at(), steps);
     return listings.isEmpty() && faulty.stream().noneMatch(WindowExaminer::lacksOutcome);
   }
 
   private static boolean lacksOutcome(Exhibit exhibit) {
-    return exhibit instanceof Exhibit.Placement placement && (placement.logged() == null || placement.logged().outcome() == Outcome.UNKNOWN);
+    return exhibit instanceof Exhibit.Placement placement
+        && (placement.logged() == null || placement.logged().outcome() == Outcome.UNKNOWN);
   }
 
   /** A listing that was wrong only once is a wrong read, and no commit is to blame for it. */
-  private CompletableFuture<List<Exhibit.Listing>> askAgain(Window start, Window end, List<Side> sides, List<Exhibit> faulty) {
+  private CompletableFuture<List<Exhibit.Listing>> askAgain(
+      Window start, Window end, List<Side> sides, List<Exhibit> faulty) {
     Set<Question> questions = new LinkedHashSet<>();
     for (Exhibit exhibit : faulty) {
       keeper.judge().faults(exhibit).stream()
@@ -123,11 +223,22 @@ final class WindowExaminer {
             loop,
             SECOND_ANSWER_LIMIT,
             List.copyOf(questions),
-            question -> auditors.read(Piece.history(question.copy, KeyRange.single(question.key), start.own(question.copy), end.own(question.copy))))
-        .thenApply(answers -> sides.stream().flatMap(side -> listing(start, end, side, answers).stream()).toList());
+            question ->
+                auditors.read(
+                    Piece.history(
+                        question.copy,
+                        KeyRange.single(question.key),
+                        start.own(question.copy),
+                        end.own(question.copy))))
+        .thenApply(
+            answers ->
+                sides.stream()
+                    .flatMap(side -> listing(start, end, side, answers).stream())
+                    .toList());
   }
 
-  private Optional<Exhibit.Listing> listing(Window start, Window end, Side side, Map<Question, Capture> answers) {
+  private Optional<Exhibit.Listing> listing(
+      Window start, Window end, Side side, Map<Question, Capture> answers) {
     Set<Change> first = new LinkedHashSet<>();
     Set<Change> second = new LinkedHashSet<>();
     answers.forEach(
@@ -137,17 +248,27 @@ final class WindowExaminer {
             second.addAll(RowSearch.changes(answer));
           }
         });
-    List<Change> onlyFirst = first.stream().filter(change -> !second.contains(change)).limit(100).toList();
-    List<Change> onlySecond = second.stream().filter(change -> !first.contains(change)).limit(100).toList();
+    List<Change> onlyFirst =
+        first.stream().filter(change -> !second.contains(change)).limit(100).toList();
+    List<Change> onlySecond =
+        second.stream().filter(change -> !first.contains(change)).limit(100).toList();
     Windows windows = audit.windows();
     return first.equals(second)
         ? Optional.empty()
-        : Optional.of(new Exhibit.Listing(side.copy(), windows.position(start), windows.position(end), onlyFirst, onlySecond));
+        : Optional.of(
+            new Exhibit.Listing(
+                side.copy(),
+                windows.position(start),
+                windows.position(end),
+                onlyFirst,
+                onlySecond));
   }
 
   private static Stream<Long> keys(Exhibit exhibit) {
     if (exhibit instanceof Exhibit.Placement placement) {
-      return placement.copies().stream().flatMap(shown -> shown.receipts().stream()).map(write -> write.slot().key());
+      return placement.copies().stream()
+          .flatMap(shown -> shown.receipts().stream())
+          .map(write -> write.slot().key());
     }
     return ((Exhibit.Step) exhibit).keys().stream();
   }

@@ -1,0 +1,94 @@
+package io.ledgerwatch.harness;
+
+import io.ledgerwatch.api.Store;
+import io.ledgerwatch.harness.facts.FactFiles;
+import io.ledgerwatch.harness.log.disk.FileDisk;
+import io.ledgerwatch.harness.log.node.LogNode;
+import io.ledgerwatch.harness.log.reader.LogKeeper;
+import io.ledgerwatch.harness.log.writer.QuorumLog;
+import io.ledgerwatch.harness.member.Member;
+import io.ledgerwatch.harness.member.WorkerLink;
+import io.ledgerwatch.harness.worker.Fencer;
+import io.ledgerwatch.harness.worker.ReplyFile;
+import io.ledgerwatch.harness.worker.Workers;
+import io.ledgerwatch.wire.Network;
+import io.ledgerwatch.wire.ThreadLoop;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Clock;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Puts together the parts of one harness process: a worker node, a log node or an auditor. */
+public final class HarnessNode implements AutoCloseable {
+  private final RunSpec spec;
+  private final Network network;
+  private final Store store;
+  private final Path dataDir;
+  private final List<ThreadLoop> loops = new ArrayList<>();
+
+  private HarnessNode(RunSpec spec, Network network, Store store, Path dataDir) {
+    this.spec = spec;
+    this.network = network;
+    this.store = store;
+    this.dataDir = dataDir;
+  }
+
+  /** Starts the parts that the run gives to this node's name. */
+  public static HarnessNode start(RunSpec spec, Network network, Store store, Path dataDir) {
+    HarnessNode node = new HarnessNode(spec, network, store, dataDir);
+    String self = network.self();
+    if (spec.workerNodes().contains(self)) {
+      node.startWorkers();
+    }
+    if (spec.logGroups().stream().anyMatch(group -> group.contains(self))) {
+      node.startLog();
+    }
+    if (Roster.of(spec).members().contains(self)) {
+      node.startMember();
+    }
+    return node;
+  }
+
+  @Override
+  public void close() {
+    loops.forEach(ThreadLoop::close);
+  }
+
+  private void startWorkers() {
+    ThreadLoop loop = loop("workers");
+    loop.execute(
+        () -> {
+          QuorumLog log = new QuorumLog(spec, network, loop);
+          new WorkerLink(
+              spec,
+              network,
+              loop,
+              new Workers(
+                  spec, network.self(), loop, store, log, new ReplyFile(dataDir), wrong -> {}));
+        });
+  }
+
+  private void startLog() {
+    ThreadLoop loop = loop("log");
+    loop.execute(() -> new LogNode(spec, network, loop, new FileDisk(dataDir)));
+  }
+
+  private void startMember() {
+    ThreadLoop loop = loop("auditor");
+    ThreadLoop ledgerLoop = loop("ledger");
+    ThreadLoop searches = loop("searches");
+    FactFiles shelf = new FactFiles(dataDir, loop("facts"));
+    LogKeeper ledger =
+        new LogKeeper(spec, network, ledgerLoop, new Fencer(spec, store, ledgerLoop));
+    Member.Tools tools =
+        new Member.Tools(store, ledger, shelf, searches, Clock.systemUTC(), new SecureRandom());
+    loop.execute(() -> new Member(spec, network, loop, tools));
+  }
+
+  private ThreadLoop loop(String name) {
+    ThreadLoop loop = new ThreadLoop(name);
+    loops.add(loop);
+    return loop;
+  }
+}
