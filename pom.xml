@@ -23,6 +23,7 @@
     <module>report</module>
     <module>adapters/etcd</module>
     <module>adapters/mongodb</module>
+    <module>adapters/sql</module>
     <module>cli</module>
     <module>dist</module>
   </modules>

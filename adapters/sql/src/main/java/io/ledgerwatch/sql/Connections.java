@@ -1,0 +1,122 @@
+package io.ledgerwatch.sql;
+
+import io.ledgerwatch.api.StoreException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Connections to one server, opened when needed and kept for the next call. The callers' threads
+ * bound their number. Nothing is ever tried twice, and a server that is down fails a call at once.
+ */
+public final class Connections implements AutoCloseable {
+  private final String server;
+  private final Opener opener;
+  private final Deque<Connection> idle = new ArrayDeque<>();
+  private boolean closed;
+
+  /** Makes a connection in auto-commit mode, with timeouts, ready for use. */
+  public interface Opener {
+    Connection open() throws SQLException;
+  }
+
+  /** Work on a connection, which leaves no transaction open when it returns. */
+  public interface Work<T extends @Nullable Object> {
+    T on(Connection connection) throws SQLException;
+  }
+
+  /** {@code server} names it in error messages. */
+  public Connections(String server, Opener opener) {
+    this.server = server;
+    this.opener = opener;
+  }
+
+  /** Does the work, or throws a {@link StoreException} whose cause is the driver's exception. */
+  public <T extends @Nullable Object> T call(Work<T> work) {
+    Connection connection = take();
+    boolean sound = false;
+    try {
+      T result = work.on(connection);
+      sound = true;
+      return result;
+    } catch (SQLException e) {
+      throw failed(e);
+    } finally {
+      giveBack(connection, sound);
+    }
+  }
+
+  /** Lends a connection, until {@link #giveBack}. */
+  public Connection take() {
+    Connection kept = poll();
+    try {
+      return kept == null ? opener.open() : kept;
+    } catch (SQLException e) {
+      throw failed(e);
+    }
+  }
+
+  /** Keeps a sound connection, and closes any other. */
+  public void giveBack(Connection connection, boolean sound) {
+    synchronized (this) {
+      if (sound && !closed) {
+        idle.push(connection);
+        return;
+      }
+    }
+    discard(connection);
+  }
+
+  /**
+   * The exception to throw for a failed call. If the server went away, the idle connections are
+   * dead too, and each would fail one more call after it is back; so they are dropped.
+   */
+  public StoreException failed(SQLException cause) {
+    String state = String.valueOf(cause.getSQLState());
+    if (state.startsWith("08") || state.startsWith("57P")) {
+      dropIdle();
+    }
+    return new StoreException(
+        StoreException.Kind.UNAVAILABLE, server + ": " + cause.getMessage(), cause);
+  }
+
+  /** The SQLSTATE behind a failed call, or the empty string. */
+  public static String state(StoreException failure) {
+    return failure.getCause() instanceof SQLException cause && cause.getSQLState() != null
+        ? cause.getSQLState()
+        : "";
+  }
+
+  @Override
+  public void close() {
+    synchronized (this) {
+      closed = true;
+    }
+    dropIdle();
+  }
+
+  private synchronized @Nullable Connection poll() {
+    return idle.poll();
+  }
+
+  private void dropIdle() {
+    List<Connection> dropped;
+    synchronized (this) {
+      dropped = List.copyOf(idle);
+      idle.clear();
+    }
+    dropped.forEach(Connections::discard);
+  }
+
+  /** Closes a connection that may be broken. */
+  public static void discard(Connection connection) {
+    try {
+      connection.close();
+    } catch (SQLException ignored) {
+      // The server ends its side when the socket closes.
+    }
+  }
+}

@@ -1,0 +1,142 @@
+package io.ledgerwatch.sql;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.api.Rows;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * Reads a run's rows on a connection. A table that is not there has no rows. A damaged server can
+ * show one id twice; that row's value is then both values, as in {@code "95 and 100"}.
+ */
+public record Reads(Dialect dialect) {
+  private static final int PAGE_ROWS = 20_000;
+
+  /** One row for each key, in that order. A key may be asked for twice. */
+  public Rows read(Connection connection, long[] keys) throws SQLException {
+    Map<Long, byte[]> found = new HashMap<>(keys.length * 2);
+    for (Table table : Table.values()) {
+      KeyRange own = table.ownKeys();
+      long[] ids = Arrays.stream(keys).filter(own::contains).map(Keys::index).sorted().toArray();
+      for (int from = 0, to; from < ids.length; from = to) {
+        to = Math.min(ids.length, from + PAGE_ROWS);
+        while (to < ids.length && ids[to] == ids[to - 1]) {
+          to++; // An id in two queries would look like a row that is there twice.
+        }
+        long[] page = Arrays.copyOfRange(ids, from, to);
+        collect(connection, table, dialect.byIds(connection, select(table), page), found);
+      }
+      KeyRange strays = strays(table);
+      if (Arrays.stream(keys).anyMatch(strays::contains)) {
+        collectStrays(connection, table, found);
+      }
+    }
+    Rows rows = new Rows(0, keys.length);
+    for (long key : keys) {
+      rows.add(key, found.get(key));
+    }
+    return rows;
+  }
+
+  /** The rows of a range: one page at a time, in key order. */
+  public void scan(Connection connection, KeyRange range, Consumer<Rows> pages)
+      throws SQLException {
+    for (Table table : Table.values()) {
+      Optional<KeyRange> own = range.intersect(table.ownKeys());
+      if (own.isPresent()) {
+        scanOwn(connection, table, own.get(), pages);
+      }
+      if (range.intersect(strays(table)).isPresent()) {
+        Map<Long, byte[]> found = new TreeMap<>();
+        collectStrays(connection, table, found);
+        found.keySet().removeIf(key -> !range.contains(key));
+        if (!found.isEmpty()) {
+          Rows rows = new Rows(0, found.size());
+          found.forEach(rows::add);
+          pages.accept(rows);
+        }
+      }
+    }
+  }
+
+  private void scanOwn(Connection connection, Table table, KeyRange range, Consumer<Rows> pages)
+      throws SQLException {
+    String sql = select(table) + " BETWEEN ? AND ? ORDER BY id LIMIT " + PAGE_ROWS;
+    for (long from = range.from(); from < range.to(); ) {
+      Rows page = new Rows(0, 1024);
+      long last = from;
+      byte[] held = null;
+      int count = 0;
+      try (PreparedStatement query = connection.prepareStatement(sql)) {
+        query.setLong(1, Keys.index(from));
+        query.setLong(2, Keys.index(range.to() - 1));
+        try (ResultSet rows = query.executeQuery()) {
+          for (; rows.next(); count++) {
+            long key = table.key(rows.getLong(1));
+            byte[] value = Table.value(rows.getString(2));
+            if (held != null && key != last) {
+              page.add(last, held);
+            }
+            held = held != null && key == last ? both(held, value) : value;
+            last = key;
+          }
+        }
+      } catch (SQLException e) {
+        if (!dialect.lacksTable(connection, e)) {
+          throw e;
+        }
+      }
+      // A full page may have cut between two rows of one id, so the next page reads that id again.
+      boolean again = count == PAGE_ROWS && last > from;
+      if (held != null && !again) {
+        page.add(last, held);
+      }
+      pages.accept(page);
+      from = again ? last : count == PAGE_ROWS ? last + 1 : range.to();
+    }
+  }
+
+  private void collectStrays(Connection connection, Table table, Map<Long, byte[]> into)
+      throws SQLException {
+    String sql = select(table) + " < 0 OR id >= " + Keys.FIRST_STRAY;
+    collect(connection, table, connection.prepareStatement(sql), into);
+  }
+
+  private void collect(
+      Connection connection, Table table, PreparedStatement query, Map<Long, byte[]> into)
+      throws SQLException {
+    try (query;
+        ResultSet rows = query.executeQuery()) {
+      while (rows.next()) {
+        into.merge(table.key(rows.getLong(1)), Table.value(rows.getString(2)), Reads::both);
+      }
+    } catch (SQLException e) {
+      if (!dialect.lacksTable(connection, e)) {
+        throw e;
+      }
+    }
+  }
+
+  private String select(Table table) {
+    return "SELECT id, " + table.column() + " FROM " + dialect.name(table) + " WHERE id";
+  }
+
+  private static KeyRange strays(Table table) {
+    return new KeyRange(table.ownKeys().to(), table.keys().to());
+  }
+
+  private static byte[] both(byte[] one, byte[] other) {
+    return Table.value(new String(one, UTF_8) + " and " + new String(other, UTF_8));
+  }
+}

@@ -1,0 +1,66 @@
+package io.ledgerwatch.sql;
+
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** One-line forms of JDBC, for statements that are not on a hot path. */
+public final class Sql {
+  private Sql() {}
+
+  /** Makes one item of the current row. */
+  public interface RowReader<T> {
+    T read(ResultSet row) throws SQLException;
+  }
+
+  /** Runs a statement that has no parameters. */
+  public static void execute(Connection connection, String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.setEscapeProcessing(false);
+      statement.execute(sql);
+    }
+  }
+
+  /** Runs a statement, and returns how many rows it changed. */
+  public static int update(Connection connection, String sql, Object... parameters)
+      throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      bind(statement, parameters);
+      return statement.executeUpdate();
+    }
+  }
+
+  public static <T> List<T> list(
+      Connection connection, RowReader<T> reader, String sql, Object... parameters)
+      throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      bind(statement, parameters);
+      List<T> items = new ArrayList<>();
+      try (ResultSet rows = statement.executeQuery()) {
+        while (rows.next()) {
+          items.add(reader.read(rows));
+        }
+      }
+      return items;
+    }
+  }
+
+  /** The first column of the first row; empty if there is no row, or it is NULL. */
+  public static Optional<String> text(Connection connection, String sql, Object... parameters)
+      throws SQLException {
+    return list(connection, row -> Optional.ofNullable(row.getString(1)), sql, parameters).stream()
+        .findFirst()
+        .flatMap(first -> first);
+  }
+
+  private static void bind(PreparedStatement statement, Object... parameters) throws SQLException {
+    for (int i = 0; i < parameters.length; i++) {
+      statement.setObject(i + 1, parameters[i]);
+    }
+  }
+}
