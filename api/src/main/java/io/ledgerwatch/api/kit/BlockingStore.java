@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -42,7 +43,7 @@ public class BlockingStore implements Store {
     commits = new Pool("commit", inFlight, Duration.ofSeconds(1));
     latestReads =
         new Pool("read-latest", Math.max(READ_THREADS, inFlight / 4), Duration.ofSeconds(2));
-    stream = new RotatingStream(List.copyOf(members));
+    stream = new RotatingStream(members.stream().map(BlockingStore::followerFeeds).toList());
     for (Member member : members) {
       String name = copyName(copies.size());
       copies.put(
@@ -51,7 +52,7 @@ public class BlockingStore implements Store {
               member,
               new Pool(name + "-read", READ_THREADS, Duration.ofSeconds(2)),
               new Pool(name + "-scan", READ_THREADS, Duration.ofSeconds(10)),
-              new StreamedHistory(name, member)));
+              StreamedHistory.of(name, FeedSource.of(member))));
     }
   }
 
@@ -112,7 +113,7 @@ public class BlockingStore implements Store {
   @Override
   public CompletableFuture<Long> newest(String name) {
     Copy copy = copy(name);
-    return copy.quick.call(copy.member::newest);
+    return copy.quick.call(copy.history::newest);
   }
 
   @Override
@@ -170,7 +171,12 @@ public class BlockingStore implements Store {
         .findFirst();
   }
 
-  private static String copyName(int member) {
+  private static LongFunction<Feed> followerFeeds(Member member) {
+    return after -> member.feed(after, Feed.Purpose.FOLLOWER);
+  }
+
+  /** The name of the copy behind the endpoint with this index. */
+  public static String copyName(int member) {
     return member == 0 ? "primary" : "replica-" + member;
   }
 

@@ -19,6 +19,12 @@ public interface Feed extends AutoCloseable {
    */
   long next(Changes into) throws InterruptedException;
 
+  /**
+   * Called a few times a second in place of {@link #next}, while the readers are far behind. It may
+   * keep the connection alive, and throws if that has broken.
+   */
+  default void idle() {}
+
   @Override
   void close();
 }

@@ -7,17 +7,22 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongFunction;
 
-/** A change stream from one member at a time. Each new stream tries the next member. */
-final class RotatingStream implements ChangeStream {
+/**
+ * A change stream from one member at a time. Each new stream tries the next member. It keeps no
+ * changes, and a stream ends with its feed.
+ */
+public final class RotatingStream implements ChangeStream, AutoCloseable {
   /** Heartbeats come several times a second, so a member this quiet is paused or cut off. */
   private static final Duration MAX_SILENCE = Duration.ofSeconds(3);
 
-  private final List<Member> members;
+  private final List<LongFunction<Feed>> members;
   private final AtomicInteger turn = new AtomicInteger();
   private volatile boolean closed;
 
-  RotatingStream(List<Member> members) {
+  /** Takes, for each member, a way to open its changes above a version. */
+  public RotatingStream(List<LongFunction<Feed>> members) {
     this.members = members;
   }
 
@@ -37,7 +42,8 @@ final class RotatingStream implements ChangeStream {
     return stream;
   }
 
-  void close() {
+  @Override
+  public void close() {
     closed = true;
   }
 
@@ -45,8 +51,9 @@ final class RotatingStream implements ChangeStream {
       throws InterruptedException {
     long complete = after;
     for (int tried = 1; !stream.isDone(); tried++) {
-      Member member = members.get(Math.floorMod(turn.getAndIncrement(), members.size()));
-      try (Feed feed = member.feed(complete, Feed.Purpose.FOLLOWER)) {
+      LongFunction<Feed> member =
+          members.get(Math.floorMod(turn.getAndIncrement(), members.size()));
+      try (Feed feed = member.apply(complete)) {
         long heardAt = System.nanoTime();
         while (!stream.isDone()) {
           Changes changes = new Changes(64);

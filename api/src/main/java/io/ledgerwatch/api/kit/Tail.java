@@ -9,19 +9,20 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An open feed, and the changes that it delivered above {@code start} and up to {@code complete}. A
- * thread of its own reads the feed, a bounded distance ahead of the readers.
+ * thread of its own reads the feed, at most a quarter of the cache ahead of the foremost reader.
+ * The rest of the cache serves the readers behind. The changes go when the feed ends.
  */
 final class Tail {
-  static final int MAX_CHANGES = 200_000;
   private static final int PAGE_CHANGES = 1024;
   private static final Duration MAX_WAIT = Duration.ofSeconds(2);
   private static final Duration MAX_IDLE = Duration.ofSeconds(10);
+  private static final Duration IDLE_TURN = Duration.ofMillis(200);
 
   /** Guarded by the {@link StreamedHistory} that owns this tail. */
   int readers;
@@ -29,28 +30,52 @@ final class Tail {
   /** Pages under the version that each is complete through. Only the last one still grows. */
   private final NavigableMap<Long, Changes> pages = new TreeMap<>();
 
+  private final int maxChanges;
+  private final long startedAt = System.nanoTime();
+  private final CountDownLatch feedClosed = new CountDownLatch(1);
   private long start;
   private long complete;
   private long readThrough;
   private int cached;
-  private long advancedAt = System.nanoTime();
-  private long askedAt = System.nanoTime();
+  private long advancedAt = startedAt;
+  private long askedAt = startedAt;
   private @Nullable StoreException end;
 
-  private Tail(long after) {
+  /**
+   * The start of a window.
+   *
+   * @param through how far the pages reach
+   * @param last the newest cached change that the source should have by now, if any
+   */
+  record Taken(List<Changes> pages, long through, Changes last) {}
+
+  private Tail(long after, int maxChanges) {
+    this.maxChanges = maxChanges;
     start = after;
     complete = after;
     readThrough = after;
   }
 
-  static Tail start(String copy, Member member, long after) {
-    Tail tail = new Tail(after);
-    Pool.daemon(copy + "-history", () -> tail.pump(member, after)).start();
+  /** Opens a feed, but not before that of {@code previous} is closed. */
+  static Tail start(
+      String name, FeedSource source, long after, int maxChanges, @Nullable Tail previous) {
+    Tail tail = new Tail(after, maxChanges);
+    CountDownLatch free = previous == null ? new CountDownLatch(0) : previous.feedClosed;
+    Pool.daemon(name + "-history", () -> tail.pump(source, after, free)).start();
     return tail;
   }
 
-  synchronized boolean serves(long after) {
-    return start <= after && (after <= complete || !farAhead());
+  boolean startedSince(long nanoTime) {
+    return startedAt - nanoTime >= 0;
+  }
+
+  synchronized boolean reachesBack(long after) {
+    return start <= after;
+  }
+
+  /** Whether it has the changes above a version, or is still reading towards them. */
+  synchronized boolean isNear(long after) {
+    return reachesBack(after) && (after <= complete || !farAhead());
   }
 
   synchronized long complete() {
@@ -65,74 +90,108 @@ final class Tail {
     stop(new StoreException(Kind.UNAVAILABLE, "the history feed was closed"));
   }
 
-  void read(KeyRange range, long after, long through, Consumer<Changes> out)
+  /** Copies what is cached of a window, once there is any. */
+  synchronized Taken take(KeyRange range, long after, long through, long newest)
       throws InterruptedException {
-    for (long at = after; at < through; ) {
-      List<Changes> found = new ArrayList<>();
-      at = take(range, at, through, found);
-      found.forEach(out);
-    }
-  }
-
-  /** Copies what is cached of a window, once there is any, and returns how far that reaches. */
-  private synchronized long take(KeyRange range, long after, long through, List<Changes> into)
-      throws InterruptedException {
-    askedAt = System.nanoTime();
-    long waitingSince = askedAt;
-    readThrough = Math.max(readThrough, after);
-    notifyAll();
-    while (complete <= after) {
-      if (end != null) {
-        throw end;
-      }
-      long left = MAX_WAIT.toNanos() - (System.nanoTime() - Math.max(waitingSince, advancedAt));
-      if (left <= 0) {
-        throw new StoreException(Kind.NOT_YET, "its history is complete only through " + complete);
-      }
-      TimeUnit.NANOSECONDS.timedWait(this, left);
-    }
-    if (after < start) {
-      throw new StoreException(Kind.UNAVAILABLE, "the history cache moved past this window");
-    }
+    awaitAbove(after);
+    List<Changes> found = new ArrayList<>();
     for (Changes page : pages.tailMap(after, false).values()) {
       if (page.versions().get(0) > through) {
         break;
       }
-      Changes part = new Changes(page.size());
+      Changes part = new Changes(16);
       for (int i = 0; i < page.size(); i++) {
         long version = page.versions().get(i);
         if (version > after && version <= through && range.contains(page.keys().get(i))) {
           part.add(page, i);
         }
       }
-      into.add(part);
+      if (part.size() > 0) {
+        found.add(part);
+      }
     }
-    return complete;
+    return new Taken(found, complete, lastChange(after, newest));
   }
 
-  private void pump(Member member, long after) {
-    try (Feed feed = member.feed(after, Feed.Purpose.HISTORY)) {
+  private void awaitAbove(long after) throws InterruptedException {
+    askedAt = System.nanoTime();
+    long waitingSince = askedAt;
+    readThrough = Math.max(readThrough, after);
+    notifyAll();
+    while (end == null && complete <= after) {
+      long left = MAX_WAIT.toNanos() - (System.nanoTime() - Math.max(waitingSince, advancedAt));
+      if (left <= 0) {
+        throw new StoreException(Kind.NOT_YET, "its history is complete only through " + complete);
+      }
+      TimeUnit.NANOSECONDS.timedWait(this, left);
+      askedAt = System.nanoTime();
+    }
+    if (end != null) {
+      throw end;
+    }
+    if (after < start) {
+      throw new StoreException(Kind.UNAVAILABLE, "the history cache moved past this window");
+    }
+  }
+
+  private Changes lastChange(long after, long through) {
+    Changes last = new Changes(1);
+    for (Changes page : pages.tailMap(after, false).descendingMap().values()) {
+      for (int i = page.size() - 1; i >= 0 && page.versions().get(0) <= through; i--) {
+        long version = page.versions().get(i);
+        if (version > after && version <= through) {
+          last.add(page, i);
+          return last;
+        }
+      }
+    }
+    return last;
+  }
+
+  private void pump(FeedSource source, long after, CountDownLatch free) {
+    try {
+      free.await();
+      if (!ended()) {
+        read(source.feed(after));
+      }
+    } catch (InterruptedException | RuntimeException e) {
+      stop(StoreException.of(e));
+    } finally {
+      feedClosed.countDown();
+    }
+  }
+
+  private void read(Feed feed) {
+    try {
       while (wanted()) {
-        Changes changes = new Changes(64);
-        long through = feed.next(changes);
-        append(changes, through);
+        if (hasRoom()) {
+          Changes changes = new Changes(64);
+          long through = feed.next(changes);
+          append(changes, through);
+        } else {
+          feed.idle();
+        }
       }
       close();
     } catch (InterruptedException | RuntimeException e) {
-      stop(StoreException.of(e));
+      stop(StoreException.of(e)); // Before the feed is closed, which can take seconds.
+    } finally {
+      feed.close();
     }
   }
 
-  /** Waits until there is room to read on. False if the tail is unused, or its feed is stuck. */
-  private synchronized boolean wanted() throws InterruptedException {
-    while (end == null && System.nanoTime() - askedAt < MAX_IDLE.toNanos()) {
-      if (!farAhead()) {
-        return System.nanoTime() - advancedAt < MAX_IDLE.toNanos();
-      }
-      wait(1000);
+  /** False if the tail is closed or unused, or its feed is stuck. */
+  private synchronized boolean wanted() {
+    return end == null && System.nanoTime() - Math.min(askedAt, advancedAt) < MAX_IDLE.toNanos();
+  }
+
+  /** Waits a moment for the readers, if they are far behind. */
+  private synchronized boolean hasRoom() throws InterruptedException {
+    if (farAhead()) {
+      TimeUnit.NANOSECONDS.timedWait(this, IDLE_TURN.toNanos());
       advancedAt = System.nanoTime();
     }
-    return false;
+    return !farAhead();
   }
 
   private boolean farAhead() {
@@ -140,10 +199,13 @@ final class Tail {
     for (Changes page : pages.tailMap(readThrough, false).values()) {
       unread += page.size();
     }
-    return unread > MAX_CHANGES / 2;
+    return unread > maxChanges / 4;
   }
 
   private synchronized void append(Changes changes, long through) {
+    if (end != null) {
+      return;
+    }
     if (changes.size() > 0) {
       if (changes.versions().get(0) <= complete) {
         throw new StoreException(Kind.UNAVAILABLE, "the history feed went back below " + complete);
@@ -156,7 +218,7 @@ final class Tail {
       pages.put(through, page);
       cached += changes.size();
     }
-    while (cached > MAX_CHANGES && pages.firstKey() <= readThrough) {
+    while (cached > maxChanges && pages.firstKey() <= readThrough) {
       start = pages.firstKey();
       cached -= pages.pollFirstEntry().getValue().size();
     }
@@ -170,6 +232,7 @@ final class Tail {
   private synchronized void stop(StoreException why) {
     if (end == null) {
       end = why;
+      pages.clear();
     }
     notifyAll();
   }

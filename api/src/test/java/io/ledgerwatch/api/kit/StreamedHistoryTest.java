@@ -1,0 +1,158 @@
+package io.ledgerwatch.api.kit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.ledgerwatch.api.Changes;
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.api.StoreException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class StreamedHistoryTest {
+  private static final KeyRange MARKERS = KeyRange.table(Keys.MARKERS);
+  private static final long FAR = 10_000_000;
+
+  private final Server server = new Server();
+  private StreamedHistory history = StreamedHistory.of("test", server);
+
+  @AfterEach
+  void close() {
+    history.close();
+  }
+
+  @Test
+  void markersAheadAndRereadsFromThePinShareOneFeed() throws Exception {
+    for (long at = 0; at < 4L * StreamedHistory.MAX_CHANGES; at += 10_000) {
+      assertThat(values(MARKERS, at + 10_000, at + 30_000)).hasSize(20);
+      assertThat(values(KeyRange.ALL, Math.max(10_000, at - 80_000), at + 20_000)).isNotEmpty();
+    }
+    assertThat(server.opened).hasValue(1);
+  }
+
+  @Test
+  void aSourceThatAllowsOneFeedNeverHasTwo() throws Exception {
+    history = StreamedHistory.ofOneFeed("test", server);
+    for (long after : new long[] {5_000_000, 100, 3_000_000, 2_500_000, 200}) {
+      assertThat(values(KeyRange.ALL, after, after + 50)).hasSize(50);
+    }
+    assertThat(server.mostOpen).hasValue(1);
+    assertThat(server.opened).hasValue(3);
+  }
+
+  @Test
+  void aFeedThatBreaksWhileItWaitsForTheReadersTakesItsCacheAlong() throws Exception {
+    assertThat(values(KeyRange.ALL, 0, 10)).containsOnly(0);
+    await().until(() -> server.idled);
+    server.restores = 1;
+    server.breaks = true;
+    await().until(() -> server.open.get() == 0);
+    assertThat(values(KeyRange.ALL, 0, 20)).containsOnly(1);
+  }
+
+  @Test
+  void aSourceWhoseNewestVersionFellIsReadAgain() throws Exception {
+    assertThat(values(KeyRange.ALL, 0, 10)).containsOnly(0);
+    server.restores = 1;
+    server.newest = 5;
+    assertThat(history.newest()).isEqualTo(5);
+    server.newest = 2 * FAR;
+    assertThat(values(KeyRange.ALL, 0, 10)).containsOnly(1);
+  }
+
+  @Test
+  void aSourceOnAnotherBranchIsReadAgain() throws Exception {
+    server.namesBranch = true;
+    assertThat(values(KeyRange.ALL, 0, 10)).containsOnly(0);
+    server.restores = 1;
+    assertThat(values(KeyRange.ALL, 0, 10)).containsOnly(1);
+  }
+
+  @Test
+  void aSourceThatDeniesACachedChangeIsReadAgain() throws Exception {
+    server.readsThePast = true;
+    assertThat(values(KeyRange.ALL, 0, 10)).containsOnly(0);
+    server.restores = 1;
+    assertThat(values(KeyRange.ALL, 0, 10)).hasSize(10).containsOnly(1);
+    assertThat(values(KeyRange.ALL, 10, 20)).hasSize(10).containsOnly(1);
+    assertThat(server.opened).hasValue(2);
+  }
+
+  private List<Integer> values(KeyRange range, long after, long through) throws Exception {
+    List<Integer> values = new ArrayList<>();
+    history.changes(
+        range,
+        after,
+        through,
+        page -> {
+          for (int i = 0; i < page.size(); i++) {
+            values.add((int) page.after().get(i)[0]);
+          }
+        });
+    return values;
+  }
+
+  /** Each version writes the number of restores so far. A feed stays on the branch it began on. */
+  private static final class Server implements FeedSource {
+    final AtomicInteger opened = new AtomicInteger();
+    final AtomicInteger open = new AtomicInteger();
+    final AtomicInteger mostOpen = new AtomicInteger();
+    volatile long newest = FAR;
+    volatile int restores;
+    volatile boolean breaks;
+    volatile boolean namesBranch;
+    volatile boolean readsThePast;
+    volatile boolean idled;
+
+    @Override
+    public long newest() {
+      return newest;
+    }
+
+    @Override
+    public String branch() {
+      return namesBranch ? "timeline " + restores : "";
+    }
+
+    @Override
+    public boolean held(long version, long key, byte[] value) {
+      return !readsThePast || value[0] == restores;
+    }
+
+    @Override
+    public Feed feed(long after) {
+      opened.incrementAndGet();
+      mostOpen.accumulateAndGet(open.incrementAndGet(), Math::max);
+      byte[] value = {(byte) restores};
+      return new Feed() {
+        private long complete = after;
+
+        @Override
+        public long next(Changes into) {
+          for (int i = 0; i < 500; i++) {
+            complete++;
+            into.add(complete, complete % 1000 == 0 ? MARKERS.from() : complete, null, value);
+          }
+          return complete;
+        }
+
+        @Override
+        public void idle() {
+          idled = true;
+          if (breaks && value[0] != restores) {
+            throw new StoreException(StoreException.Kind.UNAVAILABLE, "the connection broke");
+          }
+        }
+
+        @Override
+        public void close() {
+          open.decrementAndGet();
+        }
+      };
+    }
+  }
+}
