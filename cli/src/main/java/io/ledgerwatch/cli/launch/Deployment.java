@@ -6,6 +6,7 @@ import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.node.Secret;
 import io.ledgerwatch.cli.node.Wiring;
 import io.ledgerwatch.cli.plan.Address;
+import io.ledgerwatch.cli.plan.Follower;
 import io.ledgerwatch.cli.plan.Node;
 import io.ledgerwatch.cli.plan.Node.Role;
 import io.ledgerwatch.cli.plan.Plan;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,7 +55,7 @@ public final class Deployment implements AutoCloseable {
     Preflight.check(plan);
     site = Site.of(plan, host, ports);
     real = plan.store().reference() ? null : new RealStore(plan, folder, ports);
-    topology = Topology.of(plan, real == null ? 0 : real.settings().endpoints().size());
+    topology = real == null ? Topology.of(plan) : real.topology();
     for (int i = 0; i < plan.faults().size(); i++) {
       String key = "faults[" + i + "].target: ";
       topology
@@ -94,17 +96,19 @@ public final class Deployment implements AutoCloseable {
   void connect() throws IOException {
     Map<String, Address> addresses = new LinkedHashMap<>(site.addresses());
     if (real != null) {
-      real.start(folder, topology.target(Role.MEMBER.label()), supervisor);
+      real.start(folder, supervisor);
       try (Store store = real.open()) {
         copies = new ArrayList<>(store.copies());
-        if (store.changeStream().isPresent()) {
-          copies.add(RefStoreLayout.FOLLOWER);
+        if (store.changeStream().isPresent() && !topology.names(Role.FOLLOWER).isEmpty()) {
+          copies.add(Follower.DEFAULT_NAME);
         } else {
           topology = topology.without(Role.FOLLOWER);
           addresses.remove(Topology.FOLLOWER);
         }
       }
     }
+    List<Follower> followers = real == null ? plan.followers() : real.followers();
+    copies = Stream.concat(copies.stream(), followers.stream().map(Follower::name)).toList();
     Plan.Fleet fleet = plan.fleet();
     Wiring wiring =
         new Wiring(
@@ -112,6 +116,7 @@ public final class Deployment implements AutoCloseable {
             real == null ? Topology.layout(plan) : null,
             plan.store().kind(),
             real == null ? plan.store().settings() : real.settings(),
+            followers,
             plan.store().jars(),
             plan.store().history(),
             addresses,
@@ -203,6 +208,9 @@ public final class Deployment implements AutoCloseable {
     try (ports;
         real;
         supervisor) {
+      if (real != null) {
+        real.stopTending();
+      }
       if (connection != null) {
         connection.close();
       }

@@ -18,9 +18,7 @@ public final class Preflight {
   private Preflight() {}
 
   public static void check(Plan plan) {
-    if (!plan.store().reference()) {
-      RealStore.adapter(plan.store());
-    }
+    RealStore.validate(plan);
     Topology topology = Topology.of(plan).without(Node.Role.MEMBER);
     for (Node node : topology.nodes()) {
       Footprint footprint = Footprint.of(plan, node);

@@ -2,6 +2,7 @@ package io.ledgerwatch.cli.node;
 
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.cli.plan.Address;
+import io.ledgerwatch.cli.plan.Follower;
 import io.ledgerwatch.cli.plan.UsageException;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.refstore.RefStoreLayout;
@@ -9,12 +10,14 @@ import io.ledgerwatch.wire.Json;
 import io.ledgerwatch.wire.Tls;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * All that the nodes of a run are told. It has nothing about bugs or faults, and no secret.
  *
  * @param layout null unless the store is the reference store
+ * @param followers the downstream systems that Ledgerwatch only reads
  * @param history whether the store's row history is used
  * @param addresses of every node that Ledgerwatch itself implements
  * @param bind the address that this machine's nodes listen on
@@ -25,6 +28,7 @@ public record Wiring(
     @Nullable RefStoreLayout layout,
     String kind,
     StoreSettings settings,
+    List<Follower> followers,
     List<String> jars,
     boolean history,
     Map<String, Address> addresses,
@@ -32,6 +36,11 @@ public record Wiring(
     boolean loopback,
     @Nullable Tls tls,
     int networkThreads) {
+
+  /** A saved run may have no list of followers. */
+  public Wiring {
+    followers = Objects.requireNonNullElse(followers, List.of());
+  }
 
   public static Wiring read(RunFolder folder) {
     String json =

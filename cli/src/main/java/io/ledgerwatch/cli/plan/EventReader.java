@@ -49,7 +49,7 @@ final class EventReader {
   }
 
   private static PlannedBug bug(Table table) {
-    table.only("name", "at", "count", "copy").require("name");
+    table.only("name", "at", "count", "copy", "for").require("name");
     List<String> names = Arrays.stream(Bug.values()).map(Bug::label).toList();
     Bug bug = Bug.named(table.choice("name", names)).orElseThrow();
     if (bug.copies().isEmpty()) {
@@ -59,7 +59,8 @@ final class EventReader {
         bug,
         table.time("at", Duration.ofSeconds(20), Duration.ZERO),
         table.count("count", 1, 1, MAX_STRIKES),
-        table.has("copy") ? table.choice("copy", bug.copies()) : bug.defaultCopy().orElse(null));
+        table.has("copy") ? table.choice("copy", bug.copies()) : bug.defaultCopy().orElse(null),
+        table.optionalTime("for", Duration.ofMillis(1)));
   }
 
   private static Fault fault(Table table) {

@@ -24,6 +24,7 @@ public record Node(String name, Role role, String label, String group) {
     GATEWAY,
     /** The copy that Ledgerwatch feeds from a real store's change stream. */
     FOLLOWER,
+    /** A process of a real store: a member, or a throwaway cluster's own follower. */
     MEMBER;
 
     public boolean harness() {
@@ -43,7 +44,7 @@ public record Node(String name, Role role, String label, String group) {
   boolean answersTo(String target) {
     return target.equals(name)
         || target.equals(label)
-        || target.equals(role.label())
+        || (role == Role.STORAGE && target.equals(role.label()))
         || target.equals(side());
   }
 }

@@ -1,6 +1,8 @@
 package io.ledgerwatch.cli.plan;
 
+import io.ledgerwatch.api.StoreAdapter;
 import io.ledgerwatch.api.StoreSettings;
+import io.ledgerwatch.api.Style;
 import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.refstore.Bug;
 import io.ledgerwatch.wire.Tls;
@@ -24,12 +26,21 @@ public record Plan(
     Harness harness,
     Pass pass,
     Store store,
+    List<Follower> followers,
     @Nullable Fleet fleet,
     List<PlannedBug> bugs,
-    List<Fault> faults) {
+    List<Fault> faults,
+    Hooks hooks) {
 
   public Plan onOneMachine() {
-    return new Plan(seed, duration, bank, load, harness, pass, store, null, bugs, faults);
+    return new Plan(
+        seed, duration, bank, load, harness, pass, store, followers, null, bugs, faults, hooks);
+  }
+
+  /** What the run asks of its store. */
+  public StoreAdapter.Needs needs() {
+    return new StoreAdapter.Needs(
+        bank.accounts(), load.rate(), duration, harness.auditDelay().plus(pass.maxPause()));
   }
 
   /** The effective plan, under the keys of a plan file. */
@@ -61,6 +72,8 @@ public record Plan(
    *
    * @param historyBudgetBytes of each storage node of the reference store
    * @param jars absolute paths
+   * @param serverSettings of a throwaway cluster
+   * @param style how transfers are written
    * @param commands for a cluster that the user runs: shell commands by {@link Action#verb verb}
    */
   public record Store(
@@ -73,6 +86,8 @@ public record Plan(
       String prefix,
       List<String> jars,
       Map<String, String> options,
+      Map<String, String> serverSettings,
+      Style style,
       Map<String, String> commands) {
     public static final String REFERENCE = "reference";
 
@@ -80,9 +95,15 @@ public record Plan(
       return kind.equals(REFERENCE);
     }
 
-    /** The settings for a cluster that the user runs. */
+    /** What the adapter is told. A throwaway cluster has no endpoints until it is laid out. */
     public StoreSettings settings() {
-      return new StoreSettings(endpoints, prefix, false, options);
+      return settingsAt(endpoints);
+    }
+
+    /** The same, for these members. */
+    public StoreSettings settingsAt(List<String> members) {
+      return new StoreSettings(
+          members, prefix, endpoints.isEmpty(), options, serverSettings, style);
     }
   }
 
@@ -100,8 +121,17 @@ public record Plan(
    *
    * @param at in time of load
    * @param copy null if it strikes every copy
+   * @param lasts how long a strike lasts, or null for the bug's own default
    */
-  public record PlannedBug(Bug bug, Duration at, int count, @Nullable String copy) {}
+  public record PlannedBug(
+      Bug bug, Duration at, int count, @Nullable String copy, @Nullable Duration lasts) {}
+
+  /**
+   * Shell commands to run at moments of a run.
+   *
+   * @param onViolation null if there is none
+   */
+  public record Hooks(@Nullable String onViolation) {}
 
   /**
    * A fault to inject.

@@ -1,14 +1,10 @@
 package io.ledgerwatch.cli.plan;
 
+import io.ledgerwatch.api.Style;
 import io.ledgerwatch.audit.Bank;
-import io.ledgerwatch.cli.plan.Plan.Action;
 import io.ledgerwatch.refstore.RefStoreLayout;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** Turns the tables of a plan into a {@link Plan}: its keys, their ranges and their defaults. */
 final class PlanReader {
@@ -16,20 +12,33 @@ final class PlanReader {
   private static final Duration SECOND = Duration.ofSeconds(1);
   private static final long MAX_ACCOUNTS = 2_000_000_000;
 
-  /** So that the sum of a million balances, each as wrong as the whole total, fits in a long. */
-  private static final long MAX_TOTAL = 1_000_000_000_000L;
+  /** Far past 2^53, where a stream that goes through JSON rounds, with room to add an amount. */
+  private static final long MAX_TOTAL = 1L << 62;
+
+  private static final long MAX_AMOUNT = 1L << 60;
 
   private static final int MAX_WORKERS = 100_000;
   private static final long MAX_RATE = 10_000_000;
-  private static final int MAX_NODES = 5_000;
+  static final int MAX_NODES = 5_000;
 
   private PlanReader() {}
 
   static Plan read(Table root) {
     root.only(
-        "seed", "duration", "bank", "load", "harness", "pass", "store", "fleet", "bugs", "faults");
+        "seed",
+        "duration",
+        "bank",
+        "load",
+        "harness",
+        "pass",
+        "store",
+        "followers",
+        "fleet",
+        "bugs",
+        "faults",
+        "hooks");
     Table bankTable = root.table("bank").only("accounts", "total");
-    Table loadTable = root.table("load").only("workers", "rate", "skew", "max_amount");
+    Table loadTable = root.table("load").only("workers", "rate", "skew", "max_amount", "style");
     Table pass = root.table("pass").only("min_load", "max_pause");
     Bank bank =
         new Bank(
@@ -37,7 +46,7 @@ final class PlanReader {
             bankTable.whole("accounts", 2_000_000, 2, MAX_ACCOUNTS),
             bankTable.whole("total", 200_000_000, 1, MAX_TOTAL),
             loadTable.decimal("skew", 0.9, 5),
-            loadTable.whole("max_amount", 5, 1, MAX_TOTAL));
+            loadTable.whole("max_amount", 5, 1, MAX_AMOUNT));
     Plan.Load load =
         new Plan.Load(loadTable.count("workers", 400, 1, MAX_WORKERS), rate(loadTable));
     Plan.Fleet fleet = FleetReader.read(root.table("fleet"));
@@ -49,7 +58,9 @@ final class PlanReader {
     int shards = storeTable.count("shards", sizing.shards(), 1, MAX_NODES / 4);
     int storeNodes = RefStoreLayout.COMMIT_NODES.size() + shards * RefStoreLayout.COPIES.size();
     Plan.Harness harness = harness(root.table("harness"), load, sizing, storeNodes);
-    Plan.Store store = store(storeTable, shards, sizing.gateways(harness.workerNodes()));
+    Plan.Store store =
+        StoreReader.store(
+            storeTable, style(loadTable), shards, sizing.gateways(harness.workerNodes()));
     if (fleet != null && !store.reference() && store.endpoints().isEmpty()) {
       throw storeTable.error("endpoints", "is missing; a fleet starts no throwaway cluster");
     }
@@ -62,9 +73,11 @@ final class PlanReader {
             harness,
             new Plan.Pass(pass.decimal("min_load", 0.8, 1), pass.time("max_pause", MINUTE, SECOND)),
             store,
+            StoreReader.followers(root, store),
             fleet,
             EventReader.bugs(root, store),
-            EventReader.faults(root));
+            EventReader.faults(root),
+            hooks(root.table("hooks")));
     EventReader.checkTargets(root, plan);
     return plan;
   }
@@ -95,56 +108,14 @@ final class PlanReader {
         table.time("audit_delay", Duration.ZERO, Duration.ZERO));
   }
 
-  private static Plan.Store store(Table table, int shards, int gateways) {
-    table.only(
-        "kind",
-        "shards",
-        "endpoints",
-        "prefix",
-        "history",
-        "history_budget",
-        "gateways",
-        "jars",
-        "options",
-        "commands");
-    String kind = table.text("kind", Plan.Store.REFERENCE);
-    if (kind.equals(Plan.Store.REFERENCE)) {
-      table.forbid("the reference store is started by the run; set store.kind", "endpoints");
-    }
-    List<String> endpoints = table.texts("endpoints");
-    if (endpoints.stream().anyMatch(endpoint -> endpoint.contains("@"))) {
-      throw table.error("endpoints", "holds credentials, which would appear in the report");
-    }
-    if (endpoints.isEmpty()) {
-      table.forbid("needs store.endpoints: they are for a cluster that you run", "commands");
-    }
-    Table options = table.table("options");
-    for (String key : options.asTexts().keySet()) {
-      if (key.matches("(?i)(.*_)?(password|secret|token)")) {
-        throw options.error(key, "would appear in the report; pass it in the environment");
-      }
-    }
-    String[] verbs =
-        Arrays.stream(Action.values())
-            .flatMap(action -> Stream.of(action.verb(), action.undo()))
-            .distinct()
-            .toArray(String[]::new);
-    List<Path> jars = table.texts("jars").stream().map(table::resolve).toList();
-    for (Path jar : jars) {
-      if (!Files.isRegularFile(jar)) {
-        throw table.error("jars", jar + ": no such file");
-      }
-    }
-    return new Plan.Store(
-        kind,
-        shards,
-        table.count("gateways", gateways, 0, MAX_NODES),
-        table.flag("history", true),
-        table.size("history_budget", 512 * Units.MB, 64 << 10, 2 * Units.GB),
-        endpoints,
-        table.text("prefix", "ledgerwatch/"),
-        jars.stream().map(Path::toString).toList(),
-        options.asTexts(),
-        table.table("commands").only(verbs).asTexts());
+  private static Style style(Table load) {
+    return load.has("style")
+        ? load.choice("style", List.of(Style.values()), Style::label)
+        : Style.CONDITIONAL;
+  }
+
+  private static Plan.Hooks hooks(Table hooks) {
+    hooks.only("on_violation");
+    return new Plan.Hooks(hooks.has("on_violation") ? hooks.text("on_violation", "") : null);
   }
 }

@@ -3,6 +3,7 @@ package io.ledgerwatch.cli.plan;
 import io.ledgerwatch.wire.Json;
 import io.ledgerwatch.wire.Tls;
 import java.time.Duration;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -24,6 +25,7 @@ final class PlanTree {
       load.put("rate", plan.load().rate());
     }
     load.put("skew", plan.bank().skew()).put("max_amount", plan.bank().maxAmount());
+    load.put("style", plan.store().style().label());
     ObjectNode harness =
         root.putObject("harness")
             .put("worker_nodes", plan.harness().workerNodes())
@@ -34,6 +36,16 @@ final class PlanTree {
     ObjectNode pass = root.putObject("pass").put("min_load", plan.pass().minLoad());
     time(pass, "max_pause", plan.pass().maxPause());
     store(root.putObject("store"), plan.store());
+    for (Follower follower : plan.followers()) {
+      ObjectNode entry = root.withArrayProperty("followers").addObject();
+      entry.put("name", follower.name()).put("kind", follower.kind());
+      follower.settings().endpoints().forEach(entry.putArray("endpoints")::add);
+      entry.put("prefix", follower.settings().prefix());
+      texts(entry, "options", follower.settings().options());
+    }
+    if (plan.hooks().onViolation() != null) {
+      root.putObject("hooks").put("on_violation", plan.hooks().onViolation());
+    }
     if (plan.fleet() != null) {
       fleet(root.putObject("fleet"), plan.fleet());
     }
@@ -41,6 +53,7 @@ final class PlanTree {
       ObjectNode entry = root.withArrayProperty("bugs").addObject().put("name", bug.bug().label());
       time(entry, "at", bug.at());
       entry.put("count", bug.count());
+      time(entry, "for", bug.lasts());
       if (bug.copy() != null) {
         entry.put("copy", bug.copy());
       }
@@ -70,8 +83,13 @@ final class PlanTree {
     to.put("history", store.history());
     store.endpoints().forEach(endpoint -> to.withArrayProperty("endpoints").add(endpoint));
     store.jars().forEach(jar -> to.withArrayProperty("jars").add(jar));
-    store.options().forEach((key, value) -> to.withObjectProperty("options").put(key, value));
-    store.commands().forEach((key, value) -> to.withObjectProperty("commands").put(key, value));
+    texts(to, "options", store.options());
+    texts(to, "settings", store.serverSettings());
+    texts(to, "commands", store.commands());
+  }
+
+  private static void texts(ObjectNode to, String table, Map<String, String> values) {
+    values.forEach((key, value) -> to.withObjectProperty(table).put(key, value));
   }
 
   private static void fleet(ObjectNode to, Plan.Fleet fleet) {

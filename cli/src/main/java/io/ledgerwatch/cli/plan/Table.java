@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonPointer;
@@ -130,6 +131,12 @@ final class Table {
     return given;
   }
 
+  /** The value of a key that is present, as the one of these things that it names. */
+  <T> T choice(String key, List<T> valid, Function<T, String> name) {
+    List<String> names = valid.stream().map(name).toList();
+    return valid.get(names.indexOf(choice(key, names)));
+  }
+
   List<String> texts(String key) {
     JsonNode list = value(key);
     if (has(key) && !(list.isArray() && list.valueStream().allMatch(JsonNode::isString))) {
@@ -138,14 +145,17 @@ final class Table {
     return list.valueStream().map(JsonNode::stringValue).toList();
   }
 
-  /** Every value of this table as text, whatever its key. */
+  /** Every value of this table as text, whatever its key. A dotted key stays one key. */
   Map<String, String> asTexts() {
     Map<String, String> texts = new TreeMap<>();
     for (String key : new ArrayList<>(node.propertyNames())) {
-      if (!value(key).isValueNode()) {
+      if (value(key).isObject()) {
+        table(key).asTexts().forEach((inner, text) -> texts.put(key + "." + inner, text));
+      } else if (value(key).isValueNode()) {
+        texts.put(key, value(key).asString());
+      } else {
         throw expected(key, "text, a number, true or false");
       }
-      texts.put(key, value(key).asString());
     }
     return texts;
   }

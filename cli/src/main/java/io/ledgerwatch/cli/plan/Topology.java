@@ -37,7 +37,9 @@ public record Topology(List<Node> nodes) {
       }
       nodes.addAll(numbered(Role.GATEWAY, layout.gateways(), i -> "gateway" + i / 3));
     } else {
-      nodes.addAll(numbered(Role.FOLLOWER, 1, i -> "follower"));
+      boolean named =
+          plan.followers().stream().anyMatch(each -> each.name().equals(Follower.DEFAULT_NAME));
+      nodes.addAll(numbered(Role.FOLLOWER, named ? 0 : 1, i -> "follower"));
       nodes.addAll(numbered(Role.MEMBER, members, i -> "member"));
     }
     return new Topology(List.copyOf(nodes));
@@ -74,6 +76,13 @@ public record Topology(List<Node> nodes) {
 
   public Topology without(Role role) {
     return new Topology(nodes.stream().filter(node -> node.role() != role).toList());
+  }
+
+  /** With a throwaway cluster's own follower in place of the one that Ledgerwatch feeds. */
+  public Topology withStoresFollower() {
+    Node follower = new Node(FOLLOWER, Role.MEMBER, Follower.DEFAULT_NAME, "follower");
+    return new Topology(
+        Stream.concat(without(Role.FOLLOWER).nodes.stream(), Stream.of(follower)).toList());
   }
 
   public List<String> names(Role role) {

@@ -117,7 +117,7 @@ public final class NodeProcess {
   /** Kills it as a crash would. It does not wait, so that the nodes of one fault die together. */
   public void kill() {
     if (handle != null) {
-      handle.destroyForcibly();
+      family().forEach(ProcessHandle::destroyForcibly);
     }
   }
 
@@ -134,11 +134,21 @@ public final class NodeProcess {
   }
 
   public void pause() {
-    Shell.signal("STOP", pid());
+    Shell.signal("STOP", family());
   }
 
   public void resume() {
-    Shell.signal("CONT", pid());
+    Shell.signal("CONT", family());
+  }
+
+  /** A store's member may be many processes, as PostgreSQL is. Our own nodes are one each. */
+  private List<ProcessHandle> family() {
+    if (handle == null) {
+      return List.of();
+    }
+    return node.role() == Node.Role.MEMBER
+        ? Stream.concat(Stream.of(handle), handle.descendants()).toList()
+        : List.of(handle);
   }
 
   /** Empties its folder. It must be dead. */

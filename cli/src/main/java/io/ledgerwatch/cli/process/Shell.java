@@ -38,8 +38,9 @@ public final class Shell {
     }
   }
 
-  static void signal(String signal, long pid) {
-    run("kill -s \"$1\" \"$2\"", List.of(signal, Long.toString(pid)), Path.of("/dev/null"));
+  static void signal(String signal, List<ProcessHandle> processes) {
+    List<String> pids = processes.stream().map(process -> Long.toString(process.pid())).toList();
+    run("kill -s " + signal + " \"$@\"", pids, Path.of("/dev/null"));
   }
 
   /** Waits for a condition, and says whether it came before the deadline. */

@@ -3,6 +3,8 @@ package io.ledgerwatch.cli.plan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.ledgerwatch.api.StoreSettings;
+import io.ledgerwatch.api.Style;
 import io.ledgerwatch.refstore.Bug;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -10,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -95,10 +98,40 @@ class PlanFileTest {
     assertThat(plan.duration()).hasSeconds(90);
     assertThat(plan.harness().workerNodes()).isEqualTo(2);
     assertThat(plan.bugs())
-        .containsExactly(new Plan.PlannedBug(Bug.BIT_ROT, Duration.ofSeconds(2), 1, "replica-2"));
+        .containsExactly(
+            new Plan.PlannedBug(Bug.BIT_ROT, Duration.ofSeconds(2), 1, "replica-2", null));
     assertThatThrownBy(text("").set("load.rat=5")::plan)
         .hasMessageStartingWith("--set load.rat=5: load.rat: unknown key; did you mean \"rate\"?");
     assertThatThrownBy(() -> text("").set("rate")).hasMessageContaining("expected KEY=VALUE");
+  }
+
+  @Test
+  void stylesSettingsFollowersAndHooksReadBack() {
+    Plan plan =
+        text("""
+            bank.total = 4_611_686_018_427_387_904
+            load.style = "relative"
+            hooks.on_violation = 'notify "$1"'
+            [store]
+            kind = "postgresql"
+            prefix = "bank/"
+            [store.settings]
+            fsync = false
+            auto_explain.log_min_duration = 5
+            [[followers]]
+            name = "mirror"
+            kind = "etcd"
+            endpoints = ["mirror:2379"]
+            """)
+            .plan();
+    assertThat(plan.bank().total()).isEqualTo(1L << 62);
+    assertThat(plan.store().settings().style()).isEqualTo(Style.RELATIVE);
+    assertThat(plan.store().settings().settings())
+        .isEqualTo(Map.of("fsync", "false", "auto_explain.log_min_duration", "5"));
+    StoreSettings mirror = new StoreSettings(List.of("mirror:2379"), "bank/", false, Map.of());
+    assertThat(plan.followers()).containsExactly(new Follower("mirror", "etcd", mirror));
+    assertThat(plan.hooks().onViolation()).isEqualTo("notify \"$1\"");
+    assertThat(text(plan.toToml()).plan()).isEqualTo(plan);
   }
 
   @Test

@@ -1,0 +1,120 @@
+package io.ledgerwatch.cli.plan;
+
+import io.ledgerwatch.api.StoreSettings;
+import io.ledgerwatch.api.Style;
+import io.ledgerwatch.cli.plan.Plan.Action;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** Reads the systems under test: {@code [store]} and {@code [[followers]]}. */
+final class StoreReader {
+  private static final String PREFIX = "ledgerwatch/";
+  private static final int MAX_FOLLOWERS = 16;
+
+  private StoreReader() {}
+
+  static Plan.Store store(Table table, Style style, int shards, int gateways) {
+    table.only(
+        "kind",
+        "shards",
+        "endpoints",
+        "prefix",
+        "history",
+        "history_budget",
+        "gateways",
+        "jars",
+        "options",
+        "settings",
+        "commands");
+    String kind = table.text("kind", Plan.Store.REFERENCE);
+    if (kind.equals(Plan.Store.REFERENCE)) {
+      table.forbid("the reference store is started by the run; set store.kind", "endpoints");
+    }
+    List<String> endpoints = endpoints(table);
+    if (endpoints.isEmpty()) {
+      table.forbid("needs store.endpoints: they are for a cluster that you run", "commands");
+    } else if (!table.table("settings").asTexts().isEmpty()) {
+      throw table.error(
+          "settings", "are for a throwaway cluster; Ledgerwatch never reconfigures yours");
+    }
+    String[] verbs =
+        Arrays.stream(Action.values())
+            .flatMap(action -> Stream.of(action.verb(), action.undo()))
+            .distinct()
+            .toArray(String[]::new);
+    List<Path> jars = table.texts("jars").stream().map(table::resolve).toList();
+    for (Path jar : jars) {
+      if (!Files.isRegularFile(jar)) {
+        throw table.error("jars", jar + ": no such file");
+      }
+    }
+    return new Plan.Store(
+        kind,
+        shards,
+        table.count("gateways", gateways, 0, PlanReader.MAX_NODES),
+        table.flag("history", true),
+        table.size("history_budget", 512 * Units.MB, 64 << 10, 2 * Units.GB),
+        endpoints,
+        table.text("prefix", PREFIX),
+        jars.stream().map(Path::toString).toList(),
+        withoutSecrets(table.table("options")),
+        withoutSecrets(table.table("settings")),
+        style,
+        table.table("commands").only(verbs).asTexts());
+  }
+
+  /** A follower holds the store's rows, so it has the store's prefix unless it names another. */
+  static List<Follower> followers(Table root, Plan.Store store) {
+    List<Follower> followers = new ArrayList<>();
+    for (Table table : root.tables("followers")) {
+      table.only("name", "kind", "endpoints", "prefix", "options");
+      String name = table.require("name", "kind", "endpoints").text("name", "");
+      if (!name.matches("[A-Za-z0-9][\\w.-]{0,39}")) {
+        throw table.expected("name", "up to 40 letters, digits, dots, hyphens and underscores");
+      }
+      if (name.matches("primary|replica-\\d+")
+          || (store.reference() && name.equals(Follower.DEFAULT_NAME))
+          || followers.stream().anyMatch(other -> other.name().equals(name))) {
+        throw table.error("name", "another copy is named \"" + name + "\"");
+      }
+      String kind = table.text("kind", "");
+      if (kind.equals(Plan.Store.REFERENCE)) {
+        throw table.expected("kind", "the name of an adapter");
+      }
+      List<String> endpoints = endpoints(table);
+      if (endpoints.isEmpty()) {
+        throw table.expected("endpoints", "at least one");
+      }
+      String prefix = table.text("prefix", store.prefix());
+      Map<String, String> options = withoutSecrets(table.table("options"));
+      followers.add(new Follower(name, kind, new StoreSettings(endpoints, prefix, false, options)));
+    }
+    if (followers.size() > MAX_FOLLOWERS) {
+      throw root.error("followers", "expected at most " + MAX_FOLLOWERS);
+    }
+    return List.copyOf(followers);
+  }
+
+  private static List<String> endpoints(Table table) {
+    List<String> endpoints = table.texts("endpoints");
+    if (endpoints.stream().anyMatch(endpoint -> endpoint.contains("@"))) {
+      throw table.error("endpoints", "holds credentials, which would appear in the report");
+    }
+    return endpoints;
+  }
+
+  private static Map<String, String> withoutSecrets(Table table) {
+    Map<String, String> values = table.asTexts();
+    for (String key : values.keySet()) {
+      if (key.matches("(?i)(.*[_.])?(password|secret|token)")) {
+        throw table.error(key, "would appear in the report; pass it in the environment");
+      }
+    }
+    return values;
+  }
+}
