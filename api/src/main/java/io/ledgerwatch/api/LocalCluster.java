@@ -46,6 +46,16 @@ public interface LocalCluster {
    */
   default void tend(StoreSettings settings) {}
 
+  /**
+   * Called before a member is started again, for what an operator would do if its folder is now
+   * empty. It may wait up to a minute for the other members.
+   *
+   * @return the command that starts it this time
+   */
+  default List<String> rejoin(StoreSettings settings, Member member) {
+    return member.command();
+  }
+
   /** Waits until the started members form a cluster, and does any one-time set-up. */
   void initialize(StoreSettings settings);
 

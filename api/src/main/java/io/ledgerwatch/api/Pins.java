@@ -3,6 +3,7 @@ package io.ledgerwatch.api;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** The ability to hold old versions, or at least to be told which may be collected. */
@@ -27,4 +28,13 @@ public interface Pins {
   }
 
   CompletableFuture<Void> unpin(String name);
+
+  /**
+   * What kept the last pin from doing all of its work, as a sentence for the report: a refused
+   * compaction, say. A pin that can tell the share in use gives it despite such trouble, so that
+   * load pauses before the store is full. It does not block.
+   */
+  default Optional<String> trouble() {
+    return Optional.empty();
+  }
 }

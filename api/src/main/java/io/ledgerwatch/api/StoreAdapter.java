@@ -69,6 +69,11 @@ public interface StoreAdapter {
   /** Removes what a run wrote, and nothing else. */
   void remove(StoreSettings settings);
 
+  /** Sentences for the user on what the store keeps of a run even after {@link #remove}. */
+  default List<String> remains(StoreSettings settings) {
+    return List.of();
+  }
+
   /** A way to start a throwaway cluster, for plans that give no endpoints. */
   default Optional<LocalCluster> localCluster() {
     return Optional.empty();

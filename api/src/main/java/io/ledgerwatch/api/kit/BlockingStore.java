@@ -4,6 +4,7 @@ import io.ledgerwatch.api.ChangeStream;
 import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.LatestRows;
+import io.ledgerwatch.api.Longs;
 import io.ledgerwatch.api.RowHistory;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Store;
@@ -69,7 +70,13 @@ public class BlockingStore implements Store {
           for (int at = 0; at < keys.length; at += writer.maxNames()) {
             writer.readLatest(Names.of(keys, at, writer.maxNames()), rows);
           }
-          return rows;
+          // A writer may be able to tell for only some of its reads.
+          return new LatestRows(
+              rows.values(),
+              rows.stamps(),
+              rows.writtenAt(),
+              rows.sources().size() == keys.length ? rows.sources() : new Longs(0),
+              rows.readAt().size() == keys.length ? rows.readAt() : new Longs(0));
         });
   }
 

@@ -90,6 +90,21 @@ public final class Options {
     return user.map(name -> new Login(name, password.orElseThrow()));
   }
 
+  /**
+   * A command for the user that first puts the login in these two variables, from wherever {@link
+   * #login} finds it. It shows no secret. Without a login it is the command as given.
+   */
+  public List<String> withLogin(String userVariable, String passwordVariable, List<String> words) {
+    if (Stream.of("user", "password")
+        .noneMatch(name -> text(name + "_file").or(() -> variable(name)).isPresent())) {
+      return words;
+    }
+    String script =
+        "%s=%s %s=%s exec \"$@\""
+            .formatted(userVariable, inShell("user"), passwordVariable, inShell("password"));
+    return Stream.concat(Stream.of("sh", "-c", script, "sh"), words.stream()).toList();
+  }
+
   /** The program that the option {@code binary} names, or else the one on the path. */
   public String binary(String program, String howToInstall) {
     Stream<Path> onPath =
@@ -118,11 +133,22 @@ public final class Options {
   private Optional<String> secret(String name) {
     return file(name + "_file")
         .map(text -> text.replaceFirst("[\r\n]+\\z", ""))
-        .or(
-            () ->
-                Optional.ofNullable(
-                    System.getenv("LEDGERWATCH_STORE_" + name.toUpperCase(Locale.ROOT))))
+        .or(() -> variable(name))
         .filter(text -> !text.isEmpty());
+  }
+
+  private String inShell(String name) {
+    return text(name + "_file")
+        .map(path -> "\"$(tr -d \"\\r\" <\"" + path.replaceAll("[\"$`\\\\]", "\\\\$0") + "\")\"")
+        .orElse("\"$" + variableName(name) + "\"");
+  }
+
+  private static Optional<String> variable(String name) {
+    return Optional.ofNullable(System.getenv(variableName(name))).filter(text -> !text.isEmpty());
+  }
+
+  private static String variableName(String name) {
+    return "LEDGERWATCH_STORE_" + name.toUpperCase(Locale.ROOT);
   }
 
   /** Credentials, which do not show when printed. */

@@ -89,6 +89,11 @@ final class CutOffStore extends ForwardingStore {
                   }
 
                   @Override
+                  public Optional<String> trouble() {
+                    return inner.trouble();
+                  }
+
+                  @Override
                   public CompletableFuture<Void> unpin(String name) {
                     return call(() -> inner.unpin(name));
                   }
