@@ -20,6 +20,28 @@
 
   <build>
     <plugins>
+      <!-- Here and not in api, so that only the archive's build waits for it. -->
+      <plugin>
+        <artifactId>maven-javadoc-plugin</artifactId>
+        <version>3.12.0</version>
+        <executions>
+          <execution>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>javadoc-no-fork</goal>
+            </goals>
+            <configuration>
+              <sourcepath>${project.basedir}/../api/src/main/java</sourcepath>
+              <outputDirectory>${project.build.directory}/javadoc</outputDirectory>
+              <doctitle>Ledgerwatch adapter interface</doctitle>
+              <windowtitle>Ledgerwatch adapter interface</windowtitle>
+              <doclint>all,-missing</doclint>
+              <notimestamp>true</notimestamp>
+              <bottom>Apache-2.0</bottom>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
       <plugin>
         <artifactId>maven-assembly-plugin</artifactId>
         <version>3.8.0</version>

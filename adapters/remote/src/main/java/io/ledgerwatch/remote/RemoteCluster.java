@@ -1,0 +1,89 @@
+package io.ledgerwatch.remote;
+
+import io.ledgerwatch.api.LocalCluster;
+import io.ledgerwatch.api.StoreSettings;
+import io.ledgerwatch.api.kit.Member;
+import io.ledgerwatch.remote.protocol.Message;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntSupplier;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+
+/** A throwaway cluster that the adapter lays out. */
+final class RemoteCluster implements LocalCluster {
+  private static final int MAX_PORTS = 100;
+
+  private final SharedLinks links;
+
+  RemoteCluster(SharedLinks links) {
+    this.links = links;
+  }
+
+  @Override
+  public List<Member> members(
+      Path dir, IntSupplier freePorts, IntUnaryOperator front, Map<String, String> options) {
+    return members(dir, freePorts, front, new StoreSettings(List.of(), "", true, options));
+  }
+
+  @Override
+  public List<Member> members(
+      Path dir, IntSupplier freePorts, IntUnaryOperator front, StoreSettings settings) {
+    return links.use(
+        settings,
+        calls -> {
+          Message hello = RemoteAdapter.hello(calls, settings);
+          long count = Calls.refusing(() -> hello.has("ports") ? hello.number("ports") : 0);
+          if (count < 1 || count > MAX_PORTS) {
+            throw new IllegalArgumentException(
+                "store.endpoints is missing, and the adapter starts no cluster: its hello must ask"
+                    + " for 1 to "
+                    + MAX_PORTS
+                    + " ports");
+          }
+          int[] listen = IntStream.generate(freePorts).limit(count).toArray();
+          return calls.required(
+              "cluster",
+              new Message()
+                  .with("dir", dir.toString())
+                  .with("listen", listen)
+                  .with("dial", IntStream.of(listen).map(front).toArray()),
+              calls.link().timeout(),
+              reply -> reply.messages("members").stream().map(m -> member(dir, m)).toList());
+        });
+  }
+
+  @Override
+  public void initialize(StoreSettings settings) {
+    Calls.refusing(() -> tell("initialize", settings));
+  }
+
+  @Override
+  public void failover(StoreSettings settings) {
+    if (!tell("failover", settings)) {
+      throw new UnsupportedOperationException("the adapter offers no failover");
+    }
+  }
+
+  @Override
+  public void tend(StoreSettings settings) {
+    tell("tend", settings);
+  }
+
+  private boolean tell(String name, StoreSettings settings) {
+    return links
+        .use(settings, calls -> calls.optional(name, new Message(), Link.PATIENCE, r -> r))
+        .isPresent();
+  }
+
+  /** A wipe empties a member's folder, so it must be the run's own. */
+  private static Member member(Path dir, Message member) {
+    Path data = dir.resolve(member.text("dir")).normalize();
+    if (!data.startsWith(dir.normalize()) || data.equals(dir.normalize())) {
+      throw Message.garbled("a member's dir must be inside the one given");
+    }
+    return new Member(
+        member.text("endpoint"), data, member.texts("command"), member.flag("follower", false));
+  }
+}

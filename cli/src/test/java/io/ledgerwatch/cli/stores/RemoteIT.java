@@ -1,0 +1,92 @@
+package io.ledgerwatch.cli.stores;
+
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.Map;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+/** The example adapters in other languages, and a Java one behind the same protocol. */
+class RemoteIT {
+  private static final Path EXAMPLES = Program.ROOT.resolve("examples/adapters");
+
+  @TempDir Path dir;
+
+  @Test
+  void thePythonTutorialPassesThoughItsProgramKeepsDying() throws Exception {
+    copy("python");
+    assertThat(Files.readAllLines(dir.resolve("adapter.py"))).hasSizeLessThan(200);
+    doctor();
+    // Each program ends in its 20th commit call, once it has committed and before it replies.
+    edit(
+        "            return reply\n",
+        """
+                    if call is commit and next(COUNT) == 20:
+                        open("died", "w").close()
+                        os._exit(1)
+                    return reply
+        """);
+    edit("LATEST = ", "COUNT = iter(range(10**9))\nLATEST = ");
+    ledgerwatch(0, "run", "plan.toml", "--out", "run", "--set", "pass.min_load=0.1");
+    assertThat(dir.resolve("died")).exists();
+    ledgerwatch(0, "clean", "plan.toml");
+    assertThat(dir.resolve("bank.sqlite")).doesNotExist();
+  }
+
+  @Test
+  void aStoreThatIgnoresConditionsOnAccountsFails() throws Exception {
+    copy("python");
+    edit("value(db, key) == expected for", "key < 2**56 or value(db, key) == expected for");
+    ledgerwatch(1, "run", "plan.toml", "--out", "run", "--set", "bank.accounts=20");
+  }
+
+  @Test
+  void theGoExamplePassesOnEtcd() throws Exception {
+    Program.assumeInstalled("go", "etcd");
+    copy("go");
+    Program.start(dir, "go", "build").expect(0);
+    doctor();
+    assertThat(ledgerwatch(0, "run", "plan.toml", "--out", "run", "--set", "duration=3s"))
+        .contains("PASS");
+  }
+
+  @Test
+  void aJavaAdapterKeepsTheContractBehindTheProtocol() throws Exception {
+    Program.assumeInstalled("etcd");
+    Files.writeString(
+        dir.resolve("plan.toml"),
+        """
+        bank.accounts = 2000
+        load.rate = 100
+        store.kind = "remote"
+        store.options.command = '''java -cp "%1$s/*:%1$s/adapters/remote.jar:%1$s/adapters/etcd.jar" \\
+          io.ledgerwatch.remote.serve.Serve etcd'''
+        """
+            .formatted(Program.ROOT.resolve("cli/target/lib")));
+    assertThat(doctor()).containsPattern("ok +change stream");
+  }
+
+  private String doctor() throws Exception {
+    return ledgerwatch(0, "doctor", "plan.toml", "--retention", "0");
+  }
+
+  private String ledgerwatch(int status, String... arguments) throws Exception {
+    return Program.ledgerwatch(dir, Map.of(), arguments).expect(status);
+  }
+
+  private void copy(String example) throws IOException {
+    try (Stream<Path> files = Files.list(EXAMPLES.resolve(example))) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        Files.copy(file, dir.resolve(file.getFileName()));
+      }
+    }
+  }
+
+  private void edit(String was, String is) throws IOException {
+    String text = Files.readString(dir.resolve("adapter.py"));
+    assertThat(text).containsOnlyOnce(was);
+    Files.writeString(dir.resolve("adapter.py"), text.replace(was, is));
+  }
+}

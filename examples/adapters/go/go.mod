@@ -1,0 +1,3 @@
+module etcd-adapter
+
+go 1.19

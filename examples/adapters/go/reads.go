@@ -1,0 +1,136 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+)
+
+// outOfRange is gRPC's code for a revision that is compacted, or in the future.
+const outOfRange = 11
+
+func (r *request) revision() (int64, error) {
+	a, err := r.ask(r.member(), "kv/range", object{"key": r.name(0), "serializable": true})
+	return a.Header.Revision, err
+}
+
+// reached is asked first, so that "out of range" afterwards can only mean compacted.
+func (r *request) reached(position int64) error {
+	revision, err := r.revision()
+	if err == nil && revision < position {
+		return failure{"not-yet", fmt.Sprint("it is at revision ", revision)}
+	}
+	return err
+}
+
+func collected(err error) error {
+	var refused refusal
+	if errors.As(err, &refused) && refused.code == outOfRange {
+		return failure{"collected", refused.message}
+	}
+	return err
+}
+
+// oldRevision avoids 0, which to etcd means "now". Revision 1 is the empty store.
+func (r *request) oldRevision() int64 {
+	if r.Position == 0 {
+		return 1
+	}
+	return r.Position
+}
+
+func newest(r *request) (object, error) {
+	revision, err := r.revision()
+	return object{"position": revision}, err
+}
+
+func read(r *request) (object, error) {
+	if err := r.reached(r.Position); err != nil {
+		return nil, err
+	}
+	rows, err := r.get(r.member(), r.oldRevision(), true)
+	values := make([]*string, len(rows))
+	for i, found := range rows {
+		values[i] = text(found)
+	}
+	return object{"values": values}, collected(err)
+}
+
+func scan(r *request) (object, error) {
+	if err := r.reached(r.Position); err != nil {
+		return nil, err
+	}
+	a, err := r.ask(r.member(), "kv/range", object{"key": r.name(r.From), "range_end": r.name(r.To),
+		"revision": r.oldRevision(), "limit": r.Limit, "serializable": true})
+	if err != nil {
+		return nil, collected(err)
+	}
+	keys, values := make([]int64, len(a.Kvs)), make([]string, len(a.Kvs))
+	for i, found := range a.Kvs {
+		if keys[i], err = r.key(found.Key); err != nil {
+			return nil, err
+		}
+		values[i] = string(found.Value)
+	}
+	return object{"keys": keys, "values": values, "more": a.More}, nil
+}
+
+// changes watches all tables, whatever keys are asked for: only an event at or after the last
+// revision, such as a heartbeat, shows that nothing before it is still to come.
+func changes(r *request) (object, error) {
+	if err := r.reached(r.Through); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(r.ctx, 2*time.Second)
+	defer cancel()
+	watch := r.tables()
+	watch["start_revision"], watch["prev_kv"] = r.After+1, true
+	response, err := post(ctx, r.member(), "watch", object{"create_request": watch})
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	positions, keys, before, after := []int64{}, []int64{}, []*string{}, []*string{}
+	stream := json.NewDecoder(response.Body)
+	for seen := r.After; seen < r.Through; {
+		var message struct {
+			Result struct {
+				Compacted int64 `json:"compact_revision,string"`
+				Events    []struct {
+					Type   string
+					Kv     *row
+					Before *row `json:"prev_kv"`
+				}
+			}
+		}
+		if stream.Decode(&message) != nil {
+			return nil, failure{"not-yet", fmt.Sprint("the watch reached only revision ", seen)}
+		}
+		if message.Result.Compacted > 0 {
+			return nil, failure{"collected", fmt.Sprint("compacted at ", message.Result.Compacted)}
+		}
+		for _, event := range message.Result.Events {
+			key, err := r.key(event.Kv.Key)
+			if err != nil {
+				return nil, err
+			}
+			seen = event.Kv.ModRevision
+			if event.Type == "DELETE" {
+				event.Kv = nil
+			}
+			if seen <= r.Through && key >= r.From && key < r.To {
+				positions, keys = append(positions, seen), append(keys, key)
+				before, after = append(before, text(event.Before)), append(after, text(event.Kv))
+			}
+		}
+	}
+	// etcd leaves out a value before a change, with no error, if it has been compacted.
+	r.Keys, r.Position = []int64{0}, r.After
+	if _, err := r.get(r.member(), r.oldRevision(), true); err != nil {
+		return nil, collected(err)
+	}
+	return object{"positions": positions, "keys": keys, "before": before, "after": after,
+		"through": r.Through}, nil
+}

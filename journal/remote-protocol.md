@@ -1,0 +1,23 @@
+# The protocol for adapters in other languages
+
+**Problem.** An adapter had to be a Java jar, while a store's client is often in Go or Rust.
+
+| option | why, or why not |
+|---|---|
+| gRPC | Not in Python's or Go's standard library, and it needs generated code before the first line of a tutorial. Not built. |
+| JSON lines on standard input and output | The adapter must do its own multiplexing, one stray `print` breaks it, and it cannot be a server that already runs. Not built. |
+| HTTP with JSON columns | Chosen. Both libraries give a thread for each call, and `curl` can ask. The SQLite tutorial is 191 lines. |
+
+**One program for each node.** One shared program would be a single point of failure and of load in a fleet, and `clean` and `check` have no
+supervisor to start it. A child that exits when its input ends needs no clean-up, even after `kill -9` of its parent. Every request names its
+store, so a restarted program needs no session.
+
+**Nothing has a default.** An empty list taken for "no rows" is a false violation, and Go writes an empty slice as `null`. So a missing or
+null column is an error, `more` and `through` are required, and a reply repeats its request's id. The one flaw that is let through is a key
+that comes twice in a scan, since PostgreSQL has really done that.
+
+**The client's own timeout is not enough.** It ends with the reply's headers, so half a body would be waited for without end. Each call
+has one deadline that cancels the exchange; a test stalls in mid-body.
+
+**Keys are numbers**, as in the Java interface. Names would have spared JavaScript its `BigInt`, but SQL adapters would parse them
+back, and positions need 64 bits anyway.
