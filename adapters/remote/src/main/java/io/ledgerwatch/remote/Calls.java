@@ -35,7 +35,10 @@ record Calls(Link link, Message store) {
    * @return empty if the adapter does not offer the call
    */
   <T> Optional<T> optional(
-      String name, Message request, Duration limit, Function<Message, ? extends @Nullable T> reader) {
+      String name,
+      Message request,
+      Duration limit,
+      Function<Message, ? extends @Nullable T> reader) {
     try {
       link.started().join();
     } catch (CompletionException e) {

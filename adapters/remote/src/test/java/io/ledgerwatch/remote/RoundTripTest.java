@@ -1,37 +1,39 @@
 package io.ledgerwatch.remote;
 
-import org.junit.jupiter.api.AfterEach;
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.concurrent.BlockingQueue;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.ledgerwatch.api.ChangeStream;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import io.ledgerwatch.api.CopyKind;
-import java.time.Duration;
 import io.ledgerwatch.api.ForwardingStore;
-import java.io.IOException;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.List;
-import java.util.Map;
 import io.ledgerwatch.api.MemberInfo;
-import java.util.Optional;
-import java.util.OptionalInt;
 import io.ledgerwatch.api.Pins;
 import io.ledgerwatch.api.Promise;
 import io.ledgerwatch.api.Rows;
-import io.ledgerwatch.remote.serve.Serve;
-import java.util.Set;
 import io.ledgerwatch.api.Snapshots;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreAdapter;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.StoreSettings;
+import io.ledgerwatch.remote.serve.Serve;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 /** What a Java adapter offers beyond reads and writes comes through the protocol unchanged. */
 class RoundTripTest {
   private static final CopyKind KIND = new CopyKind(CopyKind.History.NONE, false, false, true);

@@ -1,13 +1,15 @@
 package io.ledgerwatch.cli.stores;
 
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.Map;
-import java.nio.file.Path;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 /** The example adapters in other languages, and a Java one behind the same protocol. */
 class RemoteIT {
   private static final Path EXAMPLES = Program.ROOT.resolve("examples/adapters");
