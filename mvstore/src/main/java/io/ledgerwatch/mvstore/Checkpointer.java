@@ -7,6 +7,7 @@ import io.ledgerwatch.wire.ThreadLoop;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,13 +49,16 @@ final class Checkpointer implements AutoCloseable {
   }
 
   /** Fills the table and the pins from disk, and tells whether the table is sound. */
-  boolean load() {
+  boolean load(Consumer<String> notes) {
     files.readPins(orders -> pins.take(orders, loop.nanoTime()));
     boolean whole =
         files.readCheckpoint(
             page -> {
               page.restore(table);
               loadedSound = page.sound();
+              if (page.isLast()) {
+                notes.accept(page.notes());
+              }
             });
     if (!whole) {
       table.reset(0);

@@ -71,10 +71,9 @@ public final class FollowerNode implements AutoCloseable {
   private void seed(OptionalLong pin) {
     seeded = false;
     String primary = source.copies().get(0);
+    // A store that went back may never reach the pin again.
     CompletableFuture<Long> version =
-        pin.isPresent()
-            ? CompletableFuture.completedFuture(pin.getAsLong())
-            : source.newest(primary);
+        source.newest(primary).thenApply(newest -> Math.min(newest, pin.orElse(newest)));
     loop.when(
         version.thenComposeAsync(at -> copy(primary, at), loop),
         (done, failure) -> {
@@ -126,7 +125,22 @@ public final class FollowerNode implements AutoCloseable {
           ended.complete(null);
           LOG.debug("The stream ended after version {}", host.table().applied(), failure);
           boolean gone = failure != null && isCollected(failure);
-          loop.schedule(RETRY, gone ? () -> seed(host.lowestPin()) : this::follow);
+          loop.schedule(RETRY, gone ? this::reseed : this::follow);
+        });
+  }
+
+  /**
+   * A store that is below this copy has gone back, and these rows may be the last of what it lost.
+   */
+  private void reseed() {
+    loop.when(
+        source.newest(source.copies().get(0)),
+        (newest, failure) -> {
+          if (failure == null && newest >= host.table().applied()) {
+            seed(host.lowestPin());
+          } else {
+            follow();
+          }
         });
   }
 

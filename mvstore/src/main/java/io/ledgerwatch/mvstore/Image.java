@@ -15,29 +15,34 @@ import io.ledgerwatch.wire.Out;
  *
  * @param nextKey where the next page starts
  * @param sound whether the table may be copied; only the last page's word counts
+ * @param notes from {@link TableHost.Owner#notes}; here too the last page's count
  */
-record Image(long fromKey, long nextKey, boolean sound, Rows rows, Longs writtenAt) {
-  static Image of(Table table, long fromKey, boolean sound) {
+record Image(long fromKey, long nextKey, boolean sound, String notes, Rows rows, Longs writtenAt) {
+  /** Beyond the keys of {@link Backups}. */
+  private static final long END = Long.MAX_VALUE;
+
+  static Image of(Table table, long fromKey, boolean sound, String notes) {
     long version = table.floor();
-    Table.Scanned page = table.scan(version, new KeyRange(fromKey, KeyRange.ALL.to()));
+    Table.Scanned page = table.scan(version, new KeyRange(fromKey, END));
     Longs writtenAt = table.writtenAt(page.rows().keys(), version);
-    return new Image(fromKey, page.nextKey(), sound, page.rows(), writtenAt);
+    return new Image(fromKey, page.nextKey(), sound, notes, page.rows(), writtenAt);
   }
 
   static Image read(In in) {
-    return new Image(in.unsigned(), in.unsigned(), in.flag(), Columns.rows(in), Columns.longs(in));
+    return new Image(
+        in.unsigned(), in.unsigned(), in.flag(), in.text(), Columns.rows(in), Columns.longs(in));
   }
 
   Out encode() {
     Out out = new Out(rows.values().byteCount() + 6 * rows.size() + 128);
-    out.unsigned(fromKey).unsigned(nextKey).flag(sound);
+    out.unsigned(fromKey).unsigned(nextKey).flag(sound).text(notes);
     Columns.write(out, rows);
     Columns.write(out, writtenAt);
     return out;
   }
 
   boolean isLast() {
-    return nextKey == KeyRange.ALL.to();
+    return nextKey == END;
   }
 
   /** Puts the rows into a table, which the first page empties. */

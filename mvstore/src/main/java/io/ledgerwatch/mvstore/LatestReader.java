@@ -27,9 +27,12 @@ final class LatestReader {
 
   private volatile long lastStamp;
 
-  /** The rows of one shard, and the version that their node had applied. */
-  record Latest(long stamp, Values values, Longs writtenAt) {
-    static final Latest NONE = new Latest(0, new Values(0), new Longs(0));
+  /** For each node that is away, the version that it was last asked to have. */
+  private final Map<String, Long> asked = new ConcurrentHashMap<>();
+
+  /** The rows of one shard, with the version that their node had applied and its position. */
+  record Latest(String node, long stamp, long position, Values values, Longs writtenAt) {
+    static final Latest NONE = new Latest("", 0, 0, new Values(0), new Longs(0));
   }
 
   LatestReader(Network network) {
@@ -39,14 +42,15 @@ final class LatestReader {
   CompletableFuture<Latest> read(List<String> nodes, Out request) {
     String node = nodes.get(0);
     if (nodes.size() == 1) {
-      return TableCalls.call(network, node, TableCalls.LATEST, request).thenApply(this::decode);
+      return TableCalls.call(network, node, TableCalls.LATEST, request)
+          .thenApply(in -> decode(node, in));
     }
     List<String> others = nodes.subList(1, nodes.size());
     if (away.computeIfPresent(node, this::probe) != null) {
       return read(others, request);
     }
     CompletableFuture<Latest> reply =
-        network.call(node, TableCalls.LATEST, request, PATIENCE).thenApply(this::decode);
+        network.call(node, TableCalls.LATEST, request, PATIENCE).thenApply(in -> decode(node, in));
     return reply.exceptionallyCompose(
         failure -> {
           away.put(node, reply);
@@ -54,26 +58,29 @@ final class LatestReader {
         });
   }
 
-  private Latest decode(In reply) {
-    Latest latest = new Latest(reply.unsigned(), Columns.values(reply), Columns.longs(reply));
+  private Latest decode(String node, In reply) {
+    Latest latest =
+        new Latest(
+            node, reply.unsigned(), reply.unsigned(), Columns.values(reply), Columns.longs(reply));
     lastStamp = latest.stamp;
     return latest;
   }
 
   /**
    * The call to wait for now, or null if the last one was answered. A node is back only when it has
-   * the version that its stand-in had: until then, writes based on its rows would be refused.
+   * the version that its stand-in had: until then, writes based on its rows would be refused. A
+   * stand-in that has stopped is no measure, as it may hold a history that the store has lost.
    */
   private @Nullable CompletableFuture<?> probe(String node, CompletableFuture<?> last) {
     if (last.isCompletedExceptionally()) {
-      long wanted = lastStamp;
+      long stamp = lastStamp;
+      long wanted = Long.valueOf(stamp).equals(asked.put(node, stamp)) ? 0 : stamp;
       return network
           .call(node, TableCalls.NEWEST, new Out().unsigned(wanted), PATIENCE)
           .thenAccept(
               reply -> {
-                if (reply.unsigned() < wanted) {
-                  throw TableService.unavailable(node + " is behind");
-                }
+                reply.unsigned(); // the branch
+                TableCalls.newest(node, reply, wanted);
               });
     }
     return last.isDone() ? null : last;

@@ -30,6 +30,11 @@ final class PinBook {
 
   /** Takes the orders that make up the rest of a message. */
   void take(In orders, long nowNanos) {
+    take(orders, Numbering.PLAIN, nowNanos);
+  }
+
+  /** The same, for orders that name positions. */
+  void take(In orders, Numbering numbering, long nowNanos) {
     while (orders.remaining() > 0) {
       PinOrder order = PinOrder.read(orders);
       if (order.leaseNanos() == 0) {
@@ -38,7 +43,7 @@ final class PinBook {
         everPinned = true;
         pins.merge(
             order.name(),
-            new Pin(order.version(), nowNanos + order.leaseNanos()),
+            new Pin(numbering.version(order.version()), nowNanos + order.leaseNanos()),
             (old, renewed) -> new Pin(Math.max(old.version, renewed.version), renewed.endNanos));
       }
     }

@@ -1,5 +1,6 @@
 package io.ledgerwatch.mvstore;
 
+import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.ForwardingStore;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Pins;
@@ -8,6 +9,8 @@ import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.wire.Network;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -64,6 +67,14 @@ public final class StoreWithFollower extends ForwardingStore {
   }
 
   @Override
+  public CopyKind kind(String copy) {
+    if (!copy.equals(FOLLOWER)) {
+      return super.kind(copy);
+    }
+    return history().isPresent() ? CopyKind.MEMBER : CopyKind.MEMBER.with(CopyKind.History.NONE);
+  }
+
+  @Override
   public Optional<Pins> pins() {
     return super.pins()
         .<Pins>map(inner -> new BothPins(inner, follower.pins()))
@@ -82,12 +93,37 @@ public final class StoreWithFollower extends ForwardingStore {
 
     @Override
     public CompletableFuture<Double> pin(String name, long version, Duration lease) {
+      return withFollower(store.pin(name, version, lease), name, version, lease);
+    }
+
+    @Override
+    public CompletableFuture<Double> pin(String name, Map<String, Long> positions, Duration lease) {
+      long lowest = Collections.min(positions.values());
+      Map<String, Long> members = new HashMap<>(positions);
+      members.remove(FOLLOWER);
+      // The follower has the members' positions, and is seeded from them at its own pin.
+      members.replaceAll(
+          (copy, position) -> Math.min(position, positions.getOrDefault(FOLLOWER, position)));
+      return withFollower(
+          members.isEmpty() ? store.pin(name, lowest, lease) : store.pin(name, members, lease),
+          name,
+          lowest,
+          lease);
+    }
+
+    private CompletableFuture<Double> withFollower(
+        CompletableFuture<Double> inStore, String name, long version, Duration lease) {
       CompletableFuture<Double> share =
           follower
               .pin(name, version, lease)
               .exceptionally(away -> 0.0)
               .completeOnTimeout(0.0, FOLLOWER_WAIT_MILLIS, TimeUnit.MILLISECONDS);
-      return store.pin(name, version, lease).thenCombine(share, Math::max);
+      return inStore.thenCombine(share, Math::max);
+    }
+
+    @Override
+    public Optional<String> trouble() {
+      return store.trouble();
     }
 
     @Override

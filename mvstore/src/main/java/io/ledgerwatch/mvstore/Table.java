@@ -49,6 +49,10 @@ public final class Table {
     return log.bytes();
   }
 
+  Pages pages() {
+    return pages;
+  }
+
   /** About how much history it has ever logged. */
   long loggedBytes() {
     return log.end();

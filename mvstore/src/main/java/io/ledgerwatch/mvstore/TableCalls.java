@@ -43,6 +43,15 @@ final class TableCalls {
             });
   }
 
+  /** The position in a reply to {@link #NEWEST}, if its node has reached this version. */
+  static long newest(String node, In reply, long atLeast) {
+    long position = reply.unsigned();
+    if (reply.unsigned() < atLeast) {
+      throw TableService.unavailable(node + " is behind");
+    }
+    return position;
+  }
+
   static CallException refusal(StoreException failure) {
     return CallException.refusal(code(failure.kind()), String.valueOf(failure.getMessage()));
   }

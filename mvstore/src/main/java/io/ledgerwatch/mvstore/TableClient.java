@@ -8,14 +8,14 @@ import io.ledgerwatch.api.Pins;
 import io.ledgerwatch.api.RowHistory;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.api.Values;
 import io.ledgerwatch.mvstore.LatestReader.Latest;
 import io.ledgerwatch.wire.Columns;
-import io.ledgerwatch.wire.In;
-import io.ledgerwatch.wire.Method;
 import io.ledgerwatch.wire.Network;
 import io.ledgerwatch.wire.Out;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +31,7 @@ import java.util.function.Function;
 public final class TableClient implements RowHistory, AutoCloseable {
   private final Network network;
   private final Map<String, Routes> routes = new LinkedHashMap<>();
+  private final Map<String, Integer> copyOfNode = new HashMap<>();
   private final PinClient pins;
   private final LatestReader latest;
 
@@ -45,7 +46,11 @@ public final class TableClient implements RowHistory, AutoCloseable {
       Network network, List<KeyRange> partitions, Map<String, List<String>> holders) {
     this.network = network;
     latest = new LatestReader(network);
-    holders.forEach((copy, nodes) -> routes.put(copy, new Routes(partitions, nodes)));
+    holders.forEach(
+        (copy, nodes) -> {
+          nodes.forEach(node -> copyOfNode.put(node, routes.size()));
+          routes.put(copy, new Routes(partitions, nodes));
+        });
     pins =
         new PinClient(network, holders.values().stream().flatMap(List::stream).distinct().toList());
   }
@@ -56,39 +61,54 @@ public final class TableClient implements RowHistory, AutoCloseable {
   }
 
   public CompletableFuture<Long> newest(String copy) {
+    return newest(copy, 0, new Branch());
+  }
+
+  /** The same, once the copy has this version of its tables. */
+  public CompletableFuture<Long> newest(String copy, long atLeast, Branch branch) {
+    Function<String, CompletableFuture<Long>> ask =
+        node ->
+            branch
+                .call(network, node, TableCalls.NEWEST, new Out().unsigned(atLeast))
+                .thenApply(reply -> TableCalls.newest(node, reply, atLeast));
     return with(
-        copy,
-        route ->
-            all(route.nodes().stream()
-                    .map(node -> call(node, TableCalls.NEWEST, request(0)).thenApply(In::unsigned))
-                    .toList())
-                .thenApply(Collections::min));
+        copy, route -> all(route.nodes().stream().map(ask).toList()).thenApply(Collections::min));
   }
 
   /**
-   * Reads the newest rows, from another copy where this one's node does not answer. The stamp of a
-   * row is the version that its node had applied.
+   * Reads the newest rows, from another copy where this one's node does not answer or lacks the
+   * version {@code atLeast}. The stamp of a row is the version that its node had applied.
    */
-  public CompletableFuture<LatestRows> readLatest(String copy, long[] keys) {
+  public CompletableFuture<LatestRows> readLatest(String copy, long atLeast, long[] keys) {
     return with(
         copy,
         route -> {
           Routes.Split split = route.split(keys);
           BiFunction<Integer, Out, CompletableFuture<Latest>> send =
               (shard, body) -> latest.read(holders(route, shard), body);
-          return ask(split, 0, send, Latest.NONE)
+          return ask(split, atLeast, send, Latest.NONE)
               .thenApply(replies -> latestRows(split.nodeOfKey(), replies));
         });
   }
 
+  public CompletableFuture<LatestRows> readLatest(String copy, long[] keys) {
+    return readLatest(copy, 0, keys);
+  }
+
   public CompletableFuture<Rows> read(String copy, long version, long[] keys) {
+    return read(copy, version, keys, new Branch());
+  }
+
+  public CompletableFuture<Rows> read(String copy, long version, long[] keys, Branch branch) {
     return with(
         copy,
         route -> {
           Routes.Split split = route.split(keys);
           BiFunction<Integer, Out, CompletableFuture<Rows>> send =
               (shard, body) ->
-                  call(route.nodes().get(shard), TableCalls.READ, body).thenApply(Columns::rows);
+                  branch
+                      .call(network, route.nodes().get(shard), TableCalls.READ, body)
+                      .thenApply(Columns::rows);
           return ask(split, version, send, new Rows(version, 0))
               .thenApply(replies -> rows(version, split.nodeOfKey(), replies));
         });
@@ -96,12 +116,18 @@ public final class TableClient implements RowHistory, AutoCloseable {
 
   public CompletableFuture<Void> scan(
       String copy, long version, KeyRange range, Consumer<Rows> pages) {
+    return scan(copy, version, range, pages, new Branch());
+  }
+
+  public CompletableFuture<Void> scan(
+      String copy, long version, KeyRange range, Consumer<Rows> pages, Branch branch) {
+    Paging paging = new Paging(network, branch, version);
     return with(
         copy,
         route -> {
           CompletableFuture<Void> done = CompletableFuture.completedFuture(null);
           for (Routes.Part part : route.parts(range)) {
-            done = done.thenCompose(previous -> new Scan(part, version, pages).start());
+            done = done.thenCompose(previous -> paging.scan(part, pages));
           }
           return done;
         });
@@ -110,12 +136,22 @@ public final class TableClient implements RowHistory, AutoCloseable {
   @Override
   public CompletableFuture<Void> changes(
       String copy, KeyRange range, long after, long through, Consumer<Changes> pages) {
-    Turns turns = new Turns(pages);
+    return changes(copy, range, after, through, pages, new Branch());
+  }
+
+  public CompletableFuture<Void> changes(
+      String copy,
+      KeyRange range,
+      long after,
+      long through,
+      Consumer<Changes> pages,
+      Branch branch) {
+    Paging paging = new Paging(network, branch, through);
     return with(
         copy,
         route ->
             all(route.parts(range).stream()
-                    .map(part -> new Listing(part, through, turns).start(after))
+                    .map(part -> paging.changes(part, after, pages))
                     .toList())
                 .thenAccept(listed -> {}));
   }
@@ -166,8 +202,13 @@ public final class TableClient implements RowHistory, AutoCloseable {
     return all(replies);
   }
 
-  private static LatestRows latestRows(int[] nodeOfKey, List<Latest> replies) {
-    LatestRows rows = new LatestRows(nodeOfKey.length);
+  private LatestRows latestRows(int[] nodeOfKey, List<Latest> replies) {
+    int size = nodeOfKey.length;
+    LatestRows rows =
+        new LatestRows(
+            new Values(size), new Longs(size), new Longs(size), new Longs(size), new Longs(size));
+    int[] sources =
+        replies.stream().mapToInt(reply -> copyOfNode.getOrDefault(reply.node(), 0)).toArray();
     int[] taken = new int[replies.size()];
     for (int node : nodeOfKey) {
       Latest reply = replies.get(node);
@@ -175,6 +216,8 @@ public final class TableClient implements RowHistory, AutoCloseable {
       rows.values().add(reply.values(), i);
       rows.stamps().add(reply.stamp());
       rows.writtenAt().add(reply.writtenAt().get(i));
+      rows.sources().add(sources[node]);
+      rows.readAt().add(reply.position());
     }
     return rows;
   }
@@ -196,81 +239,5 @@ public final class TableClient implements RowHistory, AutoCloseable {
   private static <T> CompletableFuture<List<T>> all(List<CompletableFuture<T>> futures) {
     return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
         .thenApply(done -> futures.stream().map(CompletableFuture::join).toList());
-  }
-
-  private static Out request(long version) {
-    return new Out().unsigned(version);
-  }
-
-  private CompletableFuture<In> call(String node, Method method, Out body) {
-    return TableCalls.call(network, node, method, body);
-  }
-
-  /** Asks for each page before it hands on the one before, so that node and caller overlap. */
-  private final class Scan {
-    private final Routes.Part part;
-    private final long version;
-    private final Consumer<Rows> pages;
-
-    Scan(Routes.Part part, long version, Consumer<Rows> pages) {
-      this.part = part;
-      this.version = version;
-      this.pages = pages;
-    }
-
-    CompletableFuture<Void> start() {
-      return ask(part.range().from()).thenCompose(this::take);
-    }
-
-    private CompletableFuture<In> ask(long from) {
-      KeyRange rest = new KeyRange(from, part.range().to());
-      return call(part.node(), TableCalls.SCAN, TableCalls.write(request(version), rest));
-    }
-
-    private CompletableFuture<Void> take(In reply) {
-      long nextKey = reply.unsigned();
-      CompletableFuture<In> next = nextKey < part.range().to() ? ask(nextKey) : null;
-      pages.accept(Columns.rows(reply));
-      return next == null ? CompletableFuture.completedFuture(null) : next.thenCompose(this::take);
-    }
-  }
-
-  /** The same for the changes to one part. */
-  private final class Listing {
-    private final Routes.Part part;
-    private final long through;
-    private final Turns turns;
-
-    Listing(Routes.Part part, long through, Turns turns) {
-      this.part = part;
-      this.through = through;
-      this.turns = turns;
-    }
-
-    CompletableFuture<Void> start(long after) {
-      return ask(new History.Mark(after)).thenCompose(this::take);
-    }
-
-    private CompletableFuture<In> ask(History.Mark from) {
-      Out body = TableCalls.write(request(through), part.range());
-      return call(
-          part.node(), TableCalls.CHANGES, body.unsigned(from.after()).signed(from.fillKey()));
-    }
-
-    private CompletableFuture<Void> take(In reply) {
-      History.Mark mark = new History.Mark(reply.unsigned(), reply.signed());
-      CompletableFuture<In> next = mark.after() < through ? ask(mark) : null;
-      turns.accept(Columns.changes(reply));
-      return next == null ? CompletableFuture.completedFuture(null) : next.thenCompose(this::take);
-    }
-  }
-
-  /** Parts are listed at once, but their caller gets one page at a time. */
-  private record Turns(Consumer<Changes> pages) {
-    synchronized void accept(Changes page) {
-      if (page.size() > 0) {
-        pages.accept(page);
-      }
-    }
   }
 }

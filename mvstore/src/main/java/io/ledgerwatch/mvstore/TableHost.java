@@ -55,6 +55,29 @@ public final class TableHost implements AutoCloseable {
     default Rows show(Rows rows) {
       return rows;
     }
+
+    /** The version whose rows a writer is given, which a bug may make an old one. */
+    default long latestVersion(long applied) {
+      return applied;
+    }
+
+    default Numbering numbering() {
+      return Numbering.PLAIN;
+    }
+
+    /** The highest version that readers may see, even if the table has more. */
+    default long limit() {
+      return Long.MAX_VALUE;
+    }
+
+    /**
+     * What the owner needs besides the rows, after a restart or on a node rebuilt from this one.
+     */
+    default String notes() {
+      return "";
+    }
+
+    default void recall(String notes) {}
   }
 
   public TableHost(Network network, Path dataDir, long budgetBytes, Owner owner) {
@@ -69,7 +92,7 @@ public final class TableHost implements AutoCloseable {
   public void start(Runnable loaded) {
     loop.execute(
         () -> {
-          sound = checkpointer.load();
+          sound = checkpointer.load(owner::recall);
           service.start();
           service.serve(TableCalls.IMAGE, (none, request) -> lend(request.unsigned()));
           network.serve(
@@ -159,6 +182,9 @@ public final class TableHost implements AutoCloseable {
 
   private CompletableFuture<Void> restore(String node, Image page) {
     page.restore(table);
+    if (page.isLast()) {
+      owner.recall(page.notes());
+    }
     return page.isLast()
         ? CompletableFuture.completedFuture(null)
         : borrow(node, page.nextKey()).thenComposeAsync(next -> restore(node, next), loop);
@@ -180,12 +206,12 @@ public final class TableHost implements AutoCloseable {
     if (!service.isReady()) {
       throw TableService.unavailable("is being rebuilt");
     }
-    return Image.of(table, fromKey, sound);
+    return Image.of(table, fromKey, sound, owner.notes());
   }
 
   private Out pin(In request) {
     pins.hint(request.unsigned(), loop.nanoTime());
-    pins.take(request, loop.nanoTime());
+    pins.take(request, owner.numbering(), loop.nanoTime());
     return new Out().unsigned(pins.lowest()).fixed(Double.doubleToLongBits(Math.min(1, share())));
   }
 
@@ -197,7 +223,9 @@ public final class TableHost implements AutoCloseable {
 
   private void tick() {
     long needed = pins.tick(loop.nanoTime());
-    if (needed != PinBook.UNPINNED || share() > PRESSURE) {
+    // A pin beyond the newest version was set before the store went back. It frees nothing.
+    boolean pinned = service.isReady() ? needed <= table.applied() : needed != PinBook.UNPINNED;
+    if (pinned || share() > PRESSURE) {
       table.collect(needed);
     }
     checkpointer.tick(service.isReady() && owner.canRestartAt(table.floor()));

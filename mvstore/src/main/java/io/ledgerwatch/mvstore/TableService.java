@@ -16,11 +16,13 @@ import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 
 /**
- * Answers reads of a table on the loop that owns it. Every request starts with the version that it
- * needs, and waits a moment for it. Each answer is one bounded page, so writes go on in between.
+ * Answers reads of a table on the loop that owns it. Every request starts with the position or the
+ * version that it needs, and waits a moment for it. Each answer is one bounded page, so writes go
+ * on in between.
  */
 final class TableService {
   private static final int MAX_REQUESTS = 8192;
@@ -40,7 +42,7 @@ final class TableService {
 
   /** Works out the reply to a request, once the table has its version or the wait is over. */
   interface Answer {
-    Out to(long version, In request);
+    Out to(long asked, In request);
   }
 
   TableService(Network network, Loop loop, Table table, TableHost.Owner owner) {
@@ -52,11 +54,11 @@ final class TableService {
   }
 
   void start() {
-    serve(TableCalls.NEWEST, (none, request) -> new Out().unsigned(table.applied()));
-    serve(TableCalls.LATEST, (none, request) -> latest(Columns.longs(request)));
-    serve(TableCalls.READ, this::read);
-    serve(TableCalls.SCAN, this::scan);
-    serve(TableCalls.CHANGES, this::changes);
+    serve(TableCalls.NEWEST, (version, request) -> newest());
+    serve(TableCalls.LATEST, (version, request) -> latest(version, Columns.longs(request)));
+    serve(TableCalls.READ, this::versionAt, this::read);
+    serve(TableCalls.SCAN, this::versionAt, this::scan);
+    serve(TableCalls.CHANGES, this::versionAt, this::changes);
   }
 
   /** Answers the requests whose versions have now been applied, after what is already queued. */
@@ -76,17 +78,23 @@ final class TableService {
   }
 
   void serve(Method method, Answer answer) {
+    serve(method, version -> version, answer);
+  }
+
+  private void serve(Method method, LongUnaryOperator needed, Answer answer) {
     network.serve(
         method,
         (caller, body) -> {
-          long version = body.unsigned();
+          long asked = body.unsigned();
           if (!slots.tryAcquire()) {
             throw TableCalls.refusal(unavailable("has too many requests"));
           }
-          Request request =
-              new Request(version, () -> answer.to(version, body), new CompletableFuture<>());
-          loop.execute(() -> admit(request));
-          return request.reply();
+          CompletableFuture<Out> reply = new CompletableFuture<>();
+          loop.execute(
+              () ->
+                  admit(
+                      new Request(needed.applyAsLong(asked), () -> answer.to(asked, body), reply)));
+          return reply;
         });
   }
 
@@ -123,42 +131,81 @@ final class TableService {
     }
   }
 
-  private Out latest(Longs keys) {
-    if (!owner.offersLatest()) {
+  private long versionAt(long position) {
+    return owner.numbering().version(position);
+  }
+
+  private long readable(long position) {
+    if (versionAt(position) > owner.limit()) {
+      throw new StoreException(
+          StoreException.Kind.NOT_YET, "version " + position + " has not arrived");
+    }
+    return versionAt(position);
+  }
+
+  /** The start of a reply, for {@link Branch}. */
+  private Out reply(int bytes) {
+    return new Out(bytes).unsigned(owner.numbering().branch());
+  }
+
+  private Out newest() {
+    long version = Math.min(table.applied(), owner.limit());
+    return reply(32).unsigned(owner.numbering().position(version)).unsigned(version);
+  }
+
+  private Out latest(long atLeast, Longs keys) {
+    if (!owner.offersLatest() || atLeast > table.applied()) {
       throw unavailable("offers no rows for writing");
     }
     readForWritingUntil = loop.nanoTime() + WRITER_NANOS;
-    Out out = new Out(16 * keys.size() + 32).unsigned(table.applied());
-    Values values = new Values(3 * keys.size());
+    long version = owner.latestVersion(table.applied());
+    Rows rows = new Rows(version, keys, new Values(3 * keys.size()));
     Longs writtenAt = new Longs(keys.size());
-    table.readLatest(keys, values, writtenAt);
-    Columns.write(out, values);
-    Columns.write(out, writtenAt);
+    if (version == table.applied()) {
+      table.readLatest(keys, rows.values(), writtenAt);
+    } else {
+      rows = table.read(version, keys);
+      writtenAt = table.writtenAt(keys, version);
+    }
+    Rows shown = owner.show(rows);
+    // Writes are checked by their stamps, so a wrong read gets one that is always refused.
+    Out out = new Out(16 * keys.size() + 32).unsigned(shown.equals(rows) ? version : 0);
+    out.unsigned(owner.numbering().position(version));
+    Columns.write(out, shown.values());
+    Columns.write(out, owner.numbering().positions(writtenAt));
     return out;
   }
 
-  private Out read(long version, In request) {
-    Out out = new Out();
-    Columns.write(out, owner.show(table.read(version, Columns.longs(request))));
+  private Out read(long position, In request) {
+    Rows shown = owner.show(table.read(readable(position), Columns.longs(request)));
+    Out out = reply(shown.values().byteCount() + 8 * shown.size() + 64);
+    Columns.write(out, new Rows(position, shown.keys(), shown.values()));
     return out;
   }
 
-  private Out scan(long version, In request) {
-    Table.Scanned page = table.scan(version, TableCalls.range(request));
+  private Out scan(long position, In request) {
+    Table.Scanned page = table.scan(readable(position), TableCalls.range(request));
     Rows shown = owner.show(page.rows());
-    Out out = new Out(shown.values().byteCount() + 2 * shown.size() + 128).unsigned(page.nextKey());
-    Columns.write(out, shown.equals(page.rows()) ? shown : present(shown));
+    shown = shown.equals(page.rows()) ? shown : present(shown);
+    Out out = reply(shown.values().byteCount() + 2 * shown.size() + 128).unsigned(page.nextKey());
+    Columns.write(out, new Rows(position, shown.keys(), shown.values()));
     return out;
   }
 
-  private Out changes(long through, In request) {
+  /** The first page is asked for by position, and each later one by the mark that came before. */
+  private Out changes(long position, In request) {
     KeyRange range = TableCalls.range(request);
-    History.Mark from = new History.Mark(request.unsigned(), request.signed());
+    History.Mark from =
+        request.flag()
+            ? new History.Mark(versionAt(request.unsigned()))
+            : new History.Mark(request.unsigned(), request.signed());
+    long through = readable(position);
     History.Listed page = table.changes(range, from, through);
     int valueBytes = page.changes().before().byteCount() + page.changes().after().byteCount();
-    Out out = new Out(valueBytes + 10 * page.changes().size() + 64);
+    Out out = reply(valueBytes + 10 * page.changes().size() + 64);
+    out.flag(page.next().after() < through);
     out.unsigned(page.next().after()).signed(page.next().fillKey());
-    Columns.write(out, page.changes());
+    Columns.write(out, owner.numbering().show(page.changes()));
     return out;
   }
 

@@ -48,6 +48,7 @@ class FollowerNodeTest {
   private final Store store = new StoreWithFollower(source, new Direct(), "follower-1");
   private FollowerNode node;
   private Stream stream;
+  private volatile long newest = START;
 
   private record Stream(long after, ChangeStream.Listener listener, CompletableFuture<Void> end) {
     void deliver(long version, long key, String value, long completeThrough) {
@@ -111,11 +112,31 @@ class FollowerNodeTest {
 
   @Test
   void copiesThePrimaryAtThePinWhenTheStreamIsCollected() throws InterruptedException {
+    newest = START + 80;
     store.pins().orElseThrow().pin("audit", START + 50, Duration.ofMinutes(1)).join();
     stream.end.completeExceptionally(new StoreException(StoreException.Kind.COLLECTED, "gone"));
 
     assertThat(streams.take().after).isEqualTo(START + 50);
     assertThat(scannedAt).containsExactly(START, START + 50);
+  }
+
+  @Test
+  void keepsItsHistoryWhileTheStoreIsBelowIt() throws InterruptedException {
+    stream.deliver(START + 9, 1, "90", START + 9);
+    assertThat(history(START, START + 9)).containsExactly("100>90");
+    stream.end.completeExceptionally(new StoreException(StoreException.Kind.COLLECTED, "gone"));
+
+    assertThat(streams.take().after).isEqualTo(START + 9);
+    assertThat(history(START, START + 9)).containsExactly("100>90");
+  }
+
+  @Test
+  void startsBelowAPinThatTheStoreNoLongerReaches() throws InterruptedException {
+    newest = START + 20;
+    store.pins().orElseThrow().pin("audit", START + 50, Duration.ofMinutes(1)).join();
+    stream.end.completeExceptionally(new StoreException(StoreException.Kind.COLLECTED, "gone"));
+
+    assertThat(streams.take().after).isEqualTo(START + 20);
   }
 
   @Test
@@ -173,7 +194,7 @@ class FollowerNodeTest {
 
     @Override
     public CompletableFuture<Long> newest(String copy) {
-      return CompletableFuture.completedFuture(START);
+      return CompletableFuture.completedFuture(newest);
     }
 
     @Override

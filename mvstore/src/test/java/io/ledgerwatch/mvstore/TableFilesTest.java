@@ -66,7 +66,7 @@ class TableFilesTest {
 
   private boolean write(long version) {
     table.collect(version);
-    return files.writeCheckpoint(key -> Image.of(table, key, true));
+    return files.writeCheckpoint(key -> Image.of(table, key, true, ""));
   }
 
   private boolean load() {

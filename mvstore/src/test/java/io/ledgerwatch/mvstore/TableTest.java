@@ -110,7 +110,7 @@ class TableTest {
     List<Image> pages = new ArrayList<>();
     for (long key = 0; key < KeyRange.ALL.to(); key = pages.get(pages.size() - 1).nextKey()) {
       source.collect(100L * (pages.size() + 1));
-      pages.add(Image.of(source, key, true));
+      pages.add(Image.of(source, key, true, ""));
     }
     pages.forEach(page -> page.restore(table));
     assertThat(table.applied()).isEqualTo(100);

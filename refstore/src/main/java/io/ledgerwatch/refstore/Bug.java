@@ -1,5 +1,6 @@
 package io.ledgerwatch.refstore;
 
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -30,6 +31,26 @@ public enum Bug {
       Site.ANY_COPY,
       "for 10 s, a copy ignores the pin and serves collected versions, with holes and no error"),
 
+  RESTORED_BACKUP(
+      Kind.FAILURE, Site.COMMIT, "the store goes back to a backup, and uses its numbers again"),
+  RESTORED_MEMBERS(Kind.FAILURE, Site.COMMIT, "all copies but the follower go back to a backup"),
+  LOST_EVERYTHING(
+      Kind.FAILURE, Site.COMMIT, "the store loses every row, and starts again from nothing"),
+  FORKED_HISTORY(
+      Kind.FAILURE, Site.COMMIT, "a failover drops acknowledged commits that only the primary had"),
+  SLIPPED_NUMBERS(
+      Kind.FAILURE, Site.ANY_COPY, "one copy gives every later commit a position one too high"),
+  ROUNDED_BALANCE(Kind.FAILURE, Site.STREAM, "the stream rounds a balance above 2^53"),
+
+  EMPTY_READS(Kind.FAILURE, Site.ANY_COPY, "for 1 s, one shard of a copy answers with no rows"),
+  OUTDATED_READS(Kind.FAILURE, Site.ANY_COPY, "for 1 s, one shard of a copy answers with old rows"),
+  HIDDEN_COMMIT(
+      Kind.FAILURE, Site.ANY_COPY, "for 1 s, a copy hides one commit while later ones show"),
+  STALE_READS(
+      Kind.FAILURE,
+      Site.PRIMARY,
+      "for 1 s, one shard gives stale rows though fresh ones are promised"),
+
   MISSING_ROW(Kind.BAD_ROW, Site.COMMIT, "a commit deletes a row instead of writing it"),
   EXTRA_ROW(Kind.BAD_ROW, Site.COMMIT, "a commit also creates a row that nobody wrote"),
   NEGATIVE_ROW(Kind.BAD_ROW, Site.COMMIT, "a commit stores a negative number in a row"),
@@ -40,12 +61,18 @@ public enum Bug {
   LOST_REPLIES(
       Kind.CONTROL, Site.COMMIT, "for 10 s, some commit requests and replies are lost or late"),
   HISTORY_COLLECTED(
-      Kind.CONTROL, Site.ANY_COPY, "a copy collects pinned history, and says so when it is read");
+      Kind.CONTROL, Site.ANY_COPY, "a copy collects pinned history, and says so when it is read"),
+  UNTOLD_ROLLBACK(
+      Kind.CONTROL, Site.COMMIT, "a failover takes back commits of which nobody was told");
 
   /** What a switch is for. */
   public enum Kind {
     /** One of the sixteen listed bugs. */
     BUG,
+    /**
+     * A bug that loses history, or gets numbers or reads wrong. Some need a mode, or a large bank.
+     */
+    FAILURE,
     /**
      * A bug that leaves a row missing, extra or malformed. It can be planted, but is not listed.
      */
@@ -58,6 +85,7 @@ public enum Bug {
     COMMIT,
     ANY_COPY,
     LOG_COPY,
+    PRIMARY,
     STREAM
   }
 
@@ -99,6 +127,7 @@ public enum Bug {
       case COMMIT -> List.of();
       case ANY_COPY -> RefStoreLayout.COPIES;
       case LOG_COPY -> RefStoreLayout.COPIES.subList(0, 3);
+      case PRIMARY -> List.of(RefStoreLayout.PRIMARY);
       case STREAM -> List.of(RefStoreLayout.FOLLOWER);
     };
   }
@@ -107,15 +136,77 @@ public enum Bug {
     return switch (site) {
       case COMMIT -> Optional.empty();
       case ANY_COPY, LOG_COPY -> Optional.of("replica-2");
+      case PRIMARY -> Optional.of(RefStoreLayout.PRIMARY);
       case STREAM -> Optional.of(RefStoreLayout.FOLLOWER);
     };
   }
 
   /** Whether a strike has a commit to blame. */
   public boolean hasCommit() {
-    return kind != Kind.CONTROL
-        && this != BIT_ROT
-        && this != PREMATURE_SNAPSHOT
-        && this != COLLECTED_SNAPSHOT;
+    return kind != Kind.CONTROL && this != BIT_ROT && !misreads();
+  }
+
+  /** Whether the copy stores the right rows, and only answers wrongly for a time. */
+  public boolean misreads() {
+    return this == PREMATURE_SNAPSHOT
+        || this == COLLECTED_SNAPSHOT
+        || this == HIDDEN_COMMIT
+        || strikesOneShard();
+  }
+
+  public boolean strikesOneShard() {
+    return this == EMPTY_READS || this == OUTDATED_READS || this == STALE_READS;
+  }
+
+  /** Whether the store gives up the end of its history. */
+  public boolean goesBack() {
+    return this == RESTORED_BACKUP
+        || this == RESTORED_MEMBERS
+        || this == LOST_EVERYTHING
+        || forks();
+  }
+
+  /** Whether the history that is given up had reached the primary alone. */
+  public boolean forks() {
+    return this == FORKED_HISTORY || this == UNTOLD_ROLLBACK;
+  }
+
+  /** Whether one order can strike more than once. */
+  public boolean repeats() {
+    return !goesBack() && !strikesOneShard() && this != HIDDEN_COMMIT && this != SLIPPED_NUMBERS;
+  }
+
+  /** How long a strike lasts, or how much history is lost; zero if it does not go by the clock. */
+  public Duration defaultLength() {
+    return switch (this) {
+      case PREMATURE_SNAPSHOT,
+          COLLECTED_SNAPSHOT,
+          REDELIVERY,
+          REPLICA_BEHIND,
+          LOST_REPLIES,
+          HISTORY_COLLECTED ->
+          Duration.ofSeconds(10);
+      case RESTORED_BACKUP,
+          RESTORED_MEMBERS,
+          FORKED_HISTORY,
+          EMPTY_READS,
+          OUTDATED_READS,
+          HIDDEN_COMMIT,
+          STALE_READS ->
+          Duration.ofSeconds(1);
+      case UNTOLD_ROLLBACK -> Duration.ofMillis(400);
+      default -> Duration.ZERO;
+    };
+  }
+
+  /** Why it is no bug in a store of this mode, if it is none. */
+  public Optional<String> objection(Mode mode) {
+    if (this == STALE_READS && !mode.freshReads()) {
+      return Optional.of("stale reads are legal unless store.options.fresh_reads is true");
+    }
+    if (this == SLIPPED_NUMBERS && mode.ownPositions()) {
+      return Optional.of("a copy may number as it likes while store.options.own_positions is true");
+    }
+    return Optional.empty();
   }
 }

@@ -22,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -55,9 +56,14 @@ public final class Planted implements AutoCloseable {
   }
 
   /** Records strike {@code number} of an order, from 1, as visible now. It never blocks. */
-  public void record(Arming arming, int number, long version) {
+  public void record(Arming arming, int number, long position) {
+    record(arming, number, position, null);
+  }
+
+  /** The same, for a strike that lost transfers. */
+  public void record(Arming arming, int number, long position, Strike.@Nullable Lost lost) {
     if (arming.bug().kind() != Bug.Kind.CONTROL) {
-      Strike strike = Strike.now(arming, number, version);
+      Strike strike = Strike.now(arming, number, position, lost);
       loop.execute(
           () -> {
             if (recorded.putIfAbsent(strike.identity(), strike) == null) {

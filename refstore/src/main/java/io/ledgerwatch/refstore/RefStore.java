@@ -1,33 +1,45 @@
 package io.ledgerwatch.refstore;
 
 import io.ledgerwatch.api.Commits;
+import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.LatestRows;
 import io.ledgerwatch.api.Pins;
+import io.ledgerwatch.api.Promise;
 import io.ledgerwatch.api.RowHistory;
 import io.ledgerwatch.api.Rows;
+import io.ledgerwatch.api.Snapshots;
 import io.ledgerwatch.api.Store;
+import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.mvstore.TableClient;
 import io.ledgerwatch.refstore.commit.CommitClient;
 import io.ledgerwatch.refstore.gateway.GatewayClient;
 import io.ledgerwatch.refstore.storage.StorageNode;
 import io.ledgerwatch.wire.Network;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The reference store's adapter. It writes to the commit tier and reads from storage nodes. */
+/**
+ * A connection to the reference store. It writes to the commit tier and reads from storage nodes,
+ * and counts in versions: {@link #open} adds the positions of the store's {@link Mode}.
+ */
 public final class RefStore implements Store {
   private final RefStoreLayout layout;
   private final CommitClient commits;
   private final TableClient tables;
+  private final Snapshots present;
   private final @Nullable GatewayClient gateway;
 
-  public RefStore(RefStoreLayout layout, Network network) {
-    this(layout, network, layout.gateways() > 0);
+  public static Store open(RefStoreLayout layout, Network network) {
+    Store store = new RefStore(layout, network, layout.gateways() > 0);
+    Mode mode = layout.mode();
+    return mode.sharedVersions() || mode.ownPositions() ? new Positioned(store, mode) : store;
   }
 
   RefStore(RefStoreLayout layout, Network network, boolean throughGateway) {
@@ -35,6 +47,7 @@ public final class RefStore implements Store {
     commits = new CommitClient(network);
     gateway = throughGateway ? new GatewayClient(network, layout.gatewayNodes()) : null;
     tables = StorageNode.client(layout, network);
+    present = new Present(commits, tables);
   }
 
   @Override
@@ -44,9 +57,12 @@ public final class RefStore implements Store {
 
   @Override
   public CompletableFuture<LatestRows> readLatest(long[] keys) {
-    return gateway == null
-        ? tables.readLatest(RefStoreLayout.PRIMARY, keys)
-        : gateway.readLatest(keys);
+    if (gateway != null) {
+      return gateway.readLatest(keys);
+    }
+    return layout.mode().freshReads()
+        ? commits.barrier().thenCompose(end -> tables.readLatest(RefStoreLayout.PRIMARY, end, keys))
+        : tables.readLatest(RefStoreLayout.PRIMARY, keys);
   }
 
   @Override
@@ -66,13 +82,13 @@ public final class RefStore implements Store {
 
   @Override
   public CompletableFuture<Rows> read(String copy, long version, long[] keys) {
-    return tables.read(copy, version, keys);
+    return layout.mode().oldReads() ? tables.read(copy, version, keys) : noOldReads();
   }
 
   @Override
   public CompletableFuture<Void> scan(
       String copy, long version, KeyRange range, Consumer<Rows> pages) {
-    return tables.scan(copy, version, range, pages);
+    return layout.mode().oldReads() ? tables.scan(copy, version, range, pages) : noOldReads();
   }
 
   @Override
@@ -91,6 +107,33 @@ public final class RefStore implements Store {
   }
 
   @Override
+  public Set<Promise> promises() {
+    Set<Promise> promises =
+        EnumSet.of(Promise.SAME_POSITIONS, Promise.POSITION_IN_REPLY, Promise.FRESH_READS);
+    if (layout.mode().ownPositions()) {
+      promises.removeAll(Set.of(Promise.SAME_POSITIONS, Promise.POSITION_IN_REPLY));
+    }
+    if (!layout.mode().freshReads()) {
+      promises.remove(Promise.FRESH_READS);
+    }
+    return promises;
+  }
+
+  @Override
+  public CopyKind kind(String copy) {
+    return new CopyKind(
+        layout.rowHistory() ? CopyKind.History.OWN : CopyKind.History.NONE,
+        layout.mode().oldReads(),
+        true,
+        layout.mode().ownPositions() && copy.equals(RefStoreLayout.FOLLOWER));
+  }
+
+  @Override
+  public Optional<Snapshots> snapshots() {
+    return layout.mode().oldReads() ? Optional.empty() : Optional.of(present);
+  }
+
+  @Override
   public Optional<Pins> pins() {
     return Optional.of(tables.pins());
   }
@@ -98,5 +141,10 @@ public final class RefStore implements Store {
   @Override
   public void close() {
     tables.close();
+  }
+
+  private static <T> CompletableFuture<T> noOldReads() {
+    return CompletableFuture.failedFuture(
+        new StoreException(StoreException.Kind.UNAVAILABLE, "store.options.old_reads is false"));
   }
 }

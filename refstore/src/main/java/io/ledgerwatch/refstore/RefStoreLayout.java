@@ -5,6 +5,7 @@ import io.ledgerwatch.api.Keys;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 
 /**
@@ -23,7 +24,8 @@ public record RefStoreLayout(
     int gateways,
     boolean rowHistory,
     long historyBudgetBytes,
-    long seed) {
+    long seed,
+    Mode mode) {
   public static final String PRIMARY = "primary";
   public static final String FOLLOWER = "follower";
   public static final List<String> COPIES = List.of(PRIMARY, "replica-1", "replica-2", FOLLOWER);
@@ -31,6 +33,11 @@ public record RefStoreLayout(
 
   /** The receipt slots of one worker share the bits of their index from this one up. */
   private static final int WORKER_SHIFT = 36;
+
+  /** The wiring of an earlier release has no mode. */
+  public RefStoreLayout {
+    mode = Objects.requireNonNullElse(mode, Mode.PLAIN);
+  }
 
   /** A layout that spreads the accounts, and the workers' receipts, evenly over the shards. */
   public static RefStoreLayout of(
@@ -48,7 +55,12 @@ public record RefStoreLayout(
       receiptSplits.add(Keys.of(Keys.RECEIPTS, (workers * below / shards) << WORKER_SHIFT));
     }
     return new RefStoreLayout(
-        accountSplits, receiptSplits, gateways, rowHistory, historyBudgetBytes, seed);
+        accountSplits, receiptSplits, gateways, rowHistory, historyBudgetBytes, seed, Mode.PLAIN);
+  }
+
+  public RefStoreLayout in(Mode other) {
+    return new RefStoreLayout(
+        accountSplits, receiptSplits, gateways, rowHistory, historyBudgetBytes, seed, other);
   }
 
   public int shards() {

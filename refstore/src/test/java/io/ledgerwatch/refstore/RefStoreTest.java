@@ -71,7 +71,7 @@ class RefStoreTest {
               dir.resolve("planted")));
     }
     patiently().until(() -> Files.exists(dir.resolve("a, ${b} %20/commit-1/raft")));
-    Store store = new RefStore(LAYOUT, sockets.network("worker-1"));
+    Store store = RefStore.open(LAYOUT, sockets.network("worker-1"));
     parts.add(store);
     patiently()
         .until(() -> store.fill(new KeyRange(0, ROWS), text(5)).thenApply(done -> true).get());

@@ -14,6 +14,7 @@ public final class Sockets implements AutoCloseable {
   private final String secret = UUID.randomUUID().toString();
   private final Map<String, InetSocketAddress> addresses = new ConcurrentHashMap<>();
   private final Map<String, SocketNetwork> networks = new ConcurrentHashMap<>();
+  private final Map<String, Integer> ports = new ConcurrentHashMap<>();
   private final Set<String> cutOff = ConcurrentHashMap.newKeySet();
 
   /** A listening network under this name. After {@link #unplug} it gets a new port. */
@@ -26,13 +27,23 @@ public final class Sockets implements AutoCloseable {
                   new SocketNetwork.Settings(self, addresses::get, secret, null, 1),
                   peer -> cutOff.contains(self) == cutOff.contains(peer));
           addresses.put(
-              self, network.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)));
+              self,
+              network.listen(
+                  new InetSocketAddress(
+                      InetAddress.getLoopbackAddress(), ports.getOrDefault(self, 0))));
           return network;
         });
   }
 
   public void unplug(String name) {
     networks.remove(name).close();
+  }
+
+  /** Ends a node's connections and listens on its old port again, as a restarted process does. */
+  public void replug(String name) {
+    unplug(name);
+    ports.put(name, addresses.get(name).getPort());
+    network(name);
   }
 
   /** The nodes on the far side of a partition. */

@@ -5,7 +5,6 @@ import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.Plan.PlannedBug;
 import io.ledgerwatch.cli.plan.Topology;
-import io.ledgerwatch.refstore.Arming;
 import io.ledgerwatch.refstore.Bug;
 import io.ledgerwatch.refstore.RefStoreControl;
 import io.ledgerwatch.refstore.Strike;
@@ -34,7 +33,7 @@ final class BugPlanter {
       CompletableFuture<Void> order = orders.get(id);
       if (loadMillis >= bug.at().toMillis()
           && (order == null || order.isCompletedExceptionally())) {
-        orders.put(id, control.arm(new Arming(id, bug.bug(), bug.count(), bug.copy())));
+        orders.put(id, control.arm(bug.arming(id)));
       }
     }
   }

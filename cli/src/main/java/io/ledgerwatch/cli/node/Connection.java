@@ -97,7 +97,7 @@ public final class Connection implements AutoCloseable {
   private Store openStore(UnaryOperator<Store> partitioned) {
     RefStoreLayout layout = wiring.layout();
     if (layout != null) {
-      return new RefStore(layout, network);
+      return RefStore.open(layout, network);
     }
     Store store = partitioned.apply(openAdapter());
     if (wiring.addresses().containsKey(Topology.FOLLOWER)) {

@@ -5,10 +5,12 @@ import io.ledgerwatch.cli.plan.Plan.Fault;
 import io.ledgerwatch.cli.plan.Plan.PlannedBug;
 import io.ledgerwatch.cli.plan.Plan.Share;
 import io.ledgerwatch.refstore.Bug;
+import io.ledgerwatch.refstore.Mode;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -24,7 +26,19 @@ final class EventReader {
     if (!tables.isEmpty() && !store.reference()) {
       throw root.error("bugs", "only the reference store has bugs to plant");
     }
-    return tables.stream().map(EventReader::bug).toList();
+    List<PlannedBug> bugs = tables.stream().map(table -> bug(table, store)).toList();
+    try {
+      Mode mode = store.reference() ? Mode.of(store.options()) : Mode.PLAIN;
+      for (int id = 0; id < bugs.size(); id++) {
+        Optional<String> objection = bugs.get(id).arming(id).bug().objection(mode);
+        if (objection.isPresent()) {
+          throw tables.get(id).error("name", objection.get());
+        }
+      }
+    } catch (IllegalArgumentException e) {
+      throw new UsageException(String.valueOf(e.getMessage()), e);
+    }
+    return bugs;
   }
 
   static List<Fault> faults(Table root) {
@@ -48,8 +62,8 @@ final class EventReader {
     }
   }
 
-  private static PlannedBug bug(Table table) {
-    table.only("name", "at", "count", "copy", "for").require("name");
+  private static PlannedBug bug(Table table, Plan.Store store) {
+    table.only("name", "at", "count", "copy", "for", "shard").require("name");
     List<String> names = Arrays.stream(Bug.values()).map(Bug::label).toList();
     Bug bug = Bug.named(table.choice("name", names)).orElseThrow();
     if (bug.copies().isEmpty()) {
@@ -60,7 +74,8 @@ final class EventReader {
         table.time("at", Duration.ofSeconds(20), Duration.ZERO),
         table.count("count", 1, 1, MAX_STRIKES),
         table.has("copy") ? table.choice("copy", bug.copies()) : bug.defaultCopy().orElse(null),
-        table.optionalTime("for", Duration.ofMillis(1)));
+        table.optionalTime("for", Duration.ofMillis(1)),
+        table.count("shard", 0, 1, store.shards()));
   }
 
   private static Fault fault(Table table) {

@@ -4,6 +4,7 @@ import io.ledgerwatch.api.StoreAdapter;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.Style;
 import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.refstore.Arming;
 import io.ledgerwatch.refstore.Bug;
 import io.ledgerwatch.wire.Tls;
 import java.time.Duration;
@@ -122,9 +123,14 @@ public record Plan(
    * @param at in time of load
    * @param copy null if it strikes every copy
    * @param lasts how long a strike lasts, or null for the bug's own default
+   * @param shard 0 leaves it to the seed
    */
   public record PlannedBug(
-      Bug bug, Duration at, int count, @Nullable String copy, @Nullable Duration lasts) {}
+      Bug bug, Duration at, int count, @Nullable String copy, @Nullable Duration lasts, int shard) {
+    public Arming arming(int id) {
+      return new Arming(id, bug, count, copy, lasts == null ? 0 : lasts.toMillis(), shard);
+    }
+  }
 
   /**
    * Shell commands to run at moments of a run.

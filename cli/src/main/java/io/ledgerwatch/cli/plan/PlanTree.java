@@ -54,6 +54,9 @@ final class PlanTree {
       time(entry, "at", bug.at());
       entry.put("count", bug.count());
       time(entry, "for", bug.lasts());
+      if (bug.shard() != 0) {
+        entry.put("shard", bug.shard());
+      }
       if (bug.copy() != null) {
         entry.put("copy", bug.copy());
       }

@@ -2,6 +2,7 @@ package io.ledgerwatch.cli.plan;
 
 import io.ledgerwatch.cli.plan.Node.Role;
 import io.ledgerwatch.harness.RunSpec;
+import io.ledgerwatch.refstore.Mode;
 import io.ledgerwatch.refstore.RefStoreLayout;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -48,13 +49,14 @@ public record Topology(List<Node> nodes) {
   public static RefStoreLayout layout(Plan plan) {
     Plan.Store store = plan.store();
     return RefStoreLayout.of(
-        store.shards(),
-        plan.bank().accounts(),
-        plan.load().workers(),
-        store.gateways(),
-        store.history(),
-        store.historyBudgetBytes(),
-        plan.seed());
+            store.shards(),
+            plan.bank().accounts(),
+            plan.load().workers(),
+            store.gateways(),
+            store.history(),
+            store.historyBudgetBytes(),
+            plan.seed())
+        .in(Mode.of(store.options()));
   }
 
   /** All that harness nodes are told of the plan. */

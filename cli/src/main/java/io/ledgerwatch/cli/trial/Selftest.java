@@ -28,6 +28,7 @@ record Selftest(PlanFile file, @Nullable String copy, int count) {
     return Stream.of(
             List.of(CLEAN), labels(Bug.Kind.BUG), List.of(FAILOVER), labels(Bug.Kind.CONTROL))
         .flatMap(List::stream)
+        .filter(row -> !row.equals(Bug.UNTOLD_ROLLBACK.label()))
         .toList();
   }
 

@@ -99,7 +99,7 @@ class PlanFileTest {
     assertThat(plan.harness().workerNodes()).isEqualTo(2);
     assertThat(plan.bugs())
         .containsExactly(
-            new Plan.PlannedBug(Bug.BIT_ROT, Duration.ofSeconds(2), 1, "replica-2", null));
+            new Plan.PlannedBug(Bug.BIT_ROT, Duration.ofSeconds(2), 1, "replica-2", null, 0));
     assertThatThrownBy(text("").set("load.rat=5")::plan)
         .hasMessageStartingWith("--set load.rat=5: load.rat: unknown key; did you mean \"rate\"?");
     assertThatThrownBy(() -> text("").set("rate")).hasMessageContaining("expected KEY=VALUE");

@@ -119,7 +119,7 @@ class JudgeTest {
 
   private void strike(int bug, Long version, String copy) {
     plan = plan.set("bugs." + bug + ".name=torn-replication");
-    strikes.add(new Strike("torn-replication", copy, version, VISIBLE.toString(), bug, 1));
+    strikes.add(new Strike("torn-replication", copy, version, VISIBLE.toString(), bug, 1, null));
   }
 
   private void find(Long commit, int afterSeconds, String... copies) {

@@ -1,8 +1,7 @@
 package io.ledgerwatch.refstore.commit;
 
 import io.ledgerwatch.api.Transactions;
-import io.ledgerwatch.api.Values;
-import java.nio.charset.StandardCharsets;
+import io.ledgerwatch.refstore.feed.Numbers;
 
 /**
  * One transaction as a bug sees it. A leg is a write that changes one number into another.
@@ -10,23 +9,6 @@ import java.nio.charset.StandardCharsets;
  * @param heard whether its client will get the answer
  */
 record Attempt(Transactions batch, int transaction, boolean conflict, boolean heard) {
-  static final long NOT_A_NUMBER = -1;
-  private static final int MAX_DIGITS = 17;
-
-  /** A value as a number, if it is one that is small enough to double. */
-  static long number(Values values, int i) {
-    int length = values.length(i);
-    long number = length == 0 || length > MAX_DIGITS ? NOT_A_NUMBER : 0;
-    for (int at = values.offset(i), end = at + length; at < end && number >= 0; at++) {
-      int digit = values.array()[at] - '0';
-      number = digit < 0 || digit > 9 ? NOT_A_NUMBER : number * 10 + digit;
-    }
-    return number;
-  }
-
-  static byte[] text(Object value) {
-    return value.toString().getBytes(StandardCharsets.US_ASCII);
-  }
 
   int first() {
     return batch.firstWrite(transaction);
@@ -41,11 +23,11 @@ record Attempt(Transactions batch, int transaction, boolean conflict, boolean he
   }
 
   long before(int write) {
-    return number(batch.expected(), write);
+    return Numbers.read(batch.expected(), write);
   }
 
   long after(int write) {
-    return number(batch.values(), write);
+    return Numbers.read(batch.values(), write);
   }
 
   /** By how much a write changes its row; 0 if it is no leg. */

@@ -3,6 +3,7 @@ package io.ledgerwatch.refstore.commit;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.refstore.Bug;
 import io.ledgerwatch.refstore.feed.Entry;
+import io.ledgerwatch.refstore.feed.Numbers;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -52,9 +53,9 @@ final class CommitBugs {
     int firstNew = writes.keys().size();
     long told = decide(attempt, draft);
     for (int i = firstNew; i < writes.keys().size(); i++) {
-      long number = Attempt.number(writes.values(), i);
+      long number = Numbers.read(writes.values(), i);
       current.remove(writes.keys().get(i));
-      if (number != Attempt.NOT_A_NUMBER) {
+      if (number != Numbers.NONE) {
         current.put(writes.keys().get(i), number);
       }
     }
@@ -131,7 +132,7 @@ final class CommitBugs {
       if (difference == 0) {
         draft.copy(attempt.batch(), write);
       } else {
-        draft.write(attempt.key(write), Attempt.text(attempt.after(write) + difference));
+        draft.write(attempt.key(write), Numbers.text(attempt.after(write) + difference));
       }
     }
     draft.end();
@@ -150,7 +151,7 @@ final class CommitBugs {
 
   private static long replace(
       Attempt attempt, int dropped, long key, @Nullable Object value, Draft draft) {
-    without(attempt, dropped, draft).write(key, value == null ? null : Attempt.text(value));
+    without(attempt, dropped, draft).write(key, value == null ? null : Numbers.text(value));
     return draft.end();
   }
 

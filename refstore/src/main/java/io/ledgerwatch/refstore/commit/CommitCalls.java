@@ -18,6 +18,9 @@ public final class CommitCalls {
   /** Adds a fill or an arming to the log. It is safe to repeat. */
   static final Method APPEND = new Method("commit.append");
 
+  /** Answered like a commit of one transaction: see {@link Request#barrier}. */
+  static final Method BARRIER = new Method("commit.barrier");
+
   /** Answered by a node that would take a commit now. */
   public static final Method READY = new Method("commit.ready");
 

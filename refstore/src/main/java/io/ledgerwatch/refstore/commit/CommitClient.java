@@ -39,6 +39,23 @@ public final class CommitClient {
                     : new Commits(size));
   }
 
+  /** A version of the log that is above every commit acknowledged so far. */
+  public CompletableFuture<Long> barrier() {
+    return router
+        .call(CommitCalls.BARRIER, new Out(0))
+        .handle(
+            (reply, failure) -> {
+              long version = failure == null ? CommitCalls.commits(reply, 1).version(0) : 0;
+              if (version == 0) {
+                throw new StoreException(
+                    StoreException.Kind.UNAVAILABLE,
+                    "no leader confirmed the end of the log",
+                    failure);
+              }
+              return version;
+            });
+  }
+
   public CompletableFuture<Void> fill(KeyRange range, byte[] value) {
     return append(new Entry.Fill(range, value));
   }

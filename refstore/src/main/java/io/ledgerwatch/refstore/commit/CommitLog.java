@@ -122,7 +122,7 @@ final class CommitLog extends BaseStateMachine {
       return CompletableFuture.completedFuture(Message.EMPTY);
     }
     buffer.add(proposal.chunk());
-    proposal.hits().forEach(hit -> planted.record(hit.arming(), hit.number(), hit.version()));
+    proposal.hits().forEach(hit -> hit.record(planted));
     advance(TermIndex.valueOf(entry), applied.state.after(proposal));
     if (applied.state.weightBytes() - markedAtBytes >= MARK_SPACING_BYTES) {
       mark();

@@ -1,6 +1,7 @@
 package io.ledgerwatch.refstore.commit;
 
 import io.ledgerwatch.api.Transactions;
+import io.ledgerwatch.refstore.Mode;
 import io.ledgerwatch.refstore.Planted;
 import io.ledgerwatch.refstore.RefStoreLayout;
 import io.ledgerwatch.refstore.feed.Chunk;
@@ -13,6 +14,7 @@ import io.ledgerwatch.wire.Network;
 import io.ledgerwatch.wire.Out;
 import io.ledgerwatch.wire.ThreadLoop;
 import java.nio.file.Path;
+import java.time.Clock;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -31,6 +33,7 @@ public final class CommitNode implements AutoCloseable {
   private static final int RECENT_BUCKET_BITS = 19;
 
   private final long seed;
+  private final Mode mode;
   private final long logBudgetBytes;
   private final Planted planted;
   private final RaftMember<CommitLog> member;
@@ -46,6 +49,7 @@ public final class CommitNode implements AutoCloseable {
   CommitNode(
       RefStoreLayout layout, Network network, Path dataDir, Path plantedFile, long logBudgetBytes) {
     this.seed = layout.seed();
+    this.mode = layout.mode();
     this.logBudgetBytes = logBudgetBytes;
     Planted strikes = new Planted(plantedFile, network);
     planted = strikes;
@@ -58,6 +62,9 @@ public final class CommitNode implements AutoCloseable {
     feed = new FeedSource(network, member, layout.storageNodes());
     network.serve(CommitCalls.COMMIT, (caller, body) -> commit(body));
     network.serve(CommitCalls.APPEND, (caller, body) -> append(Chunk.read(body).decode()));
+    network.serve(
+        CommitCalls.BARRIER,
+        (caller, body) -> asLeader(0, (leader, reply) -> leader.commit(Request.barrier(reply))));
     network.serve(
         CommitCalls.READY,
         (caller, body) -> asLeader(0, (leader, reply) -> reply.complete(new Out(0))));
@@ -119,8 +126,13 @@ public final class CommitNode implements AutoCloseable {
     }
     if (sequencer == null || !sequencer.isFor(server, term)) {
       LOG.info("Leading in term {}, after version {}", term, applied.state().version());
-      Resolver resolver = new Resolver(term, applied.state(), new RecentWrites(RECENT_BUCKET_BITS));
+      Resolver resolver =
+          new Resolver(
+              term, applied.state(), new RecentWrites(RECENT_BUCKET_BITS), mode, Clock.systemUTC());
       sequencer = new Sequencer(loop, server, resolver, planted, seed);
+      if (mode.timestamps()) {
+        sequencer.followClock();
+      }
     }
     return sequencer.leads() ? sequencer : null;
   }

@@ -8,11 +8,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The transactions of the next entry. Each write that joins it is noted among the recent ones. */
 final class Draft {
+  private final long previous;
   private final long base;
   private final RecentWrites recent;
   private final Entry.Writes writes;
 
-  Draft(long base, RecentWrites recent, int capacity) {
+  /** It follows the version {@code previous}, and its first transaction gets {@code base + 1}. */
+  Draft(long previous, long base, RecentWrites recent, int capacity) {
+    this.previous = previous;
     this.base = base;
     this.recent = recent;
     this.writes =
@@ -37,7 +40,7 @@ final class Draft {
     long stamp = batch.stamps().get(write);
     return stamp == Transactions.CHAINED
         ? !holds(key, batch.expected(), write)
-        : stamp > base || recent.changedSince(key, stamp);
+        : stamp > previous || recent.changedSince(key, stamp);
   }
 
   /** Adds a whole transaction as its client sent it, and returns its version. */
@@ -62,6 +65,23 @@ final class Draft {
   long end() {
     writes.ends().add(writes.keys().size());
     return version();
+  }
+
+  /** Leaves versions unused until the next transaction would be the first of a position. */
+  void endPosition(int step) {
+    while (version() % step != 0) {
+      end();
+    }
+  }
+
+  /** Whether a transaction may write a row that an earlier one of the open position wrote. */
+  boolean overlapsPosition(Transactions batch, int transaction, int step) {
+    for (int i = batch.firstWrite(transaction); i < batch.endWrite(transaction); i++) {
+      if (recent.changedSince(batch.keys().get(i), version() - version() % step)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** The leader knows a row's value only if this entry writes it. */

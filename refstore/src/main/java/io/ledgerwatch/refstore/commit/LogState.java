@@ -1,7 +1,9 @@
 package io.ledgerwatch.refstore.commit;
 
 import io.ledgerwatch.refstore.Arming;
+import io.ledgerwatch.refstore.feed.Chunk;
 import io.ledgerwatch.refstore.feed.Entry;
+import io.ledgerwatch.refstore.feed.Turns;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -11,14 +13,27 @@ import java.util.List;
  * @param weightBytes what all entries so far cost to keep
  * @param armed every order that the log has carried
  */
-record LogState(long version, long weightBytes, List<Armed> armed) {
-  static final LogState EMPTY = new LogState(0, 0, List.of());
+record LogState(long version, long weightBytes, List<Armed> armed, Moved moved, Turns turns) {
+  static final LogState EMPTY = new LogState(0, 0, List.of(), Moved.NOTHING, Turns.NONE);
 
   /** Ratis keeps a record in memory for each entry, so that small ones are not free either. */
   private static final int ENTRY_WEIGHT_BYTES = 4096;
 
-  /** An order, and how many times the commit tier has struck for it. */
-  record Armed(Arming arming, int struck) {}
+  /**
+   * An order.
+   *
+   * @param struck how many times the commit tier has struck for it
+   * @param millis when it was armed, by the leader's clock
+   */
+  record Armed(Arming arming, int struck, long millis, Moved since) {
+    Armed after(Proposal proposal) {
+      int count = struck;
+      for (Proposal.Hit hit : proposal.hits()) {
+        count = hit.arming().id() == arming.id() ? Math.max(count, hit.number()) : count;
+      }
+      return new Armed(arming, count, millis, since.then(proposal.moved()));
+    }
+  }
 
   /**
    * Whether an entry of this Raft term applies. Its conflicts were checked against the entries that
@@ -29,22 +44,19 @@ record LogState(long version, long weightBytes, List<Armed> armed) {
   }
 
   LogState after(Proposal proposal) {
-    List<Armed> next = armed;
-    if (proposal.chunk().arms()) {
-      next = new ArrayList<>(armed);
-      next.add(new Armed(((Entry.Arm) proposal.chunk().decode()).arming(), 0));
+    Chunk chunk = proposal.chunk();
+    List<Armed> next = new ArrayList<>(armed);
+    next.replaceAll(order -> order.after(proposal));
+    Entry order = chunk.isOrder() ? chunk.decode() : null;
+    if (order instanceof Entry.Arm arm) {
+      next.add(new Armed(arm.arming(), 0, proposal.millis(), Moved.NOTHING));
     }
-    for (Proposal.Hit hit : proposal.hits()) {
-      next =
-          next.stream()
-              .map(
-                  order ->
-                      order.arming.id() == hit.arming().id()
-                          ? new Armed(order.arming, Math.max(order.struck, hit.number()))
-                          : order)
-              .toList();
-    }
-    long weight = weightBytes + proposal.chunk().bytes().length + ENTRY_WEIGHT_BYTES;
-    return new LogState(proposal.chunk().last(), weight, next);
+    long weight = weightBytes + chunk.bytes().length + ENTRY_WEIGHT_BYTES;
+    return new LogState(
+        chunk.last(),
+        weight,
+        next,
+        moved.then(proposal.moved()),
+        order == null ? turns : turns.after(order, chunk.last()));
   }
 }

@@ -16,7 +16,6 @@ import java.util.function.Consumer;
  * and most of those arrive a little later, when their client may be fencing them.
  */
 final class LostReplies {
-  private static final long STRIKE_NANOS = Duration.ofSeconds(10).toNanos();
   private static final int LOSSES_PER_SECOND = 150;
   private static final long NANOS_PER_LOSS = Duration.ofSeconds(1).toNanos() / LOSSES_PER_SECOND;
   private static final int MOST_LOST_ONE_IN = 4;
@@ -59,14 +58,14 @@ final class LostReplies {
         }
       }
     }
-    return new Request(batch, request.bytes(), losses, request.reply());
+    return new Request(batch, request.bytes(), losses, request.barrier(), request.reply());
   }
 
   private boolean begin(Switches switches, long now) {
     for (Switches.Order order : switches.orders()) {
       if (order.bug() == Bug.LOST_REPLIES) {
         switches.strike(order, 0);
-        endsAt = now + STRIKE_NANOS;
+        endsAt = now + order.length().toNanos();
         nextLossAt = now;
         return true;
       }

@@ -1,6 +1,8 @@
 package io.ledgerwatch.refstore.commit;
 
 import io.ledgerwatch.refstore.Arming;
+import io.ledgerwatch.refstore.Planted;
+import io.ledgerwatch.refstore.Strike;
 import io.ledgerwatch.refstore.feed.Chunk;
 import io.ledgerwatch.wire.In;
 import io.ledgerwatch.wire.Out;
@@ -9,30 +11,41 @@ import java.util.List;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One Raft entry.
  *
  * @param term the term of the leader that checked it for conflicts
  * @param hits strikes to count and write down when it commits; storage nodes never see these
+ * @param millis the leader's clock
  */
-record Proposal(long term, List<Hit> hits, Chunk chunk) {
-  /** Strike {@code number} of an order, counted from 1. */
-  record Hit(Arming arming, int number, long version) {}
+record Proposal(long term, long millis, List<Hit> hits, Moved moved, Chunk chunk) {
+  /**
+   * Strike {@code number} of an order, counted from 1, with the version that a report should give.
+   */
+  record Hit(Arming arming, int number, long version, Strike.@Nullable Lost lost) {
+    void record(Planted planted) {
+      planted.record(arming, number, version, lost);
+    }
+  }
 
   static Proposal in(LogEntryProto entry) {
     In in = new In(entry.getStateMachineLogEntry().getLogData().toByteArray());
     long term = in.unsigned();
+    long millis = in.unsigned();
     List<Hit> hits = new ArrayList<>();
     for (int left = in.count(); left > 0; left--) {
       hits.add(in.json(Hit.class));
     }
-    return new Proposal(term, hits, Chunk.read(in));
+    return new Proposal(term, millis, hits, Moved.read(in), Chunk.read(in));
   }
 
   ByteString encode() {
-    Out out = new Out(chunk.bytes().length + 64).unsigned(term).unsigned(hits.size());
+    Out out =
+        new Out(chunk.bytes().length + 64).unsigned(term).unsigned(millis).unsigned(hits.size());
     hits.forEach(out::json);
+    moved.write(out);
     chunk.write(out);
     return UnsafeByteOperations.unsafeWrap(out.array(), 0, out.size());
   }

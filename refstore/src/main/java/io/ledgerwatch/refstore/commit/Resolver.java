@@ -3,12 +3,17 @@ package io.ledgerwatch.refstore.commit;
 import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.Commits.Status;
 import io.ledgerwatch.api.Transactions;
+import io.ledgerwatch.mvstore.Numbering;
 import io.ledgerwatch.refstore.Arming;
+import io.ledgerwatch.refstore.Bug;
+import io.ledgerwatch.refstore.Mode;
+import io.ledgerwatch.refstore.RefStoreLayout;
 import io.ledgerwatch.refstore.feed.Chunk;
 import io.ledgerwatch.refstore.feed.Entry;
-import java.util.HashSet;
+import io.ledgerwatch.refstore.feed.Turns;
+import java.time.InstantSource;
 import java.util.List;
-import java.util.Set;
+import java.util.Optional;
 
 /**
  * Checks transactions for conflicts and gives them versions, for one leader in one term. It assumes
@@ -19,19 +24,26 @@ final class Resolver {
 
   private final long term;
   private final RecentWrites recent;
-  private final Switches switches = new Switches();
+  private final Mode mode;
+  private final InstantSource clock;
+  private final Switches switches = new Switches(this::reported);
   private final CommitBugs bugs = new CommitBugs(switches);
-  private final Set<Integer> armingIds = new HashSet<>();
-  private long version;
+
+  /** What the log will be once all proposals so far have committed. */
+  private LogState state;
+
+  private long clockVersion;
 
   /** What to propose, and what each request is told if that commits. */
   record Resolved(Proposal proposal, List<Commits> answers, List<Proposal.Hit> toldHits) {}
 
-  Resolver(long term, LogState state, RecentWrites recent) {
+  Resolver(long term, LogState state, RecentWrites recent, Mode mode, InstantSource clock) {
     this.term = term;
     this.recent = recent;
-    this.version = state.version();
-    recent.forgetThrough(version);
+    this.state = state;
+    this.mode = mode;
+    this.clock = clock;
+    recent.forgetThrough(base());
     state.armed().forEach(order -> arm(order.arming(), order.struck()));
   }
 
@@ -46,27 +58,62 @@ final class Resolver {
   /** The answers to some requests. The proposal takes no version if all were refused. */
   Resolved resolve(List<Request> requests) {
     int writes = requests.stream().mapToInt(request -> request.batch().keys().size()).sum();
-    Draft draft = new Draft(version, recent, writes);
+    Draft draft = new Draft(state.version(), base(), recent, writes);
     List<Commits> answers = requests.stream().map(request -> resolve(request, draft)).toList();
-    return new Resolved(proposal(draft.writes()), answers, switches.takeTold());
+    draft.endPosition(mode.step());
+    long last = draft.writes().versions() == 0 ? state.version() : draft.version();
+    return new Resolved(proposal(last, draft.writes()), answers, switches.takeTold());
   }
 
   /** A fill or an arming. A repeated arming changes nothing, but waits its turn in the log. */
   Proposal append(Entry entry) {
-    if (entry instanceof Entry.Arm order && !arm(order.arming(), 0)) {
-      Draft nothing = new Draft(version, recent, 0);
-      nothing.end();
-      return proposal(nothing.writes());
+    long last = base() + mode.step();
+    if (entry instanceof Entry.Arm order) {
+      if (state.armed().stream().anyMatch(known -> known.arming().id() == order.arming().id())) {
+        return tick();
+      }
+      arm(order.arming(), 0);
+      return proposal(last, new Entry.Arm(order.arming(), state.moved().largest()));
     }
-    if (entry instanceof Entry.Fill) {
-      recent.forgetThrough(version + 1);
+    recent.forgetThrough(last);
+    return proposal(last, entry);
+  }
+
+  /** An entry that only moves the newest version on. */
+  Proposal tick() {
+    Draft nothing = new Draft(state.version(), base(), recent, 0);
+    nothing.end();
+    nothing.endPosition(mode.step());
+    return proposal(nothing.version(), nothing.writes());
+  }
+
+  /** The entry that takes the store back, if an order's time has come. A bug waits for a loss. */
+  Optional<Proposal> goBack() {
+    for (Turns.Turn turn : state.turns().pending()) {
+      Arming arming = turn.arming();
+      LogState.Armed order =
+          state.armed().stream()
+              .filter(known -> known.arming().equals(arming))
+              .findAny()
+              .orElseThrow();
+      Moved lost = arming.bug() == Bug.LOST_EVERYTHING ? state.moved() : order.since();
+      if (clock.millis() - order.millis() >= arming.millis()
+          && (lost.transfers() > 0 || arming.bug().kind() == Bug.Kind.CONTROL)) {
+        switches.lose(arming, lost);
+        return Optional.of(append(new Entry.GoBack(arming)));
+      }
     }
-    return proposal(entry);
+    return Optional.empty();
   }
 
   private Commits resolve(Request request, Draft draft) {
     Transactions batch = request.batch();
     Commits answer = new Commits(batch.size());
+    // The primary answers the clients, so its slips are in the replies too.
+    Numbering numbering =
+        request.barrier() ? Numbering.PLAIN : state.turns().numbering(mode, RefStoreLayout.PRIMARY);
+    boolean untold = !request.barrier() && withholdsReplies();
+    boolean apart = mode.sharedVersions() && hasBug();
     for (int t = 0; t < batch.size(); t++) {
       if (t % PREFETCH_TRANSACTIONS == 0) {
         int last = Math.min(t + PREFETCH_TRANSACTIONS, batch.size()) - 1;
@@ -76,16 +123,36 @@ final class Resolver {
         continue;
       }
       boolean conflict = conflicts(batch, t, draft);
-      boolean heard = !request.loses(t, LostReplies.Loss.REPLY);
+      if (apart && !conflict && draft.overlapsPosition(batch, t, mode.step())) {
+        draft.endPosition(mode.step());
+      }
+      boolean heard = !request.loses(t, LostReplies.Loss.REPLY) && (conflict || !untold);
       long told =
           bugs.watching()
               ? bugs.commit(new Attempt(batch, t, conflict, heard), draft)
               : conflict ? 0 : draft.add(batch, t);
-      if (heard) {
-        answer.set(t, told == 0 ? Status.REFUSED : Status.COMMITTED, told);
+      if (heard && told == 0) {
+        answer.set(t, Status.REFUSED, 0);
+      } else if (heard) {
+        answer.set(t, Status.COMMITTED, numbering.position(told));
       }
     }
     return answer;
+  }
+
+  private boolean withholdsReplies() {
+    return !state.armed().isEmpty()
+        && state.turns().pending().stream()
+            .anyMatch(turn -> turn.arming().bug() == Bug.UNTOLD_ROLLBACK);
+  }
+
+  /**
+   * Once a bug is armed, commits that share a position write different rows. Otherwise one could
+   * cover up a strike on another before any read had the chance to see it.
+   */
+  private boolean hasBug() {
+    return state.armed().stream()
+        .anyMatch(order -> order.arming().bug().kind() != Bug.Kind.CONTROL);
   }
 
   private static boolean conflicts(Transactions batch, int transaction, Draft draft) {
@@ -97,17 +164,31 @@ final class Resolver {
     return false;
   }
 
-  private boolean arm(Arming arming, int struck) {
-    boolean fresh = armingIds.add(arming.id());
-    if (fresh && arming.copy() == null) {
+  private void arm(Arming arming, int struck) {
+    if (arming.copy() == null && !arming.bug().goesBack()) {
       switches.arm(arming, struck);
     }
-    return fresh;
   }
 
-  private Proposal proposal(Entry entry) {
-    Chunk chunk = Chunk.encode(version, entry);
-    version = chunk.last();
-    return new Proposal(term, entry.versions() == 0 ? List.of() : switches.takeHits(), chunk);
+  /** The version after which the next entry starts. */
+  private long base() {
+    clockVersion = Math.max(clockVersion, mode.versionAt(clock.instant()));
+    return Math.max(state.version(), clockVersion);
+  }
+
+  private long reported(long version) {
+    return state.turns().reported(mode, version);
+  }
+
+  private Proposal proposal(long last, Entry entry) {
+    Proposal proposal =
+        new Proposal(
+            term,
+            clock.millis(),
+            entry.versions() == 0 ? List.of() : switches.takeHits(),
+            entry instanceof Entry.Writes writes ? Moved.by(writes, last) : Moved.NOTHING,
+            Chunk.encode(state.version(), last, entry));
+    state = state.after(proposal);
+    return proposal;
   }
 }

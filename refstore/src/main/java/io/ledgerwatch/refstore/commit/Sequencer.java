@@ -27,6 +27,7 @@ final class Sequencer {
 
   private static final int WORTH_AN_ENTRY_BYTES = 32 << 10;
   private static final int ENTRY_REQUEST_BYTES = 1 << 20;
+  private static final Duration CLOCK_PERIOD = Duration.ofMillis(20);
   private static final Duration STEP_DOWN_TIME = Duration.ofSeconds(1);
 
   private final Loop loop;
@@ -62,6 +63,16 @@ final class Sequencer {
     return !broken && server.leadsIn(resolver.term());
   }
 
+  /** From now on, the newest version follows the clock even while nothing is written. */
+  void followClock() {
+    if (leads()) {
+      if (inFlight == 0 && loop.nanoTime() - nextEntryAt > CLOCK_PERIOD.toNanos()) {
+        propose(resolver.tick(), committed -> {});
+      }
+      loop.schedule(CLOCK_PERIOD, this::followClock);
+    }
+  }
+
   void commit(Request request) {
     waiting.add(request);
     waitingBytes += request.bytes();
@@ -89,6 +100,7 @@ final class Sequencer {
     }
     while (!waiting.isEmpty() && inFlight < ENTRIES_IN_FLIGHT && entryIsDue()) {
       nextEntryAt = loop.nanoTime() + ENTRY_SPACING_NANOS;
+      resolver.goBack().ifPresent(proposal -> propose(proposal, committed -> {}));
       List<Request> requests = new ArrayList<>();
       for (int bytes = 0; bytes < ENTRY_REQUEST_BYTES && !waiting.isEmpty(); ) {
         Request request = waiting.remove();
@@ -152,7 +164,7 @@ final class Sequencer {
       requests.get(i).reply().complete(CommitCalls.encode(answer));
     }
     if (committed) {
-      resolved.toldHits().forEach(hit -> planted.record(hit.arming(), hit.number(), hit.version()));
+      resolved.toldHits().forEach(hit -> hit.record(planted));
       resolver.switches().replied(resolved.toldHits());
     }
   }

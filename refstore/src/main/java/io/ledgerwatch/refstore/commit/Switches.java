@@ -2,8 +2,11 @@ package io.ledgerwatch.refstore.commit;
 
 import io.ledgerwatch.refstore.Arming;
 import io.ledgerwatch.refstore.Bug;
+import io.ledgerwatch.refstore.Strike;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 
 /**
  * The commit tier's orders that still have strikes left, as one leader counts them. Strikes go into
@@ -13,6 +16,13 @@ final class Switches {
   private final List<Order> orders = new ArrayList<>();
   private final List<Proposal.Hit> hits = new ArrayList<>();
   private final List<Proposal.Hit> told = new ArrayList<>();
+
+  private final LongUnaryOperator reported;
+
+  /** Takes the function from a version of the log to the position that a report should give. */
+  Switches(LongUnaryOperator reported) {
+    this.reported = reported;
+  }
 
   /** One order and its count. */
   static final class Order {
@@ -26,6 +36,10 @@ final class Switches {
 
     Bug bug() {
       return arming.bug();
+    }
+
+    Duration length() {
+      return arming.length();
     }
   }
 
@@ -47,10 +61,21 @@ final class Switches {
   void strike(Order order, long version) {
     boolean inReply =
         order.bug() == Bug.LOST_ACKED_COMMIT || order.bug() == Bug.ABORTED_BUT_APPLIED;
-    (inReply ? told : hits).add(new Proposal.Hit(order.arming, ++order.struck, version));
+    (inReply ? told : hits)
+        .add(new Proposal.Hit(order.arming, ++order.struck, reported.applyAsLong(version), null));
     if (order.struck == order.arming.count()) {
       orders.remove(order);
     }
+  }
+
+  /** Counts the one strike of an order to go back. */
+  void lose(Arming arming, Moved lost) {
+    hits.add(
+        new Proposal.Hit(
+            arming,
+            1,
+            reported.applyAsLong(lost.first()),
+            new Strike.Lost(lost.transfers(), lost.amount())));
   }
 
   void replied(List<Proposal.Hit> confirmed) {

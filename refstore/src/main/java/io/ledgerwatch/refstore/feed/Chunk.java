@@ -9,7 +9,7 @@ import io.ledgerwatch.wire.Out;
 /**
  * An entry as the leader encoded it, once. Every node passes these bytes on unchanged.
  *
- * @param base the version before its first
+ * @param base the last version of the chunk before; the versions after it may be unused
  * @param last its last version
  */
 @SuppressWarnings("ArrayRecordComponent")
@@ -17,8 +17,13 @@ public record Chunk(long base, long last, byte[] bytes) {
   private static final int WRITES = 0;
   private static final int FILL = 1;
   private static final int ARM = 2;
+  private static final int GO_BACK = 3;
 
   public static Chunk encode(long base, Entry entry) {
+    return encode(base, base + entry.versions(), entry);
+  }
+
+  public static Chunk encode(long base, long last, Entry entry) {
     Out out = new Out();
     if (entry instanceof Entry.Writes writes) {
       out = new Out(writes.values().byteCount() + 12 * writes.keys().size() + 64).unsigned(WRITES);
@@ -28,10 +33,12 @@ public record Chunk(long base, long last, byte[] bytes) {
     } else if (entry instanceof Entry.Fill fill) {
       out.unsigned(FILL).unsigned(fill.range().from()).unsigned(fill.range().to());
       out.bytes(fill.value());
+    } else if (entry instanceof Entry.Arm order) {
+      out.unsigned(ARM).json(order.arming()).unsigned(order.largestAmount());
     } else {
-      out.unsigned(ARM).json(((Entry.Arm) entry).arming());
+      out.unsigned(GO_BACK).json(((Entry.GoBack) entry).arming());
     }
-    return new Chunk(base, base + entry.versions(), out.toArray());
+    return new Chunk(base, last, out.toArray());
   }
 
   public static Chunk read(In in) {
@@ -42,9 +49,9 @@ public record Chunk(long base, long last, byte[] bytes) {
     out.unsigned(base).unsigned(last).bytes(bytes);
   }
 
-  /** Whether it is an {@link Entry.Arm}, without decoding it. */
-  public boolean arms() {
-    return bytes[0] == ARM;
+  /** Whether it is about a switch, without decoding it. */
+  public boolean isOrder() {
+    return bytes[0] >= ARM;
   }
 
   public Entry decode() {
@@ -52,7 +59,8 @@ public record Chunk(long base, long last, byte[] bytes) {
     return switch (in.count()) {
       case WRITES -> new Entry.Writes(Columns.longs(in), Columns.longs(in), Columns.values(in));
       case FILL -> new Entry.Fill(new KeyRange(in.unsigned(), in.unsigned()), in.bytes());
-      case ARM -> new Entry.Arm(in.json(Arming.class));
+      case ARM -> new Entry.Arm(in.json(Arming.class), in.unsigned());
+      case GO_BACK -> new Entry.GoBack(in.json(Arming.class));
       default -> throw new IllegalStateException("an entry of no known kind after version " + base);
     };
   }

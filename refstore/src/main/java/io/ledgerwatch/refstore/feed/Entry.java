@@ -5,7 +5,7 @@ import io.ledgerwatch.api.Longs;
 import io.ledgerwatch.api.Values;
 import io.ledgerwatch.refstore.Arming;
 
-/** What an entry of the commit log says. Versions are dense, and start at 1. */
+/** What an entry of the commit log says. It takes the last versions of its {@link Chunk}. */
 public sealed interface Entry {
   /** How many versions it takes; at least one. */
   default int versions() {
@@ -29,6 +29,17 @@ public sealed interface Entry {
   @SuppressWarnings("ArrayRecordComponent")
   record Fill(KeyRange range, byte[] value) implements Entry {}
 
-  /** Arms a switch, and changes no row. Each {@link Arming#id} is in the log at most once. */
-  record Arm(Arming arming) implements Entry {}
+  /**
+   * Arms a switch, and changes no row. Each {@link Arming#id} is in the log at most once.
+   *
+   * @param largestAmount of any transfer before it
+   */
+  record Arm(Arming arming, long largestAmount) implements Entry {
+    public Arm(Arming arming) {
+      this(arming, 0);
+    }
+  }
+
+  /** Takes every row back to where it was when this order was armed, or to nothing. */
+  record GoBack(Arming arming) implements Entry {}
 }

@@ -44,7 +44,14 @@ public final class GatewayClient {
     Columns.write(body, column);
     return router
         .call(LATEST, body)
-        .thenApply(in -> new LatestRows(Columns.values(in), Columns.longs(in), Columns.longs(in)))
+        .thenApply(
+            in ->
+                new LatestRows(
+                    Columns.values(in),
+                    Columns.longs(in),
+                    Columns.longs(in),
+                    Columns.longs(in),
+                    Columns.longs(in)))
         .exceptionally(
             failure -> {
               throw StoreException.of(failure);

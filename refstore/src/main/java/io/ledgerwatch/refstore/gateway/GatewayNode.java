@@ -103,11 +103,15 @@ public final class GatewayNode implements AutoCloseable {
         part.values().add(all.values(), at);
         part.stamps().add(all.stamps().get(at));
         part.writtenAt().add(all.writtenAt().get(at));
+        part.sources().add(all.sources().get(at));
+        part.readAt().add(all.readAt().get(at));
       }
       Out reply = new Out(part.values().byteCount() + 10 * keys.size() + 32);
       Columns.write(reply, part.values());
       Columns.write(reply, part.stamps());
       Columns.write(reply, part.writtenAt());
+      Columns.write(reply, part.sources());
+      Columns.write(reply, part.readAt());
       replies.add(reply);
     }
     return replies;

@@ -2,9 +2,12 @@ package io.ledgerwatch.refstore.storage;
 
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Rows;
+import io.ledgerwatch.mvstore.Backups;
 import io.ledgerwatch.mvstore.Table;
 import io.ledgerwatch.mvstore.TableHost;
 import io.ledgerwatch.refstore.Arming;
+import io.ledgerwatch.refstore.Bug;
+import io.ledgerwatch.refstore.Mode;
 import io.ledgerwatch.refstore.Planted;
 import io.ledgerwatch.refstore.feed.Entry;
 import java.util.ArrayList;
@@ -19,6 +22,8 @@ final class Applier implements Fault.Shard {
   private final Table table;
   private final KeyRange[] ranges;
   private final Planted planted;
+  private final Mode mode;
+  private final Timeline timeline;
   private final List<Fault> faults = new ArrayList<>();
   private final List<Fault> active = new ArrayList<>();
   private long received;
@@ -26,11 +31,13 @@ final class Applier implements Fault.Shard {
   /** Lower than {@link #received} only while a bug holds commits back. */
   private long written;
 
-  Applier(TableHost host, List<KeyRange> ranges, Planted planted) {
+  Applier(TableHost host, List<KeyRange> ranges, Planted planted, Mode mode, Timeline timeline) {
     this.host = host;
     this.table = host.table();
     this.ranges = ranges.toArray(KeyRange[]::new);
     this.planted = planted;
+    this.mode = mode;
+    this.timeline = timeline;
   }
 
   /** Goes on from what the table holds now. */
@@ -62,27 +69,44 @@ final class Applier implements Fault.Shard {
     return shown;
   }
 
-  /** Applies what is new of an entry whose first version is {@code base + 1}. */
-  void apply(long base, Entry entry) {
-    long last = base + entry.versions();
+  long latestVersion(long applied) {
+    long version = applied;
+    for (Fault fault : active) {
+      version = fault.latestVersion(version);
+    }
+    return version;
+  }
+
+  /** Applies what is new of an entry that ends at this version. */
+  void apply(long last, Entry entry) {
+    long base = last - entry.versions();
     if (last <= received) {
       return;
     }
     if (entry instanceof Entry.Writes writes) {
-      for (int i = (int) (received - base); i < writes.versions(); i++) {
+      for (int i = (int) Math.max(0, received - base); i < writes.versions(); i++) {
         int from = i == 0 ? 0 : (int) writes.ends().get(i - 1);
         apply(base + i + 1, writes, from, (int) writes.ends().get(i));
       }
     } else {
-      pass(0, new Commit(last));
+      Commit order = new Commit(last);
+      order.flushes = true;
+      pass(0, order);
       if (entry instanceof Entry.Fill fill) {
         for (KeyRange range : ranges) {
           range.intersect(fill.range()).ifPresent(part -> table.fill(last, part, fill.value()));
         }
+      } else if (entry instanceof Entry.GoBack back) {
+        Backups.restore(table, back.arming().id(), last);
       }
     }
     received = last;
     host.advance(written);
+    if (entry instanceof Entry.Arm order
+        && order.arming().bug().goesBack()
+        && order.arming().bug() != Bug.LOST_EVERYTHING) {
+      Backups.take(table, order.arming().id());
+    }
     active.removeIf(Fault::isOver);
   }
 
@@ -103,7 +127,12 @@ final class Applier implements Fault.Shard {
 
   @Override
   public void struck(Arming arming, int number, long version) {
-    planted.record(arming, number, version);
+    planted.record(arming, number, timeline.reported(version));
+  }
+
+  @Override
+  public int step() {
+    return mode.step();
   }
 
   private void apply(long version, Entry.Writes writes, int from, int to) {

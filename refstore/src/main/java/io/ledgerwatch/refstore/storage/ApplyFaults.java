@@ -3,6 +3,7 @@ package io.ledgerwatch.refstore.storage;
 import io.ledgerwatch.api.Longs;
 import io.ledgerwatch.api.Values;
 import io.ledgerwatch.mvstore.Table;
+import io.ledgerwatch.refstore.feed.Numbers;
 import io.ledgerwatch.refstore.storage.Commit.Value;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +16,7 @@ final class ApplyFaults {
 
   private static Map.Entry<Long, Value> anyLeg(Commit commit) {
     List<Map.Entry<Long, Value>> legs = commit.legs();
-    return legs.get((int) (commit.version % legs.size()));
+    return legs.get((int) ((commit.version ^ commit.version >>> 4) % legs.size()));
   }
 
   /** Drops one leg. */
@@ -54,6 +55,7 @@ final class ApplyFaults {
   /** Also writes to a row that is left over from the commit before, as from a reused buffer. */
   static final class StrayWrite extends CommitFault {
     private List<Map.Entry<Long, Value>> leftOver = List.of();
+    private long leftAt;
 
     StrayWrite(Order order) {
       super(order);
@@ -62,13 +64,21 @@ final class ApplyFaults {
     @Override
     void act(Commit commit, boolean due, Consumer<Commit> next) {
       List<Map.Entry<Long, Value>> legs = commit.legs();
+      // No later commit of a position writes an earlier one's row, so none can cover this up.
+      int step = shard.step();
+      boolean stays = step == 1 || (leftAt - 1) / step == (commit.version - 1) / step;
       for (Map.Entry<Long, Value> row : leftOver) {
-        if (due && commit.writes.putIfAbsent(row.getKey(), row.getValue().altered()) == null) {
+        if (due
+            && stays
+            && commit.writes.putIfAbsent(row.getKey(), row.getValue().altered()) == null) {
           strike(commit, List.of(row.getKey()));
           break;
         }
       }
-      leftOver = legs;
+      if (!commit.writes.isEmpty()) {
+        leftOver = legs;
+        leftAt = commit.version;
+      }
       next.accept(commit);
     }
   }
@@ -89,7 +99,7 @@ final class ApplyFaults {
       if (late == null) {
         if (due) {
           late = anyLeg(commit);
-          dueAt = commit.version + VERSIONS_LATE;
+          dueAt = commit.version + (long) VERSIONS_LATE * shard.step();
           commit.writes.remove(late.getKey());
           strike(commit, List.of(late.getKey()));
         }
@@ -108,17 +118,40 @@ final class ApplyFaults {
     }
   }
 
-  /** Alters a stored row near one that has just been written. The log of changes is not told. */
-  static final class BitRot extends CommitFault {
-    /** How far from the written key to look for a row; the last finds that row itself. */
-    private static final int[] REACHES = {1023, 63, 7, 1, 0};
-
-    BitRot(Order order) {
+  /** Records the first transfer that a copy misnumbers. {@link Timeline} does the misnumbering. */
+  static final class Slipped extends CommitFault {
+    Slipped(Order order) {
       super(order);
     }
 
     @Override
     void act(Commit commit, boolean due, Consumer<Commit> next) {
+      if (due) {
+        strike(commit, commit.writes.keySet());
+      }
+      next.accept(commit);
+    }
+  }
+
+  /**
+   * Alters a stored row near one that has just been written. The log of changes is not told. It
+   * adds more than any transfer has moved, since a row that fell back to its last value would be a
+   * lost commit.
+   */
+  static final class BitRot extends CommitFault {
+    /** How far from the written key to look for a row; the last finds that row itself. */
+    private static final int[] REACHES = {1023, 63, 7, 1, 0};
+
+    private long largestAmount;
+
+    BitRot(Order order) {
+      super(order);
+      largestAmount = order.largestAmount();
+    }
+
+    @Override
+    void act(Commit commit, boolean due, Consumer<Commit> next) {
+      largestAmount = Math.max(largestAmount, commit.amount());
       if (due) {
         long written = anyLeg(commit).getKey();
         if (shard.holds(written)) {
@@ -141,7 +174,11 @@ final class ApplyFaults {
       while (victim < REACHES.length - 1 && values.isAbsent(victim)) {
         victim++;
       }
-      Value rotten = new Value(values, victim).altered();
+      Value sound = new Value(values, victim);
+      Value rotten =
+          sound.number() == Numbers.NONE
+              ? sound.altered()
+              : Value.of(Numbers.text(sound.number() + largestAmount + 1));
       table.overwrite(keys.get(victim), rotten.column(), rotten.index());
     }
   }

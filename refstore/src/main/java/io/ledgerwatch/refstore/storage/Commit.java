@@ -2,6 +2,7 @@ package io.ledgerwatch.refstore.storage;
 
 import io.ledgerwatch.api.Values;
 import io.ledgerwatch.refstore.feed.Entry;
+import io.ledgerwatch.refstore.feed.Numbers;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,8 +17,22 @@ final class Commit {
 
   Map<Long, Value> writes = new LinkedHashMap<>();
 
+  /** Whether nothing may be held back past it. So it is for a heartbeat, a fill or an order. */
+  boolean flushes;
+
   /** One entry of a column. */
   record Value(Values column, int index) {
+    static Value of(byte[] bytes) {
+      Values column = new Values(1);
+      column.add(bytes);
+      return new Value(column, 0);
+    }
+
+    /** The number that it holds, or {@link Numbers#NONE}. */
+    long number() {
+      return Numbers.read(column, index);
+    }
+
     boolean same(Value other) {
       return column.same(index, other.column, other.index);
     }
@@ -30,9 +45,7 @@ final class Commit {
       }
       int last = bytes.length - 1;
       bytes[last] = (byte) (bytes[last] == '9' ? '0' : bytes[last] + 1);
-      Values altered = new Values(1);
-      altered.add(bytes);
-      return new Value(altered, 0);
+      return of(bytes);
     }
   }
 
@@ -45,7 +58,14 @@ final class Commit {
     for (int i = from; i < to; i++) {
       commit.writes.put(entry.keys().get(i), new Value(entry.values(), i));
     }
+    commit.flushes = to - from == 1;
     return commit;
+  }
+
+  /** What it moved, by its receipt. */
+  long amount() {
+    Value last = writes.values().stream().reduce((earlier, later) -> later).orElse(null);
+    return last == null || writes.size() == 1 ? 0 : Numbers.amount(last.column, last.index);
   }
 
   /** All its writes but the last, so a commit of one write has none, and no bug strikes it. */

@@ -1,6 +1,7 @@
 package io.ledgerwatch.refstore.storage;
 
 import io.ledgerwatch.refstore.Arming;
+import io.ledgerwatch.refstore.feed.Entry;
 import java.util.Collection;
 import java.util.function.Consumer;
 
@@ -21,7 +22,7 @@ abstract class CommitFault implements Fault {
   private int rest;
 
   /** What every such bug is made from. */
-  record Order(Arming arming, long version, Shard shard) {}
+  record Order(Arming arming, long largestAmount, long version, Shard shard) {}
 
   CommitFault(Order order) {
     arming = order.arming();
@@ -29,14 +30,17 @@ abstract class CommitFault implements Fault {
     shard = order.shard();
   }
 
-  static CommitFault of(Arming arming, long version, Shard shard) {
-    Order order = new Order(arming, version, shard);
+  static CommitFault of(Entry.Arm entry, long version, Shard shard) {
+    Arming arming = entry.arming();
+    Order order = new Order(arming, entry.largestAmount(), version, shard);
     return switch (arming.bug()) {
       case TORN_REPLICATION -> new ApplyFaults.TornLeg(order);
       case SKIPPED_STREAM_ENTRY, SKIPPED_REPLICA_ENTRY -> new ApplyFaults.Skipped(order);
       case SILENT_CORRUPTION -> new ApplyFaults.StrayWrite(order);
       case LATE_LEG -> new ApplyFaults.LateLeg(order);
       case BIT_ROT -> new ApplyFaults.BitRot(order);
+      case SLIPPED_NUMBERS -> new ApplyFaults.Slipped(order);
+      case ROUNDED_BALANCE -> new StreamFaults.Rounded(order);
       case DUPLICATED_STREAM_ENTRY -> new StreamFaults.Duplicated(order);
       case REORDERED_STREAM_ENTRY -> new StreamFaults.Reordered(order);
       default -> throw new IllegalArgumentException(arming.bug() + " strikes no commit of a copy");

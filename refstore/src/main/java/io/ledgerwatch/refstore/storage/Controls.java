@@ -5,12 +5,11 @@ import io.ledgerwatch.mvstore.TableHost;
 import io.ledgerwatch.refstore.Arming;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 
 /** The legal behaviour of a copy that looks like a bug, and must never fail a run. */
 final class Controls {
-  /** How long one strike lasts, of a switch that goes by the clock. */
-  static final Duration STRIKE = Duration.ofSeconds(10);
-
   private static final Duration PERIOD = Duration.ofMillis(100);
   private static final int REDELIVERED_VERSIONS = 1000;
 
@@ -18,8 +17,10 @@ final class Controls {
   private final Loop loop;
   private final Table table;
   private final Puller puller;
+  private final long versionsPerCommit;
 
-  Controls(TableHost host, Puller puller) {
+  Controls(TableHost host, Puller puller, long versionsPerCommit) {
+    this.versionsPerCommit = versionsPerCommit;
     this.host = host;
     this.loop = host.loop();
     this.table = host.table();
@@ -27,7 +28,8 @@ final class Controls {
   }
 
   void start(Arming arming) {
-    Duration length = STRIKE.multipliedBy(Math.min(arming.count(), Duration.ofDays(1).toSeconds()));
+    Duration length =
+        Collections.min(List.of(arming.length().multipliedBy(arming.count()), Duration.ofDays(10)));
     long end = loop.nanoTime() + length.toNanos();
     switch (arming.bug()) {
       case REPLICA_BEHIND -> puller.pause(length);
@@ -42,7 +44,7 @@ final class Controls {
 
   /** The log may be trimmed below the floor. */
   private long redeliverable() {
-    return Math.min(REDELIVERED_VERSIONS, table.applied() - table.floor());
+    return Math.min(REDELIVERED_VERSIONS * versionsPerCommit, table.applied() - table.floor());
   }
 
   private void repeat(long endNanos, Runnable step) {

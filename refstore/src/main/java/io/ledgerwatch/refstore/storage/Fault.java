@@ -21,11 +21,19 @@ interface Fault {
     return rows;
   }
 
+  /** The version at which a read for writing is answered. */
+  default long latestVersion(long applied) {
+    return applied;
+  }
+
   /** The shard that a bug acts on. */
   interface Shard {
     boolean holds(long key);
 
     Table table();
+
+    /** How many versions make one position. */
+    int step();
 
     /** Records that a strike can now be seen. */
     void struck(Arming arming, int number, long version);

@@ -96,7 +96,7 @@ final class SnapshotFault implements Fault {
   }
 
   private long strikeAt(long nanos) {
-    return 1 + (nanos - startedAt) / Controls.STRIKE.toNanos();
+    return 1 + (nanos - startedAt) / arming.length().toNanos();
   }
 
   private boolean showsHere(Commit commit) {

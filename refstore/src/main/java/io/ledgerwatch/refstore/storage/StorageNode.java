@@ -2,6 +2,7 @@ package io.ledgerwatch.refstore.storage;
 
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Rows;
+import io.ledgerwatch.mvstore.Numbering;
 import io.ledgerwatch.mvstore.TableClient;
 import io.ledgerwatch.mvstore.TableHost;
 import io.ledgerwatch.refstore.Arming;
@@ -30,10 +31,17 @@ public final class StorageNode implements AutoCloseable {
   private static final Duration RETAIN_PERIOD = Duration.ofSeconds(1);
 
   /** Replaying this many takes about as long as copying a large shard. */
-  private static final long LONG_REPLAY_VERSIONS = 2_000_000;
+  private static final long LONG_REPLAY_COMMITS = 2_000_000;
+
+  /** With timestamps, at the full load. */
+  private static final long MICROS_PER_COMMIT = 16;
 
   private final Network network;
+  private final RefStoreLayout layout;
   private final String copy;
+  private final int shard;
+  private final long versionsPerCommit;
+  private final Timeline timeline;
   private final List<String> siblings;
   private final Planted planted;
   private final TableHost host;
@@ -48,7 +56,9 @@ public final class StorageNode implements AutoCloseable {
   private StorageNode(RefStoreLayout layout, Network network, Path dataDir, Path plantedFile) {
     this.network = network;
     copy = RefStoreLayout.roleOf(network.self());
-    int shard = RefStoreLayout.numberOf(network.self());
+    this.layout = layout;
+    versionsPerCommit = layout.mode().timestamps() ? MICROS_PER_COMMIT * layout.mode().step() : 1;
+    shard = RefStoreLayout.numberOf(network.self());
     siblings =
         RefStoreLayout.COPIES.stream()
             .filter(other -> !other.equals(copy))
@@ -57,9 +67,10 @@ public final class StorageNode implements AutoCloseable {
     planted = new Planted(plantedFile, network);
     host = new TableHost(network, dataDir, layout.historyBudgetBytes(), new Owner());
     loop = host.loop();
-    applier = new Applier(host, layout.ranges(shard), planted);
+    timeline = new Timeline(layout.mode(), copy, loop::nanoTime);
+    applier = new Applier(host, layout.ranges(shard), planted, layout.mode(), timeline);
     puller = new Puller(network, loop, FeedTree.place(layout, network.self()), new Sink());
-    controls = new Controls(host, puller);
+    controls = new Controls(host, puller, versionsPerCommit);
   }
 
   /** Starts the node that the network's name stands for, and returns at once. */
@@ -95,13 +106,14 @@ public final class StorageNode implements AutoCloseable {
     applier.restart();
     puller.start();
     if (host.isSound()) {
-      rebuild(0, LONG_REPLAY_VERSIONS);
+      rebuild(0, LONG_REPLAY_COMMITS * versionsPerCommit);
     }
     loop.every(RETAIN_PERIOD, () -> Feed.retainAfter(network, host.checkpointed()));
   }
 
   /** Switches that go by the clock are not replayed: their time has passed. */
-  private void arm(Arming arming, long version) {
+  private void arm(Entry.Arm order, long version) {
+    Arming arming = order.arming();
     if (!copy.equals(arming.copy())) {
       return;
     }
@@ -116,9 +128,20 @@ public final class StorageNode implements AutoCloseable {
           applier.add(new SnapshotFault(arming, applier, loop));
         }
       }
+      case EMPTY_READS, OUTDATED_READS, STALE_READS -> {
+        int drawn = 1 + Math.floorMod(layout.seed() + arming.id(), layout.shards());
+        if (caughtUp && shard == (arming.shard() == 0 ? drawn : arming.shard())) {
+          applier.add(new ShardReadFault(arming, version, applier, loop));
+        }
+      }
+      case HIDDEN_COMMIT -> {
+        if (caughtUp) {
+          applier.add(new HiddenCommit(arming, applier, loop));
+        }
+      }
       default -> {
         host.markUnsound();
-        applier.add(CommitFault.of(arming, version, applier));
+        applier.add(CommitFault.of(order, version, applier));
       }
     }
   }
@@ -160,7 +183,7 @@ public final class StorageNode implements AutoCloseable {
 
     @Override
     public boolean hasRoom() {
-      return !rebuilding && !host.isFull();
+      return !rebuilding && !host.isFull() && !timeline.isStranded();
     }
 
     @Override
@@ -173,12 +196,19 @@ public final class StorageNode implements AutoCloseable {
     public void take(List<Chunk> chunks, boolean newest) {
       for (Chunk chunk : chunks) {
         Entry entry = chunk.decode();
-        if (entry instanceof Entry.Arm order && chunk.last() > position()) {
-          arm(order.arming(), chunk.last());
+        if (chunk.isOrder() && chunk.last() > position()) {
+          timeline.take(entry, chunk.last());
+          if (entry instanceof Entry.Arm order) {
+            arm(order, chunk.last());
+          }
         }
-        applier.apply(chunk.base(), entry);
+        if (timeline.isStranded()) {
+          host.markUnsound();
+          break;
+        }
+        applier.apply(chunk.last(), entry);
       }
-      if (!caughtUp && (newest || host.isFull())) {
+      if (!caughtUp && (newest || host.isFull() || timeline.isStranded())) {
         caughtUp = true;
         LOG.info("Caught up at version {}", position());
       }
@@ -196,13 +226,15 @@ public final class StorageNode implements AutoCloseable {
   private final class Owner implements TableHost.Owner {
     @Override
     public boolean isCaughtUp() {
-      return caughtUp;
+      return caughtUp && !timeline.isAway();
     }
 
     /** Writes based on a lagging node would conflict, and a damaged replica would spread harm. */
     @Override
     public boolean offersLatest() {
-      return !puller.isHeldBack() && (host.isSound() || copy.equals(RefStoreLayout.PRIMARY));
+      return !puller.isHeldBack()
+          && timeline.limit() == Long.MAX_VALUE
+          && (host.isSound() || copy.equals(RefStoreLayout.PRIMARY));
     }
 
     @Override
@@ -213,6 +245,31 @@ public final class StorageNode implements AutoCloseable {
     @Override
     public Rows show(Rows rows) {
       return applier.show(rows);
+    }
+
+    @Override
+    public long latestVersion(long applied) {
+      return applier.latestVersion(applied);
+    }
+
+    @Override
+    public Numbering numbering() {
+      return timeline.numbering();
+    }
+
+    @Override
+    public long limit() {
+      return timeline.limit();
+    }
+
+    @Override
+    public String notes() {
+      return timeline.notes();
+    }
+
+    @Override
+    public void recall(String notes) {
+      timeline.recall(notes);
     }
   }
 }

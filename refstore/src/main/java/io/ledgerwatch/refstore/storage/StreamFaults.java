@@ -1,5 +1,6 @@
 package io.ledgerwatch.refstore.storage;
 
+import io.ledgerwatch.refstore.feed.Numbers;
 import io.ledgerwatch.refstore.storage.Commit.Value;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -9,7 +10,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The mistakes in delivering a stream that show only when two commits write the same row. */
+/** The mistakes in delivering a stream. */
 final class StreamFaults {
   /** Among 200 million rows, two of this many commits almost surely share one. */
   private static final int MAX_REMEMBERED = 50_000;
@@ -63,11 +64,11 @@ final class StreamFaults {
       if (old != null || recent.isFull()) {
         recent.drain(forgotten -> {});
       }
-      if (old == null) {
+      if (old == null && commit.writes.size() > 1) {
         Commit copy = new Commit(commit.version);
         copy.writes = new LinkedHashMap<>(commit.writes);
         recent.add(copy);
-      } else {
+      } else if (old != null) {
         commit.writes.putAll(old.writes);
         strike(commit, old.writes.keySet());
       }
@@ -75,9 +76,33 @@ final class StreamFaults {
     }
   }
 
+  /** Passes a commit's numbers through a double, as a stream that goes through JSON may. */
+  static final class Rounded extends CommitFault {
+    Rounded(Order order) {
+      super(order);
+    }
+
+    @Override
+    void act(Commit commit, boolean due, Consumer<Commit> next) {
+      List<Long> changed = new ArrayList<>();
+      for (Map.Entry<Long, Value> leg : commit.legs()) {
+        long number = leg.getValue().number();
+        long rounded = (long) (double) number;
+        if (due && rounded != number) {
+          commit.writes.put(leg.getKey(), Value.of(Numbers.text(rounded)));
+          changed.add(leg.getKey());
+        }
+      }
+      if (!changed.isEmpty()) {
+        strike(commit, changed);
+      }
+      next.accept(commit);
+    }
+  }
+
   /**
    * Applies two commits to one row each under the other's version. To find such a pair it holds the
-   * stream back, but never past a commit without legs, so a stream that falls idle is not stuck.
+   * stream back, but never past a heartbeat, so a stream that falls idle is not stuck.
    */
   static final class Reordered extends CommitFault {
     private final Recent held = new Recent();
@@ -96,7 +121,7 @@ final class StreamFaults {
         commit.writes = writes;
         strike(earlier, writes.keySet());
       }
-      if (earlier != null || commit.writes.size() < 2 || held.isFull()) {
+      if (earlier != null || commit.flushes || held.isFull()) {
         held.drain(next);
       }
     }

@@ -10,8 +10,10 @@ import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.refstore.Arming;
 import io.ledgerwatch.refstore.Bug;
+import io.ledgerwatch.refstore.Mode;
 import io.ledgerwatch.refstore.feed.Chunk;
 import io.ledgerwatch.refstore.feed.Entry;
+import java.time.Clock;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -27,7 +29,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ResolverTest {
   private static final long RECEIPT = Keys.of(Keys.RECEIPTS, 0);
 
-  private Resolver resolver = new Resolver(1, LogState.EMPTY, new RecentWrites(10));
+  private Resolver resolver =
+      new Resolver(1, LogState.EMPTY, new RecentWrites(10), Mode.PLAIN, Clock.systemUTC());
   private LogState state = LogState.EMPTY;
   private final List<Proposal.Hit> hits = new ArrayList<>();
 
@@ -38,7 +41,7 @@ class ResolverTest {
   @ParameterizedTest
   @CsvSource({"2,false", "10,true"})
   void neverMissesAConflict(int bucketBits, boolean exact) {
-    resolver = new Resolver(1, state, new RecentWrites(bucketBits));
+    resolver = new Resolver(1, state, new RecentWrites(bucketBits), Mode.PLAIN, Clock.systemUTC());
     SplittableRandom random = new SplittableRandom(bucketBits);
     Map<Long, Long> writtenAt = new HashMap<>();
     int conflicts = 0;
@@ -75,7 +78,7 @@ class ResolverTest {
   @Test
   void refusesStampsThatItCannotVouchFor() {
     commit(transfer(0, 1, 10, 2, 10));
-    resolver = new Resolver(1, state, new RecentWrites(10));
+    resolver = new Resolver(1, state, new RecentWrites(10), Mode.PLAIN, Clock.systemUTC());
     assertThat(commit(transfer(0, 3, 10, 4, 10)).status(0)).isEqualTo(Status.REFUSED);
     assertThat(commit(transfer(2, 3, 10, 4, 10)).status(0)).isEqualTo(Status.REFUSED);
     apply(resolver.append(new Entry.Fill(new KeyRange(0, 9), new byte[] {'1'})));
@@ -87,7 +90,7 @@ class ResolverTest {
   @ParameterizedTest
   @CsvSource({"1", "10"})
   void aChainedWriteCommitsOnlyOverTheValueThatItExpects(int bucketBits) {
-    resolver = new Resolver(1, state, new RecentWrites(bucketBits));
+    resolver = new Resolver(1, state, new RecentWrites(bucketBits), Mode.PLAIN, Clock.systemUTC());
     SplittableRandom random = new SplittableRandom(bucketBits);
     Map<Long, String> rows = new HashMap<>();
     List<Status> ofChained = new ArrayList<>();
