@@ -5,11 +5,18 @@ package io.ledgerwatch.api;
  *
  * @param oldReads whether {@link Store#read} and {@link Store#scan} serve an old position. If not,
  *     the store must have {@link Store#snapshots}
- * @param atomic whether it applies each commit whole. A copy that applies rows one at a time, or
- *     may apply them again, does not
+ * @param atomic whether it applies each commit whole, and if it is downstream, in order. A copy
+ *     that applies rows one at a time, or may apply them again, does not
  * @param downstream whether it is fed by the members and has positions of its own
+ * @param ordered whether a row that is due before a heartbeat arrives before the next but one. It
+ *     does not if tables or keys come through queues of their own
  */
-public record CopyKind(History history, boolean oldReads, boolean atomic, boolean downstream) {
+public record CopyKind(
+    History history, boolean oldReads, boolean atomic, boolean downstream, boolean ordered) {
+  public CopyKind(History history, boolean oldReads, boolean atomic, boolean downstream) {
+    this(history, oldReads, atomic, downstream, true);
+  }
+
   /** A member that lists its own changes and can be read at an old position. */
   public static final CopyKind MEMBER = new CopyKind(History.OWN, true, true, false);
 
@@ -27,6 +34,6 @@ public record CopyKind(History history, boolean oldReads, boolean atomic, boolea
   }
 
   public CopyKind with(History other) {
-    return new CopyKind(other, oldReads, atomic, downstream);
+    return new CopyKind(other, oldReads, atomic, downstream, ordered);
   }
 }

@@ -6,6 +6,7 @@ import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreWrapper;
 import io.ledgerwatch.cli.adapter.AdapterLoader;
 import io.ledgerwatch.cli.plan.Address;
+import io.ledgerwatch.cli.plan.Follower;
 import io.ledgerwatch.cli.plan.Topology;
 import io.ledgerwatch.cli.plan.UsageException;
 import io.ledgerwatch.mvstore.StoreWithFollower;
@@ -47,14 +48,20 @@ public final class Connection implements AutoCloseable {
     return network;
   }
 
-  /** Opens the store with all of its copies. */
+  /** Opens the store with all of its copies, but not the followers that the user feeds. */
   public Store openStore() {
     return openStore(UnaryOperator.identity());
   }
 
-  /** Opens the store as a harness node has it: behind partitions, inside the plan's wrappers. */
+  /**
+   * Opens the store as a harness node has it: with followers, behind partitions, inside wrappers.
+   */
   Store openHarnessStore(UnaryOperator<Store> partitioned) {
     Store store = openStore(partitioned);
+    for (Follower follower : wiring.followers()) {
+      Store opened = adapters().adapter(follower.kind()).openFollower(follower.settings());
+      store = new WithFollower(store, follower, partitioned.apply(opened));
+    }
     for (StoreWrapper wrapper : adapters().wrappers()) {
       store = wrapper.wrap(store, network.self(), wiring.settings());
     }

@@ -8,10 +8,12 @@ import io.ledgerwatch.api.LatestRows;
 import io.ledgerwatch.api.Pins;
 import io.ledgerwatch.api.RowHistory;
 import io.ledgerwatch.api.Rows;
+import io.ledgerwatch.api.Snapshots;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.Transactions;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -79,25 +81,29 @@ final class CutOffStore extends ForwardingStore {
 
   @Override
   public Optional<Pins> pins() {
-    return super.pins()
-        .map(
-            inner ->
-                new Pins() {
-                  @Override
-                  public CompletableFuture<Double> pin(String name, long version, Duration lease) {
-                    return call(() -> inner.pin(name, version, lease));
-                  }
+    return super.pins().map(CutOffPins::new);
+  }
 
-                  @Override
-                  public Optional<String> trouble() {
-                    return inner.trouble();
-                  }
+  @Override
+  public Optional<Snapshots> snapshots() {
+    return super.snapshots().map(inner -> copy -> open(inner, copy));
+  }
 
-                  @Override
-                  public CompletableFuture<Void> unpin(String name) {
-                    return call(() -> inner.unpin(name));
-                  }
-                });
+  /** A snapshot whose reply is dropped has nobody else to close it. */
+  private CompletableFuture<Snapshots.Snapshot> open(Snapshots inner, String copy) {
+    if (cutOff.getAsBoolean()) {
+      return silence();
+    }
+    return inner
+        .open(copy)
+        .thenCompose(
+            snapshot -> {
+              if (cutOff.getAsBoolean()) {
+                snapshot.close();
+                return silence();
+              }
+              return CompletableFuture.completedFuture(new CutOffSnapshot(snapshot));
+            });
   }
 
   @Override
@@ -146,5 +152,61 @@ final class CutOffStore extends ForwardingStore {
 
   private static StoreException timeout() {
     return new StoreException(StoreException.Kind.UNAVAILABLE, "the store did not answer in time");
+  }
+
+  private final class CutOffPins implements Pins {
+    private final Pins inner;
+
+    CutOffPins(Pins inner) {
+      this.inner = inner;
+    }
+
+    @Override
+    public CompletableFuture<Double> pin(String name, long version, Duration lease) {
+      return call(() -> inner.pin(name, version, lease));
+    }
+
+    @Override
+    public CompletableFuture<Double> pin(String name, Map<String, Long> positions, Duration lease) {
+      return call(() -> inner.pin(name, positions, lease));
+    }
+
+    @Override
+    public Optional<String> trouble() {
+      return inner.trouble();
+    }
+
+    @Override
+    public CompletableFuture<Void> unpin(String name) {
+      return call(() -> inner.unpin(name));
+    }
+  }
+
+  private final class CutOffSnapshot implements Snapshots.Snapshot {
+    private final Snapshots.Snapshot inner;
+
+    CutOffSnapshot(Snapshots.Snapshot inner) {
+      this.inner = inner;
+    }
+
+    @Override
+    public boolean isPrefix() {
+      return inner.isPrefix();
+    }
+
+    @Override
+    public CompletableFuture<Rows> read(long[] keys) {
+      return call(() -> inner.read(keys));
+    }
+
+    @Override
+    public CompletableFuture<Void> scan(KeyRange range, Consumer<Rows> pages) {
+      return call(() -> inner.scan(range, pages));
+    }
+
+    @Override
+    public void close() {
+      inner.close();
+    }
   }
 }

@@ -72,7 +72,7 @@ final class StoreReader {
   static List<Follower> followers(Table root, Plan.Store store) {
     List<Follower> followers = new ArrayList<>();
     for (Table table : root.tables("followers")) {
-      table.only("name", "kind", "endpoints", "prefix", "options");
+      table.only("name", "kind", "endpoints", "prefix", "ordered", "options");
       String name = table.require("name", "kind", "endpoints").text("name", "");
       if (!name.matches("[A-Za-z0-9][\\w.-]{0,39}")) {
         throw table.expected("name", "up to 40 letters, digits, dots, hyphens and underscores");
@@ -92,7 +92,8 @@ final class StoreReader {
       }
       String prefix = table.text("prefix", store.prefix());
       Map<String, String> options = withoutSecrets(table.table("options"));
-      followers.add(new Follower(name, kind, new StoreSettings(endpoints, prefix, false, options)));
+      StoreSettings settings = new StoreSettings(endpoints, prefix, false, options);
+      followers.add(new Follower(name, kind, settings, table.flag("ordered", true)));
     }
     if (followers.size() > MAX_FOLLOWERS) {
       throw root.error("followers", "expected at most " + MAX_FOLLOWERS);
