@@ -34,6 +34,9 @@
   <p class="reason">${reason.text()}</p>
     @endif
   @endfor
+  @if(report.violations().isEmpty())
+    @template.scope(report = report)
+  @endif
 </header>
 <main>
 @for(var violation : report.violations())
@@ -42,6 +45,9 @@
 
 <section>
   <h2>The run</h2>
+  @if(!report.violations().isEmpty())
+    @template.scope(report = report)
+  @endif
   <dl class="figures">
     <div><dt>committed</dt><dd>${Words.count(transfers.committed())}</dd></div>
     <div><dt>verified</dt><dd>${Words.count(transfers.verified())}</dd></div>

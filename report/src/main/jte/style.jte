@@ -28,6 +28,10 @@ li { overflow-wrap: anywhere; }
 .figures { display: flex; flex-wrap: wrap; gap: 8px 36px; margin: 0 0 12px; }
 dd { margin: 0; font-size: 20px; font-weight: 600; font-variant-numeric: tabular-nums; }
 .small dd { font-size: 15px; }
+.reason { white-space: pre-wrap; }
+.scope { display: grid; grid-template-columns: max-content 1fr; align-items: baseline; gap: 1px 14px; margin: 8px 0 12px; }
+header .scope { margin-bottom: 0; }
+.scope dd { font-size: 14px; font-weight: 400; overflow-wrap: anywhere; }
 .pair { display: flex; flex-wrap: wrap; gap: 0 40px; }
 .pair > div { max-width: 100%; overflow-x: auto; }
 table { border-collapse: collapse; font-size: 14px; }
@@ -59,4 +63,15 @@ text { fill: var(--soft); font-size: 11px; }
 .fault { fill: var(--fault); background: var(--fault); }
 .pause { fill: var(--pause); background: var(--pause); }
 .alarm { stroke: var(--red); stroke-width: 1.5; }
+@media (max-width: 700px) {
+  body { padding: 12px; }
+  header { padding: 10px 12px; }
+  .pair > div { width: 100%; }
+  .accounts tr:first-child { display: none; }
+  .accounts, .accounts tbody, .accounts tr { display: block; }
+  .accounts tr { margin-bottom: 10px; }
+  .accounts td { display: flex; justify-content: space-between; gap: 16px; max-width: none; padding-right: 6px; }
+  .accounts td::before { content: attr(data-label); color: var(--soft); font-size: 13px; }
+  .transfers td, #checked td { padding-right: 8px; overflow-wrap: anywhere; white-space: normal; }
+}
 </style>

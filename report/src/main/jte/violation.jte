@@ -33,15 +33,15 @@
         </tr>
         @for(var account : violation.accounts())
         <tr>
-          <td class="number">${account.account()}</td>
-          <td class="number">${Objects.toString(account.expected(), "none")}</td>
+          <td data-label="account" class="number">${account.account()}</td>
+          <td data-label="expected" class="number">${Objects.toString(account.expected(), "none")}</td>
           @for(var copy : copies)
             @if(!account.onCopies().containsKey(copy))
-          <td class="number aside">not read</td>
+          <td data-label="${copy}" class="number aside">not read</td>
             @elseif(account.wrongOn(copy))
-          <td class="number row"><mark>${Objects.toString(account.onCopies().get(copy), "no row")}</mark></td>
+          <td data-label="${copy}" class="number row"><mark>${Objects.toString(account.onCopies().get(copy), "no row")}</mark></td>
             @else
-          <td class="number row">${Objects.toString(account.onCopies().get(copy), "no row")}</td>
+          <td data-label="${copy}" class="number row">${Objects.toString(account.onCopies().get(copy), "no row")}</td>
             @endif
           @endfor
         </tr>

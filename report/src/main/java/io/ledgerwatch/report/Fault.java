@@ -8,6 +8,22 @@ import org.jspecify.annotations.Nullable;
  *
  * @param number tells this application from every other in the run
  * @param untilMillis when it was undone; null while it lasts
+ * @param detail how it was done, such as which byte was damaged; may be empty
  */
 public record Fault(
-    int number, String action, List<String> nodes, long atMillis, @Nullable Long untilMillis) {}
+    int number,
+    String action,
+    List<String> nodes,
+    long atMillis,
+    @Nullable Long untilMillis,
+    String detail) {
+
+  public Fault undoneAt(long millis) {
+    return new Fault(number, action, nodes, atMillis, millis, detail);
+  }
+
+  /** Such as {@code slow member-2 (disk, by 100ms)}. */
+  String text() {
+    return action + " " + Words.names(nodes) + (detail.isEmpty() ? "" : " (" + detail + ")");
+  }
+}

@@ -154,7 +154,7 @@ public record Page(Report report) {
         fault.atMillis(),
         Objects.requireNonNullElse(fault.untilMillis(), endMillis),
         fault.untilMillis() == null,
-        fault.action() + " " + Words.names(fault.nodes()));
+        fault.text());
   }
 
   private static Event event(RunState.Pause pause) {

@@ -13,6 +13,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * The contents of {@code report.json}, field for field. docs/formats.md explains each.
@@ -36,6 +37,8 @@ public record Report(
     RunState.Gauges now,
     Map<Check, String> checkedThrough,
     List<String> notChecked,
+    Coverage coverage,
+    List<String> warnings,
     int faultsApplied,
     List<Fault> faults,
     List<RunState.Pause> pauses,
@@ -94,9 +97,26 @@ public record Report(
       if (tree.path("format").asInt(0) != FORMAT) {
         throw new IOException(file + " is not a report of format " + FORMAT);
       }
+      addLaterFields(tree);
       return ReportJson.MAPPER.treeToValue(tree, Report.class);
     } catch (JacksonException e) {
       throw new IOException(file + " is damaged: " + e.getOriginalMessage(), e);
+    }
+  }
+
+  /** Fields are only ever added to a format, so a report of an earlier release lacks some. */
+  private static void addLaterFields(JsonNode report) {
+    add(report, "coverage", Coverage.UNKNOWN);
+    add(report, "warnings", List.of());
+    report.path("faults").forEach(fault -> add(fault, "detail", ""));
+    for (JsonNode violation : report.path("violations")) {
+      add(violation, "commit_label", violation.get("first_bad_commit"));
+    }
+  }
+
+  private static void add(JsonNode parent, String field, @Nullable Object value) {
+    if (parent instanceof ObjectNode object && !object.has(field)) {
+      object.set(field, ReportJson.MAPPER.valueToTree(value));
     }
   }
 

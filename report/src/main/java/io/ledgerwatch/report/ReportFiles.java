@@ -1,7 +1,6 @@
 package io.ledgerwatch.report;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,6 +24,7 @@ public final class ReportFiles implements View {
   private final Path dir;
   private final Every data = new Every();
   private final Every page = new Every();
+  private boolean written = true;
   private List<Object> milestone = List.of();
 
   public ReportFiles(Path dir) {
@@ -33,7 +33,7 @@ public final class ReportFiles implements View {
 
   /**
    * Writes at once when the phase or a violation changes, and otherwise at a pace. A failed write,
-   * as on a full disk, leaves the older file and does not stop the run, unless it is the last.
+   * as on a full disk, leaves the older file and does not stop the run.
    */
   @Override
   public void show(Report report) {
@@ -49,13 +49,19 @@ public final class ReportFiles implements View {
         replace(JUNIT, Junit.of(report, dir), report.ended());
         replace(HTML, new Page(report).html(), report.ended());
       }
+      written |= report.ended();
     } catch (IOException e) {
-      if (report.ended()) {
-        throw new UncheckedIOException("cannot write the report in " + dir, e);
+      if (written || report.ended()) {
+        LOG.warn("cannot write the report in {}: {}", dir, e.toString());
       }
-      LOG.warn("cannot write the report in {}: {}", dir, e.toString());
+      written = false;
     }
     milestone = reached;
+  }
+
+  /** After the final report: whether the files hold it. */
+  public boolean written() {
+    return written;
   }
 
   private void replace(String name, String text, boolean durably) throws IOException {

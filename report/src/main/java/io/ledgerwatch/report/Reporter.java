@@ -12,11 +12,15 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -27,6 +31,8 @@ import tools.jackson.databind.JsonNode;
 public final class Reporter {
   /** How many faults, and how many pauses, a report keeps. */
   public static final int MAX_EVENTS = 500;
+
+  private static final int MAX_REMARKS = 20;
 
   static final String VIOLATION = "violation";
 
@@ -48,6 +54,10 @@ public final class Reporter {
   private Resources resources = Resources.NONE;
   private Resources peaks = Resources.NONE;
   private int faultsApplied;
+  private Coverage coverage = Coverage.UNKNOWN;
+  private LongFunction<String> label = Long::toString;
+  private final Set<String> warnings = new LinkedHashSet<>();
+  private final Set<Reason> causes = new LinkedHashSet<>();
   private @Nullable Report finished;
 
   /**
@@ -75,10 +85,37 @@ public final class Reporter {
     earlier.pauses().forEach(pause -> keep(pauses, pause.atMillis(), pause));
     faultsApplied = earlier.faultsApplied();
     peaks = earlier.resources();
+    coverage = earlier.coverage();
+    warnings.addAll(earlier.warnings());
   }
 
   public synchronized void note(String line) {
     views.forEach(view -> view.note(line));
+  }
+
+  public synchronized void coverage(Coverage known) {
+    coverage = known;
+  }
+
+  /** Takes the way in which the store's own tools print a position. */
+  public synchronized void labels(LongFunction<String> storesOwn) {
+    label = storesOwn;
+  }
+
+  /** Takes something that the reader should know, and that is no reason against a pass. */
+  public synchronized void warn(String text) {
+    if (warnings.size() < MAX_REMARKS && warnings.add(text)) {
+      note("warning: " + text);
+    }
+  }
+
+  /**
+   * Rules out a pass. The reason comes first, because what the harness then sees follows from it.
+   */
+  public synchronized void cause(Reason reason) {
+    if (causes.size() < MAX_REMARKS && causes.add(reason)) {
+      note(reason.code() + ": " + reason.text());
+    }
   }
 
   public synchronized List<Fault> faults() {
@@ -131,7 +168,8 @@ public final class Reporter {
   /** Shows the run as it stands. Call it after each poll; costly views pace themselves. */
   public synchronized void publish() {
     if (finished == null) {
-      show(report(Verdict.INCONCLUSIVE, List.of(UNFINISHED), false));
+      List<Reason> reasons = Stream.concat(causes.stream(), Stream.of(UNFINISHED)).toList();
+      show(report(Verdict.INCONCLUSIVE, reasons, false));
     }
   }
 
@@ -144,7 +182,8 @@ public final class Reporter {
   public synchronized Report finish(List<Reason> objections) {
     if (finished == null) {
       RunState.Ending ending = state == null ? null : state.ending();
-      List<Reason> reasons = new ArrayList<>(ending == null ? List.of() : ending.reasons());
+      List<Reason> reasons = new ArrayList<>(causes);
+      reasons.addAll(ending == null ? List.of() : ending.reasons());
       reasons.addAll(objections);
       Verdict verdict = ending == null ? Verdict.INCONCLUSIVE : ending.verdict();
       if (verdict == Verdict.PASS && !reasons.isEmpty()) {
@@ -200,6 +239,8 @@ public final class Reporter {
             known.checkedThrough().keySet().stream().sorted().toList(),
             (Check check) -> known.checkedThrough().getOrDefault(check, 0L)),
         known.notChecked(),
+        coverage,
+        List.copyOf(warnings),
         faultsApplied,
         faults(),
         List.copyOf(pauses.values()),
@@ -210,7 +251,7 @@ public final class Reporter {
 
   private Violation violation(Finding finding) {
     Evidence kept = evidence.getOrDefault(finding.id(), new Evidence(null, List.of()));
-    return Violation.of(finding, kept.path(), kept.lookups());
+    return Violation.of(finding, kept.path(), kept.lookups(), label);
   }
 
   private static List<Reason> withViolations(List<Reason> reasons, List<Violation> violations) {

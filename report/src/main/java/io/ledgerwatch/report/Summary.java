@@ -23,11 +23,13 @@ public final class Summary {
       return report.violations().get(0).headline() + (more == 0 ? "" : ", and " + more + " more");
     }
     if (!report.reasons().isEmpty()) {
-      return report.reasons().get(0).text();
+      return report.reasons().get(0).text().lines().findFirst().orElse("");
     }
     return Words.count(report.transfers().verified())
         + " transfers verified on "
-        + String.join(", ", report.verifiedThrough().keySet());
+        + report.verifiedThrough().keySet().stream()
+            .map(copy -> Scope.name(report, copy))
+            .collect(Collectors.joining(", "));
   }
 
   /** A run as of {@code now}, for someone who has not been watching it. */
@@ -54,14 +56,19 @@ public final class Summary {
     report.violations().stream()
         .flatMap(violation -> violation.explanation().stream())
         .forEach(line -> lines.add("  " + line));
-    report.reasons().stream()
-        .filter(reason -> !reason.code().equals(Reporter.VIOLATION))
-        .filter(reason -> !reason.text().equals(headline(report)))
-        .forEach(reason -> lines.add("  " + reason.code() + ": " + reason.text()));
+    for (Reason reason : report.reasons()) {
+      if (reason.text().startsWith(headline(report))) {
+        reason.text().lines().skip(1).forEach(lines::add);
+      } else if (!reason.code().equals(Reporter.VIOLATION)) {
+        lines.add("  " + reason.code() + ": " + reason.text());
+      }
+    }
     lines.add("");
+    Scope.of(report).forEach(line -> lines.add(row(line.label(), line.text())));
     lines.add(row("transfers", transfers(report.transfers())));
     lines.add(row("verified", verified(report)));
     report.notChecked().forEach(text -> lines.add(row("not checked", text)));
+    report.warnings().forEach(text -> lines.add(row("warning", text)));
     for (Violation violation : report.violations()) {
       if (violation.evidence() != null) {
         lines.add(row("replay", replay(dir.resolve(violation.evidence()).toString())));

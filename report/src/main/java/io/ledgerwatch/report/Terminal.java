@@ -84,7 +84,7 @@ public final class Terminal implements View {
   private void faults(StringBuilder text, Report report) {
     for (Fault fault : report.faults()) {
       if (!faultsShown.contains(fault)) {
-        String what = fault.action() + " " + Words.names(fault.nodes());
+        String what = fault.text();
         line(
             text,
             fault.untilMillis() == null

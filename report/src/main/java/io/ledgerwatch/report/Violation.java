@@ -4,17 +4,20 @@ import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Explanation;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Outcome;
+import java.math.BigInteger;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link Finding} as the report gives it. Versions are decimal text, because JSON readers round
  * numbers above 2^53.
  *
+ * @param commitLabel the first bad commit as the store's own tools print it
  * @param evidence the evidence file, from the run's folder; null until it is written
  * @param explanation the whole finding, in lines of plain words
  * @param lookups commands that show the wrong rows in the store itself
@@ -23,6 +26,7 @@ public record Violation(
     String kind,
     List<String> copies,
     @Nullable String firstBadCommit,
+    @Nullable String commitLabel,
     List<Transfer> transfers,
     List<Account> accounts,
     Instant reportedAt,
@@ -67,11 +71,16 @@ public record Violation(
     }
   }
 
-  static Violation of(Finding finding, @Nullable String evidence, List<String> lookups) {
+  static Violation of(
+      Finding finding,
+      @Nullable String evidence,
+      List<String> lookups,
+      LongFunction<String> label) {
     return new Violation(
         finding.kind(),
         finding.copies(),
         finding.firstBadCommit() == null ? null : finding.firstBadCommit().toString(),
+        finding.firstBadCommit() == null ? null : label.apply(finding.firstBadCommit()),
         finding.transfers().stream().map(Violation::transfer).toList(),
         finding.accounts().stream().map(each -> account(each, finding.copies())).toList(),
         finding.reportedAt(),
@@ -92,7 +101,9 @@ public record Violation(
   /** The commit, or else the bounds, as the end of a sentence. */
   public String where() {
     return firstBadCommit != null
-        ? "at commit " + firstBadCommit
+        ? "at commit "
+            + firstBadCommit
+            + (firstBadCommit.equals(commitLabel) ? "" : " (" + commitLabel + ")")
         : "between versions " + goodThrough + " and " + badAt;
   }
 
@@ -122,7 +133,8 @@ public record Violation(
             .filter(account.actual()::containsKey)
             .max(Comparator.comparing(copy -> wrong(account.expected(), account.actual(), copy)))
             .map(account.actual()::get)
-            .filter(row -> row.matches("-?[0-9]{1,18}"))
+            .filter(
+                row -> row.matches("-?[0-9]{1,19}") && new BigInteger(row).bitLength() < Long.SIZE)
             .map(Long::valueOf)
             .orElse(null);
     return new Account(account.account(), account.expected(), actual, account.actual());

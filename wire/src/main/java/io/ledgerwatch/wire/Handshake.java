@@ -39,7 +39,7 @@ final class Handshake extends ByteToMessageDecoder {
 
   private final String secret;
   private final @Nullable String wantedPeer;
-  private final Function<String, ChannelHandler> next;
+  private final Function<String, List<ChannelHandler>> next;
   private final byte[] hello;
   private byte @Nullable [] peerHello;
   private boolean done;
@@ -48,13 +48,13 @@ final class Handshake extends ByteToMessageDecoder {
    * Makes the handler for one side of one connection.
    *
    * @param wantedPeer the node being called, or null on the listening side
-   * @param next makes the handler of frames, given the peer's name
+   * @param next makes the handlers of frames, given the peer's name
    */
   Handshake(
       String self,
       String secret,
       @Nullable String wantedPeer,
-      Function<String, ChannelHandler> next) {
+      Function<String, List<ChannelHandler>> next) {
     this.secret = secret;
     this.wantedPeer = wantedPeer;
     this.next = next;
@@ -109,7 +109,9 @@ final class Handshake extends ByteToMessageDecoder {
         context.writeAndFlush(Unpooled.wrappedBuffer(proof(false, hello, theirs)));
       }
       done = true;
-      context.pipeline().addLast(Frame.decoder(), next.apply(peer)).remove(this);
+      context.pipeline().addLast(Frame.decoder());
+      next.apply(peer).forEach(context.pipeline()::addLast);
+      context.pipeline().remove(this);
     }
   }
 

@@ -154,7 +154,7 @@ final class Link {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf buffer) {
-      if (!gate.allows(peer)) {
+      if (!gate.hears(peer)) {
         return;
       }
       heardAt = System.nanoTime();

@@ -25,7 +25,7 @@ final class Responder extends SimpleChannelInboundHandler<ByteBuf> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf buffer) {
-    if (!gate.allows(caller)) {
+    if (!gate.hears(caller)) {
       return;
     }
     Frame request = Frame.read(buffer);

@@ -20,6 +20,7 @@ import io.netty.handler.ssl.SslContext;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -153,7 +154,11 @@ public final class SocketNetwork implements Network, AutoCloseable {
             .pipeline()
             .addLast(
                 new FlushConsolidationHandler(256, true),
-                new Handshake(self(), settings.secret(), peer, frames));
+                new Handshake(
+                    self(),
+                    settings.secret(),
+                    peer,
+                    name -> List.of(new Delay(name, gate), frames.apply(name))));
       }
     };
   }

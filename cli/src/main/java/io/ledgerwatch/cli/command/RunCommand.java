@@ -64,6 +64,13 @@ public final class RunCommand implements Callable<Integer> {
       description = "Serves Prometheus metrics on this loopback port.")
   private @Nullable Integer metricsPort;
 
+  @Option(
+      names = "--keep-store",
+      description =
+          "After a violation, leaves a throwaway cluster or the reference store up until you"
+              + " interrupt the command.")
+  private boolean keepStore;
+
   /** A folder under {@code runs} that no other process picks. */
   public static Path newFolder() {
     String time =
@@ -80,14 +87,26 @@ public final class RunCommand implements Callable<Integer> {
     if (host != null && out == null) {
       throw new UsageException("--host needs --out DIR, so that the host can rejoin from it");
     }
+    if (keepStore && plan.fleet() != null && plan.store().reference()) {
+      throw new UsageException("--keep-store is for a run on one machine");
+    }
     Path dir = out == null ? newFolder() : out;
     View terminal = new Terminal(System.out, System.console() != null, dir);
     if (metricsPort == null) {
-      return Launcher.run(plan, dir, host, List.of(terminal)).exitStatus();
+      return run(plan, dir, List.of(terminal));
     }
     try (MetricsServer metrics = serveMetrics(metricsPort)) {
-      return Launcher.run(plan, dir, host, List.of(metrics, terminal)).exitStatus();
+      return run(plan, dir, List.of(metrics, terminal));
     }
+  }
+
+  /** A cluster that the user runs stays up in any case. */
+  private int run(Plan plan, Path dir, List<View> views) throws IOException {
+    boolean keep = keepStore && host == null && plan.store().endpoints().isEmpty();
+    return (keep
+            ? Launcher.runKeepingStore(plan, dir, views)
+            : Launcher.run(plan, dir, host, views))
+        .exitStatus();
   }
 
   private static MetricsServer serveMetrics(int port) {

@@ -1,20 +1,18 @@
 package io.ledgerwatch.cli.fault;
 
-import io.ledgerwatch.cli.fault.Schedule.Episode;
-import io.ledgerwatch.cli.node.Cuts;
+import io.ledgerwatch.cli.node.Cut;
 import io.ledgerwatch.cli.node.RunFolder;
+import io.ledgerwatch.cli.plan.Action;
 import io.ledgerwatch.cli.plan.Node;
 import io.ledgerwatch.cli.plan.Plan;
-import io.ledgerwatch.cli.plan.Plan.Action;
 import io.ledgerwatch.cli.plan.Topology;
+import io.ledgerwatch.cli.process.NodeProcess;
 import io.ledgerwatch.cli.process.Supervisor;
 import io.ledgerwatch.report.Fault;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -23,42 +21,61 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Applies the schedule to the nodes within this launcher's reach. In a fleet the other hosts apply
- * the same schedule to theirs. One thread uses it.
+ * the same schedule to theirs. One thread uses it, and only {@link #settle}, {@link #mend} and
+ * {@link #close} make that thread wait.
  */
 public final class Injector implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Injector.class);
 
+  private final Plan plan;
+  private final Topology topology;
   private final RunFolder folder;
+  private final Supervisor supervisor;
   private final Schedule schedule;
-  private final Consumer<Fault> applied;
-  private final Map<String, Victim> victims = new HashMap<>();
-  private final Map<Episode, Fault> inForce = new LinkedHashMap<>();
+  private final Operations operations;
+  private final Leaders leaders;
+
+  /** Episodes that are due, and wait to learn who leads. */
+  private final List<Episode> aiming = new ArrayList<>();
+
+  private final List<Episode> inForce = new ArrayList<>();
+
+  /** The indexes of the plan's faults that have begun at least once. */
+  private final Set<Integer> begun = new HashSet<>();
+
   private String cuts = "";
+  private long nowMillis;
+
+  /**
+   * Who is told what happens.
+   *
+   * @param applied of each fault when it is applied, and again when it is undone
+   * @param failed of a fault that could not be applied or undone, in a sentence
+   * @param warned of what was done though the plan does not ask for it
+   */
+  public record Listener(
+      Consumer<Fault> applied, Consumer<String> failed, Consumer<String> warned) {}
 
   /**
    * Makes an injector that has applied nothing.
    *
    * @param runsCommands whether this is the one launcher that reaches a user's own cluster
-   * @param applied is told of each fault when it is applied, and when it is undone
    */
   public Injector(
       Plan plan,
       Topology topology,
-      RunFolder folder,
       Supervisor supervisor,
+      StoreControl store,
       boolean runsCommands,
-      Consumer<Fault> applied) {
-    this.folder = folder;
-    this.applied = applied;
+      Listener listener) {
+    this.plan = plan;
+    this.topology = topology;
+    this.supervisor = supervisor;
+    folder = supervisor.folder();
     schedule = new Schedule(plan.seed(), plan.faults(), topology);
-    supervisor.nodes().forEach(node -> victims.put(node.node().name(), new ProcessVictim(node)));
-    List<String> endpoints = runsCommands ? plan.store().endpoints() : List.of();
-    for (int i = 0; i < endpoints.size(); i++) {
-      String name = Node.memberName(i);
-      victims.put(
-          name,
-          new CommandVictim(plan.store().commands(), endpoints.get(i), i + 1, folder.log(name)));
-    }
+    leaders = new Leaders(store);
+    Victims victims = new Victims(plan, folder, supervisor, runsCommands);
+    operations = new Operations(victims, folder, store, listener, () -> nowMillis);
   }
 
   /**
@@ -66,83 +83,139 @@ public final class Injector implements AutoCloseable {
    * that still last are applied; later ones are left to {@link #advance}.
    */
   public void joinAt(long missedMillis, long nowMillis) {
-    // Who led at an earlier moment is not known, so a fault of the leader draws no node.
-    schedule.due(missedMillis, "", true).stream()
-        .filter(episode -> episode.untilMillis() > nowMillis)
-        .forEach(episode -> begin(episode, nowMillis));
+    this.nowMillis = nowMillis;
+    schedule.backupsDue(missedMillis, true);
+    for (Episode episode : schedule.due(missedMillis, true)) {
+      begun.add(episode.index());
+      // Who led at an earlier moment is not known, so a fault of the leader has no node.
+      if (episode.untilMillis() > nowMillis && !episode.nodes().isEmpty()) {
+        begin(episode);
+      }
+    }
   }
 
   /**
-   * Brings the nodes to where the schedule has them now.
+   * Starts to bring the nodes to where the schedule has them now.
    *
+   * @param auditor the lead auditor, or empty
    * @param repeats false once load has stopped, so that recurring faults let the run close
    */
-  public void advance(long nowMillis, String leader, boolean repeats) {
-
+  public void advance(long nowMillis, String auditor, boolean repeats) {
+    this.nowMillis = nowMillis;
+    for (Episode restore : schedule.backupsDue(nowMillis, repeats)) {
+      boolean drawn = !restore.nodes().isEmpty();
+      operations.backUp(
+          restore,
+          drawn
+              ? restore.nodes()
+              : topology.candidates(restore.fault().target()).stream().map(Node::name).toList());
+    }
     // Beginning before ending keeps a node down where one fault takes over from another.
-    schedule.due(nowMillis, leader, repeats).forEach(episode -> begin(episode, nowMillis));
-    for (Episode episode : List.copyOf(inForce.keySet())) {
+    for (Episode episode : schedule.due(nowMillis, repeats)) {
+      if (!episode.nodes().isEmpty()) {
+        begin(episode);
+      } else if (aiming.stream().noneMatch(waiting -> waiting.index() == episode.index())) {
+        aiming.add(episode);
+      }
+    }
+    aiming.removeIf(
+        episode -> (!repeats && begun.contains(episode.index())) || aim(episode, auditor));
+    for (Episode episode : List.copyOf(inForce)) {
       if (episode.untilMillis() <= nowMillis) {
-        end(episode, nowMillis);
+        inForce.remove(episode);
+        operations.end(episode, inForce);
       }
     }
     writeCuts();
+    supervisor.nodes().stream().filter(this::needsReplacing).forEach(operations::replace);
+    operations.report();
   }
 
-  /** The nodes that a fault holds now, on any host. */
+  /** The nodes that a fault holds down or cuts off now, on any host. */
   public Set<String> down() {
-    return inForce.values().stream()
-        .flatMap(fault -> fault.nodes().stream())
+    return inForce.stream()
+        .filter(episode -> episode.action().stops() || episode.action() == Action.PARTITION)
+        .flatMap(episode -> episode.nodes().stream())
         .collect(Collectors.toSet());
+  }
+
+  /** A sentence for each planned fault that has not begun once. */
+  public List<String> neverBegun() {
+    List<String> sentences = new ArrayList<>();
+    for (int index = 0; index < plan.faults().size(); index++) {
+      int planned = index;
+      if (!begun.contains(index)) {
+        boolean due = aiming.stream().anyMatch(episode -> episode.index() == planned);
+        sentences.add(
+            Operations.sentence(
+                index,
+                plan.faults().get(index),
+                "applied",
+                due ? "no leader was found" : "the run ended before its time"));
+      }
+    }
+    return sentences;
+  }
+
+  /** Waits for all that was started. */
+  void settle() {
+    operations.settle();
+  }
+
+  /** Ends every fault now, for a store that is to stay up. */
+  public void mend() {
+    List<Episode> ended = List.copyOf(inForce);
+    inForce.clear();
+    writeCuts();
+    ended.forEach(episode -> operations.end(episode, inForce));
+    settle();
   }
 
   /** Leaves a user's own cluster whole, as far as the plan's commands can. */
   @Override
   public void close() {
-    victims.values().stream()
-        .filter(CommandVictim.class::isInstance)
-        .forEach(victim -> victim.release(Set.of()));
+    leaders.close();
+    operations.close();
   }
 
-  private void begin(Episode episode, long nowMillis) {
-    List<String> hit = new ArrayList<>();
-    for (String node : episode.nodes()) {
-      Victim victim = victims.get(node);
-      if (victim == null || victim.apply(episode.action())) {
-        hit.add(node);
-      }
+  private boolean aim(Episode episode, String auditor) {
+    String leader =
+        episode.fault().target().equals(Plan.Fault.LEADER) ? auditor : leaders.askedFor(episode);
+    if (!leader.isEmpty()) {
+      begin(episode.aimedAt(leader, nowMillis));
     }
-    Fault fault = new Fault(episode.number(), episode.action().verb(), hit, nowMillis, null);
-    inForce.put(episode, fault);
-    if (!hit.isEmpty()) {
-      applied.accept(fault);
-    }
+    return !leader.isEmpty();
   }
 
-  private void end(Episode episode, long nowMillis) {
-    Fault fault = inForce.remove(episode);
-    for (String node : episode.nodes()) {
-      Victim victim = victims.get(node);
-      if (victim != null) {
-        victim.release(
-            inForce.keySet().stream()
-                .filter(other -> other.nodes().contains(node))
-                .map(Episode::action)
-                .collect(Collectors.toSet()));
-      }
+  private void begin(Episode episode) {
+    begun.add(episode.index());
+    inForce.add(episode);
+    operations.begin(episode);
+  }
+
+  /** Emptying a node loses nothing only while the nodes that back it up are well. */
+  private boolean needsReplacing(NodeProcess node) {
+    if (!node.refusedDamage()) {
+      return false;
     }
-    if (fault != null && !fault.nodes().isEmpty()) {
-      applied.accept(
-          new Fault(fault.number(), fault.action(), fault.nodes(), fault.atMillis(), nowMillis));
-    }
+    Set<String> down = down();
+    return !down.contains(node.node().name())
+        && supervisor.nodes().stream()
+            .filter(other -> other != node && other.node().group().equals(node.node().group()))
+            .allMatch(other -> other.alive() && !down.contains(other.node().name()));
   }
 
   private void writeCuts() {
     String latest =
-        Cuts.format(
-            inForce.keySet().stream()
-                .filter(episode -> episode.action() == Action.PARTITION)
-                .map(Episode::nodes)
+        Cut.format(
+            inForce.stream()
+                .filter(episode -> episode.effect().onNetwork())
+                .map(
+                    episode ->
+                        new Cut(
+                            episode.nodes(),
+                            episode.effect().variant(),
+                            episode.effect().amount().toMillis()))
                 .toList());
     if (!latest.equals(cuts)) {
       try {

@@ -1,54 +1,193 @@
 package io.ledgerwatch.cli.fault;
 
-import io.ledgerwatch.cli.plan.Plan.Action;
+import io.ledgerwatch.cli.node.RunFolder;
+import io.ledgerwatch.cli.plan.Action;
+import io.ledgerwatch.cli.plan.Effect;
+import io.ledgerwatch.cli.process.Clocks;
+import io.ledgerwatch.cli.process.Disks;
 import io.ledgerwatch.cli.process.NodeProcess;
-import java.util.Set;
+import io.ledgerwatch.cli.process.Shell;
+import io.ledgerwatch.cli.process.SlowDisk;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A process on this machine. One that an outside tool killed is left to that tool. */
 final class ProcessVictim implements Victim {
   private final NodeProcess process;
+  private final RunFolder folder;
+  private final String name;
+
+  /** Runs the actions that the user named. */
+  private final Victim commands;
+
+  private final List<Episode> inForce = new ArrayList<>();
 
   /** The life that a fault ended, or 0. */
   private long killedPid;
 
   private boolean paused;
+  private Duration clockOffset = Duration.ZERO;
+  private Duration syncDelay = Duration.ZERO;
+  private @Nullable SlowDisk slowDisk;
 
-  ProcessVictim(NodeProcess process) {
+  ProcessVictim(NodeProcess process, RunFolder folder, Victim commands) {
     this.process = process;
+    this.folder = folder;
+    this.commands = commands;
+    name = process.node().name();
   }
 
-  /** A partition needs nothing here: the node reads it from the file of cuts. */
+  /** The node stands still meanwhile, so the copy is what a crash at that moment would leave. */
   @Override
-  public boolean apply(Action action) {
-    boolean alive = process.alive();
-    if (alive && action == Action.PAUSE) {
+  public void backUp(int number) throws IOException {
+    boolean runs = process.alive() && !paused;
+    if (runs) {
       process.pause();
-      paused = true;
-    } else if (alive && action != Action.PARTITION) {
+    }
+    try {
+      copy(process.dataDir(), Files.createDirectories(folder.backup(number, name)));
+    } finally {
+      if (runs) {
+        process.resume();
+      }
+    }
+  }
+
+  /** A fault of the network needs nothing here: it is read from the file of cuts. */
+  @Override
+  public Optional<String> apply(Episode episode) throws IOException {
+    Action action = episode.action();
+    boolean ours = process.alive() || killedPid == process.pid();
+    inForce.add(episode);
+    if (action == Action.NAMED) {
+      return commands.apply(episode);
+    }
+    if (action.kills() && process.alive()) {
       process.kill();
       killedPid = process.pid();
     }
-    if (action == Action.WIPE) {
+    if (action.kills() && action != Action.KILL) {
+      process.kill();
       process.awaitDeath();
-      process.wipe();
+      return Optional.of(changeFiles(episode));
     }
-    return alive
-        || killedPid == process.pid()
-        || action == Action.WIPE
-        || action == Action.PARTITION;
+    if (action == Action.PAUSE && process.alive()) {
+      process.pause();
+      paused = true;
+    }
+    if (action == Action.CLOCK && process.alive() && killedPid == 0) {
+      Clocks.requireFitted(process);
+    }
+    adjust(false);
+    return Optional.of("").filter(none -> ours || episode.effect().onNetwork());
   }
 
   @Override
-  public void release(Set<Action> inForce) {
-    if (inForce.stream().allMatch(action -> action == Action.PARTITION)) {
+  public void release(List<Episode> remaining) throws IOException {
+    inForce.retainAll(remaining);
+    boolean restarted = false;
+    if (inForce.stream().noneMatch(episode -> episode.action().stops())) {
       if (killedPid == process.pid()) {
-        process.awaitDeath();
-        process.start();
+        process.restart();
+        restarted = true;
       } else if (paused && process.alive()) {
         process.resume();
       }
       killedPid = 0;
       paused = false;
+    }
+    adjust(restarted);
+    commands.release(inForce);
+  }
+
+  /** Starts a node that has refused its damaged files on an empty folder, as an operator would. */
+  void replace() throws IOException {
+    if (process.refusedDamage()) {
+      process.kill();
+      process.awaitDeath();
+      process.wipe();
+      Disks.sync(folder, name);
+      process.restart();
+      process.damaged(false);
+      adjust(true);
+    }
+  }
+
+  /** Ends what would outlive the run, and starts nothing. */
+  @Override
+  public void abandon() throws IOException {
+    inForce.clear();
+    adjust(false);
+    commands.release(inForce);
+  }
+
+  private String changeFiles(Episode episode) throws IOException {
+    String detail = "";
+    switch (episode.action()) {
+      case POWER_LOSS -> Disks.cutPower(folder, name);
+      case CORRUPT -> {
+        long seed = episode.seed() + name.hashCode();
+        detail = Damage.inflict(process.dataDir(), episode.effect(), seed);
+        process.damaged(true);
+      }
+      case RESTORE -> {
+        Path backup = folder.backup(episode.number(), name);
+        if (!Files.isDirectory(backup)) {
+          throw new IOException("this host took no copy to go back to");
+        }
+        process.wipe();
+        copy(backup, process.dataDir());
+      }
+      default -> process.wipe();
+    }
+    Disks.sync(folder, name);
+    return detail;
+  }
+
+  /** Brings the clock and the disk to where the faults in force have them. */
+  private void adjust(boolean newLife) throws IOException {
+    Duration offset =
+        amounts(Action.CLOCK.verb()).reduce(Duration.ZERO, (sum, each) -> sum.plus(each));
+    if (!offset.equals(clockOffset)) {
+      Clocks.shift(folder, name, offset);
+      clockOffset = offset;
+    }
+    Duration delay =
+        amounts(Action.SLOW.verb() + "-" + Effect.DISK)
+            .max(Duration::compareTo)
+            .orElse(Duration.ZERO);
+    if (newLife || !delay.equals(syncDelay)) {
+      if (slowDisk != null) {
+        slowDisk.close();
+        slowDisk = null;
+      }
+      syncDelay = delay;
+      if (!delay.isZero() && process.alive() && killedPid == 0) {
+        slowDisk = new SlowDisk(folder, process, delay);
+      }
+    }
+  }
+
+  private Stream<Duration> amounts(String command) {
+    return inForce.stream()
+        .map(Episode::effect)
+        .filter(effect -> effect.command().equals(command))
+        .map(Effect::amount);
+  }
+
+  /** Java's own copy would lose the owners, and fill the holes of a sparse file. */
+  private static void copy(Path from, Path to) throws IOException {
+    Optional<String> failure =
+        Shell.failure("cp -a \"$1/.\" \"$2\"", List.of(from.toString(), to.toString()));
+    if (failure.isPresent()) {
+      throw new IOException("its files could not be copied: " + failure.get());
     }
   }
 }

@@ -1,6 +1,6 @@
 package io.ledgerwatch.cli.fault;
 
-import io.ledgerwatch.cli.node.Cuts;
+import io.ledgerwatch.cli.node.Cut;
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.wire.Threads;
 import java.io.Closeable;
@@ -20,9 +20,10 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.function.IntSupplier;
 
 /**
- * Partitions for programs that are not ours, with no need for root. A relay stands in front of each
- * port of a throwaway cluster, and holds back the bytes of any connection that crosses a cut. Both
- * ends hear only silence, and the bytes arrive when the cut heals, as TCP would have it.
+ * Partitions and delays for programs that are not ours, with no need for root. A relay stands in
+ * front of each port of a throwaway cluster, and holds back the bytes of any connection that
+ * crosses a cut. Both ends hear only silence, and the bytes arrive when the cut heals, as TCP would
+ * have it.
  */
 public final class Relays implements AutoCloseable {
   private static final Duration POLL = Duration.ofMillis(50);
@@ -33,7 +34,7 @@ public final class Relays implements AutoCloseable {
   private final SocketOwners owners;
   private final Set<Closeable> open = ConcurrentHashMap.newKeySet();
   private final ExecutorService threads = Executors.newCachedThreadPool(Threads.daemons("relay"));
-  private volatile List<Set<String>> cuts = List.of();
+  private volatile List<Cut> cuts = List.of();
 
   public Relays(RunFolder folder, IntSupplier freePorts) {
     this.folder = folder;
@@ -42,7 +43,7 @@ public final class Relays implements AutoCloseable {
     start(
         () -> {
           while (true) {
-            cuts = Cuts.parse(RunFolder.read(folder.cuts()).orElse(""));
+            cuts = Cut.parse(RunFolder.read(folder.cuts()).orElse(""));
             Thread.sleep(POLL.toMillis());
           }
         });
@@ -115,13 +116,14 @@ public final class Relays implements AutoCloseable {
 
     private void pump(Socket source, Socket sink) throws IOException, InterruptedException {
       try (source;
-          sink) {
+          sink;
+          DelayLine line = new DelayLine(sink.getOutputStream())) {
         sink.setTcpNoDelay(true);
         byte[] buffer = new byte[32 << 10];
         for (int length = 0; length >= 0; ) {
-          sink.getOutputStream().write(buffer, 0, length);
+          line.write(buffer, length, delayMillis());
           length = source.getInputStream().read(buffer);
-          while (isCut()) {
+          while (isCut(source.equals(caller))) {
             Thread.sleep(POLL.toMillis());
           }
         }
@@ -129,18 +131,28 @@ public final class Relays implements AutoCloseable {
     }
 
     /** A caller that is no node, such as the user's shell, is never cut off. */
-    private synchronized boolean isCut() {
-      List<Set<String>> inForce = cuts;
-      if (inForce.isEmpty()) {
-        return false;
-      }
-      if ((from.isEmpty() || to.isEmpty())
+    private synchronized boolean isCut(boolean fromCaller) {
+      List<Cut> inForce = lookUp();
+      return from.isPresent()
+          && to.isPresent()
+          && Cut.drops(inForce, (fromCaller ? from : to).get(), (fromCaller ? to : from).get());
+    }
+
+    private synchronized long delayMillis() {
+      List<Cut> inForce = lookUp();
+      return Cut.delayMillis(inForce, from.orElse(""), to.orElse(""));
+    }
+
+    private List<Cut> lookUp() {
+      List<Cut> inForce = cuts;
+      if (!inForce.isEmpty()
+          && (from.isEmpty() || to.isEmpty())
           && System.nanoTime() - lookedUpAt >= POLL.toNanos() * 10) {
         from = from.or(() -> owners.of(caller.getPort(), caller.getLocalPort()));
         to = to.or(() -> owners.of(port, 0));
         lookedUpAt = System.nanoTime();
       }
-      return from.isPresent() && to.isPresent() && Cuts.separate(inForce, from.get(), to.get());
+      return inForce;
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.ledgerwatch.cli.fault;
 
+import io.ledgerwatch.cli.plan.Action;
 import io.ledgerwatch.cli.plan.Node;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.Topology;
@@ -10,31 +11,26 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.function.ToLongFunction;
 
 /**
- * The episodes of a plan's faults, in order. Each draw follows from the seed, the fault and the
- * repeat alone, so every host of a fleet makes the same, whenever it joined.
+ * The episodes of a plan's faults, in order. Each draw follows from the seed and from the episode's
+ * own time, action and target. So every host of a fleet makes the same, whenever it joined, and no
+ * fault's nodes depend on the other faults.
  */
 final class Schedule {
   private final long seed;
   private final List<Plan.Fault> faults;
   private final Topology topology;
   private final int[] begun;
-
-  /**
-   * One application of a fault.
-   *
-   * @param number tells it from every other in the run
-   * @param untilMillis {@link Long#MAX_VALUE} if it is never undone
-   */
-  record Episode(
-      int number, Plan.Action action, List<String> nodes, long atMillis, long untilMillis) {}
+  private final int[] backedUp;
 
   Schedule(long seed, List<Plan.Fault> faults, Topology topology) {
     this.seed = seed;
     this.faults = faults;
     this.topology = topology;
     begun = new int[faults.size()];
+    backedUp = new int[faults.size()];
   }
 
   /**
@@ -42,34 +38,52 @@ final class Schedule {
    *
    * @param repeats whether recurring faults still recur
    */
-  List<Episode> due(long nowMillis, String leader, boolean repeats) {
+  List<Episode> due(long nowMillis, boolean repeats) {
+    return take(begun, fault -> nowMillis, repeats);
+  }
+
+  /** The restores whose copy must be taken now. None goes back to before the load. */
+  List<Episode> backupsDue(long nowMillis, boolean repeats) {
+    return take(
+        backedUp,
+        fault ->
+            fault.effect().action() == Action.RESTORE
+                ? nowMillis + fault.effect().amount().toMillis()
+                : -1,
+        repeats);
+  }
+
+  private List<Episode> take(int[] given, ToLongFunction<Plan.Fault> through, boolean repeats) {
     List<Episode> due = new ArrayList<>();
     for (int index = 0; index < faults.size(); index++) {
       Plan.Fault fault = faults.get(index);
       Duration every = fault.every();
-      while (begun[index] == 0 || (repeats && every != null)) {
-        long at = fault.at().toMillis() + (every == null ? 0 : every.toMillis() * begun[index]);
-        if (at > nowMillis) {
+      while (given[index] == 0 || (repeats && every != null)) {
+        long at = fault.at().toMillis() + (every == null ? 0 : every.toMillis() * given[index]);
+        if (at > through.applyAsLong(fault)) {
           break;
         }
-        int number = begun[index]++ * faults.size() + index + 1;
-        Duration lasts = fault.lasts();
-        long until = lasts == null ? Long.MAX_VALUE : at + lasts.toMillis();
-        due.add(new Episode(number, fault.action(), draw(fault, number, leader), at, until));
+        int number = given[index]++ * faults.size() + index + 1;
+        Duration length = fault.length();
+        long until = length == null ? Long.MAX_VALUE : at + length.toMillis();
+        long own = mix(mix(mix(seed) + at) + (fault.effect().verb() + fault.target()).hashCode());
+        due.add(new Episode(number, index, fault, draw(fault, own), own, at, until));
       }
     }
     due.sort(Comparator.comparingLong(Episode::atMillis));
     return due;
   }
 
-  private List<String> draw(Plan.Fault fault, int number, String leader) {
-    String target = fault.target().equals(Plan.Fault.LEADER) ? leader : fault.target();
-    List<String> all = topology.target(target).stream().map(Node::name).toList();
+  private List<String> draw(Plan.Fault fault, long own) {
+    List<String> all = topology.target(fault.target()).stream().map(Node::name).toList();
     List<String> shuffled = new ArrayList<>(all);
-    // The algorithm of Random is fixed by its specification, but near seeds give near draws.
-    long mixed = new SplittableRandom(new SplittableRandom(seed).nextLong() + number).nextLong();
-    Collections.shuffle(shuffled, new Random(mixed));
+    Collections.shuffle(shuffled, new Random(own));
     List<String> drawn = shuffled.subList(0, Math.min(all.size(), fault.share().of(all.size())));
     return all.stream().filter(drawn::contains).toList();
+  }
+
+  /** The algorithm of Random is fixed by its specification, but near seeds give near draws. */
+  private static long mix(long value) {
+    return new SplittableRandom(value).nextLong();
   }
 }

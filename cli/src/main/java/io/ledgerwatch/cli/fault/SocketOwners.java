@@ -3,14 +3,14 @@ package io.ledgerwatch.cli.fault;
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.wire.Json;
 import java.io.IOException;
-import java.nio.file.DirectoryIteratorException;
-import java.nio.file.DirectoryStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** Tells which node of a run holds a TCP socket, from what Linux shows of its own processes. */
@@ -46,12 +46,11 @@ public final class SocketOwners {
   private Map<String, String> read() {
     Map<String, String> nodeByFile = new HashMap<>();
     for (JsonNode node : Json.MAPPER.readTree(RunFolder.read(folder.nodesFile()).orElse("[]"))) {
-      try (DirectoryStream<Path> files =
-          Files.newDirectoryStream(Path.of("/proc", node.get("pid").asString(), "fd"))) {
-        files.forEach(file -> nodeByFile.put(target(file), node.get("name").asString()));
-      } catch (IOException | DirectoryIteratorException dead) {
-        // A dead node holds no sockets.
-      }
+      String name = node.get("name").asString();
+      boolean ours = node.get("side").asString().equals("harness");
+      ProcessHandle.of(node.get("pid").asLong()).stream()
+          .flatMap(root -> Stream.concat(Stream.of(root), ours ? Stream.of() : root.descendants()))
+          .forEach(process -> openFiles(process).forEach(file -> nodeByFile.put(file, name)));
     }
     Map<String, String> found = new HashMap<>();
     for (String table : List.of("tcp", "tcp6")) {
@@ -70,6 +69,14 @@ public final class SocketOwners {
               });
     }
     return found;
+  }
+
+  private static List<String> openFiles(ProcessHandle process) {
+    try (Stream<Path> files = Files.list(Path.of("/proc", Long.toString(process.pid()), "fd"))) {
+      return files.map(SocketOwners::target).toList();
+    } catch (IOException | UncheckedIOException dead) {
+      return List.of();
+    }
   }
 
   private static String port(String address) {

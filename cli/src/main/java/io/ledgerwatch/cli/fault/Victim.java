@@ -1,17 +1,34 @@
 package io.ledgerwatch.cli.fault;
 
-import io.ledgerwatch.cli.plan.Plan;
-import java.util.Set;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
 
-/** A node that this launcher can do harm to. */
+/**
+ * A node that this launcher can do harm to. Its methods may block, and are called one at a time.
+ * The message of an exception tells the user why a fault failed.
+ */
 interface Victim {
-  /** Applies a fault, and says whether that had an effect. */
-  boolean apply(Plan.Action action);
+  /** Takes the copy to which the restore with this number will go back. */
+  void backUp(int number) throws IOException;
+
+  /**
+   * Applies a fault.
+   *
+   * @return what was done that the plan does not say, or nothing if someone else had killed the
+   *     node
+   */
+  Optional<String> apply(Episode episode) throws IOException;
 
   /**
    * Undoes what no fault asks for any more.
    *
-   * @param inForce the actions of the faults that still hold this node
+   * @param inForce the faults that still hold this node
    */
-  void release(Set<Plan.Action> inForce);
+  void release(List<Episode> inForce) throws IOException;
+
+  /** Undoes what would outlive the run. */
+  default void abandon() throws IOException {
+    release(List.of());
+  }
 }

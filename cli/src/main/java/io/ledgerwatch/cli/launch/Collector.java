@@ -70,7 +70,12 @@ public final class Collector {
         new Reporter(setup, InstantSource.system(), List.of(new ReportFiles(dir), lastOnly));
     fullest.ifPresent(reporter::resume);
     state.ifPresent(reporter::state);
-    EvidenceWriter evidence = new EvidenceWriter(out, plan, reporter);
+    Optional<Lookups> lookups =
+        Optional.of(plan.store())
+            .filter(store -> !store.endpoints().isEmpty())
+            .map(store -> new Lookups(Adapters.of(store), store.settings()));
+    lookups.ifPresent(store -> reporter.labels(at -> store.adapter().label(store.settings(), at)));
+    EvidenceWriter evidence = new EvidenceWriter(out, plan, reporter, lookups);
     evidence.recover(findings, survivors);
     evidence.write(findings);
 
@@ -78,7 +83,8 @@ public final class Collector {
     List<Reason> objections = new ArrayList<>();
     reports.stream()
         .flatMap(report -> report.reasons().stream())
-        .filter(reason -> reason.code().equals(Launcher.INTERNAL_ERROR))
+        .filter(reason -> Launcher.OF_ONE_HOST.contains(reason.code()))
+        .distinct()
         .forEach(objections::add);
     if (findings.isEmpty()) {
       objections.addAll(BugPlanter.unfound(plan, strikes));

@@ -1,6 +1,10 @@
 package io.ledgerwatch.cli.launch;
 
 import io.ledgerwatch.api.Store;
+import io.ledgerwatch.api.StoreSettings;
+import io.ledgerwatch.cli.fault.Equipment;
+import io.ledgerwatch.cli.fault.ReferenceControl;
+import io.ledgerwatch.cli.fault.StoreControl;
 import io.ledgerwatch.cli.node.Connection;
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.node.Secret;
@@ -27,6 +31,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +48,10 @@ public final class Deployment implements AutoCloseable {
   private final @Nullable RealStore real;
   private final boolean rejoined;
   private final Supervisor supervisor;
+  private final Equipment equipment;
+  private final DiskSpace space;
+  private List<Follower> followers;
+  private int storeCopies;
   private Topology topology;
   private List<String> copies;
   private @Nullable Connection connection;
@@ -52,19 +61,15 @@ public final class Deployment implements AutoCloseable {
   Deployment(Plan plan, Path dir, @Nullable String host) throws IOException {
     this.plan = plan;
     folder = new RunFolder(dir);
-    Preflight.check(plan);
+    Preflight.checkPlan(plan);
+    space = new DiskSpace(folder);
     site = Site.of(plan, host, ports);
     real = plan.store().reference() ? null : new RealStore(plan, folder, ports);
-    topology = real == null ? Topology.of(plan) : real.topology();
-    for (int i = 0; i < plan.faults().size(); i++) {
-      String key = "faults[" + i + "].target: ";
-      topology
-          .objection(plan.faults().get(i), plan.store())
-          .ifPresent(
-              cause -> {
-                throw new UsageException(key + cause);
-              });
-    }
+    equipment = Preflight.checkFaults(plan, real, true);
+    topology = equipment.topology();
+    followers =
+        Stream.concat(real().flatMap(RealStore::follower).stream(), plan.followers().stream())
+            .toList();
     copies = real == null ? RefStoreLayout.COPIES : List.of();
     if (!Files.exists(folder.state())) {
       site.checkPorts();
@@ -96,9 +101,10 @@ public final class Deployment implements AutoCloseable {
   void connect() throws IOException {
     Map<String, Address> addresses = new LinkedHashMap<>(site.addresses());
     if (real != null) {
-      real.start(folder, supervisor);
+      real.start(equipment, supervisor);
       try (Store store = real.open()) {
         copies = new ArrayList<>(store.copies());
+        storeCopies = copies.size();
         if (store.changeStream().isPresent() && !topology.names(Role.FOLLOWER).isEmpty()) {
           copies.add(Follower.DEFAULT_NAME);
         } else {
@@ -107,7 +113,13 @@ public final class Deployment implements AutoCloseable {
         }
       }
     }
-    List<Follower> followers = real == null ? plan.followers() : real.followers();
+    for (int i = 0; i < plan.faults().size(); i++) {
+      if (topology.candidates(plan.faults().get(i).target()).isEmpty()) {
+        throw new UsageException(
+            "faults[" + i + "].target: the store has no change stream, so the run has no follower");
+      }
+    }
+    plan.followers().forEach(this::refuseIfStoreItself);
     copies = Stream.concat(copies.stream(), followers.stream().map(Follower::name)).toList();
     Plan.Fleet fleet = plan.fleet();
     Wiring wiring =
@@ -138,6 +150,20 @@ public final class Deployment implements AutoCloseable {
     }
   }
 
+  private void refuseIfStoreItself(Follower follower) {
+    StoreSettings settings = follower.settings();
+    String subject = Adapters.subject(follower);
+    if (real != null
+        && settings.prefix().equals(real.settings().prefix())
+        && settings.options().equals(real.settings().options())
+        && Identities.overlap(
+            real.members(),
+            Adapters.asking(
+                subject, () -> Adapters.of(plan.store(), follower).members(settings)))) {
+      throw new UsageException(subject + " is the store itself, under the same prefix");
+    }
+  }
+
   /** Empties a real store's prefix for this run, and gives the adapter's warnings. */
   List<String> claim() {
     if (real == null) {
@@ -156,18 +182,36 @@ public final class Deployment implements AutoCloseable {
 
   void start(Predicate<Node> wanted) throws IOException {
     site.checkPorts();
-    supervisor.start(
-        site.nodes().stream()
-            .filter(wanted.and(topology.nodes()::contains))
-            .map(
-                node ->
-                    new NodeProcess(
-                        folder,
-                        node,
-                        site.address(node).toString(),
-                        folder.data(node.name()),
-                        Jvm.node(folder, plan, node)))
-            .toList());
+    List<NodeProcess> processes = new ArrayList<>();
+    for (Node node :
+        site.nodes().stream().filter(wanted.and(topology.nodes()::contains)).toList()) {
+      NodeProcess.Program program = NodeProcess.Program.always(Jvm.node(folder, plan, node));
+      String address = site.address(node).toString();
+      processes.add(equipment.fit(folder, node, address, folder.data(node.name()), program));
+    }
+    supervisor.start(processes);
+  }
+
+  Optional<RealStore> real() {
+    return Optional.ofNullable(real);
+  }
+
+  StoreControl control() {
+    return real == null ? new ReferenceControl(connection().network(), supervisor) : real;
+  }
+
+  /** Those that Ledgerwatch only reads. */
+  List<Follower> followers() {
+    return followers;
+  }
+
+  /** How many of the copies are the store's own. */
+  int storeCopies() {
+    return storeCopies;
+  }
+
+  DiskSpace space() {
+    return space;
   }
 
   Plan plan() {

@@ -26,14 +26,18 @@ final class EvidenceWriter {
   private final RunFolder folder;
   private final Plan plan;
   private final Reporter reporter;
+  private final Optional<Lookups> lookups;
   private final Map<String, Fetch> fetches = new HashMap<>();
   private final Map<String, String> texts = new HashMap<>();
   private List<Object> written = List.of();
   private int files;
+  private boolean warned;
 
   private record Fetch(Finding finding, CompletableFuture<Optional<String>> text) {}
 
-  EvidenceWriter(RunFolder folder, Plan plan, Reporter reporter) {
+  /** There are lookups only where the store outlives the run. */
+  EvidenceWriter(RunFolder folder, Plan plan, Reporter reporter, Optional<Lookups> lookups) {
+    this.lookups = lookups;
     this.folder = folder;
     this.plan = plan;
     this.reporter = reporter;
@@ -91,14 +95,18 @@ final class EvidenceWriter {
         } else {
           EvidenceFile.write(folder.root().resolve(path), text, context);
           Survivors.keepEvidence(folder, ordered.get(i).id(), text);
+          Finding finding = ordered.get(i);
           reporter.evidence(
-              ordered.get(i).id(), path, RealStore.lookups(plan.store(), ordered.get(i)));
+              finding.id(), path, lookups.map(each -> each.of(finding)).orElse(List.of()));
         }
       }
       files = ordered.size();
       written = wanted;
     } catch (IOException e) {
-      LOG.warn("Cannot write the evidence in {}: {}", folder.root(), e.toString());
+      if (!warned) {
+        LOG.warn("Cannot write the evidence in {} yet: {}", folder.root(), e.toString());
+      }
+      warned = true;
     }
   }
 

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a run may have a folder. No run ever writes over an earlier one. */
@@ -42,5 +43,10 @@ final class FolderClaim {
     } catch (IOException e) {
       throw new UsageException("cannot write a run to " + folder.root() + " (" + e + ")", e);
     }
+  }
+
+  /** Removes what a refused run wrote, so that the mended plan can have the folder. */
+  static void giveBack(RunFolder folder) {
+    folder.entries().forEach(entry -> FileUtils.deleteQuietly(entry.toFile()));
   }
 }

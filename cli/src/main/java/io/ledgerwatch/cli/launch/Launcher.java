@@ -2,6 +2,7 @@ package io.ledgerwatch.cli.launch;
 
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.audit.Reason;
+import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.cli.Main;
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.plan.Plan;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,6 +29,10 @@ import org.slf4j.LoggerFactory;
 /** Runs a plan to its verdict: all of it, or one host's part of a fleet. */
 public final class Launcher {
   static final String INTERNAL_ERROR = "internal-error";
+  static final String FAULT_FAILED = "fault-failed";
+
+  /** Reasons against a pass that only one host of a fleet may know of. */
+  static final Set<String> OF_ONE_HOST = Set.of(INTERNAL_ERROR, FAULT_FAILED);
 
   private static final Logger LOG = LoggerFactory.getLogger(Launcher.class);
 
@@ -34,13 +40,18 @@ public final class Launcher {
   private static final Duration SECOND_LOOK = Duration.ofSeconds(5);
 
   private final Plan plan;
+  private final boolean keepStore;
+  private final ReportFiles files;
   private final List<View> views = new ArrayList<>();
   private Optional<Report> earlier = Optional.empty();
   private volatile @Nullable Reporter reporter;
+  private @Nullable Watch watch;
 
-  private Launcher(Plan plan, Path dir, List<View> moreViews) {
+  private Launcher(Plan plan, Path dir, List<View> moreViews, boolean keepStore) {
     this.plan = plan;
-    views.add(new ReportFiles(dir));
+    this.keepStore = keepStore;
+    files = new ReportFiles(dir);
+    views.add(files);
     views.addAll(moreViews);
   }
 
@@ -53,18 +64,31 @@ public final class Launcher {
    */
   public static Report run(Plan plan, Path dir, @Nullable String host, List<View> views)
       throws IOException {
-    Launcher launcher = new Launcher(plan, dir, views);
-    try (Interrupt interrupt = new Interrupt(launcher::interrupted)) {
-      return launcher.finish(new Deployment(plan, dir, host), interrupt);
+    return new Launcher(plan, dir, views, false).run(dir, host);
+  }
+
+  /** The same, but after a violation the store stays up until this process is interrupted. */
+  public static Report runKeepingStore(Plan plan, Path dir, List<View> views) throws IOException {
+    return new Launcher(plan, dir, views, true).run(dir, null);
+  }
+
+  private Report run(Path dir, @Nullable String host) throws IOException {
+    try (Interrupt interrupt = new Interrupt(this::interrupted)) {
+      return finish(new Deployment(plan, dir, host), interrupt);
     }
   }
 
-  private Report finish(Deployment deployment, Interrupt interrupt) {
+  private Report finish(Deployment deployment, Interrupt interrupt) throws IOException {
     List<Reason> objections = new ArrayList<>();
     try (deployment) {
       objections.addAll(conduct(deployment, interrupt));
+      if (keepStore && watch != null && watch.failed() && !interrupt.happened()) {
+        keep(deployment, objections, interrupt);
+      }
     } catch (UsageException refusal) {
-      reporter().finish(List.of(new Reason("refused", String.valueOf(refusal.getMessage()))));
+      if (!deployment.rejoined()) {
+        FolderClaim.giveBack(deployment.folder());
+      }
       throw refusal;
     } catch (StoreException e) {
       objections.add(
@@ -73,17 +97,50 @@ public final class Launcher {
       LOG.error("The launcher failed", failure);
       objections.add(new Reason(INTERNAL_ERROR, "The launcher failed: " + failure));
     }
+    Report report = conclude(deployment, objections);
+    if (report.verdict() == Verdict.PASS && !files.written()) {
+      throw new IOException("the run passed, but its report could not be written");
+    }
+    return report;
+  }
+
+  private Report conclude(Deployment deployment, List<Reason> objections) {
+    deployment.space().giveBack();
+    if (watch != null) {
+      watch.writeEvidence();
+    }
+    if (watch == null || !watch.passed() || !objections.isEmpty()) {
+      deployment.space().shortage().ifPresent(reporter()::cause);
+    }
     return reporter().finish(objections);
+  }
+
+  private void keep(Deployment deployment, List<Reason> objections, Interrupt interrupt) {
+    deployment.supervisor().stop(node -> node.role().harness());
+    conclude(deployment, objections);
+    String where =
+        deployment
+            .real()
+            .map(real -> " at " + String.join(", ", real.settings().endpoints()))
+            .orElse("");
+    reporter().note("The store stays up%s until you interrupt this command.".formatted(where));
+    while (!interrupt.happened()) {
+      interrupt.sleep(Duration.ofSeconds(1));
+      deployment.supervisor().refresh();
+    }
   }
 
   private List<Reason> conduct(Deployment deployment, Interrupt interrupt) throws IOException {
     earlier = deployment.rejoined() ? Collector.readReport(deployment.folder()) : Optional.empty();
     // A report exists from the start, but a real store names its copies only once it is up.
     startReport(deployment);
+    deployment.space().reserve();
     deployment.connect();
-    if (!plan.store().reference()) {
-      startReport(deployment);
-    }
+    startReport(deployment);
+    reporter().coverage(Covered.by(deployment));
+    deployment
+        .real()
+        .ifPresent(real -> reporter().labels(at -> real.adapter().label(real.settings(), at)));
     RunObserver observer =
         new RunObserver(deployment.topology().spec(plan), deployment.connection().network());
     if (!plan.store().reference() && !Files.exists(deployment.folder().claimed())) {
@@ -94,8 +151,16 @@ public final class Launcher {
       RunFolder.replaceDurably(deployment.folder().claimed(), "");
     }
     deployment.start(node -> true);
-    Watch watch = new Watch(deployment, observer, reporter(), interrupt);
+    watch = new Watch(deployment, observer, reporter(), interrupt, keepStore);
     List<Reason> objections = watch.run();
+    if (watch.passed()) {
+      // A member that did not answer at the start has answered since.
+      deployment
+          .real()
+          .flatMap(RealStore::identify)
+          .ifPresent(why -> objections.add(new Reason("wrong-endpoints", why + ".")));
+      reporter().coverage(Covered.by(deployment));
+    }
     if (watch.ended() && deployment.site().host() != null) {
       deployment.endFleetRun();
       interrupt.sleep(deployment.site().linger());
@@ -117,7 +182,7 @@ public final class Launcher {
       return true;
     }
     try {
-      deployment.claim().forEach(warning -> reporter().note("warning: " + warning));
+      deployment.claim().forEach(reporter()::warn);
     } catch (UsageException refusal) {
       if (!fleet || !auditorAnswers(observer, SECOND_LOOK, interrupt)) {
         throw refusal;
@@ -146,6 +211,10 @@ public final class Launcher {
             deployment.copies());
     reporter = new Reporter(setup, InstantSource.system(), views);
     earlier.ifPresent(reporter::resume);
+    earlier.stream()
+        .flatMap(report -> report.reasons().stream())
+        .filter(reason -> reason.code().equals(FAULT_FAILED))
+        .forEach(reporter::cause);
   }
 
   private Reporter reporter() {

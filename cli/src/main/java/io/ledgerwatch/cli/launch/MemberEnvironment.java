@@ -18,8 +18,8 @@ final class MemberEnvironment {
 
   private MemberEnvironment() {}
 
-  /** The command, run without the variables that configure a database. */
-  static List<String> cleared(String kind, List<String> command, Set<String> variables) {
+  /** Words to put before a command, so that it lacks the variables that configure a database. */
+  static List<String> clearing(String kind, Set<String> variables) {
     String own = kind.toUpperCase(Locale.ROOT).replace('-', '_') + "_";
     List<String> unset =
         variables.stream()
@@ -28,8 +28,6 @@ final class MemberEnvironment {
             .sorted()
             .flatMap(name -> Stream.of("-u", name))
             .toList();
-    return unset.isEmpty()
-        ? command
-        : Stream.of(List.of("env"), unset, command).flatMap(List::stream).toList();
+    return unset.isEmpty() ? unset : Stream.concat(Stream.of("env"), unset.stream()).toList();
   }
 }

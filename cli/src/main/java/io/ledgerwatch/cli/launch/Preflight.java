@@ -1,5 +1,7 @@
 package io.ledgerwatch.cli.launch;
 
+import io.ledgerwatch.cli.fault.Equipment;
+import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.plan.Footprint;
 import io.ledgerwatch.cli.plan.Node;
 import io.ledgerwatch.cli.plan.Placement;
@@ -7,9 +9,16 @@ import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.Topology;
 import io.ledgerwatch.cli.plan.Units;
 import io.ledgerwatch.cli.plan.UsageException;
+import io.ledgerwatch.cli.process.Jvm;
+import io.ledgerwatch.cli.process.Ports;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Refuses a plan that is well formed and still cannot run. */
 public final class Preflight {
@@ -17,8 +26,46 @@ public final class Preflight {
 
   private Preflight() {}
 
+  /** Makes every check of a run that needs no process and no connection. */
   public static void check(Plan plan) {
-    RealStore.validate(plan);
+    checkPlan(plan);
+    try (Ports ports = new Ports();
+        RealStore real =
+            plan.store().reference()
+                ? null
+                : new RealStore(plan, new RunFolder(Path.of("runs", "check")), ports)) {
+      checkFaults(plan, real, plan.fleet() == null);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /**
+   * Refuses a fault that has no node, or that this machine cannot have.
+   *
+   * @param here whether the nodes will run on this machine
+   */
+  static Equipment checkFaults(Plan plan, @Nullable RealStore real, boolean here) {
+    Topology topology = real == null ? Topology.of(plan) : real.topology();
+    for (int i = 0; i < plan.faults().size(); i++) {
+      Optional<String> objection = topology.objection(plan.faults().get(i), plan);
+      if (objection.isPresent()) {
+        throw new UsageException("faults[" + i + "].target: " + objection.get());
+      }
+    }
+    Equipment equipment = new Equipment(plan, topology);
+    if (here) {
+      equipment.check(
+          node ->
+              real != null && node.role() == Node.Role.MEMBER
+                  ? real.program(node)
+                  : Optional.of(Jvm.program()));
+    }
+    return equipment;
+  }
+
+  static void checkPlan(Plan plan) {
+    Adapters.validate(plan);
     Topology topology = Topology.of(plan).without(Node.Role.MEMBER);
     for (Node node : topology.nodes()) {
       Footprint footprint = Footprint.of(plan, node);

@@ -3,6 +3,7 @@ package io.ledgerwatch.cli.launch;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.RunState;
+import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.cli.fault.Injector;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.process.Meter;
@@ -42,6 +43,9 @@ final class Watch {
   private final BugPlanter planter;
   private final EvidenceWriter evidence;
   private final Watchdog watchdog;
+  private final ViolationHook hook;
+  private final StoreCrashes crashes;
+  private final boolean keepStore;
   private final Meter meter = new Meter();
   private final Pace polls;
   private final Pace checks = new Pace(Duration.ofMillis(200));
@@ -53,7 +57,14 @@ final class Watch {
   /** When load first started, on this machine's monotonic clock, which no skew affects. */
   private @Nullable Long originNanos;
 
-  Watch(Deployment deployment, RunObserver observer, Reporter reporter, Interrupt interrupt) {
+  /** With {@code keepStore}, a violation leaves the store's nodes up and free of faults. */
+  Watch(
+      Deployment deployment,
+      RunObserver observer,
+      Reporter reporter,
+      Interrupt interrupt,
+      boolean keepStore) {
+    this.keepStore = keepStore;
     this.deployment = deployment;
     this.observer = observer;
     this.reporter = reporter;
@@ -63,7 +74,14 @@ final class Watch {
     supervisor = deployment.supervisor();
     onDisk = new Survivors(List.of(deployment.folder()));
     planter = new BugPlanter(plan, deployment.connection().network());
-    evidence = new EvidenceWriter(deployment.folder(), plan, reporter);
+    Optional<Lookups> lookups =
+        deployment
+            .real()
+            .filter(real -> keepStore || !real.settings().owned())
+            .map(real -> new Lookups(real.adapter(), real.settings()));
+    evidence = new EvidenceWriter(deployment.folder(), plan, reporter, lookups);
+    hook = new ViolationHook(site.first() ? plan.hooks().onViolation() : null, deployment.folder());
+    crashes = new StoreCrashes(supervisor);
     Optional<RunState> before = deployment.rejoined() ? onDisk.state() : Optional.empty();
     before.ifPresent(known::takeKept);
     known.state().ifPresent(reporter::state);
@@ -79,24 +97,38 @@ final class Watch {
   /** Returns when the run is over, with the launcher's own reasons against a pass. */
   List<Reason> run() throws IOException {
     List<Reason> objections = new ArrayList<>();
+    Injector.Listener listener =
+        new Injector.Listener(reporter::fault, this::faultFailed, reporter::warn);
     try (Injector injector =
         new Injector(
             plan,
             deployment.topology(),
-            deployment.folder(),
             supervisor,
+            deployment.control(),
             site.first(),
-            reporter::fault)) {
+            listener)) {
       while (!ended() && objections.isEmpty()) {
         step(injector).ifPresent(objections::add);
         interrupt.sleep(TICK);
       }
+      if (passed()) {
+        injector.neverBegun().forEach(this::faultFailed);
+      } else if (keepStore && failed() && !interrupt.happened()) {
+        injector.mend();
+      }
     }
+    crashes.news().forEach(reporter::cause);
+    crashes.leftDown().forEach(reporter::cause);
     if (objections.isEmpty()) {
       crash().ifPresent(objections::add);
     }
     reporter.resources(meter.sample(supervisor.nodes()));
     gatherEvidence();
+    if (failed()) {
+      reporter.publish();
+      hook.start();
+    }
+    hook.await().ifPresent(reporter::warn);
     if (known.findings().isEmpty() && BugPlanter.plants(plan)) {
       objections.addAll(unfoundBugs());
     }
@@ -111,6 +143,25 @@ final class Watch {
   /** Whether the harness itself has ended the run. */
   boolean ended() {
     return known.state().map(RunState::ending).isPresent();
+  }
+
+  /** Whether the harness found nothing against a pass. */
+  boolean passed() {
+    return known.state().map(RunState::ending).map(RunState.Ending::verdict).orElse(null)
+        == Verdict.PASS;
+  }
+
+  boolean failed() {
+    return !known.findings().isEmpty();
+  }
+
+  /** For when there is room on a disk that was full. */
+  void writeEvidence() {
+    evidence.write(known.findings());
+  }
+
+  private void faultFailed(String sentence) {
+    reporter.cause(new Reason(Launcher.FAULT_FAILED, sentence));
   }
 
   private Optional<Reason> step(Injector injector) {
@@ -140,7 +191,14 @@ final class Watch {
     }
     supervisor.refresh();
     reporter.nodesDown(down(injector));
+    boolean arrived = !evidence.fetching();
     evidence.write(known.findings());
+    if (failed() && arrived) {
+      reporter.publish();
+      hook.start();
+    }
+    crashes.news().forEach(reporter::cause);
+    deployment.space().look();
     return crash().or(() -> watchdog.exhausted(System.nanoTime()));
   }
 

@@ -108,7 +108,8 @@ public final class NodeMain {
     try {
       LOG.error("{} crashed in thread {}", name, thread.getName(), failure);
       Files.writeString(
-          folder.crash(), "%s crashed: %.300s. See %s.".formatted(name, failure, folder.log(name)));
+          folder.crash(name),
+          "%s crashed: %.300s. See %s.".formatted(name, failure, folder.log(name)));
     } catch (IOException e) {
       LOG.error("The crash could not be noted", e);
     } finally {

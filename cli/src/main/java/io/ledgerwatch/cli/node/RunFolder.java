@@ -57,7 +57,7 @@ public record RunFolder(Path root) {
     return state().resolve("secret");
   }
 
-  /** The partitions in force: a line for each, with the names on its one side. */
+  /** The partitions in force: a {@link Cut} on each line. */
   public Path cuts() {
     return state().resolve("cuts");
   }
@@ -83,8 +83,32 @@ public record RunFolder(Path root) {
   }
 
   /** Says why a node crashed. */
-  public Path crash() {
-    return state().resolve("crash");
+  public Path crash(String node) {
+    return state().resolve("crash." + node);
+  }
+
+  /** Holds the images of disks that can lose power. */
+  public Path disks() {
+    return state().resolve("disks");
+  }
+
+  /** Holds how far a node's clock is shifted. */
+  public Path clock(String node) {
+    return state().resolve("clock." + node);
+  }
+
+  public Path backups() {
+    return state().resolve("backups");
+  }
+
+  /** The copy of a node's files to which the restore with this number goes back. */
+  public Path backup(int number, String node) {
+    return backups().resolve(Integer.toString(number)).resolve(node);
+  }
+
+  /** Takes up room that the last report may need. */
+  public Path reserve() {
+    return state().resolve("reserve");
   }
 
   /** The names in the folder that a run writes to. */
@@ -98,7 +122,8 @@ public record RunFolder(Path root) {
         root.resolve("evidence"),
         root.resolve("report.json"),
         root.resolve("report.html"),
-        root.resolve("junit.xml"));
+        root.resolve("junit.xml"),
+        root.resolve("metrics.prom"));
   }
 
   /** Replaces a file so that no reader sees it half written. */

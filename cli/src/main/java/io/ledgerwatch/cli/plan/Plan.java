@@ -9,7 +9,6 @@ import io.ledgerwatch.refstore.Bug;
 import io.ledgerwatch.wire.Tls;
 import java.time.Duration;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -75,7 +74,7 @@ public record Plan(
    * @param jars absolute paths
    * @param serverSettings of a throwaway cluster
    * @param style how transfers are written
-   * @param commands for a cluster that the user runs: shell commands by {@link Action#verb verb}
+   * @param commands shell commands that apply and end faults, by {@link Effect#command}
    */
   public record Store(
       String kind,
@@ -143,40 +142,28 @@ public record Plan(
    * A fault to inject.
    *
    * @param at in wall time since load first started
-   * @param lasts null if it is never undone
+   * @param lasts the plan's {@code for}, if it has one
    * @param every null if it happens once
    */
   public record Fault(
       Duration at,
-      Action action,
+      Effect effect,
       String target,
       Share share,
       @Nullable Duration lasts,
       @Nullable Duration every) {
     /** The target that stands for the lead auditor of the moment. */
     public static final String LEADER = "leader";
-  }
 
-  /** What a fault does to a node. */
-  public enum Action {
-    KILL("restart"),
-    PAUSE("resume"),
-    PARTITION("heal"),
-    WIPE("restart");
+    /** The target that stands for the member that takes writes at that moment. */
+    public static final String STORE_LEADER = "store-leader";
 
-    private final String undo;
-
-    Action(String undo) {
-      this.undo = undo;
-    }
-
-    public String verb() {
-      return name().toLowerCase(Locale.ROOT);
-    }
-
-    /** The verb that ends it. */
-    public String undo() {
-      return undo;
+    /** How long until it is undone; null for never. */
+    public @Nullable Duration length() {
+      if (effect.action() == Action.FAILOVER) {
+        return Duration.ZERO;
+      }
+      return lasts == null && effect.action().showsOnRestart() ? Duration.ofSeconds(1) : lasts;
     }
   }
 

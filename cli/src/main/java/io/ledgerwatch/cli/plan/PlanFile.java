@@ -7,6 +7,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonPointer;
@@ -19,6 +21,8 @@ import tools.jackson.dataformat.toml.TomlMapper;
 /** The text of a plan and the overrides on it. It knows where each value came from. Immutable. */
 public final class PlanFile {
   static final TomlMapper TOML = new TomlMapper();
+  private static final Pattern BARE_TEXT =
+      Pattern.compile("([\\w.-]+)\\s*=\\s*([\\w/][^\"'#=,\\[{]*?)\\s*(#.*)?");
 
   private final String name;
   private final String text;
@@ -34,6 +38,9 @@ public final class PlanFile {
 
   public static PlanFile read(Path file) {
     String text = TextFile.read(file);
+    if (text.lines().allMatch(line -> line.isBlank() || line.strip().startsWith("#"))) {
+      throw new UsageException(file + ": the plan is empty; `ledgerwatch init` writes one");
+    }
     return new PlanFile(file.toString(), text, file.toAbsolutePath().resolveSibling(""), List.of());
   }
 
@@ -81,6 +88,15 @@ public final class PlanFile {
     return PlanReader.read(new Table(this, JsonPointer.empty(), tree));
   }
 
+  /** A TOML value, or else the text as it stands. */
+  static JsonNode value(String text) {
+    try {
+      return TOML.readTree("value = " + text).path("value");
+    } catch (JacksonException bareText) {
+      return StringNode.valueOf(text);
+    }
+  }
+
   Path resolve(String path) {
     return folder.resolve(path).normalize();
   }
@@ -122,6 +138,13 @@ public final class PlanFile {
   private UsageException notToml(JacksonException e) {
     int line = e.getLocation() == null ? 1 : Math.max(1, e.getLocation().getLineNr());
     String shown = text.lines().skip(line - 1L).findFirst().orElse("").strip();
+    Matcher bare = BARE_TEXT.matcher(shown);
+    if (bare.matches() && value(bare.group(2)).equals(StringNode.valueOf(bare.group(2)))) {
+      return new UsageException(
+          "%s:%d: not valid TOML; add quotes: %.60s = \"%.60s\""
+              .formatted(name, line, bare.group(1), bare.group(2)),
+          e);
+    }
     return new UsageException(
         "%s:%d: not valid TOML (%s): %.100s".formatted(name, line, e.getOriginalMessage(), shown),
         e);
@@ -145,7 +168,7 @@ public final class PlanFile {
       if (!(parent instanceof ObjectNode table)) {
         throw new UsageException("--set " + assignment + ": " + rest + " is not in a table");
       }
-      table.set(rest.getMatchingProperty(), parsed());
+      table.set(rest.getMatchingProperty(), PlanFile.value(value));
     }
 
     /** Makes what is missing on the way: a table, a list, or the next entry of a list. */
@@ -162,14 +185,6 @@ public final class PlanFile {
         return index == list.size() ? list.addObject() : list.get(index);
       }
       throw new UsageException("--set " + assignment + ": the plan has no entry " + key + " there");
-    }
-
-    private JsonNode parsed() {
-      try {
-        return TOML.readTree("value = " + value).path("value");
-      } catch (JacksonException bareText) {
-        return StringNode.valueOf(value);
-      }
     }
   }
 }

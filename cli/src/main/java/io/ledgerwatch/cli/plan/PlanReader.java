@@ -75,19 +75,19 @@ final class PlanReader {
             store,
             StoreReader.followers(root, store),
             fleet,
-            EventReader.bugs(root, store),
-            EventReader.faults(root),
+            BugReader.bugs(root, store),
+            FaultReader.faults(root, store),
             hooks(root.table("hooks")));
-    EventReader.checkTargets(root, plan);
+    FaultReader.check(root, plan);
     return plan;
   }
 
   private static long rate(Table load) {
-    if (!load.value("rate").isString()) {
+    if (!load.unquoted("rate").isString()) {
       return load.whole("rate", 60_000, 1, MAX_RATE);
     }
-    if (!load.text("rate", "").equals("max")) {
-      throw load.expected("rate", "a number with no quotes, or \"max\"");
+    if (!load.name("rate", "").equals("max")) {
+      throw load.expected("rate", "a number, or \"max\"");
     }
     return 0;
   }

@@ -65,13 +65,26 @@ final class PlanTree {
       ObjectNode entry = root.withArrayProperty("faults").addObject();
       time(entry, "at", fault.at());
       entry
-          .put("action", fault.action().verb())
+          .put("action", fault.effect().verb())
           .put("target", fault.target())
           .put("share", fault.share().parts() + "/" + fault.share().whole());
       time(entry, "for", fault.lasts());
       time(entry, "every", fault.every());
+      effect(entry, fault.effect());
     }
     return root;
+  }
+
+  private static void effect(ObjectNode to, Effect effect) {
+    if (!effect.action().variantKey.isEmpty()) {
+      to.put(effect.action().variantKey, effect.variant());
+    }
+    if (!effect.action().amountKey.isEmpty()) {
+      time(to, effect.action().amountKey, effect.amount());
+    }
+    if (effect.file() != null) {
+      to.put("file", effect.file());
+    }
   }
 
   private static void store(ObjectNode to, Plan.Store store) {

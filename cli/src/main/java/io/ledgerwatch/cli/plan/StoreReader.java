@@ -2,14 +2,11 @@ package io.ledgerwatch.cli.plan;
 
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.Style;
-import io.ledgerwatch.cli.plan.Plan.Action;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 
 /** Reads the systems under test: {@code [store]} and {@code [[followers]]}. */
 final class StoreReader {
@@ -31,22 +28,15 @@ final class StoreReader {
         "options",
         "settings",
         "commands");
-    String kind = table.text("kind", Plan.Store.REFERENCE);
+    String kind = table.name("kind", Plan.Store.REFERENCE);
     if (kind.equals(Plan.Store.REFERENCE)) {
       table.forbid("the reference store is started by the run; set store.kind", "endpoints");
     }
     List<String> endpoints = endpoints(table);
-    if (endpoints.isEmpty()) {
-      table.forbid("needs store.endpoints: they are for a cluster that you run", "commands");
-    } else if (!table.table("settings").asTexts().isEmpty()) {
+    if (!endpoints.isEmpty() && !table.table("settings").asTexts().isEmpty()) {
       throw table.error(
           "settings", "are for a throwaway cluster; Ledgerwatch never reconfigures yours");
     }
-    String[] verbs =
-        Arrays.stream(Action.values())
-            .flatMap(action -> Stream.of(action.verb(), action.undo()))
-            .distinct()
-            .toArray(String[]::new);
     List<Path> jars = table.texts("jars").stream().map(table::resolve).toList();
     for (Path jar : jars) {
       if (!Files.isRegularFile(jar)) {
@@ -65,7 +55,26 @@ final class StoreReader {
         withoutSecrets(table.table("options")),
         withoutSecrets(table.table("settings")),
         style,
-        table.table("commands").only(verbs).asTexts());
+        commands(table.table("commands"), endpoints.isEmpty()));
+  }
+
+  private static Map<String, String> commands(Table table, boolean throwaway) {
+    Map<String, String> commands = table.asTexts();
+    for (String key : commands.keySet()) {
+      if (!key.matches("[a-z][a-z0-9_-]{0,39}")) {
+        throw table.error(
+            key, "an action's name has small letters, digits, hyphens and underscores");
+      }
+      if (Effect.commands().contains(key)) {
+        if (throwaway) {
+          throw table.error(key, "needs store.endpoints: it is for a cluster that you run");
+        }
+      } else if (key.startsWith(Effect.UNDO)
+          && !commands.containsKey(key.substring(Effect.UNDO.length()))) {
+        throw table.error(key, "ends an action that has no command");
+      }
+    }
+    return commands;
   }
 
   /** A follower holds the store's rows, so it has the store's prefix unless it names another. */
@@ -82,7 +91,7 @@ final class StoreReader {
           || followers.stream().anyMatch(other -> other.name().equals(name))) {
         throw table.error("name", "another copy is named \"" + name + "\"");
       }
-      String kind = table.text("kind", "");
+      String kind = table.name("kind", "");
       if (kind.equals(Plan.Store.REFERENCE)) {
         throw table.expected("kind", "the name of an adapter");
       }
@@ -105,6 +114,12 @@ final class StoreReader {
     List<String> endpoints = table.texts("endpoints");
     if (endpoints.stream().anyMatch(endpoint -> endpoint.contains("@"))) {
       throw table.error("endpoints", "holds credentials, which would appear in the report");
+    }
+    if (endpoints.stream().anyMatch(String::isEmpty)) {
+      throw table.expected("endpoints", "no empty entry");
+    }
+    if (endpoints.stream().distinct().count() < endpoints.size()) {
+      throw table.error("endpoints", "lists a member twice, which would be compared with itself");
     }
     return endpoints;
   }

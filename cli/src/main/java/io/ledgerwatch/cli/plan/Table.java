@@ -65,6 +65,12 @@ final class Table {
     return node.path(key);
   }
 
+  /** A number, true or false means the same in quotes. */
+  JsonNode unquoted(String key) {
+    JsonNode value = value(key);
+    return value.isString() ? PlanFile.value(value.stringValue().toLowerCase(Locale.ROOT)) : value;
+  }
+
   Table table(String key) {
     if (has(key) && !value(key).isObject()) {
       throw expected(key, "a table, written [" + key + "]");
@@ -83,7 +89,7 @@ final class Table {
   }
 
   long whole(String key, long fallback, long min, long max) {
-    JsonNode value = value(key);
+    JsonNode value = unquoted(key);
     if (!has(key)) {
       return fallback;
     }
@@ -101,7 +107,7 @@ final class Table {
   }
 
   double decimal(String key, double fallback, int max) {
-    double value = value(key).isNumber() ? value(key).asDouble(Double.NaN) : Double.NaN;
+    double value = unquoted(key).isNumber() ? unquoted(key).asDouble(Double.NaN) : Double.NaN;
     if (has(key) && !(value >= 0 && value <= max)) {
       throw expected(key, "a number from 0 to " + max);
     }
@@ -109,10 +115,10 @@ final class Table {
   }
 
   boolean flag(String key, boolean fallback) {
-    if (has(key) && !value(key).isBoolean()) {
+    if (has(key) && !unquoted(key).isBoolean()) {
       throw expected(key, "true or false");
     }
-    return value(key).booleanValue(fallback);
+    return unquoted(key).booleanValue(fallback);
   }
 
   String text(String key, String fallback) {
@@ -122,9 +128,14 @@ final class Table {
     return value(key).stringValue(fallback);
   }
 
+  /** A word whose case and surrounding spaces mean nothing. */
+  String name(String key, String fallback) {
+    return text(key, fallback).strip().toLowerCase(Locale.ROOT);
+  }
+
   /** The value of a key that is present, as one of these names. */
   String choice(String key, Collection<String> valid) {
-    String given = text(key, "");
+    String given = name(key, "");
     if (!valid.contains(given)) {
       throw error(key, value(key) + " is not known; " + Spelling.hint(given, valid));
     }
@@ -142,7 +153,7 @@ final class Table {
     if (has(key) && !(list.isArray() && list.valueStream().allMatch(JsonNode::isString))) {
       throw expected(key, "a list of text, as in [\"a\", \"b\"]");
     }
-    return list.valueStream().map(JsonNode::stringValue).toList();
+    return list.valueStream().map(each -> each.stringValue().strip()).toList();
   }
 
   /** Every value of this table as text, whatever its key. A dotted key stays one key. */
@@ -172,6 +183,19 @@ final class Table {
       throw expected(key, "a time from " + Units.timeText(min) + " to 30d");
     }
     return Duration.ofMillis(millis);
+  }
+
+  /** A time that may have a sign. */
+  Duration offset(String key, Duration fallback) {
+    if (!has(key)) {
+      return fallback;
+    }
+    String text = value(key).stringValue("").strip();
+    long millis = Units.millis(text.replaceFirst("^[+-]", "")).orElse(0);
+    if (millis == 0 || millis > MAX_TIME.toMillis()) {
+      throw expected(key, "a time such as \"30s\" or \"-5m\", up to 30d");
+    }
+    return Duration.ofMillis(text.startsWith("-") ? -millis : millis);
   }
 
   @Nullable Duration optionalTime(String key, Duration min) {

@@ -96,21 +96,43 @@ public record Topology(List<Node> nodes) {
     return nodes.stream().filter(node -> node.answersTo(target)).toList();
   }
 
+  /** The nodes that a fault with this target may ever hit. */
+  public List<Node> candidates(String target) {
+    return switch (target) {
+      case Plan.Fault.LEADER -> target(Role.AUDITOR.label());
+      case Plan.Fault.STORE_LEADER ->
+          Stream.of(Role.COMMIT, Role.MEMBER).flatMap(r -> target(r.label()).stream()).toList();
+      default -> target(target);
+    };
+  }
+
   /** Why a fault cannot be applied to these nodes, if it cannot. */
-  public Optional<String> objection(Plan.Fault fault, Plan.Store store) {
-    List<Node> hit = target(fault.target());
-    if (hit.isEmpty() && !fault.target().equals(Plan.Fault.LEADER)) {
-      Set<String> valid = new LinkedHashSet<>(List.of("harness", "store", Plan.Fault.LEADER));
+  public Optional<String> objection(Plan.Fault fault, Plan plan) {
+    List<Node> hit = candidates(fault.target());
+    if (hit.isEmpty()) {
+      Set<String> valid =
+          new LinkedHashSet<>(
+              List.of("harness", "store", Plan.Fault.LEADER, Plan.Fault.STORE_LEADER));
       nodes.forEach(node -> valid.addAll(List.of(node.role().label(), node.label())));
       nodes.forEach(node -> valid.add(node.name()));
       return Optional.of(
           "\"" + fault.target() + "\" is not in this run; " + Spelling.hint(fault.target(), valid));
     }
+    Plan.Store store = plan.store();
+    if (plan.fleet() != null
+        && store.reference()
+        && fault.target().equals(Plan.Fault.STORE_LEADER)) {
+      return Optional.of("the hosts of a fleet would each find another leader; name a commit node");
+    }
     if (store.endpoints().isEmpty() || hit.stream().noneMatch(node -> node.role() == Role.MEMBER)) {
       return Optional.empty();
     }
-    Plan.Action action = fault.action();
-    return Stream.of(action.verb(), fault.lasts() == null ? action.verb() : action.undo())
+    Effect effect = fault.effect();
+    boolean needsUndo =
+        fault.lasts() != null
+            && effect.action() != Action.NAMED
+            && effect.action() != Action.FAILOVER;
+    return Stream.of(effect.command(), needsUndo ? effect.undoCommand() : effect.command())
         .filter(verb -> !store.commands().containsKey(verb))
         .findFirst()
         .map(verb -> "a fault on a cluster that you run needs store.commands." + verb);

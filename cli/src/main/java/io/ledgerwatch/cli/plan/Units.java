@@ -21,14 +21,14 @@ public final class Units {
   private Units() {}
 
   static OptionalLong millis(String text) {
-    return sum(text, MILLIS);
+    return sum(text.toLowerCase(Locale.ROOT), MILLIS);
   }
 
   static OptionalLong bytes(String text) {
     return sum(text.toLowerCase(Locale.ROOT), BYTES);
   }
 
-  static String timeText(Duration time) {
+  public static String timeText(Duration time) {
     long millis = time.toMillis();
     return millis % 1000 == 0 ? millis / 1000 + "s" : millis + "ms";
   }

@@ -17,10 +17,14 @@ import java.util.stream.Collectors;
 public final class Jvm {
   private Jvm() {}
 
+  public static Path program() {
+    return Path.of(System.getProperty("java.home"), "bin", "java");
+  }
+
   /** Runs a main class, on this JVM's runtime and class path, from any working folder. */
   public static List<String> command(Class<?> main, List<String> flags) {
     List<String> command = new ArrayList<>();
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add(program().toString());
     command.addAll(flags);
     command.addAll(List.of("-XX:-UsePerfData", "-cp", classPath(), main.getName()));
     return command;

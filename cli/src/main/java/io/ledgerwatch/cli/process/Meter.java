@@ -10,10 +10,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.regex.Matcher;
@@ -44,22 +46,21 @@ public final class Meter {
   }
 
   private static final class Reading {
-    long pid;
-    long earlierLivesMillis;
-    long thisLifeMillis;
+    long endedMillis;
+    Map<ProcessHandle, Long> liveMillis = new HashMap<>();
     long residentBytes;
     long peakBytes;
     long diskBytes;
     long fileHandles;
 
     long cpuMillis() {
-      return earlierLivesMillis + thisLifeMillis;
+      return endedMillis + liveMillis.values().stream().mapToLong(Long::longValue).sum();
     }
   }
 
   public Resources sample(Collection<NodeProcess> nodes) {
     stopped.clear();
-    nodes.forEach(node -> read(node, readings.computeIfAbsent(node, key -> new Reading())));
+    nodes.forEach(node -> measure(node, readings.computeIfAbsent(node, key -> new Reading())));
     return new Resources(
         cpuMillis(true),
         cpuMillis(false),
@@ -88,32 +89,29 @@ public final class Meter {
     return new ArrayList<>(sums.values());
   }
 
-  private void read(NodeProcess node, Reading reading) {
-    if (reading.pid != node.pid()) {
-      reading.pid = node.pid();
-      reading.earlierLivesMillis = reading.cpuMillis();
-      reading.thisLifeMillis = 0;
-    }
+  private void measure(NodeProcess node, Reading reading) {
+    List<ProcessHandle> family = node.family();
     reading.diskBytes = size(node.dataDir().toFile());
     reading.residentBytes = 0;
     reading.fileHandles = 0;
-    if (!node.alive()) {
-      return;
+    Map<ProcessHandle, Long> ended = reading.liveMillis;
+    reading.liveMillis = new HashMap<>();
+    for (ProcessHandle handle : family) {
+      long before = Objects.requireNonNullElse(ended.remove(handle), 0L);
+      long millis = handle.info().totalCpuDuration().map(Duration::toMillis).orElse(0L);
+      reading.liveMillis.put(handle, Math.max(before, millis));
+      Path process = Path.of("/proc", Long.toString(handle.pid()));
+      String status = read(process.resolve("status"));
+      Matcher resident = RESIDENT_KB.matcher(status);
+      reading.residentBytes += resident.find() ? Long.parseLong(resident.group(1)) << 10 : 0;
+      String[] handles = process.resolve("fd").toFile().list();
+      reading.fileHandles += handles == null ? 0 : handles.length;
+      if (STOPPED.matcher(status).find()) {
+        stopped.add(node.node().name());
+      }
     }
-    ProcessHandle.of(reading.pid)
-        .flatMap(process -> process.info().totalCpuDuration())
-        .map(Duration::toMillis)
-        .ifPresent(millis -> reading.thisLifeMillis = Math.max(reading.thisLifeMillis, millis));
-    Path process = Path.of("/proc", Long.toString(reading.pid));
-    String status = status(process);
-    Matcher resident = RESIDENT_KB.matcher(status);
-    reading.residentBytes = resident.find() ? Long.parseLong(resident.group(1)) << 10 : 0;
+    ended.values().forEach(millis -> reading.endedMillis += millis);
     reading.peakBytes = Math.max(reading.peakBytes, reading.residentBytes);
-    String[] handles = process.resolve("fd").toFile().list();
-    reading.fileHandles = handles == null ? 0 : handles.length;
-    if (STOPPED.matcher(status).find()) {
-      stopped.add(node.node().name());
-    }
   }
 
   private long cpuMillis(boolean harness) {
@@ -127,9 +125,10 @@ public final class Meter {
     return readings.values().stream().mapToLong(value).max().orElse(0);
   }
 
-  private static String status(Path process) {
+  /** A file under {@code /proc}, or nothing if its process is gone. */
+  static String read(Path file) {
     try {
-      return Files.readString(process.resolve("status"), StandardCharsets.ISO_8859_1);
+      return Files.readString(file, StandardCharsets.ISO_8859_1);
     } catch (IOException gone) {
       return "";
     }

@@ -9,15 +9,20 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
 
-/** One node through all of its lives, whether the launcher or an outside tool began them. */
+/**
+ * One node through all of its lives, whether the launcher or an outside tool began them. The
+ * launcher's thread reads it while a fault's thread acts on it.
+ */
 public final class NodeProcess {
   /**
    * Every start goes through this. It registers before it looks for the launcher, and the reaper
@@ -30,24 +35,46 @@ public final class NodeProcess {
   /** The statuses of a JVM that failed by itself: to start, for lack of memory, or by a bug. */
   private static final Set<Integer> CRASHES = Set.of(1, 2, 3, NodeMain.CRASHED, 126, 127, 134);
 
+  /** The statuses of a program that was told to end: in good order, or by HUP, INT, KILL, TERM. */
+  private static final Set<Integer> TOLD = Set.of(0, 129, 130, 137, 143);
+
   private final Node node;
   private final String address;
   private final Path dataDir;
   private final RunFolder folder;
-  private final List<String> command = new ArrayList<>();
+  private final Program program;
+
+  /** The processes of this life that were ever seen, for those that outlive their parent. */
+  private final Set<ProcessHandle> seen = new LinkedHashSet<>();
+
+  private volatile List<String> command;
   private @Nullable Process child;
   private @Nullable ProcessHandle handle;
+  private volatile boolean damaged;
 
-  public NodeProcess(
-      RunFolder folder, Node node, String address, Path dataDir, List<String> program) {
+  /**
+   * What a node runs.
+   *
+   * @param again gives the words for a later start, and may wait for other nodes
+   */
+  public record Program(List<String> first, Supplier<List<String>> again) {
+    public static Program always(List<String> words) {
+      return new Program(words, () -> words);
+    }
+
+    /** The same, run through a command such as {@code env}. */
+    public Program through(List<String> prefix) {
+      return new Program(join(prefix, first), () -> join(prefix, again.get()));
+    }
+  }
+
+  public NodeProcess(RunFolder folder, Node node, String address, Path dataDir, Program program) {
     this.folder = folder;
     this.node = node;
     this.address = address;
     this.dataDir = dataDir;
-    command.addAll(List.of("/bin/sh", "-c", START, node.name()));
-    Stream.of(folder.pids(), folder.running(), folder.log(node.name()))
-        .forEach(path -> command.add(path.toString()));
-    command.addAll(program);
+    this.program = program;
+    command = registering(program.first);
   }
 
   /** An entry of {@code nodes.json}. The pid is that of the latest life, even if it is over. */
@@ -65,11 +92,15 @@ public final class NodeProcess {
     return node;
   }
 
-  Path dataDir() {
+  public String address() {
+    return address;
+  }
+
+  public Path dataDir() {
     return dataDir;
   }
 
-  public long pid() {
+  public synchronized long pid() {
     return handle == null ? 0 : handle.pid();
   }
 
@@ -78,13 +109,14 @@ public final class NodeProcess {
         node.name(), node.label(), node.side(), pid(), alive(), address, dataDir + "", command);
   }
 
-  public boolean alive() {
+  public synchronized boolean alive() {
     return child != null ? child.isAlive() : handle != null && Reaper.runsIn(folder, handle);
   }
 
-  public void start() {
+  synchronized void start() {
     try {
       Files.createDirectories(dataDir);
+      Files.deleteIfExists(folder.crash(node.name()));
       child =
           new ProcessBuilder(command)
               .redirectInput(new File("/dev/null"))
@@ -97,28 +129,37 @@ public final class NodeProcess {
     }
   }
 
-  boolean isEndedChild(long pid) {
+  /** Starts its next life, once the last one is over. */
+  public void restart() {
+    kill();
+    awaitDeath();
+    command = registering(program.again.get());
+    start();
+  }
+
+  synchronized boolean isEndedChild(long pid) {
     return child != null && child.pid() == pid && !child.isAlive();
   }
 
-  /** Takes a process that an outside tool started as this node. */
-  void adopt(ProcessHandle started) {
-    child = null;
-    handle = started;
+  /** Takes a process that an outside tool started as this node, unless the node is running. */
+  synchronized void adopt(ProcessHandle started) {
+    if (!alive()) {
+      child = null;
+      handle = started;
+    }
   }
 
   /** Asks it to stop. */
   void terminate() {
-    if (handle != null) {
-      handle.destroy();
-    }
+    family().stream().findFirst().ifPresent(ProcessHandle::destroy);
   }
 
-  /** Kills it as a crash would. It does not wait, so that the nodes of one fault die together. */
+  /** Kills it as a crash would: no process of it gets to react to the death of another. */
   public void kill() {
-    if (handle != null) {
-      family().forEach(ProcessHandle::destroyForcibly);
+    if (family().size() > 1) {
+      pause();
     }
+    known().forEach(ProcessHandle::destroyForcibly);
   }
 
   /** Waits, after {@link #kill}, until its files and its port are free. */
@@ -129,12 +170,20 @@ public final class NodeProcess {
     }
   }
 
+  /** A zombie counts as alive, but has no program. */
   boolean awaitEnd(long deadlineNanos) {
-    return Shell.await(() -> !alive(), deadlineNanos);
+    return Shell.await(
+        () -> !alive() && known().stream().allMatch(each -> each.info().command().isEmpty()),
+        deadlineNanos);
   }
 
+  /** A process may fork just before it stops, so this goes on until no new one shows. */
   public void pause() {
-    Shell.signal("STOP", family());
+    List<ProcessHandle> stopped = List.of();
+    for (List<ProcessHandle> all = family(); !stopped.containsAll(all); all = family()) {
+      Shell.signal("STOP", all);
+      stopped = all;
+    }
   }
 
   public void resume() {
@@ -142,33 +191,77 @@ public final class NodeProcess {
   }
 
   /** A store's member may be many processes, as PostgreSQL is. Our own nodes are one each. */
-  private List<ProcessHandle> family() {
-    if (handle == null) {
-      return List.of();
+  synchronized List<ProcessHandle> family() {
+    seen.removeIf(process -> !process.isAlive());
+    if (handle != null && handle.isAlive()) {
+      seen.add(handle);
+      if (node.role() == Node.Role.MEMBER) {
+        handle.descendants().forEach(seen::add);
+      }
     }
-    return node.role() == Node.Role.MEMBER
-        ? Stream.concat(Stream.of(handle), handle.descendants()).toList()
-        : List.of(handle);
+    return known();
   }
 
   /** Empties its folder. It must be dead. */
   public void wipe() {
     try {
       PathUtils.cleanDirectory(Files.createDirectories(dataDir));
+      Files.deleteIfExists(folder.crash(node.name()));
     } catch (IOException e) {
       throw new UncheckedIOException("cannot wipe " + node.name(), e);
     }
   }
 
-  /** What to tell the user if a node of Ledgerwatch's own has failed, rather than been killed. */
-  Optional<String> crash() {
-    return Optional.ofNullable(child)
-        .filter(process -> node.role() != Node.Role.MEMBER && !process.isAlive())
-        .map(Process::exitValue)
-        .filter(CRASHES::contains)
-        .map(
-            status ->
-                "%s ended with status %d. See %s."
-                    .formatted(node.name(), status, folder.log(node.name())));
+  /** Says whether a fault has damaged its files, which gives it the right to stop. */
+  public void damaged(boolean now) {
+    damaged = now;
+  }
+
+  public boolean refusedDamage() {
+    return damaged && ownEnd().isPresent();
+  }
+
+  /** What to tell the user if it has failed by itself, rather than been killed. */
+  public Optional<String> crash() {
+    return damaged ? Optional.empty() : ownEnd();
+  }
+
+  private Optional<String> ownEnd() {
+    if (alive()) {
+      return Optional.empty();
+    }
+    return RunFolder.read(folder.crash(node.name()))
+        .filter(text -> !text.isEmpty())
+        .or(
+            () ->
+                status()
+                    .filter(
+                        status ->
+                            node.role() == Node.Role.MEMBER
+                                ? !TOLD.contains(status)
+                                : CRASHES.contains(status))
+                    .map(
+                        status ->
+                            "%s ended with status %d. See %s."
+                                .formatted(node.name(), status, folder.log(node.name()))));
+  }
+
+  private synchronized Optional<Integer> status() {
+    return Optional.ofNullable(child).filter(process -> !process.isAlive()).map(Process::exitValue);
+  }
+
+  private synchronized List<ProcessHandle> known() {
+    return List.copyOf(seen);
+  }
+
+  private List<String> registering(List<String> words) {
+    List<String> start = new ArrayList<>(List.of("/bin/sh", "-c", START, node.name()));
+    Stream.of(folder.pids(), folder.running(), folder.log(node.name()))
+        .forEach(path -> start.add(path.toString()));
+    return join(start, words);
+  }
+
+  private static List<String> join(List<String> first, List<String> second) {
+    return Stream.concat(first.stream(), second.stream()).toList();
   }
 }

@@ -14,9 +14,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /**
- * Sees to it that no node outlives its launcher. A paused node cannot notice anything, and a real
- * store's member does not try, so a shell waits on a pipe from the launcher. However the launcher
- * ends, the pipe closes, and the shell runs {@link #main}.
+ * Sees to it that no node, and no mounted disk, outlives its launcher. A paused node cannot notice
+ * anything, and a real store's member does not try, so a shell waits on a pipe from the launcher.
+ * However the launcher ends, the pipe closes, and the shell runs {@link #main}.
  */
 public final class Reaper implements AutoCloseable {
   private static final String WAIT = "trap '' HUP INT TERM; read -r line; exec \"$@\"";
@@ -56,7 +56,13 @@ public final class Reaper implements AutoCloseable {
   }
 
   /** A process that has registered itself as a node. */
-  record Registered(String node, long pid, Path file) {}
+  record Registered(String node, long pid, Path file) {
+    /** For when it has ended. */
+    void forget(RunFolder folder) throws IOException {
+      Clocks.cleanUpAfter(folder, node, pid);
+      Files.deleteIfExists(file);
+    }
+  }
 
   static List<Registered> registered(RunFolder folder) throws IOException {
     try (Stream<Path> files = Files.list(folder.pids())) {
@@ -101,9 +107,11 @@ public final class Reaper implements AutoCloseable {
         () -> ours.stream().noneMatch(process -> runsIn(folder, process)),
         System.nanoTime() + TimeUnit.SECONDS.toNanos(10));
     for (Registered each : all) {
-      Files.deleteIfExists(each.file());
+      each.forget(folder);
     }
     Files.deleteIfExists(folder.secret());
+    Files.deleteIfExists(folder.reserve());
+    Disks.detachAll(folder);
   }
 
   private static FileChannel openLock(RunFolder folder) throws IOException {

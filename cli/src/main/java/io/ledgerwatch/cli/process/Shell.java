@@ -2,49 +2,86 @@ package io.ledgerwatch.cli.process;
 
 import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
-/** What Java cannot do to a process by itself. */
+/** What Java cannot do to a process by itself. Arguments of a script stay text. */
 public final class Shell {
-  private static final long LIMIT_NANOS = TimeUnit.SECONDS.toNanos(60);
+  private static final int QUOTED_BYTES = 2000;
 
   private Shell() {}
 
-  /** Runs a script for a minute at most, and says if it succeeded. Arguments stay text. */
-  public static boolean run(String script, List<String> arguments, Path log) {
-    List<String> command = new ArrayList<>(List.of("/bin/sh", "-c", script, "ledgerwatch"));
-    command.addAll(arguments);
+  /**
+   * Runs a user's script, and appends its output to a log.
+   *
+   * @return how it failed, with its last line of output, if it did
+   */
+  public static Optional<String> run(
+      String script,
+      List<String> arguments,
+      Map<String, String> variables,
+      Path log,
+      Duration limit) {
+    long logged = log.toFile().length();
+    ProcessBuilder builder =
+        builder(script, arguments).redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()));
+    builder.environment().putAll(variables);
     try {
-      Process process =
-          new ProcessBuilder(command)
-              .redirectInput(new File("/dev/null"))
-              .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()))
-              .redirectErrorStream(true)
-              .start();
-      if (await(() -> !process.isAlive(), System.nanoTime() + LIMIT_NANOS)) {
-        return process.exitValue() == 0;
+      OptionalInt status = statusOf(builder.start(), limit);
+      if (status.orElse(-1) == 0) {
+        return Optional.empty();
       }
-      process.descendants().forEach(ProcessHandle::destroyForcibly);
-      process.destroyForcibly();
-      return false;
+      List<String> said = log.toFile().length() > logged ? lastLines(log, 1) : List.of();
+      return Optional.of(
+          (status.isEmpty()
+                  ? "did not end within " + limit.toSeconds() + " s"
+                  : "ended with status " + status.getAsInt())
+              + (said.isEmpty() ? "" : " (\"%.200s\")".formatted(said.get(0))));
+    } catch (IOException e) {
+      return Optional.of("could not be started (" + e.getMessage() + ")");
+    }
+  }
+
+  /** Runs a script of our own, and gives its output if it failed. */
+  public static Optional<String> failure(String script, List<String> arguments) {
+    try {
+      Process process = builder(script, arguments).start();
+      String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+      return process.onExit().join().exitValue() == 0
+          ? Optional.empty()
+          : Optional.of(output.strip());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  static void signal(String signal, List<ProcessHandle> processes) {
-    List<String> pids = processes.stream().map(process -> Long.toString(process.pid())).toList();
-    run("kill -s " + signal + " \"$@\"", pids, Path.of("/dev/null"));
+  /** The last few lines of a log that are not blank. */
+  public static List<String> lastLines(Path log, int count) {
+    try (InputStream in = Files.newInputStream(log)) {
+      in.skipNBytes(Math.max(0, Files.size(log) - (long) count * QUOTED_BYTES));
+      String text = new String(in.readNBytes(count * QUOTED_BYTES), StandardCharsets.UTF_8);
+      List<String> lines = text.lines().filter(line -> !line.isBlank()).toList();
+      return lines.subList(Math.max(0, lines.size() - count), lines.size());
+    } catch (IOException e) {
+      return List.of();
+    }
   }
 
   /** Waits for a condition, and says whether it came before the deadline. */
-  static boolean await(BooleanSupplier condition, long deadlineNanos) {
+  public static boolean await(BooleanSupplier condition, long deadlineNanos) {
     while (!condition.getAsBoolean()) {
       if (System.nanoTime() - deadlineNanos > 0) {
         return false;
@@ -52,5 +89,39 @@ public final class Shell {
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(3));
     }
     return true;
+  }
+
+  static void signal(String signal, List<ProcessHandle> processes) {
+    // A process that has just ended needs no signal.
+    var unused =
+        failure(
+            "kill -s " + signal + " \"$@\"",
+            processes.stream().map(process -> Long.toString(process.pid())).toList());
+  }
+
+  /** The text of a script that comes with this package. */
+  static String script(String name) {
+    try (InputStream in = Objects.requireNonNull(Shell.class.getResourceAsStream(name))) {
+      return new String(in.readAllBytes(), StandardCharsets.UTF_8);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static ProcessBuilder builder(String script, List<String> arguments) {
+    List<String> command = new ArrayList<>(List.of("/bin/sh", "-c", script, "ledgerwatch"));
+    command.addAll(arguments);
+    return new ProcessBuilder(command)
+        .redirectInput(new File("/dev/null"))
+        .redirectErrorStream(true);
+  }
+
+  private static OptionalInt statusOf(Process process, Duration limit) {
+    if (await(() -> !process.isAlive(), System.nanoTime() + limit.toNanos())) {
+      return OptionalInt.of(process.exitValue());
+    }
+    process.descendants().forEach(ProcessHandle::destroyForcibly);
+    process.destroyForcibly();
+    return OptionalInt.empty();
   }
 }

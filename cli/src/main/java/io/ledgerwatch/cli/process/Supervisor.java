@@ -1,6 +1,7 @@
 package io.ledgerwatch.cli.process;
 
 import io.ledgerwatch.cli.node.RunFolder;
+import io.ledgerwatch.cli.plan.Node;
 import io.ledgerwatch.report.ReportJson;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,7 +38,6 @@ public final class Supervisor implements AutoCloseable {
     Files.createDirectories(folder.pids());
     Files.createDirectories(folder.logs());
     reaper = new Reaper(folder);
-    Files.deleteIfExists(folder.crash());
     Files.deleteIfExists(folder.cuts());
   }
 
@@ -46,6 +47,10 @@ public final class Supervisor implements AutoCloseable {
       node.start();
     }
     list(entries());
+  }
+
+  public RunFolder folder() {
+    return folder;
   }
 
   public Collection<NodeProcess> nodes() {
@@ -65,7 +70,7 @@ public final class Supervisor implements AutoCloseable {
         NodeProcess node = nodes.get(each.node());
         // Its id may be in use again already.
         if (process.isEmpty() || (node != null && node.isEndedChild(each.pid()))) {
-          Files.delete(each.file());
+          each.forget(folder);
         } else if (node != null && !node.alive() && Reaper.runsIn(folder, process.get())) {
           node.adopt(process.get());
         }
@@ -84,20 +89,27 @@ public final class Supervisor implements AutoCloseable {
 
   /** Why a node of Ledgerwatch's own has failed, if one has. */
   public Optional<String> crash() {
-    Optional<String> status = nodes().stream().flatMap(node -> node.crash().stream()).findFirst();
-    return RunFolder.read(folder.crash()).filter(text -> !text.isEmpty()).or(() -> status);
+    return nodes().stream()
+        .filter(node -> node.node().role() != Node.Role.MEMBER)
+        .flatMap(node -> node.crash().stream())
+        .findFirst();
   }
 
-  /** Stops every node. All that matters is on their disks already, so it waits little. */
+  /** Stops some nodes. All that matters is on their disks already, so it waits little. */
+  public void stop(Predicate<Node> which) {
+    List<NodeProcess> some = nodes().stream().filter(node -> which.test(node.node())).toList();
+    some.forEach(NodeProcess::terminate);
+    long deadline = System.nanoTime() + STOP_NANOS;
+    some.forEach(node -> node.awaitEnd(deadline));
+    some.forEach(NodeProcess::kill);
+    some.forEach(NodeProcess::awaitDeath);
+    refresh();
+  }
+
   @Override
   public void close() throws IOException {
     try (reaper) {
-      nodes().forEach(NodeProcess::terminate);
-      long deadline = System.nanoTime() + STOP_NANOS;
-      nodes().forEach(node -> node.awaitEnd(deadline));
-      nodes().forEach(NodeProcess::kill);
-      nodes().forEach(NodeProcess::awaitDeath);
-      refresh();
+      stop(node -> true);
     }
   }
 

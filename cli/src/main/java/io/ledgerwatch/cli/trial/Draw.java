@@ -1,6 +1,6 @@
 package io.ledgerwatch.cli.trial;
 
-import io.ledgerwatch.cli.plan.Plan.Action;
+import io.ledgerwatch.cli.plan.Action;
 import io.ledgerwatch.cli.plan.PlanFile;
 import io.ledgerwatch.refstore.Bug;
 import java.util.List;
@@ -83,7 +83,7 @@ final class Draw {
           pick(
               wiped
                   ? List.of(Action.KILL, Action.PAUSE, Action.PARTITION)
-                  : List.of(Action.values()));
+                  : List.of(Action.KILL, Action.PAUSE, Action.PARTITION, Action.WIPE));
       wiped |= action == Action.WIPE;
       Target target = pick(action == Action.WIPE ? WIPED : STOPPED);
       String fault = "faults." + i;

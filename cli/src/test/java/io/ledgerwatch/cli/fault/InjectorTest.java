@@ -16,6 +16,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -24,6 +26,8 @@ import org.junit.jupiter.api.io.TempDir;
 class InjectorTest {
   @TempDir Path dir;
   private final List<Fault> reported = new ArrayList<>();
+  private final List<String> failed = new ArrayList<>();
+  private volatile @Nullable String leader;
   private RunFolder folder;
   private Supervisor supervisor;
   private NodeProcess node;
@@ -35,9 +39,32 @@ class InjectorTest {
     supervisor = new Supervisor(folder);
     List<String> program = List.of("tail", "-f", folder.log("log-1").toString());
     node =
-        new NodeProcess(folder, topology.target("log-1").get(0), "", folder.data("log-1"), program);
+        new NodeProcess(
+            folder,
+            topology.target("log-1").get(0),
+            "",
+            folder.data("log-1"),
+            NodeProcess.Program.always(program));
     supervisor.start(List.of(node));
-    return new Injector(plan, topology, folder, supervisor, true, reported::add);
+    Injector.Listener listener = new Injector.Listener(reported::add, failed::add, text -> {});
+    return new Injector(plan, topology, supervisor, new Leader(), true, listener);
+  }
+
+  private static void advance(Injector injector, long millis) {
+    injector.advance(millis, "", true);
+    injector.settle();
+  }
+
+  private final class Leader implements StoreControl {
+    @Override
+    public Optional<String> leader() {
+      return Optional.ofNullable(leader);
+    }
+
+    @Override
+    public void failover(String old) {
+      throw new IllegalStateException("no standby is left");
+    }
   }
 
   private Injector onLog1(String... faults) throws IOException {
@@ -60,16 +87,18 @@ class InjectorTest {
   void aNodeIsBackWhenTheLastOfItsFaultsEnds() throws IOException {
     Injector injector =
         onLog1("at='1s', action='pause', for='9s'", "at='2s', action='kill', for='1s'");
-    injector.advance(1000, "", true);
+    advance(injector, 1000);
     await().until(this::paused);
-    injector.advance(2000, "", true);
-    injector.advance(9999, "", true);
+    advance(injector, 2000);
+    advance(injector, 9999);
     node.awaitDeath();
     assertThat(node.alive()).isFalse();
-    injector.advance(10_000, "", true);
+    advance(injector, 10_000);
     assertThat(node.alive()).isTrue();
     assertThat(paused()).isFalse();
-    assertThat(reported).last().isEqualTo(new Fault(1, "pause", List.of("log-1"), 1000, 10_000L));
+    assertThat(reported)
+        .last()
+        .isEqualTo(new Fault(1, "pause", List.of("log-1"), 1000, 10_000L, ""));
   }
 
   @Test
@@ -77,10 +106,11 @@ class InjectorTest {
     Injector injector = onLog1("at='1s', action='kill', for='1s'");
     node.kill();
     node.awaitDeath();
-    injector.advance(1000, "", true);
-    injector.advance(2000, "", true);
+    advance(injector, 1000);
+    advance(injector, 2000);
     assertThat(node.alive()).isFalse();
     assertThat(reported).isEmpty();
+    assertThat(failed).singleElement().asString().contains("log-1 had died already");
   }
 
   @Test
@@ -88,12 +118,12 @@ class InjectorTest {
     Injector injector =
         onLog1("at='1s', action='wipe', for='1s'", "at='1s', action='partition', for='5s'");
     Files.writeString(folder.data("log-1").resolve("segment"), "intents");
-    injector.advance(1000, "", true);
-    injector.advance(2000, "", true);
+    advance(injector, 1000);
+    advance(injector, 2000);
     assertThat(folder.data("log-1")).isEmptyDirectory();
     assertThat(node.alive()).isTrue();
     assertThat(folder.cuts()).hasContent("log-1");
-    injector.advance(6000, "", true);
+    advance(injector, 6000);
     assertThat(folder.cuts()).isEmptyFile();
   }
 
@@ -101,7 +131,7 @@ class InjectorTest {
   void aHostThatRejoinsSkipsWhatIsOverAndTakesUpWhatLasts() throws IOException {
     Injector injector = onLog1("at='1s', action='wipe', for='1s'", "at='1s', action='partition'");
     injector.joinAt(20_000, 24_000);
-    injector.advance(24_000, "", true);
+    advance(injector, 24_000);
     assertThat(reported).extracting(Fault::action).containsExactly("partition");
   }
 
@@ -116,8 +146,83 @@ class InjectorTest {
             endpoints = ['a:1', 'b:2; exit 1']
             commands = {kill = 'echo "down $1 $2"', restart = 'echo "up $2"'}
             """)) {
-      injector.advance(1000, "", true);
+      advance(injector, 1000);
     }
     assertThat(folder.log("member-2")).hasContent("down b:2; exit 1 2\nup 2");
+  }
+
+  @Test
+  void aCommandThatFailsIsToldWithItsFaultAndItsOwnWords() throws IOException {
+    try (Injector injector =
+        start(
+            """
+            faults = [
+              {at='1s', action='kill', target='member-1', for='1s'},
+              {at='1s', action='pause', target='member-2', for='1s'},
+              {at='50s', action='pause', target='member-2'}]
+            [store]
+            kind = 'etcd'
+            endpoints = ['a:1', 'b:2']
+            commands = {kill = 'echo expired key; exit 4', restart = 'true', pause = 'true', resume = 'false'}
+            """)) {
+      advance(injector, 1000);
+      advance(injector, 2000);
+      assertThat(failed)
+          .satisfiesExactly(
+              text ->
+                  assertThat(text)
+                      .contains("kill member-1 at 1s", "not applied", "status 4", "expired key"),
+              text ->
+                  assertThat(text)
+                      .contains("pause member-2 at 1s", "not ended", "commands.resume"));
+      assertThat(reported)
+          .containsExactly(new Fault(2, "pause", List.of("member-2"), 1000, null, ""));
+      assertThat(injector.neverBegun()).singleElement().asString().contains("faults[2]");
+    }
+  }
+
+  @Test
+  void aFaultOfTheStoresLeaderWaitsUntilThereIsOneAndThenLastsAsPlanned() throws IOException {
+    try (Injector injector =
+        start(
+            """
+            faults = [{at='6s', action='restore', target='store-leader', for='2s'}]
+            [store]
+            kind = 'etcd'
+            endpoints = ['a:1', 'b:2']
+            commands = {backup = 'echo copy', restore = 'echo back $LEDGERWATCH_MILLIS', restart = 'echo up'}
+            """)) {
+      advance(injector, 1000);
+      advance(injector, 6000);
+      assertThat(injector.neverBegun()).singleElement().asString().contains("no leader");
+      leader = "member-2";
+      await()
+          .until(
+              () -> {
+                advance(injector, 9000);
+                return !reported.isEmpty();
+              });
+      advance(injector, 10_999);
+      assertThat(injector.down()).containsExactly("member-2");
+      advance(injector, 11_000);
+    }
+    assertThat(folder.log("member-1")).hasContent("copy");
+    assertThat(folder.log("member-2")).hasContent("copy\nback 5000\nup");
+    assertThat(failed).isEmpty();
+  }
+
+  @Test
+  void anActionThatTheUserNamesRunsOnAnyNodeAndIsUndone() throws IOException {
+    Injector injector =
+        start(
+            """
+            faults = [{at='1s', action='squeeze', target='log-1', for='1s'}]
+            store.commands.squeeze = 'echo $LEDGERWATCH_PID > "$LEDGERWATCH_DATA/mark"'
+            store.commands.undo-squeeze = 'rm "$LEDGERWATCH_DATA/mark"'
+            """);
+    advance(injector, 1000);
+    assertThat(folder.data("log-1").resolve("mark")).hasContent(Long.toString(node.pid()));
+    advance(injector, 2000);
+    assertThat(folder.data("log-1")).isEmptyDirectory();
   }
 }

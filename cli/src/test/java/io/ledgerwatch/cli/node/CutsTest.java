@@ -15,7 +15,7 @@ class CutsTest {
   void aCutDropsBothWaysButNotWithinItOrToALauncher(@TempDir Path dir) throws IOException {
     RunFolder folder = new RunFolder(dir);
     Files.createDirectories(folder.state());
-    RunFolder.replace(folder.cuts(), Cuts.format(List.of(List.of("a", "b"))));
+    RunFolder.replace(folder.cuts(), Cut.format(List.of(Cut.around(List.of("a", "b")))));
     Set<String> nodes = Set.of("a", "b", "c", "d");
     Cuts inside = new Cuts(folder, "a", nodes);
     Cuts outside = new Cuts(folder, "c", nodes);
@@ -25,7 +25,7 @@ class CutsTest {
         .containsOnly("b", "launcher");
     assertThat(List.of("a", "d")).filteredOn(outside::allows).containsOnly("d");
 
-    RunFolder.replace(folder.cuts(), Cuts.format(List.of()));
+    RunFolder.replace(folder.cuts(), Cut.format(List.of()));
     inside.refresh();
     assertThat(inside.allows("c")).isTrue();
   }

@@ -51,12 +51,18 @@ class PlanFileTest {
           [bank];;accounts = 1          | p.toml:3: bank.accounts: expected a whole number from 2 to
           bank.accounts = 2.5           | p.toml:1: bank.accounts: expected a whole number
           bank.total = 99999999999999999999 | p.toml:1: bank.total: expected a whole number
-          load.rate = "fast"            | p.toml:1: load.rate: expected a number with no quotes, or "max"
+          load.rate = "fast"            | p.toml:1: load.rate: expected a number, or "max"
           load.rate = 0                 | p.toml:1: load.rate: expected a whole number from 1
           load.skew = nan               | p.toml:1: load.skew: expected a number from 0
           duration = 60                 | p.toml:1: duration: expected a time such as
           duration = "5 minutes"        | p.toml:1: duration: expected a time such as
           duration = "99999999999999999999h" | p.toml:1: duration: expected a time from 1s to 30d
+          duration = 60s # a minute     | p.toml:1: not valid TOML; add quotes: duration = "60s"
+          duration = "10s";[[faults]];at = "10m";action = "kill";target = "log" | p.toml:3: faults[0].at: would never come
+          [[faults]];at = "1s";action = "kill";target = "log";delay = "1s" | p.toml:5: faults[0].delay: means nothing to the action "kill"
+          store = {kind = "etcd", endpoints = ["a:1", "a:1"]} | p.toml:1: store.endpoints: lists a member twice
+          store = {kind = "etcd", endpoints = ["a:1"], settings = {a = 1}} | p.toml:1: store.settings: are for a throwaway cluster
+          [[followers]];name = "primary";kind = "etcd";endpoints = ["a:1"] | p.toml:2: followers[0].name: another copy
           seed = 1;seed = = 2           | p.toml:2: not valid TOML
           load.workers = 2;harness.worker_nodes = 3 | p.toml:2: harness.worker_nodes: expected no more than
           [bugs];name = "bit-rot"       | p.toml:1: bugs: expected a list of tables, each written [[bugs]]
@@ -131,6 +137,43 @@ class PlanFileTest {
     StoreSettings mirror = new StoreSettings(List.of("mirror:2379"), "bank/", false, Map.of());
     assertThat(plan.followers()).containsExactly(new Follower("mirror", "etcd", mirror));
     assertThat(plan.hooks().onViolation()).isEqualTo("notify \"$1\"");
+    assertThat(text(plan.toToml()).plan()).isEqualTo(plan);
+  }
+
+  @Test
+  void caseAndQuotesMeanNothingWhereTheMeaningIsPlain() {
+    assertThat(
+            text("duration = '5S'\nload = {skew = '0.6', rate = '500'}\nstore = {kind = 'ETCD', history = 'False'}")
+                .plan())
+        .isEqualTo(
+            text("duration = '5s'\nload = {skew = 0.6, rate = 500}\nstore = {kind = 'etcd', history = false}")
+                .plan());
+  }
+
+  @Test
+  void anEmptyFileIsNoPlan() throws IOException {
+    Path file = Files.writeString(dir.resolve("plan.toml"), "\n# to do\n");
+    assertThatThrownBy(() -> PlanFile.read(file)).hasMessageContaining("the plan is empty");
+  }
+
+  @Test
+  void everyKeyOfAFaultReadsBack() {
+    Plan plan =
+        text("""
+            store.commands.squeeze = "true"
+            faults = [
+              {at = "1s", action = "partition", target = "store-leader", direction = "inbound"},
+              {at = "1s", action = "slow", target = "log", what = "disk", delay = "1500ms"},
+              {at = "1s", action = "clock", target = "log", by = "-5m"},
+              {at = "9s", action = "restore", target = "store"},
+              {at = "1s", action = "corrupt", target = "log-1", damage = "truncate", file = "*.seg"},
+              {at = "1s", action = "failover"},
+              {at = "1s", action = "squeeze", target = "log"}]
+            """)
+            .plan();
+    assertThat(plan.faults())
+        .extracting(fault -> fault.effect().amount().toMillis())
+        .containsExactly(0L, 1500L, -300_000L, 5000L, 0L, 0L, 0L);
     assertThat(text(plan.toToml()).plan()).isEqualTo(plan);
   }
 

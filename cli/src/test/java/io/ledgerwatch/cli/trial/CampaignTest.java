@@ -31,8 +31,8 @@ class CampaignTest {
         .hasSameElementsAs(Bug.ofKind(Bug.Kind.BUG));
     assertThat(plans)
         .flatMap(Plan::faults)
-        .map(Plan.Fault::action)
-        .containsOnly(Plan.Action.values());
+        .map(fault -> fault.effect().verb())
+        .containsOnly("kill", "pause", "partition", "wipe");
     assertThat(plans).allMatch(plan -> PlanFile.of("again", plan.toToml()).plan().equals(plan));
     assertThat(Draw.trial(200).plan()).isEqualTo(plans.get(199));
   }

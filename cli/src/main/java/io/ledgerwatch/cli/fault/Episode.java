@@ -1,0 +1,39 @@
+package io.ledgerwatch.cli.fault;
+
+import io.ledgerwatch.cli.plan.Action;
+import io.ledgerwatch.cli.plan.Effect;
+import io.ledgerwatch.cli.plan.Plan;
+import java.util.List;
+
+/**
+ * One application of a fault.
+ *
+ * @param number tells it from every other in the run
+ * @param index of its fault in the plan
+ * @param nodes empty for a leader, who is known only when the time has come
+ * @param seed for whatever else it draws
+ * @param untilMillis {@link Long#MAX_VALUE} if it is never undone
+ */
+record Episode(
+    int number,
+    int index,
+    Plan.Fault fault,
+    List<String> nodes,
+    long seed,
+    long atMillis,
+    long untilMillis) {
+
+  Effect effect() {
+    return fault.effect();
+  }
+
+  Action action() {
+    return fault.effect().action();
+  }
+
+  /** It lasts as long as planned, though the leader was found late. */
+  Episode aimedAt(String leader, long nowMillis) {
+    long until = untilMillis == Long.MAX_VALUE ? untilMillis : untilMillis + nowMillis - atMillis;
+    return new Episode(number, index, fault, List.of(leader), seed, nowMillis, until);
+  }
+}

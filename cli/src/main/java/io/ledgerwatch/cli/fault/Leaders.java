@@ -1,0 +1,49 @@
+package io.ledgerwatch.cli.fault;
+
+import io.ledgerwatch.wire.Threads;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+
+/** Asks the store who leads, again and again until it has a leader, without blocking the caller. */
+final class Leaders implements AutoCloseable {
+  private final StoreControl store;
+  private final ExecutorService threads = Executors.newCachedThreadPool(Threads.daemons("leader"));
+  private final Executor later =
+      CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS, threads);
+  private final Map<Integer, CompletableFuture<String>> questions = new HashMap<>();
+
+  Leaders(StoreControl store) {
+    this.store = store;
+  }
+
+  /** The leader as of a moment after this episode first asked, or empty if none is known yet. */
+  String askedFor(Episode episode) {
+    CompletableFuture<String> question =
+        questions.computeIfAbsent(episode.number(), number -> ask(threads));
+    if (!question.isDone()) {
+      return "";
+    }
+    String leader = question.join();
+    if (leader.isEmpty()) {
+      questions.put(episode.number(), ask(later));
+    } else {
+      questions.remove(episode.number());
+    }
+    return leader;
+  }
+
+  @Override
+  public void close() {
+    threads.shutdownNow();
+  }
+
+  private CompletableFuture<String> ask(Executor executor) {
+    return CompletableFuture.supplyAsync(() -> store.leader().orElse(""), executor)
+        .exceptionally(membersAreDown -> "");
+  }
+}

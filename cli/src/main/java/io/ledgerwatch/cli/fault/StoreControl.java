@@ -1,0 +1,12 @@
+package io.ledgerwatch.cli.fault;
+
+import java.util.Optional;
+
+/** What faults need to know of the store, and to ask of it. Its methods may block. */
+public interface StoreControl {
+  /** The name of the node that takes writes now, if one does. */
+  Optional<String> leader();
+
+  /** Makes a node other than this one take the writes, and returns once it does. */
+  void failover(String leader);
+}

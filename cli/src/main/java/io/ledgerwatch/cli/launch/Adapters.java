@@ -1,0 +1,114 @@
+package io.ledgerwatch.cli.launch;
+
+import io.ledgerwatch.api.LocalCluster;
+import io.ledgerwatch.api.StoreAdapter;
+import io.ledgerwatch.api.StoreSettings;
+import io.ledgerwatch.api.Style;
+import io.ledgerwatch.cli.adapter.AdapterLoader;
+import io.ledgerwatch.cli.plan.Action;
+import io.ledgerwatch.cli.plan.Follower;
+import io.ledgerwatch.cli.plan.Plan;
+import io.ledgerwatch.cli.plan.UsageException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/** Finds a plan's adapters, and turns their refusals into messages for the user. */
+final class Adapters {
+  private Adapters() {}
+
+  static StoreAdapter of(Plan.Store store) {
+    return asking("store", () -> loader(store).adapter(store.kind()));
+  }
+
+  static StoreAdapter of(Plan.Store store, Follower follower) {
+    return asking(subject(follower), () -> loader(store).adapter(follower.kind()));
+  }
+
+  /** Refuses a plan for all that its adapters can tell without a connection. */
+  static void validate(Plan plan) {
+    Plan.Store store = plan.store();
+    if (store.reference()) {
+      checkStyle(store, Set.of(Style.CONDITIONAL));
+    } else {
+      StoreAdapter adapter = of(store);
+      checkStyle(store, adapter.styles());
+      telling("store", () -> adapter.validate(store.settings(), plan.needs()));
+      checkFaults(plan, adapter);
+    }
+    // Ledgerwatch writes nothing to a follower, so no quota of its can be too small for the run.
+    StoreAdapter.Needs nothing = new StoreAdapter.Needs(2, 1, Duration.ZERO, Duration.ZERO);
+    for (Follower follower : plan.followers()) {
+      StoreSettings settings = follower.settings();
+      telling(subject(follower), () -> of(store, follower).validate(settings, nothing));
+    }
+  }
+
+  static String subject(Follower follower) {
+    return "the follower \"" + follower.name() + "\"";
+  }
+
+  /** An adapter refuses a plan with an illegal argument. */
+  static <T> T asking(String subject, Supplier<T> question) {
+    try {
+      return question.get();
+    } catch (IllegalArgumentException refusal) {
+      throw new UsageException(subject + ": " + refusal.getMessage(), refusal);
+    }
+  }
+
+  static void telling(String subject, Runnable order) {
+    asking(
+        subject,
+        () -> {
+          order.run();
+          return subject;
+        });
+  }
+
+  private static void checkStyle(Plan.Store store, Set<Style> styles) {
+    if (!styles.contains(store.style())) {
+      throw new UsageException(
+          "load.style: the store \"%s\" cannot write transfers in the style \"%s\"; it has: %s"
+              .formatted(
+                  store.kind(),
+                  store.style().label(),
+                  styles.stream().sorted().map(Style::label).collect(Collectors.joining(", "))));
+    }
+  }
+
+  private static void checkFaults(Plan plan, StoreAdapter adapter) {
+    for (int i = 0; i < plan.faults().size(); i++) {
+      Plan.Fault fault = plan.faults().get(i);
+      if (fault.target().equals(Plan.Fault.STORE_LEADER)
+          && inherits(adapter, StoreAdapter.class, "leader")) {
+        throw new UsageException(
+            "faults[%d].target: needs an adapter that can tell who leads (StoreAdapter.leader)"
+                .formatted(i));
+      }
+      if (fault.effect().action() == Action.FAILOVER
+          && plan.store().endpoints().isEmpty()
+          && adapter
+              .localCluster()
+              .filter(c -> inherits(c, LocalCluster.class, "failover"))
+              .isPresent()) {
+        throw new UsageException(
+            "faults[%d].action: \"failover\" needs an adapter that can order one (LocalCluster.failover)"
+                .formatted(i));
+      }
+    }
+  }
+
+  /** Whether an adapter has left an optional method as the interface has it. */
+  private static boolean inherits(Object adapter, Class<?> type, String method) {
+    return Arrays.stream(adapter.getClass().getMethods())
+        .anyMatch(each -> each.getName().equals(method) && each.getDeclaringClass() == type);
+  }
+
+  private static AdapterLoader loader(Plan.Store store) {
+    return new AdapterLoader(store.jars().stream().map(Path::of).toList());
+  }
+}

@@ -1,0 +1,52 @@
+package io.ledgerwatch.cli.launch;
+
+import io.ledgerwatch.api.MemberInfo;
+import io.ledgerwatch.cli.plan.Follower;
+import io.ledgerwatch.cli.plan.Node;
+import io.ledgerwatch.report.Coverage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+
+/** Says what stands behind each copy's name, for the report. */
+final class Covered {
+  private Covered() {}
+
+  static Coverage by(Deployment deployment) {
+    List<Coverage.Member> members = new ArrayList<>();
+    List<Coverage.Follower> followers = new ArrayList<>();
+    RealStore real = deployment.real().orElse(null);
+    if (real != null) {
+      List<String> endpoints = real.settings().endpoints();
+      for (int i = 0; i < Math.min(endpoints.size(), deployment.storeCopies()); i++) {
+        String endpoint = endpoints.get(i);
+        Optional<MemberInfo> info =
+            real.members().stream().filter(each -> each.endpoint().equals(endpoint)).findFirst();
+        members.add(
+            new Coverage.Member(
+                deployment.copies().get(i),
+                Node.memberName(i),
+                endpoint,
+                info.map(MemberInfo::identity).orElse(null),
+                info.map(MemberInfo::release).orElse(null),
+                info.map(MemberInfo::settings).orElse(Map.of())));
+      }
+    }
+    if (real == null) {
+      followers.add(new Coverage.Follower(Follower.DEFAULT_NAME, Coverage.Feeder.STORE, List.of()));
+    } else if (!deployment.topology().names(Node.Role.FOLLOWER).isEmpty()) {
+      followers.add(
+          new Coverage.Follower(Follower.DEFAULT_NAME, Coverage.Feeder.LEDGERWATCH, List.of()));
+    }
+    for (Follower follower : deployment.followers()) {
+      Coverage.Feeder feeder =
+          follower.settings().owned() ? Coverage.Feeder.STORE : Coverage.Feeder.USER;
+      followers.add(
+          new Coverage.Follower(follower.name(), feeder, follower.settings().endpoints()));
+    }
+    String release = Covered.class.getPackage().getImplementationVersion();
+    return new Coverage(Objects.requireNonNullElse(release, "unreleased"), members, followers);
+  }
+}

@@ -1,0 +1,170 @@
+package io.ledgerwatch.cli.launch;
+
+import io.ledgerwatch.api.LocalCluster;
+import io.ledgerwatch.api.LocalCluster.Member;
+import io.ledgerwatch.api.StoreAdapter;
+import io.ledgerwatch.api.StoreSettings;
+import io.ledgerwatch.cli.fault.Equipment;
+import io.ledgerwatch.cli.fault.Relays;
+import io.ledgerwatch.cli.node.RunFolder;
+import io.ledgerwatch.cli.plan.Node;
+import io.ledgerwatch.cli.plan.Plan;
+import io.ledgerwatch.cli.plan.Topology;
+import io.ledgerwatch.cli.plan.UsageException;
+import io.ledgerwatch.cli.process.NodeProcess;
+import io.ledgerwatch.cli.process.Ports;
+import io.ledgerwatch.cli.process.Shell;
+import io.ledgerwatch.cli.process.Supervisor;
+import io.ledgerwatch.wire.Threads;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A cluster of a real store that lives as long as the run does. */
+final class Throwaway implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Throwaway.class);
+  private static final long TEND_MILLIS = 500;
+
+  private final Plan plan;
+  private final RunFolder folder;
+  private final LocalCluster cluster;
+  private final Map<String, Member> byNode = new LinkedHashMap<>();
+  private final StoreSettings settings;
+  private final @Nullable Relays relays;
+  private final ScheduledExecutorService operator =
+      Executors.newSingleThreadScheduledExecutor(Threads.daemons("tend"));
+
+  /** Lays the cluster out, and starts nothing. */
+  Throwaway(Plan plan, StoreAdapter adapter, RunFolder folder, Ports ports) {
+    this.plan = plan;
+    this.folder = folder;
+    cluster =
+        adapter
+            .localCluster()
+            .orElseThrow(
+                () ->
+                    new UsageException(
+                        "store.endpoints: is missing, and this adapter starts no cluster itself"));
+    relays = needsRelays(plan) ? new Relays(folder, ports) : null;
+    IntUnaryOperator front = relays == null ? port -> port : relays::front;
+    List<String> endpoints = new ArrayList<>();
+    for (Member member :
+        Adapters.asking(
+            "store", () -> cluster.members(folder.data(), ports, front, plan.store().settings()))) {
+      byNode.put(member.follower() ? Topology.FOLLOWER : Node.memberName(endpoints.size()), member);
+      if (!member.follower()) {
+        endpoints.add(member.endpoint());
+      }
+    }
+    settings = plan.store().settingsAt(List.copyOf(endpoints));
+  }
+
+  StoreSettings settings() {
+    return settings;
+  }
+
+  /** The settings of the cluster's own follower, if it has one. */
+  Optional<StoreSettings> follower() {
+    return Optional.ofNullable(byNode.get(Topology.FOLLOWER))
+        .map(member -> plan.store().settingsAt(List.of(member.endpoint())));
+  }
+
+  Optional<Path> program(Node node) {
+    return Optional.ofNullable(byNode.get(node.name()))
+        .map(member -> Path.of(member.command().get(0)));
+  }
+
+  /** Starts the members, and waits until they have formed the cluster or one has given up. */
+  void start(Equipment equipment, Supervisor supervisor) throws IOException {
+    List<String> environment =
+        MemberEnvironment.clearing(plan.store().kind(), System.getenv().keySet());
+    List<NodeProcess> processes = new ArrayList<>();
+    for (Map.Entry<String, Member> entry : byNode.entrySet()) {
+      Member member = entry.getValue();
+      NodeProcess.Program program =
+          new NodeProcess.Program(member.command(), () -> cluster.rejoin(settings, member));
+      Node node = equipment.topology().target(entry.getKey()).get(0);
+      processes.add(
+          equipment.fit(
+              folder, node, member.endpoint(), member.dataDir(), program.through(environment)));
+    }
+    supervisor.start(processes);
+    CompletableFuture<Void> formed =
+        CompletableFuture.runAsync(() -> cluster.initialize(settings), operator);
+    Shell.await(
+        () -> formed.isDone() || processes.stream().anyMatch(each -> each.crash().isPresent()),
+        System.nanoTime() + TimeUnit.HOURS.toNanos(1));
+    for (NodeProcess process : processes) {
+      if (process.crash().isPresent()) {
+        throw new UsageException(
+            "store: %s did not start.%s"
+                .formatted(process.node().name(), StoreCrashes.logEnd(folder, process)));
+      }
+    }
+    Adapters.telling("store", () -> rethrow(formed, processes.get(0)));
+    var unused =
+        operator.scheduleWithFixedDelay(
+            this::tend, TEND_MILLIS, TEND_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  void failover() {
+    cluster.failover(settings);
+  }
+
+  /** Comes before the members are stopped, which would otherwise look like a crash to mend. */
+  void stopTending() {
+    operator.shutdownNow();
+  }
+
+  @Override
+  public void close() throws IOException {
+    stopTending();
+    if (relays != null) {
+      relays.close();
+    }
+  }
+
+  /** A refused run leaves no logs, so the message has the end of one. */
+  private void rethrow(CompletableFuture<Void> formed, NodeProcess first) {
+    try {
+      formed.join();
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof IllegalArgumentException refusal) {
+        throw new IllegalArgumentException(
+            refusal.getMessage() + StoreCrashes.logEnd(folder, first), refusal);
+      }
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+  }
+
+  /** Faults keep members down, so a failure here is usual, and the next call tries again. */
+  private void tend() {
+    try {
+      cluster.tend(settings);
+    } catch (RuntimeException e) {
+      LOG.debug("The cluster could not be tended", e);
+    }
+  }
+
+  /** The members are not known yet, so this goes by the names of targets. */
+  private static boolean needsRelays(Plan plan) {
+    return plan.faults().stream()
+        .anyMatch(
+            fault ->
+                fault.effect().onNetwork()
+                    && fault.target().matches("store|store-leader|(member|follower)(-\\d+)?"));
+  }
+}

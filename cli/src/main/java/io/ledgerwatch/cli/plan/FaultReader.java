@@ -1,0 +1,152 @@
+package io.ledgerwatch.cli.plan;
+
+import io.ledgerwatch.cli.plan.Plan.Fault;
+import io.ledgerwatch.cli.plan.Plan.Share;
+import java.nio.file.FileSystems;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.regex.PatternSyntaxException;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads {@code [[faults]]}. */
+final class FaultReader {
+  private static final Pattern FRACTION = Pattern.compile(" *(\\d{1,6}) *(?:/ *(\\d{1,6}) *)?");
+  private static final Duration MAX_DELAY = Duration.ofMinutes(1);
+
+  private FaultReader() {}
+
+  static List<Fault> faults(Table root, Plan.Store store) {
+    return root.tables("faults").stream().map(table -> fault(table, store)).toList();
+  }
+
+  /** Refuses a fault that would never come, or that has no node to hit. */
+  static void check(Table root, Plan plan) {
+    List<Table> tables = root.tables("faults");
+    for (int i = 0; i < tables.size(); i++) {
+      Table table = tables.get(i);
+      Fault fault = plan.faults().get(i);
+      if (fault.at().compareTo(latestEnd(plan, fault.at())) > 0) {
+        throw table.error(
+            "at",
+            "would never come: it is %s, and the run's duration is %s"
+                .formatted(Units.timeText(fault.at()), Units.timeText(plan.duration())));
+      }
+      // Only its adapter knows the members of a throwaway cluster, so the launcher checks those.
+      if (plan.store().reference() || !plan.store().endpoints().isEmpty()) {
+        Topology.of(plan)
+            .objection(fault, plan)
+            .ifPresent(
+                cause -> {
+                  throw table.error("target", cause);
+                });
+      }
+    }
+  }
+
+  /** The clock of load stops in a pause, so each fault before this time may lengthen the run. */
+  private static Duration latestEnd(Plan plan, Duration time) {
+    Duration end = plan.duration().plus(plan.harness().auditDelay());
+    for (Fault earlier : plan.faults()) {
+      if (earlier.at().compareTo(time) < 0) {
+        Duration pause = Objects.requireNonNullElse(earlier.length(), plan.pass().maxPause());
+        Duration every = earlier.every();
+        long times = every == null ? 1 : 1 + plan.duration().dividedBy(every);
+        end = end.plus(pause.multipliedBy(times));
+      }
+    }
+    return end;
+  }
+
+  private static Fault fault(Table table, Plan.Store store) {
+    List<String> named =
+        store.commands().keySet().stream()
+            .filter(key -> !Effect.commands().contains(key) && !key.startsWith(Effect.UNDO))
+            .toList();
+    table.only(keys(Action.builtIn())).require("at", "action");
+    String verb =
+        table.choice(
+            "action",
+            Stream.concat(Action.builtIn().stream().map(Action::verb), named.stream()).toList());
+    Action action = Action.of(verb).orElse(Action.NAMED);
+    for (String key : keys(Action.builtIn())) {
+      if (!List.of(keys(List.of(action))).contains(key)) {
+        table.forbid("means nothing to the action \"" + verb + "\"", key);
+      }
+    }
+    String variant =
+        table.has(action.variantKey)
+            ? table.choice(action.variantKey, action.variants)
+            : action.variants.get(0);
+    return new Fault(
+        table.time("at", Duration.ZERO, Duration.ZERO),
+        new Effect(action, verb, variant, amount(table, action), glob(table)),
+        target(table, action),
+        share(table),
+        table.optionalTime("for", Duration.ZERO),
+        table.optionalTime("every", Duration.ofMillis(100)));
+  }
+
+  private static String[] keys(List<Action> actions) {
+    return Stream.of(
+            Stream.of("at", "action", "target", "share", "for", "every"),
+            actions.stream().flatMap(action -> Stream.of(action.variantKey, action.amountKey)),
+            Stream.of(actions.contains(Action.CORRUPT) ? "file" : ""))
+        .flatMap(keys -> keys)
+        .filter(key -> !key.isEmpty())
+        .toArray(String[]::new);
+  }
+
+  private static String target(Table table, Action action) {
+    if (action != Action.FAILOVER) {
+      return table.require("target").name("target", "");
+    }
+    if (!List.of(Fault.STORE_LEADER, "store", "member", "commit")
+        .contains(table.name("target", Fault.STORE_LEADER))) {
+      throw table.expected("target", "\"store-leader\", which is whom a failover replaces");
+    }
+    return Fault.STORE_LEADER;
+  }
+
+  private static Duration amount(Table table, Action action) {
+    if (action == Action.CLOCK) {
+      return table.offset(action.amountKey, action.defaultAmount);
+    }
+    Duration amount = table.time(action.amountKey, action.defaultAmount, Duration.ofMillis(1));
+    if (action == Action.SLOW && amount.compareTo(MAX_DELAY) > 0) {
+      throw table.expected(action.amountKey, "at most \"60s\"");
+    }
+    return amount;
+  }
+
+  private static @Nullable String glob(Table table) {
+    if (!table.has("file")) {
+      return null;
+    }
+    String glob = table.text("file", "");
+    try {
+      FileSystems.getDefault().getPathMatcher("glob:" + glob);
+      return glob;
+    } catch (PatternSyntaxException e) {
+      throw table.expected("file", "a pattern such as \"*.wal\" (" + e.getDescription() + ")");
+    }
+  }
+
+  private static Share share(Table table) {
+    if (!table.has("share") || table.value("share").asString("").equalsIgnoreCase("all")) {
+      return Share.ALL;
+    }
+    Matcher fraction = FRACTION.matcher(table.value("share").asString(""));
+    if (fraction.matches()) {
+      long parts = Long.parseLong(fraction.group(1));
+      long whole = fraction.group(2) == null ? 1 : Long.parseLong(fraction.group(2));
+      if (parts > 0 && parts <= whole) {
+        return new Share(parts, whole);
+      }
+    }
+    throw table.expected("share", "a fraction above 0 and up to 1, such as \"1/3\"");
+  }
+}

@@ -1,0 +1,85 @@
+package io.ledgerwatch.cli.process;
+
+import io.ledgerwatch.cli.node.RunFolder;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Gives a node a disk that can lose power: an ext4 image, mounted on its data folder for the length
+ * of the run. {@code disk.sh} does the work.
+ */
+public final class Disks {
+  private static final String SCRIPT = Shell.script("disk.sh");
+  private static final String IMAGE = ".img";
+  private static final long MAX_BYTES = 64L << 30;
+
+  private Disks() {}
+
+  /** What this machine lacks, if it cannot have such disks. */
+  public static Optional<String> lack() {
+    return Shell.failure(SCRIPT, List.of("probe"));
+  }
+
+  /** Mounts a new disk with the folder's files on it. The image takes room only as it fills. */
+  public static void attach(RunFolder folder, String node, Path dataDir) throws IOException {
+    Files.createDirectories(folder.disks());
+    Files.createSymbolicLink(link(image(folder, node)), Files.createDirectories(dataDir));
+    long bytes = Math.min(MAX_BYTES, Files.getFileStore(dataDir).getUsableSpace());
+    run("attach", image(folder, node), Long.toString(bytes));
+  }
+
+  /** Drops every write that was not synced. The node must be dead. */
+  public static void cutPower(RunFolder folder, String node) throws IOException {
+    run("cut-power", image(folder, node), "");
+  }
+
+  /** Keeps a later loss of power from taking back what a fault has done to a node's files. */
+  public static void sync(RunFolder folder, String node) throws IOException {
+    if (Files.exists(image(folder, node))) {
+      run("sync", image(folder, node), "");
+    }
+  }
+
+  /** Turns every disk back into a plain folder with the same files. The nodes must be dead. */
+  static void detachAll(RunFolder folder) throws IOException {
+    if (!Files.isDirectory(folder.disks())) {
+      return;
+    }
+    IOException failure = null;
+    try (Stream<Path> files = Files.list(folder.disks())) {
+      for (Path link : files.filter(Files::isSymbolicLink).toList()) {
+        try {
+          run("detach", image(folder, link.getFileName().toString()), "");
+          Files.deleteIfExists(link);
+        } catch (IOException e) {
+          failure = e;
+        }
+      }
+    }
+    if (failure != null) {
+      throw failure;
+    }
+  }
+
+  private static void run(String verb, Path image, String size) throws IOException {
+    String at = Files.readSymbolicLink(link(image)).toString();
+    Optional<String> failure = Shell.failure(SCRIPT, List.of(verb, image.toString(), at, size));
+    if (failure.isPresent()) {
+      throw new IOException("the disk of " + at + " failed to " + verb + ": " + failure.get());
+    }
+  }
+
+  private static Path image(RunFolder folder, String node) {
+    return folder.disks().resolve(node + IMAGE);
+  }
+
+  /** Points to where the image is mounted, for whoever cleans up after a dead launcher. */
+  private static Path link(Path image) {
+    String name = image.toString();
+    return Path.of(name.substring(0, name.length() - IMAGE.length()));
+  }
+}

@@ -1,0 +1,43 @@
+package io.ledgerwatch.report;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What stands behind the names of a run's copies.
+ *
+ * @param ledgerwatch the release that made the run, or empty in a report that does not say
+ * @param members of a real store; the reference store has none
+ */
+public record Coverage(String ledgerwatch, List<Member> members, List<Follower> followers) {
+  public static final Coverage UNKNOWN = new Coverage("", List.of(), List.of());
+
+  /**
+   * One endpoint of a real store.
+   *
+   * @param node its name in faults and logs
+   * @param identity what it calls itself; null if it did not say, as with {@code release}
+   * @param settings those that bear on safety
+   */
+  public record Member(
+      String copy,
+      String node,
+      String endpoint,
+      @Nullable String identity,
+      @Nullable String release,
+      Map<String, String> settings) {}
+
+  /** A downstream copy. */
+  public record Follower(String copy, Feeder fedBy, List<String> endpoints) {}
+
+  /** Whose code keeps a follower up to date, and so was under test. */
+  public enum Feeder {
+    /** Ledgerwatch's own consumer of the store's change stream. */
+    LEDGERWATCH,
+    /** A part of the store that the run started. */
+    STORE,
+    /** The user's own pipeline. */
+    USER
+  }
+}

@@ -1,0 +1,89 @@
+package io.ledgerwatch.report;
+
+import io.ledgerwatch.audit.Check;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** What a run covered, in the few lines that follow its verdict. */
+public final class Scope {
+  private Scope() {}
+
+  /** One thing that was covered. */
+  public record Line(String label, String text) {}
+
+  /** Empty until load has started, and for a report that does not say. */
+  public static List<Line> of(Report report) {
+    Coverage coverage = report.coverage();
+    if (coverage.equals(Coverage.UNKNOWN) || report.loadStartedAt() == null) {
+      return List.of();
+    }
+    List<Line> lines = new ArrayList<>();
+    String kind = report.plan().path("store").path("kind").asString("");
+    if (kind.equals("reference")) {
+      lines.add(new Line("store", "the reference store of Ledgerwatch " + coverage.ledgerwatch()));
+    }
+    coverage.members().forEach(member -> lines.add(new Line(member.copy(), who(member, kind))));
+    coverage.followers().forEach(follower -> lines.add(new Line(follower.copy(), whose(follower))));
+    lines.add(new Line("faults", faults(report)));
+    lines.add(new Line("checks", checks(report)));
+    return lines;
+  }
+
+  /** A copy's name, said so that nobody takes our follower for theirs. */
+  static String name(Report report, String copy) {
+    boolean ours =
+        report.coverage().followers().stream()
+            .anyMatch(
+                each -> each.copy().equals(copy) && each.fedBy() == Coverage.Feeder.LEDGERWATCH);
+    return ours ? "Ledgerwatch's own " + copy : copy;
+  }
+
+  private static String who(Coverage.Member member, String kind) {
+    return member.identity() == null
+        ? "%s at %s, which did not say who it is".formatted(kind, member.endpoint())
+        : "%s, %s, at %s".formatted(member.identity(), member.release(), member.endpoint());
+  }
+
+  private static String whose(Coverage.Follower follower) {
+    String where =
+        follower.endpoints().isEmpty() ? "" : ", at " + String.join(", ", follower.endpoints());
+    return switch (follower.fedBy()) {
+      case LEDGERWATCH -> "Ledgerwatch's own consumer of the change stream, not one of yours";
+      case STORE -> "the store's own, started by this run" + where;
+      case USER -> "yours" + where;
+    };
+  }
+
+  private static String faults(Report report) {
+    if (report.faultsApplied() == 0) {
+      return "none applied";
+    }
+    Map<String, List<Fault>> byAction =
+        report.faults().stream()
+            .collect(Collectors.groupingBy(Fault::action, LinkedHashMap::new, Collectors.toList()));
+    return Words.count(report.faultsApplied())
+        + " applied: "
+        + byAction.values().stream()
+            .map(
+                faults ->
+                    faults.get(0).action()
+                        + " "
+                        + Words.names(
+                            faults.stream().flatMap(f -> f.nodes().stream()).distinct().toList()))
+            .collect(Collectors.joining("; "));
+  }
+
+  private static String checks(Report report) {
+    String made =
+        Stream.of(Check.values())
+            .filter(check -> !report.checkedThrough().getOrDefault(check, "0").equals("0"))
+            .map(Words::name)
+            .collect(Collectors.joining(", "));
+    String style = report.plan().path("load").path("style").asString("conditional");
+    return (made.isEmpty() ? "none passed" : made) + "; on " + style + " transfers";
+  }
+}
