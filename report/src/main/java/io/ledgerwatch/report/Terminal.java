@@ -5,10 +5,9 @@ import java.io.PrintStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Shows a run as text. Faults, pauses and violations are printed as they come. Progress is a panel
@@ -23,7 +22,7 @@ public final class Terminal implements View {
   private final boolean live;
   private final Path dir;
   private final Map<String, String> headlinesShown = new HashMap<>();
-  private Set<Fault> faultsShown = Set.of();
+  private Map<Integer, Fault> faultsShown = Map.of();
   private String stageShown = "";
   private final Every lines = new Every();
   private int panelLines;
@@ -83,16 +82,17 @@ public final class Terminal implements View {
 
   private void faults(StringBuilder text, Report report) {
     for (Fault fault : report.faults()) {
-      if (!faultsShown.contains(fault)) {
-        String what = fault.text();
-        line(
-            text,
-            fault.untilMillis() == null
-                ? "fault at " + Words.clock(fault.atMillis()) + ": " + what
-                : "undone at " + Words.clock(fault.untilMillis()) + ": " + what);
+      Fault shown = faultsShown.get(fault.number());
+      if (shown == null) {
+        line(text, "fault at " + Words.clock(fault.atMillis()) + ": " + fault.text());
+      }
+      if (fault.untilMillis() != null && !fault.equals(shown)) {
+        String what = fault.action() + " " + Words.names(fault.nodes());
+        String ended = fault.action().equals("failover") ? "done at " : "undone at ";
+        line(text, ended + Words.clock(fault.untilMillis()) + ": " + what);
       }
     }
-    faultsShown = new HashSet<>(report.faults());
+    faultsShown = report.faults().stream().collect(Collectors.toMap(Fault::number, fault -> fault));
   }
 
   /** A violation is told again only if a later check changed its commit or its copies. */
