@@ -25,6 +25,7 @@
     <module>adapters/remote</module>
     <module>adapters/mongodb</module>
     <module>adapters/sql</module>
+    <module>adapters/postgresql</module>
     <module>cli</module>
     <module>dist</module>
   </modules>

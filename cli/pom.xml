@@ -85,6 +85,19 @@
     </dependency>
     <dependency>
       <groupId>io.ledgerwatch</groupId>
+      <artifactId>ledgerwatch-postgresql</artifactId>
+      <version>${project.version}</version>
+      <type>pom</type>
+      <scope>test</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>io.ledgerwatch</groupId>
       <artifactId>ledgerwatch-mongodb</artifactId>
       <version>${project.version}</version>
       <type>pom</type>
@@ -125,6 +138,13 @@
                   <version>${project.version}</version>
                   <classifier>adapter</classifier>
                   <destFileName>remote.jar</destFileName>
+                </artifactItem>
+                <artifactItem>
+                  <groupId>io.ledgerwatch</groupId>
+                  <artifactId>ledgerwatch-postgresql</artifactId>
+                  <version>${project.version}</version>
+                  <classifier>adapter</classifier>
+                  <destFileName>postgresql.jar</destFileName>
                 </artifactItem>
                 <artifactItem>
                   <groupId>io.ledgerwatch</groupId>

@@ -52,6 +52,19 @@ public interface StoreAdapter {
   }
 
   /**
+   * Called once for each follower, after {@link #claim}, to find out what it can give and to ready
+   * that, such as a replication slot.
+   *
+   * @return the settings with which every node opens it
+   */
+  default StoreSettings claimFollower(StoreSettings settings) {
+    return settings;
+  }
+
+  /** Removes what {@link #claimFollower} made, once the run is over and in {@code clean}. */
+  default void releaseFollower(StoreSettings settings) {}
+
+  /**
    * Called once before a run. Refuses a prefix that holds data which Ledgerwatch did not write, one
    * that was claimed and not released, or a store whose retention or quota cannot last. Otherwise
    * it leaves the prefix with no rows.

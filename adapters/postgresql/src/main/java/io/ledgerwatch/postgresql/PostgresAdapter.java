@@ -1,0 +1,170 @@
+package io.ledgerwatch.postgresql;
+
+import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.api.LocalCluster;
+import io.ledgerwatch.api.MemberInfo;
+import io.ledgerwatch.api.Store;
+import io.ledgerwatch.api.StoreAdapter;
+import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.api.StoreSettings;
+import io.ledgerwatch.api.Style;
+import io.ledgerwatch.api.kit.BlockingStore;
+import io.ledgerwatch.api.kit.ClientTls;
+import io.ledgerwatch.api.kit.Endpoint;
+import io.ledgerwatch.api.kit.Options;
+import io.ledgerwatch.postgresql.client.Layout;
+import io.ledgerwatch.postgresql.client.Lsn;
+import io.ledgerwatch.postgresql.client.Members;
+import io.ledgerwatch.postgresql.client.PostgresOptions;
+import io.ledgerwatch.postgresql.client.Server;
+import io.ledgerwatch.postgresql.cluster.LocalPostgres;
+import io.ledgerwatch.sql.Table;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** The adapter for {@code store.kind = "postgresql"}. */
+public final class PostgresAdapter implements StoreAdapter {
+  @Override
+  public String name() {
+    return "postgresql";
+  }
+
+  @Override
+  public Set<Style> styles() {
+    return Set.of(Style.values());
+  }
+
+  @Override
+  public void validate(StoreSettings settings, Needs needs) {
+    PostgresOptions options = PostgresOptions.of(settings.options());
+    Layout layout = Layout.of(options, settings.prefix());
+    if (layout.schema().startsWith("pg_")) {
+      throw new IllegalArgumentException("store.prefix: PostgreSQL reserves names that start pg_");
+    }
+    if (settings.owned()) {
+      LocalPostgres.validate(settings);
+      return;
+    }
+    Server.all(settings).forEach(Server::close);
+    for (String name : List.of("binary", "subscriber", "promote")) {
+      if (settings.options().containsKey(name)) {
+        throw new IllegalArgumentException(
+            "store.options." + name + " is for a throwaway cluster, and this plan has endpoints");
+      }
+    }
+  }
+
+  @Override
+  public List<MemberInfo> members(StoreSettings settings) {
+    List<MemberInfo> members = new ArrayList<>();
+    for (Server server : Server.all(settings)) {
+      try (server) {
+        members.add(Facts.member(server, settings.owned()));
+      } catch (StoreException ignored) {
+        // One that does not answer is left out.
+      }
+    }
+    return members;
+  }
+
+  @Override
+  public OptionalInt leader(StoreSettings settings) {
+    try (Members members = new Members(settings)) {
+      return members.findPrimary();
+    }
+  }
+
+  @Override
+  public String label(StoreSettings settings, long position) {
+    return Lsn.text(position);
+  }
+
+  @Override
+  public Store open(StoreSettings settings) {
+    return new PostgresStore(settings, PostgresStore.MEMBER);
+  }
+
+  @Override
+  public Store openFollower(StoreSettings settings) {
+    return new PostgresStore(settings, Followers.kind(settings));
+  }
+
+  @Override
+  public StoreSettings claimFollower(StoreSettings settings) {
+    return Followers.claim(settings);
+  }
+
+  @Override
+  public void releaseFollower(StoreSettings settings) {
+    Followers.release(settings);
+  }
+
+  @Override
+  public List<String> claim(StoreSettings settings, Needs needs) {
+    try (Claim claim = new Claim(settings)) {
+      return claim.take();
+    }
+  }
+
+  @Override
+  public void release(StoreSettings settings) {
+    try (Claim claim = new Claim(settings)) {
+      claim.release();
+    }
+  }
+
+  @Override
+  public void remove(StoreSettings settings) {
+    try (Claim claim = new Claim(settings)) {
+      claim.remove();
+    }
+  }
+
+  @Override
+  public Optional<LocalCluster> localCluster() {
+    return Optional.of(new LocalPostgres());
+  }
+
+  /** It shows the row as it is now, with the transaction that last wrote it. */
+  @Override
+  public Optional<List<String>> lookup(
+      StoreSettings settings, String copy, long version, long key) {
+    PostgresOptions options = PostgresOptions.of(settings.options());
+    String query =
+        "SELECT xmin, * FROM %s WHERE id = %d"
+            .formatted(Layout.of(options, settings.prefix()).name(Table.of(key)), Keys.index(key));
+    return BlockingStore.endpointOf(copy, settings.endpoints())
+        .map(endpoint -> conninfo(Endpoint.parse(List.of(endpoint)).get(0), options))
+        .map(
+            conninfo -> {
+              List<String> psql = List.of("psql", "-X", "-d", conninfo, "-c", query);
+              List<String> withLogin = options.all().withLogin("PGUSER", "PGPASSWORD", psql);
+              return withLogin.equals(psql)
+                  ? List.of("psql", "-X", "-U", Server.DEFAULT_USER, "-d", conninfo, "-c", query)
+                  : withLogin;
+            });
+  }
+
+  private static String conninfo(Endpoint endpoint, PostgresOptions options) {
+    Options all = options.all();
+    Map<String, String> words = new LinkedHashMap<>();
+    words.put("host", endpoint.host());
+    words.put("port", Integer.toString(endpoint.port()));
+    words.put("dbname", options.database());
+    if (ClientTls.of(all).isPresent()) {
+      words.put("sslmode", "verify-full");
+      words.put("sslrootcert", all.text("ca_file").orElse("system"));
+      all.text("cert_file").ifPresent(file -> words.put("sslcert", file));
+      all.text("key_file").or(() -> all.text("cert_file")).ifPresent(f -> words.put("sslkey", f));
+    }
+    return words.entrySet().stream()
+        .map(word -> word.getKey() + "=" + Layout.inConninfo(word.getValue()))
+        .collect(Collectors.joining(" "));
+  }
+}

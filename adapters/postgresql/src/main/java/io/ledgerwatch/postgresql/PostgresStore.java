@@ -1,0 +1,179 @@
+package io.ledgerwatch.postgresql;
+
+import io.ledgerwatch.api.Commits;
+import io.ledgerwatch.api.CopyKind;
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.LatestRows;
+import io.ledgerwatch.api.Pins;
+import io.ledgerwatch.api.Promise;
+import io.ledgerwatch.api.RowHistory;
+import io.ledgerwatch.api.Rows;
+import io.ledgerwatch.api.Snapshots;
+import io.ledgerwatch.api.Store;
+import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.api.StoreSettings;
+import io.ledgerwatch.api.Transactions;
+import io.ledgerwatch.api.kit.BlockingStore;
+import io.ledgerwatch.api.kit.Pool;
+import io.ledgerwatch.api.kit.StreamedHistory;
+import io.ledgerwatch.postgresql.client.Members;
+import io.ledgerwatch.postgresql.client.Position;
+import io.ledgerwatch.postgresql.client.PostgresOptions;
+import io.ledgerwatch.postgresql.client.Server;
+import io.ledgerwatch.postgresql.history.SlotPins;
+import io.ledgerwatch.postgresql.history.WalSource;
+import io.ledgerwatch.sql.Reads;
+import io.ledgerwatch.sql.SqlSnapshot;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** A primary and its standbys, or the one server of a follower. */
+final class PostgresStore implements Store {
+  static final CopyKind MEMBER = new CopyKind(CopyKind.History.SHARED, false, true, false);
+
+  private final CopyKind kind;
+  private final Members members;
+  private final Map<String, Copy> copies = new LinkedHashMap<>();
+  private final PrimaryWriter writer;
+  private final StreamedHistory history;
+  private final Pool historyReads = new Pool("history", 16, Duration.ofSeconds(5));
+  private final SlotPins pins;
+
+  /** Each copy has threads of its own, so one that hangs holds up no other. */
+  private record Copy(Server server, Pool questions, Pool snapshots) {}
+
+  PostgresStore(StoreSettings settings, CopyKind kind) {
+    this.kind = kind;
+    PostgresOptions options = PostgresOptions.of(settings.options());
+    members = new Members(settings);
+    for (Server server : members.servers()) {
+      String name = BlockingStore.copyName(copies.size());
+      copies.put(
+          name,
+          new Copy(
+              server,
+              new Pool(name + "-position", 2, Server.QUICK),
+              new Pool(name + "-snapshot", 8, Server.USUAL)));
+    }
+    writer = new PrimaryWriter(members, options, settings.style());
+    history = StreamedHistory.of("wal", new WalSource(members, !settings.owned()));
+    pins = new SlotPins(members, options.walBudgetBytes());
+  }
+
+  @Override
+  public List<String> copies() {
+    return List.copyOf(copies.keySet());
+  }
+
+  /** Not fresh reads: a primary that was deposed still answers them until it finds out. */
+  @Override
+  public Set<Promise> promises() {
+    return kind.downstream() ? Set.of() : Set.of(Promise.SAME_POSITIONS);
+  }
+
+  @Override
+  public CopyKind kind(String copy) {
+    return kind;
+  }
+
+  @Override
+  public boolean takesChains() {
+    return true;
+  }
+
+  @Override
+  public CompletableFuture<LatestRows> readLatest(long[] keys) {
+    return writer.readLatest(keys);
+  }
+
+  @Override
+  public CompletableFuture<Commits> commit(Transactions batch) {
+    return writer.commit(batch);
+  }
+
+  @Override
+  public CompletableFuture<Void> fill(KeyRange range, byte[] value) {
+    return writer.fill(range, value);
+  }
+
+  @Override
+  public CompletableFuture<Long> newest(String name) {
+    Copy copy = copy(name);
+    return copy.questions.call(
+        () -> members.requireCurrent(copy.server, Position.of(copy.server)).newest());
+  }
+
+  @Override
+  public CompletableFuture<Rows> read(String copy, long version, long[] keys) {
+    return noOldReads();
+  }
+
+  @Override
+  public CompletableFuture<Void> scan(
+      String copy, long version, KeyRange range, Consumer<Rows> pages) {
+    return noOldReads();
+  }
+
+  /** A standby and a subscriber apply one commit at a time. A primary shows them in any order. */
+  @Override
+  public Optional<Snapshots> snapshots() {
+    return Optional.of(
+        name -> {
+          Copy copy = copy(name);
+          return SqlSnapshot.open(
+              copy.server.reads(),
+              copy.snapshots,
+              new Reads(copy.server.layout()),
+              connection -> {
+                Server.limit(connection, Server.USUAL);
+                Position at = members.requireCurrent(copy.server, Position.on(connection));
+                return kind.downstream() ? kind.atomic() : !at.writable();
+              });
+        });
+  }
+
+  @Override
+  public Optional<RowHistory> history() {
+    RowHistory wal =
+        (copy, range, after, through, pages) ->
+            historyReads.run(() -> history.changes(range, after, through, pages));
+    return Optional.of(wal).filter(any -> kind.history() != CopyKind.History.NONE);
+  }
+
+  @Override
+  public Optional<Pins> pins() {
+    return history().map(any -> pins);
+  }
+
+  @Override
+  public void close() {
+    writer.close();
+    history.close();
+    historyReads.close();
+    pins.close();
+    for (Copy copy : copies.values()) {
+      copy.questions.close();
+      copy.snapshots.close();
+    }
+    members.close();
+  }
+
+  private Copy copy(String name) {
+    Copy copy = copies.get(name);
+    if (copy == null) {
+      throw new IllegalArgumentException("no copy is named " + name + "; there are " + copies());
+    }
+    return copy;
+  }
+
+  private static <T> CompletableFuture<T> noOldReads() {
+    return CompletableFuture.failedFuture(
+        new StoreException(StoreException.Kind.COLLECTED, "PostgreSQL cannot read the past"));
+  }
+}

@@ -1,0 +1,152 @@
+package io.ledgerwatch.postgresql;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.ledgerwatch.api.Commits;
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.api.LatestRows;
+import io.ledgerwatch.api.Longs;
+import io.ledgerwatch.api.Rows;
+import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.api.Style;
+import io.ledgerwatch.api.Transactions;
+import io.ledgerwatch.api.kit.Pool;
+import io.ledgerwatch.postgresql.client.Layout;
+import io.ledgerwatch.postgresql.client.Members;
+import io.ledgerwatch.postgresql.client.PostgresOptions;
+import io.ledgerwatch.postgresql.client.Schema;
+import io.ledgerwatch.postgresql.client.Server;
+import io.ledgerwatch.sql.Connections;
+import io.ledgerwatch.sql.Reads;
+import io.ledgerwatch.sql.Sql;
+import io.ledgerwatch.sql.Table;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** Reads for writing, commits and fills, all on whichever member is the primary. */
+final class PrimaryWriter implements AutoCloseable {
+  private static final int FILL_ROWS = 20_000;
+
+  /** What has not been sent this long after it was handed in is refused. */
+  private static final Duration MAX_WAIT = Duration.ofSeconds(1);
+
+  /** No such schema, procedure or table. */
+  private static final Set<String> GONE = Set.of("3F000", "42883", Layout.NO_SUCH_TABLE);
+
+  private final Members members;
+  private final PostgresOptions options;
+  private final Style style;
+  private final Pool commits;
+  private final Pool reads;
+  private final Pool fills = new Pool("fill", 4, Duration.ofMinutes(1));
+
+  PrimaryWriter(Members members, PostgresOptions options, Style style) {
+    this.members = members;
+    this.options = options;
+    this.style = style;
+    commits = new Pool("commit", options.inFlight(), MAX_WAIT);
+    reads = new Pool("read-latest", Math.max(2, options.inFlight() / 4), Server.QUICK);
+  }
+
+  CompletableFuture<LatestRows> readLatest(long[] keys) {
+    return reads.call(
+        () -> {
+          int source = members.primaryIndex();
+          Server server = members.servers().get(source);
+          Rows rows =
+              server.call(
+                  Server.QUICK, connection -> new Reads(server.layout()).read(connection, keys));
+          // Conditions are tested by value, so no row has a stamp or a version.
+          Longs zeros = new Longs(keys.length);
+          Longs sources = new Longs(keys.length);
+          for (int i = 0; i < keys.length; i++) {
+            zeros.add(0);
+            sources.add(source);
+          }
+          return new LatestRows(rows.values(), zeros, zeros, sources, new Longs(0));
+        });
+  }
+
+  CompletableFuture<Commits> commit(Transactions batch) {
+    Commits answers = new Commits(batch.size());
+    for (int i = 0; i < batch.size(); i++) {
+      answers.set(i, Commits.Status.REFUSED, 0); // Stands for those that are never sent.
+    }
+    long deadline = System.nanoTime() + MAX_WAIT.toNanos();
+    return CompletableFuture.allOf(
+            Lanes.of(batch, options.batch()).stream()
+                .map(lane -> commits.run(() -> send(batch, lane, deadline, answers)))
+                .toArray(CompletableFuture<?>[]::new))
+        .handle((done, failure) -> answers);
+  }
+
+  CompletableFuture<Void> fill(KeyRange range, byte[] value) {
+    List<CompletableFuture<Void>> parts = new ArrayList<>();
+    for (long from = range.from(); from < range.to(); from += FILL_ROWS) {
+      KeyRange part = new KeyRange(from, Math.min(range.to(), from + FILL_ROWS));
+      parts.add(fills.run(() -> fillPart(part, new String(value, UTF_8))));
+    }
+    return CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new));
+  }
+
+  @Override
+  public void close() {
+    List.of(commits, reads, fills).forEach(Pool::close);
+  }
+
+  private void send(Transactions batch, List<Integer> lane, long deadline, Commits answers) {
+    Server primary = members.primary();
+    for (int at = 0; at < lane.size() && System.nanoTime() - deadline < 0; at += options.batch()) {
+      RoundTrip trip =
+          new RoundTrip(
+              batch, lane.subList(at, Math.min(lane.size(), at + options.batch())), style);
+      try {
+        primary
+            .writes()
+            .call(
+                connection -> {
+                  trip.send(connection, primary.layout(), options, answers);
+                  return true;
+                });
+      } catch (StoreException e) {
+        if (GONE.contains(Connections.state(e)) && Table.of(batch.keys().get(0)) == Table.MARKER) {
+          remake(primary);
+        }
+        throw e;
+      }
+    }
+  }
+
+  /** A store that lost its tables must take the next heartbeat, which then proves the loss. */
+  private static void remake(Server primary) {
+    Schema schema = new Schema(primary.layout());
+    primary.run(
+        Server.USUAL,
+        connection -> {
+          schema.begin(connection);
+          schema.create(connection);
+          schema.mark(connection, Schema.IN_USE);
+          Sql.execute(connection, "COMMIT");
+        });
+  }
+
+  private void fillPart(KeyRange part, String value) {
+    Server primary = members.primary();
+    Table table = Table.of(part.from());
+    String insert =
+        "INSERT INTO %s (id, %s) SELECT generate_series(?, ?), ?::%s ON CONFLICT DO NOTHING"
+            .formatted(
+                primary.layout().name(table),
+                table.column(),
+                table == Table.ACCOUNT ? "bigint" : "text");
+    primary.run(
+        Server.USUAL,
+        connection ->
+            Sql.update(
+                connection, insert, Keys.index(part.from()), Keys.index(part.to() - 1), value));
+  }
+}

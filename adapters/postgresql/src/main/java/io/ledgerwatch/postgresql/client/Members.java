@@ -1,0 +1,135 @@
+package io.ledgerwatch.postgresql.client;
+
+import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.api.StoreSettings;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * A cluster's servers, and which of them is the primary. A deposed primary may still think that it
+ * is one, so only a writable server on the highest timeline that any server has shown counts.
+ */
+public final class Members implements AutoCloseable {
+  private static final Duration TURN = Duration.ofMillis(200);
+
+  /** After this, a silent server's timeline is taken for one that its operator gave up. */
+  private static final Duration MEMORY = Duration.ofSeconds(30);
+
+  private final List<Server> servers;
+  private final Seen[] seen;
+  private final CountDownLatch firstAnswers;
+  private final ScheduledExecutorService polls;
+
+  private record Seen(boolean writable, long timeline, long atNanos, String state) {}
+
+  public Members(StoreSettings settings) {
+    servers = Server.all(settings);
+    seen = new Seen[servers.size()];
+    Arrays.fill(seen, new Seen(false, 0, System.nanoTime(), "a server has not answered yet"));
+    firstAnswers = new CountDownLatch(servers.size());
+    polls =
+        Executors.newScheduledThreadPool(
+            servers.size(),
+            task -> {
+              Thread thread = new Thread(task, "store-poll");
+              thread.setDaemon(true);
+              return thread;
+            });
+    for (int i = 0; i < servers.size(); i++) {
+      int member = i;
+      polls.execute(
+          () -> {
+            poll(member);
+            firstAnswers.countDown();
+          });
+      polls.scheduleWithFixedDelay(
+          () -> poll(member), TURN.toMillis(), TURN.toMillis(), TimeUnit.MILLISECONDS);
+    }
+  }
+
+  public List<Server> servers() {
+    return servers;
+  }
+
+  public Server primary() {
+    return servers.get(primaryIndex());
+  }
+
+  /** Fails as "unavailable", saying what each server is, if none is the primary. */
+  public int primaryIndex() {
+    return findPrimary()
+        .orElseThrow(
+            () ->
+                new StoreException(
+                    StoreException.Kind.UNAVAILABLE, "no endpoint is the primary: " + states()));
+  }
+
+  public OptionalInt findPrimary() {
+    try {
+      var unused = firstAnswers.await(Server.USUAL.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    Seen[] now = lastSeen();
+    long highest =
+        Arrays.stream(now)
+            .filter(each -> System.nanoTime() - each.atNanos < MEMORY.toNanos())
+            .mapToLong(Seen::timeline)
+            .max()
+            .orElse(0);
+    return IntStream.range(0, now.length)
+        .filter(i -> now[i].writable && now[i].timeline >= highest)
+        .findFirst();
+  }
+
+  /** Fails as "unavailable" for a deposed primary: its WAL is no longer the cluster's. */
+  public Position requireCurrent(Server server, Position position) {
+    if (position.writable() && !server.equals(primary())) {
+      throw new StoreException(
+          StoreException.Kind.UNAVAILABLE,
+          server.endpoint() + " takes writes, but " + primary().endpoint() + " is the primary");
+    }
+    return position;
+  }
+
+  @Override
+  public void close() {
+    polls.shutdownNow();
+    servers.forEach(Server::close);
+  }
+
+  private void poll(int member) {
+    Server server = servers.get(member);
+    try {
+      Position at = Position.of(server);
+      String state =
+          "%s is %s on timeline %d"
+              .formatted(
+                  server.endpoint(), at.writable() ? "writable" : "a standby", at.timeline());
+      note(member, new Seen(at.writable(), at.timeline(), System.nanoTime(), state));
+    } catch (RuntimeException e) {
+      Seen last = lastSeen()[member];
+      note(member, new Seen(false, last.timeline, last.atNanos, String.valueOf(e.getMessage())));
+    }
+  }
+
+  private synchronized void note(int member, Seen now) {
+    seen[member] = now;
+  }
+
+  private synchronized Seen[] lastSeen() {
+    return seen.clone();
+  }
+
+  private String states() {
+    return Arrays.stream(lastSeen()).map(Seen::state).collect(Collectors.joining("; "));
+  }
+}

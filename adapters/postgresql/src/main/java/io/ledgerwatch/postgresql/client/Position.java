@@ -1,0 +1,41 @@
+package io.ledgerwatch.postgresql.client;
+
+import io.ledgerwatch.sql.Sql;
+import java.sql.Connection;
+import java.sql.SQLException;
+
+/**
+ * Where a server stands.
+ *
+ * @param newest every commit record that starts here or before is flushed, or on a standby replayed
+ * @param timeline on a standby, the highest that it has noted in its control file
+ * @param started when the server started, as text
+ */
+public record Position(boolean writable, long newest, long timeline, String started) {
+  private static final String QUERY =
+      """
+      SELECT NOT pg_is_in_recovery(),
+        CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn()
+          ELSE pg_current_wal_flush_lsn() END::text,
+        CASE WHEN pg_is_in_recovery() THEN to_hex((pg_control_recovery()).min_recovery_end_timeline)
+          ELSE left(pg_walfile_name(pg_current_wal_flush_lsn()), 8) END,
+        extract(epoch FROM pg_postmaster_start_time())::text""";
+
+  public static Position of(Server server) {
+    return server.call(Server.QUICK, Position::on);
+  }
+
+  public static Position on(Connection connection) throws SQLException {
+    return Sql.list(
+            connection,
+            row ->
+                new Position(
+                    row.getBoolean(1),
+                    // The server gives the place after the last record, where the next will start.
+                    Lsn.parse(row.getString(2)) - 1,
+                    Long.parseLong(row.getString(3), 16),
+                    row.getString(4)),
+            QUERY)
+        .get(0);
+  }
+}

@@ -1,0 +1,90 @@
+package io.ledgerwatch.postgresql.client;
+
+import io.ledgerwatch.api.kit.Options;
+import java.util.Map;
+
+/**
+ * The adapter's options.
+ *
+ * @param isolation as SQL spells it
+ * @param batch the most transactions in one round trip
+ * @param waitsForEach false lets only the end of a round trip wait for the disk and the standbys
+ * @param trustsWarnedCommit whether a commit that came with a warning counts as acknowledged
+ * @param queryTimeout seconds after which the driver cancels a round trip; 0 for never
+ */
+public record PostgresOptions(
+    Options all,
+    String database,
+    String isolation,
+    int inFlight,
+    int batch,
+    boolean waitsForEach,
+    boolean trustsWarnedCommit,
+    int queryTimeout,
+    long walBudgetBytes) {
+  private static final String AUTO = "auto";
+
+  public static PostgresOptions of(Map<String, String> values) {
+    Options all =
+        new Options(
+            values,
+            "binary",
+            "database",
+            "isolation",
+            "in_flight",
+            "batch",
+            "wait_for",
+            "commit_warning",
+            "query_timeout_seconds",
+            "wal_budget_mb",
+            "subscriber",
+            "promote",
+            "history",
+            "atomic");
+    String database = all.text("database").orElse("postgres");
+    if (!Layout.isName(database)) {
+      throw new IllegalArgumentException(
+          "store.options.database must have 1 to 63 bytes and no control character");
+    }
+    String isolation = all.choice("isolation", "read-committed", "repeatable-read", "serializable");
+    boolean waitsForEach = all.choice("wait_for", "transaction", "batch").equals("transaction");
+    // One error makes a whole batch unknown, and above read committed every conflict is an error.
+    int batch = isolation.equals("read-committed") ? waitsForEach ? 8 : 128 : 1;
+    PostgresOptions options =
+        new PostgresOptions(
+            all,
+            database,
+            isolation.replace('-', ' '),
+            (int) all.number("in_flight", 8, 1, 256),
+            (int) all.number("batch", batch, 1, 1024),
+            waitsForEach,
+            all.choice("commit_warning", "unknown", "committed").equals("committed"),
+            (int) all.number("query_timeout_seconds", 0, 0, 4),
+            all.number("wal_budget_mb", 8192, 64, 1 << 24) << 20);
+    // Each of these refuses a bad value.
+    options.subscriber();
+    options.promotesMostAdvanced();
+    options.history();
+    options.atomic();
+    return options;
+  }
+
+  /** How a throwaway cluster feeds its subscriber. */
+  public String subscriber() {
+    return all.choice("subscriber", "behind-standbys", "direct", "new-slot", "none");
+  }
+
+  public boolean promotesMostAdvanced() {
+    return all.choice("promote", "most-advanced", "least-advanced").equals("most-advanced");
+  }
+
+  /** Whether a follower's own WAL is decoded: {@code auto}, {@code true} or {@code false}. */
+  public String history() {
+    return all.choice("history", AUTO, "true", "false");
+  }
+
+  /** Whether a follower applies each commit whole and in order, in the same three words. */
+  public String atomic() {
+    return all.choice("atomic", AUTO, "true", "false");
+  }
+}

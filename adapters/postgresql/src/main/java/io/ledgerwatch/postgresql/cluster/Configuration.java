@@ -1,0 +1,111 @@
+package io.ledgerwatch.postgresql.cluster;
+
+import io.ledgerwatch.postgresql.client.Layout;
+import io.ledgerwatch.postgresql.client.Server;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** The text of a throwaway cluster's configuration files. */
+final class Configuration {
+  static final String SUPERUSER = "admin";
+
+  /**
+   * Anyone on this machine may log in as the run's role, which owns the bank and may replicate. A
+   * superuser can run programs, so that login needs the password in the control folder.
+   */
+  static final String LOGINS =
+      """
+      host all admin 127.0.0.1/32 scram-sha-256
+      host all postgres 127.0.0.1/32 trust
+      host replication postgres 127.0.0.1/32 trust""";
+
+  /** The plan's settings come after these, and win. */
+  private static final String DEFAULTS =
+      """
+      listen_addresses = '127.0.0.1'
+      unix_socket_directories = ''
+      wal_level = logical
+      synchronous_standby_names = 'ANY 1 ("member-1", "member-2", "member-3")'
+      hot_standby_feedback = on
+      max_connections = 400
+      max_wal_senders = 40
+      max_replication_slots = 40
+      shared_buffers = 512MB
+      max_wal_size = 4GB
+      wal_keep_size = 256MB
+      log_line_prefix = '%m [%p] '
+      log_timezone = UTC
+      log_checkpoints = off
+      # Silent peers are noticed, and tried again, within a fault's few seconds.
+      wal_receiver_timeout = 3s
+      wal_sender_timeout = 10s
+      wal_receiver_status_interval = 1s
+      wal_retrieve_retry_interval = 200ms
+      # New statistics leave dead catalog rows, whose removal can invalidate a standby's slots.
+      autovacuum_analyze_threshold = 2000000000
+      # A server that is killed leaves nothing in /dev/shm.
+      dynamic_shared_memory_type = mmap
+      min_dynamic_shared_memory = 16MB
+      """;
+
+  /** What the cluster sets for each server, or cannot work without. */
+  private static final List<String> RESERVED =
+      List.of(
+          "port",
+          "listen_addresses",
+          "cluster_name",
+          "data_directory",
+          "config_file",
+          "hba_file",
+          "ident_file",
+          "primary_conninfo",
+          "primary_slot_name",
+          "wal_level",
+          "hot_standby",
+          "include",
+          "include_dir",
+          "include_if_exists");
+
+  private Configuration() {}
+
+  static void requireAllowed(Map<String, String> settings) {
+    for (String name : settings.keySet()) {
+      if (!name.matches("[A-Za-z_][A-Za-z0-9_.]*")) {
+        throw new IllegalArgumentException("store.settings: a name has only letters, digits and _");
+      }
+      if (RESERVED.contains(name.toLowerCase(Locale.ROOT))) {
+        throw new IllegalArgumentException(
+            "store.settings." + name + " is set by the throwaway cluster itself");
+      }
+    }
+  }
+
+  /** {@code own} is what differs from one server to the next. */
+  static String of(Control control, Map<String, String> plan, Map<String, String> own) {
+    Map<String, String> settings = new LinkedHashMap<>(plan);
+    settings.put("hba_file", control.folder().resolve("logins.conf").toString());
+    settings.put("ident_file", "/dev/null");
+    settings.putAll(own);
+    return settings.entrySet().stream()
+        .map(each -> each.getKey() + " = '" + escaped(each.getValue()) + "'")
+        .collect(Collectors.joining("\n", DEFAULTS, ""));
+  }
+
+  /** What a new server is given before its first start, one statement a line. */
+  static String firstStatements(Layout layout, boolean mayLogIn) {
+    String database = Layout.quote(layout.database());
+    return "CREATE ROLE %s REPLICATION %s\n%sGRANT CREATE ON DATABASE %s TO %1$s"
+        .formatted(
+            Server.DEFAULT_USER,
+            mayLogIn ? "LOGIN" : "NOLOGIN",
+            layout.database().equals("postgres") ? "" : "CREATE DATABASE " + database + "\n",
+            database);
+  }
+
+  private static String escaped(String value) {
+    return value.replace("\\", "\\\\").replace("'", "''").replace("\n", "\\n");
+  }
+}

@@ -1,0 +1,143 @@
+package io.ledgerwatch.postgresql.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.security.auth.module.UnixSystem;
+import io.ledgerwatch.api.kit.Release;
+import io.ledgerwatch.postgresql.client.PostgresOptions;
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.URISyntaxException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.postgresql.Driver;
+
+/**
+ * PostgreSQL's programs on this machine, and the shell that a server's script needs to run them.
+ */
+record Installation(Path bin) {
+  private static final String HOW_TO_INSTALL = "install the package postgresql";
+
+  /**
+   * PostgreSQL refuses to run as root, so root runs it as nobody. It keeps the one capability that
+   * lets it reach a run's folder, or its own programs, under a private folder such as /root.
+   */
+  private static final String AS_NOBODY =
+      " --reuid=65534 --regid=65534 --clear-groups --securebits=+no_setuid_fixup"
+          + " --inh-caps=-all,+dac_override --ambient-caps=+dac_override";
+
+  /** The option {@code binary}, or else the path, or else the newest where Debian puts them. */
+  static Installation find(PostgresOptions options) {
+    Path postgres;
+    try {
+      postgres = Path.of(options.all().binary("postgres", HOW_TO_INSTALL));
+    } catch (IllegalArgumentException notOnPath) {
+      postgres =
+          IntStream.iterate(40, major -> major > 0, major -> major - 1)
+              .mapToObj(major -> Path.of("/usr/lib/postgresql/" + major + "/bin/postgres"))
+              .filter(path -> options.all().text("binary").isEmpty() && Files.isExecutable(path))
+              .findFirst()
+              .orElseThrow(() -> notOnPath);
+    }
+    try {
+      Path bin = Objects.requireNonNull(postgres.toRealPath().getParent());
+      for (String program : List.of("postgres", "initdb", "pg_basebackup", "pg_resetwal", "psql")) {
+        if (!Files.isExecutable(bin.resolve(program))) {
+          throw new IllegalArgumentException(
+              "a throwaway cluster needs " + bin.resolve(program) + ": " + HOW_TO_INSTALL);
+        }
+      }
+      return new Installation(bin);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  void requireRelease() {
+    String postgres = bin.resolve("postgres").toString();
+    Release.in(Release.ask(postgres, "--version").strip() + ".0")
+        .orElseThrow(() -> new IllegalArgumentException(postgres + " does not give its release"))
+        .require(LocalPostgres.LOWEST, postgres);
+  }
+
+  /** Lets the server itself say whether it takes these settings. It starts nothing. */
+  void requireValid(Map<String, String> settings) {
+    List<String> command =
+        Stream.concat(
+                Stream.of(
+                    bin.resolve("postgres").toString(),
+                    "-C",
+                    "port",
+                    "-D",
+                    bin.toString(),
+                    "--config-file=/dev/null"),
+                settings.entrySet().stream().map(each -> "--" + each))
+            .toList();
+    try {
+      Process check = new ProcessBuilder(command).redirectErrorStream(true).start();
+      String said = new String(check.getInputStream().readAllBytes(), UTF_8);
+      if (check.onExit().join().exitValue() != 0) {
+        throw new IllegalArgumentException(
+            "store.settings: " + said.replaceAll("(?m)^.*?\\[[0-9]+] \\w+: +", "").strip());
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** What {@code member.sh} reads first. */
+  String environment(List<String> gateArguments) {
+    boolean root = new UnixSystem().getUid() == 0;
+    // A server must not outlive its script, whoever kills that.
+    String tied = System.getProperty("os.name").equals("Linux") ? "setpriv --pdeathsig KILL " : "";
+    String gate =
+        Stream.concat(
+                Stream.of(
+                    Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                    "-Xmx64m",
+                    "-XX:+UseSerialGC",
+                    "-XX:TieredStopAtLevel=1",
+                    "-XX:-UsePerfData",
+                    "-cp",
+                    jarOf(Gate.class) + File.pathSeparator + jarOf(Driver.class),
+                    Gate.class.getName()),
+                gateArguments.stream())
+            .map(Installation::word)
+            .collect(Collectors.joining(" "));
+    return String.join(
+        "\n",
+        "unset $(env | sed -n 's/^\\(PG[A-Z_]*\\)=.*/\\1/p')",
+        "bin=" + word(bin.toString()),
+        "unprivileged() { exec " + tied + (root ? AS_NOBODY : "") + " \"$@\"; }",
+        "own() { " + (root ? "chown -R 65534:65534 \"$1\"" : ":") + "; }",
+        "gate() { exec " + tied + gate + "; }");
+  }
+
+  static String script() {
+    try (InputStream script = Installation.class.getResourceAsStream("member.sh")) {
+      return new String(Objects.requireNonNull(script).readAllBytes(), UTF_8);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static String jarOf(Class<?> type) {
+    try {
+      return Path.of(type.getProtectionDomain().getCodeSource().getLocation().toURI()).toString();
+    } catch (URISyntaxException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private static String word(String text) {
+    return "'" + text.replace("'", "'\\''") + "'";
+  }
+}

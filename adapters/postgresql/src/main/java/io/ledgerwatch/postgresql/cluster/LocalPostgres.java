@@ -1,0 +1,121 @@
+package io.ledgerwatch.postgresql.cluster;
+
+import io.ledgerwatch.api.LocalCluster;
+import io.ledgerwatch.api.StoreSettings;
+import io.ledgerwatch.api.kit.ClientTls;
+import io.ledgerwatch.api.kit.Release;
+import io.ledgerwatch.api.kit.Retry;
+import io.ledgerwatch.postgresql.client.Layout;
+import io.ledgerwatch.postgresql.client.PostgresOptions;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.function.IntSupplier;
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Three members and a subscriber on loopback. The first member is the first primary. */
+public final class LocalPostgres implements LocalCluster {
+  public static final Release LOWEST = new Release(15, 0, 0);
+  private static final int MEMBERS = 3;
+
+  /** A server is started before the control folder is written, which {@code initialize} does. */
+  private static final String START =
+      "until [ -e \"$1/member.sh\" ]; do sleep 0.05; done; . \"$1/member.sh\"";
+
+  private final List<Node.Place> places = new ArrayList<>();
+  private @Nullable Control control;
+  private int gatePort;
+  private volatile @Nullable Cluster cluster;
+
+  /** Refuses a plan whose cluster could not start. */
+  public static void validate(StoreSettings settings) {
+    PostgresOptions options = PostgresOptions.of(settings.options());
+    if (ClientTls.of(options.all()).isPresent()) {
+      throw new IllegalArgumentException("a throwaway PostgreSQL cluster has no TLS");
+    }
+    Configuration.requireAllowed(settings.settings());
+    Installation installation = Installation.find(options);
+    installation.requireRelease();
+    installation.requireValid(settings.settings());
+  }
+
+  @Override
+  public List<Member> members(
+      Path dir, IntSupplier freePorts, IntUnaryOperator front, Map<String, String> values) {
+    boolean subscribes = !PostgresOptions.of(values).subscriber().equals("none");
+    Path folder = dir.toAbsolutePath().resolve("postgresql");
+    control = new Control(folder);
+    gatePort = freePorts.getAsInt();
+    places.clear();
+    List<Member> members = new ArrayList<>();
+    for (int i = 1; i <= MEMBERS + (subscribes ? 1 : 0); i++) {
+      String name = i <= MEMBERS ? "member-" + i : Subscriber.NAME;
+      Path home = folder.resolveSibling(name);
+      int port = freePorts.getAsInt();
+      Node.Place place = new Node.Place(name, home, port, front.applyAsInt(port));
+      places.add(place);
+      List<String> command =
+          List.of("/bin/sh", "-c", START, name, folder.toString(), name, home.toString());
+      members.add(new Member("127.0.0.1:" + place.front(), home, command, i > MEMBERS));
+    }
+    return members;
+  }
+
+  @Override
+  public List<Member> members(
+      Path dir, IntSupplier freePorts, IntUnaryOperator front, StoreSettings settings) {
+    return members(dir, freePorts, front, settings.options());
+  }
+
+  @Override
+  public void initialize(StoreSettings settings) {
+    Control folder = Objects.requireNonNull(control);
+    PostgresOptions options = PostgresOptions.of(settings.options());
+    Layout layout = Layout.of(options, settings.prefix());
+    folder.create();
+    folder.write(Control.PASSWORD, UUID.randomUUID().toString());
+    folder.write("logins.conf", Configuration.LOGINS);
+    String holds = Boolean.toString(options.subscriber().equals("behind-standbys"));
+    folder.write(
+        "environment.sh",
+        Installation.find(options)
+            .environment(List.of(folder.folder().toString(), Integer.toString(gatePort), holds)));
+    List<Node> members = new ArrayList<>();
+    Subscriber subscriber = null;
+    for (Node.Place place : places) {
+      Node node = new Node(place, folder, settings);
+      boolean member = members.size() < MEMBERS;
+      folder.write(place.name() + ".sql", Configuration.firstStatements(layout, member));
+      if (member) {
+        node.follow(null);
+        members.add(node);
+      } else {
+        subscriber = new Subscriber(node, gatePort);
+        subscriber.create();
+      }
+    }
+    Cluster forming = new Cluster(members, subscriber, folder, options);
+    folder.write("member.sh", Installation.script());
+    Retry.within(Duration.ofSeconds(60), "PostgreSQL did not form a cluster", forming::form);
+    cluster = forming;
+  }
+
+  @Override
+  public void tend(StoreSettings settings) {
+    Objects.requireNonNull(cluster).tend();
+  }
+
+  @Override
+  public void failover(StoreSettings settings) {
+    Operator operator = Objects.requireNonNull(cluster).operator();
+    // While there is no primary, the election that is due does the same.
+    Node old = operator.primary().orElse(null);
+    Retry.within(
+        Duration.ofSeconds(20), "PostgreSQL did not fail over", () -> operator.depose(old));
+  }
+}

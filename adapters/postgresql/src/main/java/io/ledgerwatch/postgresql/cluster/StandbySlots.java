@@ -1,0 +1,37 @@
+package io.ledgerwatch.postgresql.cluster;
+
+import io.ledgerwatch.postgresql.client.Server;
+import io.ledgerwatch.postgresql.history.Slot;
+import io.ledgerwatch.sql.Sql;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Keeps a standby's copies of the logical slots up with the primary's, as Patroni does. A promoted
+ * standby then has the audit's history, and the subscriber's place in it.
+ */
+record StandbySlots(List<Slot> slots) {
+  /** False if the standby has lost one, and needs to be cloned anew. */
+  boolean mirror(Node primary, Node standby) {
+    for (Slot slot : slots) {
+      Optional<Long> start = primary.asSuperuser().call(Server.QUICK, slot::start);
+      if (start.isPresent()) {
+        if (standby.asSuperuser().call(Server.QUICK, slot::start).isEmpty()) {
+          return false;
+        }
+        standby.asSuperuser().run(Server.SLOW, connection -> slot.advance(connection, start.get()));
+      }
+    }
+    // What a former primary kept for its own standbys would hold WAL for ever.
+    standby
+        .asSuperuser()
+        .run(
+            Server.QUICK,
+            connection ->
+                Sql.text(
+                    connection,
+                    "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots"
+                        + " WHERE slot_type = 'physical' AND NOT active AND pg_is_in_recovery()"));
+    return true;
+  }
+}

@@ -1,0 +1,126 @@
+package io.ledgerwatch.postgresql.history;
+
+import io.ledgerwatch.postgresql.client.Layout;
+import io.ledgerwatch.postgresql.client.Lsn;
+import io.ledgerwatch.postgresql.client.Server;
+import io.ledgerwatch.sql.Connections;
+import io.ledgerwatch.sql.Sql;
+import java.net.SocketTimeoutException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Optional;
+
+/**
+ * A logical replication slot. The run's own only marks the pin: nobody streams from it, and each
+ * reader streams from a temporary copy. So readers never wait for one another, and the leader can
+ * move the pin whoever is reading.
+ */
+public record Slot(String name) {
+  /** How long the slot outlives the last session of its run. */
+  static final Duration ORPHANED = Duration.ofSeconds(20);
+
+  private static final String GUARD =
+      """
+      DECLARE
+        needed timestamptz := clock_timestamp();
+      BEGIN
+        IF NOT pg_try_advisory_lock(hashtext('{slot}'), 1) THEN
+          RETURN;
+        END IF;
+        SET application_name = '{slot}_guard';
+        SET client_connection_check_interval = 0;
+        PERFORM set_config(name, '0', false) FROM pg_settings WHERE name = 'transaction_timeout';
+        WHILE EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = '{slot}') LOOP
+          IF EXISTS (SELECT FROM pg_stat_activity WHERE application_name = '{slot}') THEN
+            needed := clock_timestamp();
+          ELSIF clock_timestamp() > needed + interval '{seconds} seconds' THEN
+            RAISE LOG 'dropping the slot {slot}: its Ledgerwatch run is gone';
+            PERFORM pg_drop_replication_slot('{slot}');
+            RETURN;
+          END IF;
+          COMMIT;
+          PERFORM pg_sleep(0.2);
+        END LOOP;
+      END""";
+
+  public static Slot of(Layout layout) {
+    return new Slot(layout.runName());
+  }
+
+  /** The lowest LSN at which it has commits; empty if it is missing, or has lost its WAL. */
+  public Optional<Long> start(Connection connection) throws SQLException {
+    return Sql.text(
+            connection,
+            "SELECT confirmed_flush_lsn::text FROM pg_replication_slots"
+                + " WHERE slot_name = ? AND wal_status IS DISTINCT FROM 'lost'",
+            name)
+        .map(Lsn::parse);
+  }
+
+  /**
+   * Makes the slot unless it is there and sound, and says whether it did. It exports no snapshot:
+   * on some releases, reading through a slot's snapshot damages the tables.
+   */
+  public boolean ensure(Connection connection) throws SQLException {
+    if (start(connection).isPresent()) {
+      return false;
+    }
+    Sql.text(
+        connection,
+        "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots"
+            + " WHERE slot_name = ? AND wal_status = 'lost'",
+        name);
+    Sql.text(connection, "SELECT pg_create_logical_replication_slot(?, 'pgoutput')", name);
+    return true;
+  }
+
+  /** Gives up the commits below an LSN. It never moves back, or past what the server has. */
+  public void advance(Connection connection, long lsn) throws SQLException {
+    Sql.text(
+        connection,
+        """
+        SELECT pg_replication_slot_advance(slot_name, goal) FROM pg_replication_slots,
+          least(?::pg_lsn, CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() END) AS goal
+        WHERE slot_name = ? AND confirmed_flush_lsn < goal AND NOT active""",
+        Lsn.text(lsn),
+        name);
+  }
+
+  /** Drops the slot, after ending this role's sessions that hold it or a copy of it. */
+  public void drop(Connection connection) throws SQLException {
+    Sql.text(
+        connection,
+        """
+        SELECT pg_terminate_backend(pid, 5000) FROM pg_replication_slots
+          JOIN pg_stat_activity ON pid = active_pid
+        WHERE starts_with(slot_name, ?) AND pg_has_role(usesysid, 'USAGE')""",
+        name);
+    Sql.text(
+        connection,
+        "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = ?",
+        name);
+  }
+
+  /**
+   * Leaves a loop running in the server that drops the slot once no session of the run is left. A
+   * slot keeps WAL for ever, and a run that is killed cannot drop its own. The server does not
+   * notice that a busy session's client has gone, so the loop needs nobody.
+   */
+  public void guard(Server server) {
+    String loop =
+        GUARD.replace("{slot}", name).replace("{seconds}", Long.toString(ORPHANED.toSeconds()));
+    Connections connections = server.reads();
+    Connection connection = connections.take();
+    try {
+      Server.limit(connection, Duration.ofMillis(100));
+      Sql.execute(connection, "DO " + Layout.literal(loop));
+    } catch (SQLException e) {
+      if (!(e.getCause() instanceof SocketTimeoutException)) {
+        throw connections.failed(e);
+      }
+    } finally {
+      connections.giveBack(connection, false);
+    }
+  }
+}

@@ -1,0 +1,95 @@
+package io.ledgerwatch.postgresql.history;
+
+import io.ledgerwatch.api.Pins;
+import io.ledgerwatch.api.kit.Pool;
+import io.ledgerwatch.postgresql.client.Members;
+import io.ledgerwatch.postgresql.client.Server;
+import io.ledgerwatch.sql.Sql;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Moves the run's slot up to the lowest pin of this process. A slot cannot go back, so it follows
+ * only a pin that is seen to move: the audit's, and not one that a command sets for a single read.
+ */
+public final class SlotPins implements Pins, AutoCloseable {
+  /** Each move reads the WAL since the slot's restart point again. */
+  private static final Duration BETWEEN_MOVES = Duration.ofSeconds(5);
+
+  /** A limit of -1 is none. */
+  private static final String SHARE =
+      """
+      SELECT (pg_current_wal_lsn() - restart_lsn) / least(?, nullif(
+          pg_size_bytes(current_setting('max_slot_wal_keep_size')), -1))::numeric
+      FROM pg_replication_slots WHERE slot_name = ?""";
+
+  private final Members members;
+  private final long budgetBytes;
+  private final Pool questions = new Pool("pin", 2, Server.QUICK);
+  private final Pool moves = new Pool("move-slot", 1, Duration.ofSeconds(1));
+  private final Map<String, Pin> pins = new HashMap<>();
+  private long lowestAtLastMove = Long.MAX_VALUE;
+  private long movedAt = System.nanoTime() - BETWEEN_MOVES.toNanos();
+
+  private record Pin(long version, long untilNanos) {}
+
+  public SlotPins(Members members, long budgetBytes) {
+    this.members = members;
+    this.budgetBytes = budgetBytes;
+  }
+
+  @Override
+  public CompletableFuture<Double> pin(String name, long version, Duration lease) {
+    // A move that fails is made up for by the next, and until then shows in the share.
+    note(name, version, lease).ifPresent(lowest -> moves.run(() -> move(lowest)));
+    return questions.call(
+        () -> {
+          Server primary = members.primary();
+          return primary
+              .call(
+                  Server.QUICK,
+                  connection ->
+                      Sql.text(connection, SHARE, budgetBytes, primary.layout().runName()))
+              .map(Double::parseDouble)
+              .orElse(0.0);
+        });
+  }
+
+  @Override
+  public synchronized CompletableFuture<Void> unpin(String name) {
+    pins.remove(name);
+    return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
+  public void close() {
+    questions.close();
+    moves.close();
+  }
+
+  /** Returns the version to move the slot to, if a move is due. */
+  private synchronized OptionalLong note(String name, long version, Duration lease) {
+    long now = System.nanoTime();
+    pins.values().removeIf(pin -> pin.untilNanos - now < 0);
+    pins.merge(
+        name,
+        new Pin(version, now + lease.toNanos()),
+        (old, renewed) -> new Pin(Math.max(old.version, version), renewed.untilNanos));
+    if (now - movedAt < BETWEEN_MOVES.toNanos()) {
+      return OptionalLong.empty();
+    }
+    long lowest = pins.values().stream().mapToLong(Pin::version).min().orElseThrow();
+    boolean rose = lowest > lowestAtLastMove;
+    lowestAtLastMove = lowest;
+    movedAt = now;
+    return rose ? OptionalLong.of(lowest) : OptionalLong.empty();
+  }
+
+  private void move(long version) {
+    Server primary = members.primary();
+    primary.run(Server.SLOW, connection -> Slot.of(primary.layout()).advance(connection, version));
+  }
+}

@@ -1,0 +1,66 @@
+package io.ledgerwatch.postgresql.history;
+
+import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.api.kit.Feed;
+import io.ledgerwatch.api.kit.FeedSource;
+import io.ledgerwatch.postgresql.client.Members;
+import io.ledgerwatch.postgresql.client.Position;
+import io.ledgerwatch.postgresql.client.Server;
+import io.ledgerwatch.sql.Sql;
+
+/** The WAL of whichever server is the primary. */
+public final class WalSource implements FeedSource {
+  private final Members members;
+  private final boolean guarded;
+
+  /** {@code guarded} is for a server that outlives the run: see {@link Slot#guard}. */
+  public WalSource(Members members, boolean guarded) {
+    this.members = members;
+    this.guarded = guarded;
+  }
+
+  @Override
+  public long newest() {
+    return position(members.primary()).newest();
+  }
+
+  @Override
+  public String branch() {
+    Server primary = members.primary();
+    Position at = position(primary);
+    return primary.endpoint() + " " + at.timeline() + " " + at.started();
+  }
+
+  /** A promoted standby may have no slot. It gets one here, and lacks the history before that. */
+  @Override
+  public Feed feed(long after) {
+    Server primary = members.primary();
+    Slot slot = Slot.of(primary.layout());
+    long start =
+        primary.call(
+            Server.USUAL,
+            connection -> {
+              // The publication goes when the run ends, and nobody would drop a later slot.
+              if (Sql.text(
+                      connection, "SELECT 1 FROM pg_publication WHERE pubname = ?", slot.name())
+                  .isPresent()) {
+                slot.ensure(connection);
+              }
+              return slot.start(connection).orElse(Long.MAX_VALUE);
+            });
+    if (guarded) {
+      slot.guard(primary);
+    }
+    WalFeed.requireKept(start, after);
+    return WalFeed.open(primary, after);
+  }
+
+  private static Position position(Server primary) {
+    Position at = Position.of(primary);
+    if (!at.writable()) {
+      throw new StoreException(
+          StoreException.Kind.UNAVAILABLE, primary.endpoint() + " is no longer the primary");
+    }
+    return at;
+  }
+}

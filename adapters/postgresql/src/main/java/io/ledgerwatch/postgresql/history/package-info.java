@@ -1,0 +1,5 @@
+/** Row history, decoded from the WAL, and the replication slot that keeps it. */
+@NullMarked
+package io.ledgerwatch.postgresql.history;
+
+import org.jspecify.annotations.NullMarked;

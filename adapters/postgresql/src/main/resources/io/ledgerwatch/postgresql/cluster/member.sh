@@ -1,0 +1,112 @@
+#!/bin/sh
+# Runs one server of a throwaway cluster, as the launcher orders.
+#
+# Arguments: the control folder, the server's name, and the server's own folder.
+# NAME.orders holds a generation, an action and, for a clone, the primary's port and data folder.
+# Data of another generation is never started: it is replaced, by initdb or by a clone.
+# NAME.holds tells the launcher which generation this server has.
+control=$1 name=$2 home=$3
+data=$home/data next=$home/next
+server=''
+bin=''
+# It sets bin, and defines own, and two functions that replace their shell: unprivileged and gate.
+# shellcheck source=/dev/null
+. "$control/environment.sh"
+export PGCONNECT_TIMEOUT=3 LC_ALL=C
+
+run() { (unprivileged "$@"); }
+
+read_orders() { read -r generation action port source <"$control/$name.orders"; }
+
+stop() {
+  if [ -n "$server" ]; then
+    kill -QUIT "$server" 2>/dev/null
+    wait "$server"
+  fi
+  server=''
+}
+
+create() {
+  run "$bin/initdb" --no-sync --no-instructions -D "$next" -U admin --pwfile="$control/password" \
+    -A scram-sha-256 -E UTF8 --locale=C >/dev/null &&
+    run "$bin/postgres" --single -F -D "$next" -c exit_on_error=on postgres \
+      <"$control/$name.sql" >/dev/null || return
+  if [ "$name" = subscriber ]; then
+    # Each new subscriber starts far above the last, so that no position is used twice.
+    echo >>"$control/subscriber.lives"
+    run "$bin/pg_resetwal" -D "$next" \
+      -l "$(printf '00000001%08X00000010' $((($(wc -l <"$control/subscriber.lives") - 1) * 4096)))"
+  fi
+}
+
+# A base backup has no replication slots. They are copied from the primary's folder, with the WAL
+# and the decoder's snapshots that they need, so that this member has them if it is promoted.
+clone() {
+  primary="host=127.0.0.1 port=$port user=postgres sslmode=disable"
+  oldest=$(run "$bin/psql" -XAt -d "$primary dbname=postgres" -c "SELECT pg_walfile_name(
+    min(restart_lsn)) FROM pg_replication_slots WHERE slot_type = 'logical' AND NOT temporary") &&
+    run "$bin/pg_basebackup" --no-sync --no-manifest -c fast -d "$primary" -D "$next" || return
+  while read -r slot; do
+    mkdir "$next/pg_replslot/$slot" &&
+      cp "$source/pg_replslot/$slot/state" "$next/pg_replslot/$slot/" || return
+  done <"$control/slots"
+  for snapshot in "$source"/pg_logical/snapshots/*.snap; do
+    cp "$snapshot" "$next/pg_logical/snapshots/" 2>/dev/null # A checkpoint removes old ones.
+  done
+  first=$(sed -n 's/^START WAL LOCATION: .*(file \(.*\))$/\1/p' "$next/backup_label")
+  for segment in "$source"/pg_wal/????????????????????????; do
+    number=$((0x${segment#"$source"/pg_wal/????????}))
+    if [ "$number" -ge $((0x${oldest#????????})) ] && [ "$number" -le $((0x${first#????????})) ]; then
+      [ -e "$next/pg_wal/${segment##*/}" ] || cp "$segment" "$next/pg_wal/" || return
+    fi
+  done
+}
+
+replace_data() {
+  rm -rf "$next"
+  "$1" || return
+  echo "$generation" >"$next/generation"
+  own "$next"
+  run "$bin/initdb" --sync-only -D "$next" >/dev/null || return
+  if [ -d "$data/pg_wal" ]; then
+    # Commits that a failover undid are nowhere else.
+    rm -rf "$home/abandoned-wal"
+    mv "$data/pg_wal" "$home/abandoned-wal"
+  fi
+  rm -rf "$data"
+  mv "$next" "$data"
+  sync "$home"
+}
+
+# A member always starts as a standby. Only an election makes it the primary.
+serve() {
+  [ "$name" = subscriber ] || touch "$data/standby.signal"
+  rm -f "$data/postmaster.pid"
+  own "$data"
+  unprivileged "$bin/postgres" -D "$data" --config-file="$control/$name.conf" &
+  server=$!
+  while kill -0 "$server" 2>/dev/null && read_orders && [ "$generation" = "$held" ]; do
+    sleep 0.1
+  done
+  stop
+}
+
+trap 'stop; exit 0' TERM INT
+own "$home"
+cd / || exit
+[ "$name" != subscriber ] || gate &
+failures=0
+while read_orders; do
+  held=$(cat "$data/generation" 2>/dev/null)
+  echo "$held" >"$control/$name.holds.new" && mv "$control/$name.holds.new" "$control/$name.holds"
+  if [ "$held" = "$generation" ]; then
+    serve
+    # The processes of a server that was killed can hold its shared memory for a moment.
+    [ "$held" != "$generation" ] || failures=$((failures + 1))
+    [ "$failures" -lt 5 ] || exit 1
+  elif [ "$action" != wait ]; then
+    echo "ledgerwatch: $name has no current data, and gets it by $action"
+    replace_data "$action" && continue
+  fi
+  sleep 0.2
+done

@@ -1,0 +1,76 @@
+package io.ledgerwatch.postgresql;
+
+import static io.ledgerwatch.postgresql.Bank.soon;
+import static io.ledgerwatch.postgresql.TestCluster.ADAPTER;
+import static io.ledgerwatch.postgresql.TestCluster.SUBSCRIBER;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.ledgerwatch.api.Commits.Status;
+import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.postgresql.Bank.Change;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ThrowawayClusterTest {
+  @Test
+  void historyAndTheSubscriberOutliveEveryPrimary(@TempDir Path dir) throws Exception {
+    try (TestCluster cluster = new TestCluster(dir, "ledgerwatch/", Map.of());
+        Bank bank = new Bank(ADAPTER.open(cluster.settings));
+        Bank follower = new Bank(ADAPTER.openFollower(cluster.follower()))) {
+      assertThat(ADAPTER.claim(cluster.settings, TestCluster.NEEDS)).isEmpty();
+      long start = bank.newest("primary");
+      long followerStart = follower.newest("primary");
+      bank.insist(1, "10");
+      List<Change> first = bank.changes("primary", start);
+
+      // With both standbys gone, a commit waits on the primary. The failover undoes it.
+      cluster.kill(1);
+      cluster.kill(2);
+      assertThat(bank.put(2, null, "99")).isEqualTo(Status.UNKNOWN);
+      assertThat(follower.now("primary", 2)).isNull();
+      cluster.wipe(0);
+      cluster.start(1);
+      cluster.start(2);
+      bank.insist(1, "20");
+      assertThat(bank.latest(2)).isNull();
+      cluster.start(0);
+      soon().until(() -> "20".equals(bank.now("primary", 1)));
+
+      OptionalInt second = ADAPTER.leader(cluster.settings);
+      cluster.failover();
+      assertThat(ADAPTER.leader(cluster.settings)).isPresent().isNotEqualTo(second);
+      bank.insist(1, "30");
+      for (String copy : bank.store().copies()) {
+        soon().until(() -> "30".equals(bank.now(copy, 1)));
+        List<Change> all = bank.changes(copy, start);
+        assertThat(all).startsWith(first.get(0)).allMatch(change -> change.key() == 1);
+        assertThat(all.stream().map(Change::after).distinct()).containsExactly("10", "20", "30");
+      }
+      soon()
+          .untilAsserted(
+              () ->
+                  assertThat(
+                          follower.changes("primary", followerStart).stream()
+                              .map(Change::after)
+                              .distinct())
+                      .containsExactly("10", "20", "30"));
+
+      // A new subscriber gets the rows, and says that it lacks their history.
+      long before = follower.newest("primary");
+      cluster.wipe(SUBSCRIBER);
+      cluster.start(SUBSCRIBER);
+      soon().until(() -> "30".equals(follower.now("primary", 1)));
+      bank.insist(1, "40");
+      soon().until(() -> "40".equals(follower.now("primary", 1)));
+      assertThatThrownBy(() -> follower.changes("primary", before))
+          .cause()
+          .extracting(cause -> ((StoreException) cause).kind())
+          .isEqualTo(StoreException.Kind.COLLECTED);
+    }
+  }
+}
