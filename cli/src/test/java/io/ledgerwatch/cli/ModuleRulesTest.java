@@ -37,6 +37,8 @@ class ModuleRulesTest {
                       "report",
                       "adapters/etcd",
                       "adapters/mongodb",
+                      "adapters/sql",
+                      "adapters/postgresql",
                       "cli")
                   .map(module -> Path.of("..", module, "target", "classes"))
                   .toList());
@@ -52,6 +54,8 @@ class ModuleRulesTest {
     "report,   report audit",
     "etcd,     etcd api",
     "mongodb,  mongodb api",
+    "sql,      sql api",
+    "postgresql, postgresql sql api",
   })
   void aModuleUsesOnlyThoseBeneathIt(String module, String allowed) {
     String[] packages =

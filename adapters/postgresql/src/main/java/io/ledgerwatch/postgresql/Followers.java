@@ -93,9 +93,15 @@ final class Followers {
     Layout layout = server.layout();
     Facts facts = Facts.on(connection);
     facts.requireRelease(server);
+    boolean atomic =
+        options.atomic().equals("auto")
+            ? holds(connection, ONE_SUBSCRIPTION, layout)
+            : is(options.atomic());
     Optional<String> lack = facts.undecodable();
     if (!Position.on(connection).writable()) {
       lack = Optional.of("needs a server that is not a standby");
+    } else if (!atomic) {
+      lack = Optional.of("needs it to apply each commit whole: a subscription, or atomic = true");
     } else if (lack.isEmpty() && !holds(connection, PUBLISHABLE, layout)) {
       lack =
           Optional.of(
@@ -105,10 +111,6 @@ final class Followers {
     if (is(options.history()) && lack.isPresent()) {
       throw new IllegalArgumentException("to read this follower's history, a run " + lack.get());
     }
-    boolean atomic =
-        options.atomic().equals("auto")
-            ? holds(connection, ONE_SUBSCRIPTION, layout)
-            : is(options.atomic());
     boolean decoded = lack.isEmpty() && !options.history().equals("false");
     if (decoded) {
       new Schema(layout).publish(connection);

@@ -253,7 +253,10 @@ class UsersClusterTest {
     for (String table : List.of("account", "receipt", "marker")) {
       Sql.execute(admin, "ALTER TABLE sink." + table + " REPLICA IDENTITY FULL");
     }
-    try (Bank decoded = new Bank(ADAPTER.openFollower(ADAPTER.claimFollower(one)))) {
+    Map<String, String> options =
+        settings("sink", Style.CONDITIONAL, Map.of("atomic", "true")).options();
+    StoreSettings atomic = new StoreSettings(one.endpoints(), "sink", false, options);
+    try (Bank decoded = new Bank(ADAPTER.openFollower(ADAPTER.claimFollower(atomic)))) {
       long start = decoded.newest("primary");
       Sql.execute(admin, "INSERT INTO sink.account VALUES (3, 'extra', 5)");
       assertThat(decoded.changes("primary", start)).extracting(Change::after).containsExactly("5");
