@@ -22,7 +22,10 @@
     <module>refstore</module>
     <module>report</module>
     <module>adapters/etcd</module>
+    <module>adapters/remote</module>
     <module>adapters/mongodb</module>
+    <module>adapters/sql</module>
+    <module>adapters/postgresql</module>
     <module>cli</module>
     <module>dist</module>
   </modules>

@@ -4,6 +4,7 @@ import io.ledgerwatch.api.ChangeStream;
 import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.LatestRows;
+import io.ledgerwatch.api.Longs;
 import io.ledgerwatch.api.RowHistory;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Store;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -42,7 +44,7 @@ public class BlockingStore implements Store {
     commits = new Pool("commit", inFlight, Duration.ofSeconds(1));
     latestReads =
         new Pool("read-latest", Math.max(READ_THREADS, inFlight / 4), Duration.ofSeconds(2));
-    stream = new RotatingStream(List.copyOf(members));
+    stream = new RotatingStream(members.stream().map(BlockingStore::followerFeeds).toList());
     for (Member member : members) {
       String name = copyName(copies.size());
       copies.put(
@@ -51,7 +53,7 @@ public class BlockingStore implements Store {
               member,
               new Pool(name + "-read", READ_THREADS, Duration.ofSeconds(2)),
               new Pool(name + "-scan", READ_THREADS, Duration.ofSeconds(10)),
-              new StreamedHistory(name, member)));
+              StreamedHistory.of(name, FeedSource.of(member))));
     }
   }
 
@@ -68,7 +70,13 @@ public class BlockingStore implements Store {
           for (int at = 0; at < keys.length; at += writer.maxNames()) {
             writer.readLatest(Names.of(keys, at, writer.maxNames()), rows);
           }
-          return rows;
+          // A writer may be able to tell for only some of its reads.
+          return new LatestRows(
+              rows.values(),
+              rows.stamps(),
+              rows.writtenAt(),
+              rows.sources().size() == keys.length ? rows.sources() : new Longs(0),
+              rows.readAt().size() == keys.length ? rows.readAt() : new Longs(0));
         });
   }
 
@@ -112,7 +120,7 @@ public class BlockingStore implements Store {
   @Override
   public CompletableFuture<Long> newest(String name) {
     Copy copy = copy(name);
-    return copy.quick.call(copy.member::newest);
+    return copy.quick.call(copy.history::newest);
   }
 
   @Override
@@ -170,7 +178,12 @@ public class BlockingStore implements Store {
         .findFirst();
   }
 
-  private static String copyName(int member) {
+  private static LongFunction<Feed> followerFeeds(Member member) {
+    return after -> member.feed(after, Feed.Purpose.FOLLOWER);
+  }
+
+  /** The name of the copy behind the endpoint with this index. */
+  public static String copyName(int member) {
     return member == 0 ? "primary" : "replica-" + member;
   }
 

@@ -1,12 +1,14 @@
 package io.ledgerwatch.cli.plan;
 
+import io.ledgerwatch.api.StoreAdapter;
 import io.ledgerwatch.api.StoreSettings;
+import io.ledgerwatch.api.Style;
 import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.refstore.Arming;
 import io.ledgerwatch.refstore.Bug;
 import io.ledgerwatch.wire.Tls;
 import java.time.Duration;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -24,12 +26,21 @@ public record Plan(
     Harness harness,
     Pass pass,
     Store store,
+    List<Follower> followers,
     @Nullable Fleet fleet,
     List<PlannedBug> bugs,
-    List<Fault> faults) {
+    List<Fault> faults,
+    Hooks hooks) {
 
   public Plan onOneMachine() {
-    return new Plan(seed, duration, bank, load, harness, pass, store, null, bugs, faults);
+    return new Plan(
+        seed, duration, bank, load, harness, pass, store, followers, null, bugs, faults, hooks);
+  }
+
+  /** What the run asks of its store. */
+  public StoreAdapter.Needs needs() {
+    return new StoreAdapter.Needs(
+        bank.accounts(), load.rate(), duration, harness.auditDelay().plus(pass.maxPause()));
   }
 
   /** The effective plan, under the keys of a plan file. */
@@ -61,7 +72,9 @@ public record Plan(
    *
    * @param historyBudgetBytes of each storage node of the reference store
    * @param jars absolute paths
-   * @param commands for a cluster that the user runs: shell commands by {@link Action#verb verb}
+   * @param serverSettings of a throwaway cluster
+   * @param style how transfers are written
+   * @param commands shell commands that apply and end faults, by {@link Effect#command}
    */
   public record Store(
       String kind,
@@ -73,6 +86,8 @@ public record Plan(
       String prefix,
       List<String> jars,
       Map<String, String> options,
+      Map<String, String> serverSettings,
+      Style style,
       Map<String, String> commands) {
     public static final String REFERENCE = "reference";
 
@@ -80,9 +95,15 @@ public record Plan(
       return kind.equals(REFERENCE);
     }
 
-    /** The settings for a cluster that the user runs. */
+    /** What the adapter is told. A throwaway cluster has no endpoints until it is laid out. */
     public StoreSettings settings() {
-      return new StoreSettings(endpoints, prefix, false, options);
+      return settingsAt(endpoints);
+    }
+
+    /** The same, for these members. */
+    public StoreSettings settingsAt(List<String> members) {
+      return new StoreSettings(
+          members, prefix, endpoints.isEmpty(), options, serverSettings, style);
     }
   }
 
@@ -100,47 +121,49 @@ public record Plan(
    *
    * @param at in time of load
    * @param copy null if it strikes every copy
+   * @param lasts how long a strike lasts, or null for the bug's own default
+   * @param shard 0 leaves it to the seed
    */
-  public record PlannedBug(Bug bug, Duration at, int count, @Nullable String copy) {}
+  public record PlannedBug(
+      Bug bug, Duration at, int count, @Nullable String copy, @Nullable Duration lasts, int shard) {
+    public Arming arming(int id) {
+      return new Arming(id, bug, count, copy, lasts == null ? 0 : lasts.toMillis(), shard);
+    }
+  }
+
+  /**
+   * Shell commands to run at moments of a run.
+   *
+   * @param onViolation null if there is none
+   */
+  public record Hooks(@Nullable String onViolation) {}
 
   /**
    * A fault to inject.
    *
    * @param at in wall time since load first started
-   * @param lasts null if it is never undone
+   * @param lasts the plan's {@code for}, if it has one
    * @param every null if it happens once
    */
   public record Fault(
       Duration at,
-      Action action,
+      Effect effect,
       String target,
       Share share,
       @Nullable Duration lasts,
       @Nullable Duration every) {
     /** The target that stands for the lead auditor of the moment. */
     public static final String LEADER = "leader";
-  }
 
-  /** What a fault does to a node. */
-  public enum Action {
-    KILL("restart"),
-    PAUSE("resume"),
-    PARTITION("heal"),
-    WIPE("restart");
+    /** The target that stands for the member that takes writes at that moment. */
+    public static final String STORE_LEADER = "store-leader";
 
-    private final String undo;
-
-    Action(String undo) {
-      this.undo = undo;
-    }
-
-    public String verb() {
-      return name().toLowerCase(Locale.ROOT);
-    }
-
-    /** The verb that ends it. */
-    public String undo() {
-      return undo;
+    /** How long until it is undone; null for never. */
+    public @Nullable Duration length() {
+      if (effect.action() == Action.FAILOVER) {
+        return Duration.ZERO;
+      }
+      return lasts == null && effect.action().showsOnRestart() ? Duration.ofSeconds(1) : lasts;
     }
   }
 

@@ -2,6 +2,7 @@ package io.ledgerwatch.cli.plan;
 
 import io.ledgerwatch.cli.plan.Node.Role;
 import io.ledgerwatch.harness.RunSpec;
+import io.ledgerwatch.refstore.Mode;
 import io.ledgerwatch.refstore.RefStoreLayout;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -37,7 +38,9 @@ public record Topology(List<Node> nodes) {
       }
       nodes.addAll(numbered(Role.GATEWAY, layout.gateways(), i -> "gateway" + i / 3));
     } else {
-      nodes.addAll(numbered(Role.FOLLOWER, 1, i -> "follower"));
+      boolean named =
+          plan.followers().stream().anyMatch(each -> each.name().equals(Follower.DEFAULT_NAME));
+      nodes.addAll(numbered(Role.FOLLOWER, named ? 0 : 1, i -> "follower"));
       nodes.addAll(numbered(Role.MEMBER, members, i -> "member"));
     }
     return new Topology(List.copyOf(nodes));
@@ -46,13 +49,14 @@ public record Topology(List<Node> nodes) {
   public static RefStoreLayout layout(Plan plan) {
     Plan.Store store = plan.store();
     return RefStoreLayout.of(
-        store.shards(),
-        plan.bank().accounts(),
-        plan.load().workers(),
-        store.gateways(),
-        store.history(),
-        store.historyBudgetBytes(),
-        plan.seed());
+            store.shards(),
+            plan.bank().accounts(),
+            plan.load().workers(),
+            store.gateways(),
+            store.history(),
+            store.historyBudgetBytes(),
+            plan.seed())
+        .in(Mode.of(store.options()));
   }
 
   /** All that harness nodes are told of the plan. */
@@ -76,6 +80,13 @@ public record Topology(List<Node> nodes) {
     return new Topology(nodes.stream().filter(node -> node.role() != role).toList());
   }
 
+  /** With a throwaway cluster's own follower in place of the one that Ledgerwatch feeds. */
+  public Topology withStoresFollower() {
+    Node follower = new Node(FOLLOWER, Role.MEMBER, Follower.DEFAULT_NAME, "follower");
+    return new Topology(
+        Stream.concat(without(Role.FOLLOWER).nodes.stream(), Stream.of(follower)).toList());
+  }
+
   public List<String> names(Role role) {
     return nodes.stream().filter(node -> node.role() == role).map(Node::name).toList();
   }
@@ -85,21 +96,43 @@ public record Topology(List<Node> nodes) {
     return nodes.stream().filter(node -> node.answersTo(target)).toList();
   }
 
+  /** The nodes that a fault with this target may ever hit. */
+  public List<Node> candidates(String target) {
+    return switch (target) {
+      case Plan.Fault.LEADER -> target(Role.AUDITOR.label());
+      case Plan.Fault.STORE_LEADER ->
+          Stream.of(Role.COMMIT, Role.MEMBER).flatMap(r -> target(r.label()).stream()).toList();
+      default -> target(target);
+    };
+  }
+
   /** Why a fault cannot be applied to these nodes, if it cannot. */
-  public Optional<String> objection(Plan.Fault fault, Plan.Store store) {
-    List<Node> hit = target(fault.target());
-    if (hit.isEmpty() && !fault.target().equals(Plan.Fault.LEADER)) {
-      Set<String> valid = new LinkedHashSet<>(List.of("harness", "store", Plan.Fault.LEADER));
+  public Optional<String> objection(Plan.Fault fault, Plan plan) {
+    List<Node> hit = candidates(fault.target());
+    if (hit.isEmpty()) {
+      Set<String> valid =
+          new LinkedHashSet<>(
+              List.of("harness", "store", Plan.Fault.LEADER, Plan.Fault.STORE_LEADER));
       nodes.forEach(node -> valid.addAll(List.of(node.role().label(), node.label())));
       nodes.forEach(node -> valid.add(node.name()));
       return Optional.of(
           "\"" + fault.target() + "\" is not in this run; " + Spelling.hint(fault.target(), valid));
     }
+    Plan.Store store = plan.store();
+    if (plan.fleet() != null
+        && store.reference()
+        && fault.target().equals(Plan.Fault.STORE_LEADER)) {
+      return Optional.of("the hosts of a fleet would each find another leader; name a commit node");
+    }
     if (store.endpoints().isEmpty() || hit.stream().noneMatch(node -> node.role() == Role.MEMBER)) {
       return Optional.empty();
     }
-    Plan.Action action = fault.action();
-    return Stream.of(action.verb(), fault.lasts() == null ? action.verb() : action.undo())
+    Effect effect = fault.effect();
+    boolean needsUndo =
+        fault.lasts() != null
+            && effect.action() != Action.NAMED
+            && effect.action() != Action.FAILOVER;
+    return Stream.of(effect.command(), needsUndo ? effect.undoCommand() : effect.command())
         .filter(verb -> !store.commands().containsKey(verb))
         .findFirst()
         .map(verb -> "a fault on a cluster that you run needs store.commands." + verb);

@@ -3,6 +3,8 @@ package io.ledgerwatch.cli.plan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.ledgerwatch.api.StoreSettings;
+import io.ledgerwatch.api.Style;
 import io.ledgerwatch.refstore.Bug;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -10,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -48,12 +51,18 @@ class PlanFileTest {
           [bank];;accounts = 1          | p.toml:3: bank.accounts: expected a whole number from 2 to
           bank.accounts = 2.5           | p.toml:1: bank.accounts: expected a whole number
           bank.total = 99999999999999999999 | p.toml:1: bank.total: expected a whole number
-          load.rate = "fast"            | p.toml:1: load.rate: expected a number with no quotes, or "max"
+          load.rate = "fast"            | p.toml:1: load.rate: expected a number, or "max"
           load.rate = 0                 | p.toml:1: load.rate: expected a whole number from 1
           load.skew = nan               | p.toml:1: load.skew: expected a number from 0
           duration = 60                 | p.toml:1: duration: expected a time such as
           duration = "5 minutes"        | p.toml:1: duration: expected a time such as
           duration = "99999999999999999999h" | p.toml:1: duration: expected a time from 1s to 30d
+          duration = 60s # a minute     | p.toml:1: not valid TOML; add quotes: duration = "60s"
+          duration = "10s";[[faults]];at = "10m";action = "kill";target = "log" | p.toml:3: faults[0].at: would never come
+          [[faults]];at = "1s";action = "kill";target = "log";delay = "1s" | p.toml:5: faults[0].delay: means nothing to the action "kill"
+          store = {kind = "etcd", endpoints = ["a:1", "a:1"]} | p.toml:1: store.endpoints: lists a member twice
+          store = {kind = "etcd", endpoints = ["a:1"], settings = {a = 1}} | p.toml:1: store.settings: are for a throwaway cluster
+          [[followers]];name = "primary";kind = "etcd";endpoints = ["a:1"] | p.toml:2: followers[0].name: another copy
           seed = 1;seed = = 2           | p.toml:2: not valid TOML
           load.workers = 2;harness.worker_nodes = 3 | p.toml:2: harness.worker_nodes: expected no more than
           [bugs];name = "bit-rot"       | p.toml:1: bugs: expected a list of tables, each written [[bugs]]
@@ -95,10 +104,77 @@ class PlanFileTest {
     assertThat(plan.duration()).hasSeconds(90);
     assertThat(plan.harness().workerNodes()).isEqualTo(2);
     assertThat(plan.bugs())
-        .containsExactly(new Plan.PlannedBug(Bug.BIT_ROT, Duration.ofSeconds(2), 1, "replica-2"));
+        .containsExactly(
+            new Plan.PlannedBug(Bug.BIT_ROT, Duration.ofSeconds(2), 1, "replica-2", null, 0));
     assertThatThrownBy(text("").set("load.rat=5")::plan)
         .hasMessageStartingWith("--set load.rat=5: load.rat: unknown key; did you mean \"rate\"?");
     assertThatThrownBy(() -> text("").set("rate")).hasMessageContaining("expected KEY=VALUE");
+  }
+
+  @Test
+  void stylesSettingsFollowersAndHooksReadBack() {
+    Plan plan =
+        text("""
+            bank.total = 4_611_686_018_427_387_904
+            load.style = "relative"
+            hooks.on_violation = 'notify "$1"'
+            [store]
+            kind = "postgresql"
+            prefix = "bank/"
+            [store.settings]
+            fsync = false
+            auto_explain.log_min_duration = 5
+            [[followers]]
+            name = "mirror"
+            kind = "etcd"
+            endpoints = ["mirror:2379"]
+            """)
+            .plan();
+    assertThat(plan.bank().total()).isEqualTo(1L << 62);
+    assertThat(plan.store().settings().style()).isEqualTo(Style.RELATIVE);
+    assertThat(plan.store().settings().settings())
+        .isEqualTo(Map.of("fsync", "false", "auto_explain.log_min_duration", "5"));
+    StoreSettings mirror = new StoreSettings(List.of("mirror:2379"), "bank/", false, Map.of());
+    assertThat(plan.followers()).containsExactly(new Follower("mirror", "etcd", mirror));
+    assertThat(plan.hooks().onViolation()).isEqualTo("notify \"$1\"");
+    assertThat(text(plan.toToml()).plan()).isEqualTo(plan);
+  }
+
+  @Test
+  void caseAndQuotesMeanNothingWhereTheMeaningIsPlain() {
+    assertThat(
+            text("duration = '5S'\nload = {skew = '0.6', rate = '500'}\nstore = {kind = 'ETCD', history = 'False'}")
+                .plan())
+        .isEqualTo(
+            text("duration = '5s'\nload = {skew = 0.6, rate = 500}\nstore = {kind = 'etcd', history = false}")
+                .plan());
+  }
+
+  @Test
+  void anEmptyFileIsNoPlan() throws IOException {
+    Path file = Files.writeString(dir.resolve("plan.toml"), "\n# to do\n");
+    assertThatThrownBy(() -> PlanFile.read(file)).hasMessageContaining("the plan is empty");
+  }
+
+  @Test
+  void everyKeyOfAFaultReadsBack() {
+    Plan plan =
+        text("""
+            store.commands.squeeze = "true"
+            faults = [
+              {at = "1s", action = "partition", target = "store-leader", direction = "inbound"},
+              {at = "1s", action = "slow", target = "log", what = "disk", delay = "1500ms"},
+              {at = "1s", action = "clock", target = "log", by = "-5m"},
+              {at = "9s", action = "restore", target = "store"},
+              {at = "1s", action = "corrupt", target = "log-1", damage = "truncate", file = "*.seg"},
+              {at = "1s", action = "failover"},
+              {at = "1s", action = "squeeze", target = "log"}]
+            """)
+            .plan();
+    assertThat(plan.faults())
+        .extracting(fault -> fault.effect().amount().toMillis())
+        .containsExactly(0L, 1500L, -300_000L, 5000L, 0L, 0L, 0L);
+    assertThat(text(plan.toToml()).plan()).isEqualTo(plan);
   }
 
   @Test
