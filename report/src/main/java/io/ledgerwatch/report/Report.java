@@ -61,6 +61,7 @@ public record Report(
       long aborted,
       long unknown,
       long wereUnknown,
+      @Nullable Long unanswered,
       long perSecond,
       long perSecondNow,
       long verified,

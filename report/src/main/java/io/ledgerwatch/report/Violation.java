@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param evidence the evidence file, from the run's folder; null until it is written
  * @param explanation the whole finding, in lines of plain words
  * @param lookups commands that show the wrong rows in the store itself
+ * @param lost null unless the store lost acknowledged transfers
  */
 public record Violation(
     String kind,
@@ -41,7 +42,8 @@ public record Violation(
     String badAt,
     long count,
     List<String> steps,
-    List<String> lookups) {
+    List<String> lookups,
+    Finding.@Nullable Lost lost) {
 
   /** By first bad commit; where none is to blame, by the first version known to be wrong. */
   static final Comparator<Violation> ORDER =
@@ -95,7 +97,8 @@ public record Violation(
         Long.toString(finding.badAt()),
         finding.count(),
         finding.steps(),
-        lookups);
+        lookups,
+        finding.lost());
   }
 
   /** The commit, or else the bounds, as the end of a sentence. */

@@ -58,6 +58,7 @@ final class FakeRun {
             millis,
             millis,
             new Counts(committed, committed / 4, 7, 2),
+            2,
             Map.of(
                 "primary",
                 committed,
@@ -106,6 +107,6 @@ final class FakeRun {
         START.plusSeconds(20),
         START.plusMillis(20_300),
         List.of(),
-        List.of());
+        null);
   }
 }

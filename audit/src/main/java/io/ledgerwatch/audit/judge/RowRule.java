@@ -11,7 +11,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,30 +30,24 @@ final class RowRule {
       return opening(bank, row, all.get(0));
     }
     // The history alone goes first: a read that was rolled back shows damage earlier than it came.
-    for (boolean reads : List.of(false, true)) {
-      int right = -1;
-      for (int i = 0; i < all.size(); i++) {
-        Source source = all.get(i).source();
-        boolean isRead = source == Source.READ || source == Source.LATER_READ;
-        if (source == Source.AFTER
-            || source == Source.CHECKED
-            || (right < 0 && source == Source.BEFORE)) {
-          right = i;
-        } else if (isRead && !reads) {
-          continue;
-        } else if (right >= 0 && !same(all.get(i), all.get(right))) {
-          return List.of(fault(row, right, i));
-        } else if (right < 0
-            && i + 1 < all.size()
-            && all.get(i + 1).source() == Source.BEFORE
-            && !same(all.get(i), all.get(i + 1))) {
-          return List.of(fault(row, i + 1, i));
-        } else if (right < 0 && !Text.plausible(bank, row.key(), all.get(i).value())) {
-          return List.of(wrong(Kind.WRONG_READ, row, null, all.get(i).position() - 1, all.get(i)));
-        }
+    return firstFault(row, source -> source == Source.BEFORE)
+        .or(() -> firstFault(row, source -> true))
+        .stream()
+        .toList();
+  }
+
+  private static Optional<Fault> firstFault(Row row, Predicate<Source> judged) {
+    List<Observation> all = row.observations();
+    int right = 0;
+    for (int i = 1; i < all.size(); i++) {
+      Source source = all.get(i).source();
+      if (source == Source.AFTER || source == Source.CHECKED) {
+        right = i;
+      } else if (judged.test(source) && !same(all.get(i), all.get(right))) {
+        return Optional.of(fault(row, right, i));
       }
     }
-    return List.of();
+    return Optional.empty();
   }
 
   static List<Fault> faults(Exhibit.Listing listing) {

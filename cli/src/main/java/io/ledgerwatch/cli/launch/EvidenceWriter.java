@@ -1,7 +1,6 @@
 package io.ledgerwatch.cli.launch;
 
 import io.ledgerwatch.audit.Finding;
-import io.ledgerwatch.audit.Findings;
 import io.ledgerwatch.audit.evidence.EvidenceFile;
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.plan.Plan;
@@ -73,7 +72,7 @@ final class EvidenceWriter {
   /** Writes what has arrived. On a full disk it tries again at the next call. */
   void write(List<Finding> findings) {
     fetches.values().forEach(this::take);
-    List<Finding> ordered = findings.stream().sorted(Findings.ORDER).toList();
+    List<Finding> ordered = findings.stream().sorted(Finding.ORDER).toList();
     List<Fault> faults = reporter.faults();
     List<Object> wanted =
         List.of(ordered.stream().map(Finding::id).toList(), Map.copyOf(texts), faults);

@@ -1,7 +1,6 @@
 package io.ledgerwatch.cli.launch;
 
 import io.ledgerwatch.audit.Finding;
-import io.ledgerwatch.audit.Findings;
 import io.ledgerwatch.audit.RunState;
 import java.util.List;
 import java.util.Optional;
@@ -40,11 +39,10 @@ final class KnownState {
     state = state == null ? kept : withEarliest(state, kept);
   }
 
-  /** Findings that begin no earlier are left out: the newer list has joined them to its entries. */
+  /** A node that hears the leader knows all exhibits. Any other may lack the earliest. */
   private static RunState withEarliest(RunState newer, RunState older) {
-    return firstBad(older) < firstBad(newer)
-        ? newer.with(Findings.merge(newer.findings(), older.findings()))
-        : newer;
+    boolean informed = newer.reachesStore() && !newer.findings().isEmpty();
+    return !informed && firstBad(older) < firstBad(newer) ? newer.with(older.findings()) : newer;
   }
 
   private static long firstBad(RunState state) {

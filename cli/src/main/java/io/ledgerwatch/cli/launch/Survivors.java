@@ -1,10 +1,9 @@
 package io.ledgerwatch.cli.launch;
 
 import io.ledgerwatch.audit.Finding;
-import io.ledgerwatch.audit.Findings;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.cli.node.RunFolder;
-import io.ledgerwatch.harness.auditor.RunObserver;
+import io.ledgerwatch.harness.member.RunObserver;
 import io.ledgerwatch.wire.Json;
 import java.io.File;
 import java.io.IOException;
@@ -37,17 +36,22 @@ record Survivors(List<RunFolder> folders) {
   /** The furthest state of all, with the findings of all. */
   Optional<RunState> state() {
     List<RunState> states =
-        Stream.concat(folders.stream().map(Survivors::seen), dataFolders().map(RunObserver::kept))
-            .flatMap(Optional::stream)
+        Stream.concat(
+                RunObserver.kept(dataFolders().toList()).stream(),
+                folders.stream().flatMap(folder -> seen(folder).stream()))
             .toList();
     List<Finding> findings =
-        states.stream().map(RunState::findings).distinct().reduce(List.of(), Findings::merge);
+        states.stream()
+            .map(RunState::findings)
+            .filter(some -> !some.isEmpty())
+            .min(Comparator.comparingLong(some -> some.get(0).badAt()))
+            .orElse(List.of());
     return states.stream().max(FURTHER).map(state -> state.with(findings));
   }
 
   Optional<String> evidence(String id) {
     return Stream.concat(
-            dataFolders().map(data -> RunObserver.keptEvidence(data, id)),
+            Stream.of(RunObserver.keptEvidence(dataFolders().toList(), id)),
             folders.stream().map(folder -> RunFolder.read(evidenceFile(folder, id))))
         .flatMap(Optional::stream)
         .filter(text -> !text.isEmpty())

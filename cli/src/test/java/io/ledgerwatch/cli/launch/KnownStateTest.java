@@ -61,6 +61,6 @@ class KnownStateTest {
             Instant.EPOCH,
             Instant.EPOCH,
             List.of(),
-            List.of()));
+            null));
   }
 }

@@ -24,6 +24,7 @@ final class States {
         elapsedMillis,
         0,
         Counts.ZERO,
+        0,
         Map.of("primary", 1500L, "follower", 1400L),
         Map.of(),
         1200,

@@ -142,7 +142,7 @@ class JudgeTest {
             at,
             at,
             List.of(),
-            List.of()));
+            null));
   }
 
   private Judgement judged() {
@@ -161,6 +161,7 @@ class JudgeTest {
             1,
             1,
             counts,
+            0,
             Map.of("primary", verifiedThrough),
             Map.of(),
             100,

@@ -36,6 +36,16 @@ public final class FactKeeper {
 
   /** All that a node keeps. */
   public record Saved(Setting setting, Facts facts, LeaderView view) {
+    /** The facts of both, with the view of the one that got further. */
+    public Saved merge(Saved other) {
+      boolean further =
+          facts.phase() != other.facts.phase()
+              ? facts.phase().compareTo(other.facts.phase()) > 0
+              : facts.clock().later(other.facts.clock()).equals(facts.clock());
+      return new Saved(
+          setting, facts.merge(new Judge(setting), other.facts), further ? view : other.view);
+    }
+
     public RunState state(boolean reachesStore) {
       return view.state(
           facts, entries().stream().map(Grouping.Entry::finding).toList(), reachesStore);

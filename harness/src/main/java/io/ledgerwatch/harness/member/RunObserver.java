@@ -45,13 +45,13 @@ public final class RunObserver {
     contact = contacts.get(0);
   }
 
-  /** The run as a node last saved it in its data folder. */
-  public static Optional<RunState> kept(Path dataDir) {
-    return load(dataDir).map(saved -> saved.state(false));
+  /** The run as some nodes last saved it in their data folders. */
+  public static Optional<RunState> kept(List<Path> dataDirs) {
+    return load(dataDirs).map(saved -> saved.state(false));
   }
 
-  public static Optional<String> keptEvidence(Path dataDir, String findingId) {
-    return load(dataDir).flatMap(saved -> saved.evidence(findingId));
+  public static Optional<String> keptEvidence(List<Path> dataDirs, String findingId) {
+    return load(dataDirs).flatMap(saved -> saved.evidence(findingId));
   }
 
   /** The state of the run, or nothing if no member answers. */
@@ -107,7 +107,9 @@ public final class RunObserver {
                 Optional.ofNullable(reply).map(in -> new Answer(member, in.json(RunState.class))));
   }
 
-  private static Optional<FactKeeper.Saved> load(Path dataDir) {
-    return new FactFiles(dataDir, Runnable::run).load();
+  private static Optional<FactKeeper.Saved> load(List<Path> dataDirs) {
+    return dataDirs.stream()
+        .flatMap(dir -> new FactFiles(dir, Runnable::run).load().stream())
+        .reduce(FactKeeper.Saved::merge);
   }
 }
