@@ -18,6 +18,7 @@
     <module>wire</module>
     <module>audit</module>
     <module>harness</module>
+    <module>hosted</module>
     <module>mvstore</module>
     <module>refstore</module>
     <module>report</module>

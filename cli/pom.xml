@@ -16,6 +16,16 @@
     </dependency>
     <dependency>
       <groupId>io.ledgerwatch</groupId>
+      <artifactId>ledgerwatch-hosted</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.ledgerwatch</groupId>
+      <artifactId>ledgerwatch-mvstore</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.ledgerwatch</groupId>
       <artifactId>ledgerwatch-refstore</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -21,6 +21,11 @@
     </dependency>
     <dependency>
       <groupId>io.ledgerwatch</groupId>
+      <artifactId>ledgerwatch-hosted</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.ledgerwatch</groupId>
       <artifactId>ledgerwatch-mvstore</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -3,7 +3,7 @@ package io.ledgerwatch.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.cli.process.Ports;
-import io.ledgerwatch.refstore.Planted;
+import io.ledgerwatch.hosted.Strike;
 import io.ledgerwatch.report.Report;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -64,7 +64,7 @@ class FleetIT {
     assertThat(Program.run(dir, "collect h2 h3 --out all").status()).isEqualTo(1);
     Path all = dir.resolve("all");
     assertThat(Report.read(all).violations().get(0).firstBadCommit())
-        .isEqualTo(Planted.read(all.resolve("planted.jsonl")).get(0).version().toString());
+        .isEqualTo(Strike.read(all.resolve("planted.jsonl")).get(0).version().toString());
     assertThat(Program.run(dir, "replay all/evidence/violation-1.zip").status()).isEqualTo(1);
     assertThat(Program.run(dir, "replay plan.toml").status()).isEqualTo(2);
   }

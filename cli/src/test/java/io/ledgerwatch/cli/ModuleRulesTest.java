@@ -10,7 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
-import io.ledgerwatch.refstore.Planted;
+import io.ledgerwatch.hosted.Strike;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,6 +32,7 @@ class ModuleRulesTest {
                       "wire",
                       "audit",
                       "harness",
+                      "hosted",
                       "mvstore",
                       "refstore",
                       "report",
@@ -48,7 +49,8 @@ class ModuleRulesTest {
     "audit,    audit api",
     "harness,  harness audit api wire",
     "mvstore,  mvstore api wire",
-    "refstore, refstore mvstore api wire",
+    "hosted,   hosted api wire",
+    "refstore, refstore hosted mvstore api wire",
     "report,   report audit",
     "etcd,     etcd api",
     "mongodb,  mongodb api",
@@ -99,7 +101,7 @@ class ModuleRulesTest {
         .that()
         .resideOutsideOfPackages(of("refstore"), of("cli.trial"), of("cli.launch"))
         .should()
-        .callMethod(Planted.class, "read", Path.class)
+        .callMethod(Strike.class, "read", Path.class)
         .check(ALL);
   }
 

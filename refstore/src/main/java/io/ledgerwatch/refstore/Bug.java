@@ -1,5 +1,6 @@
 package io.ledgerwatch.refstore;
 
+import io.ledgerwatch.hosted.Switch;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -197,6 +198,49 @@ public enum Bug {
       case UNTOLD_ROLLBACK -> Duration.ofMillis(400);
       default -> Duration.ZERO;
     };
+  }
+
+  /** What the launcher and the scoring are told of it. */
+  Switch describe() {
+    Switch.Listing listing =
+        switch (kind) {
+          case BUG -> Switch.Listing.EVERYWHERE;
+          case FAILURE, CONTROL -> Switch.Listing.TRIALS;
+          case BAD_ROW -> Switch.Listing.NOWHERE;
+        };
+    List<String> needs =
+        switch (this) {
+          case STALE_READS -> List.of("store.options.fresh_reads=true");
+          case ROUNDED_BALANCE ->
+              List.of(
+                  "bank.accounts=256",
+                  "bank.total=" + (1L << 62),
+                  "load.rate=1000",
+                  "load.workers=16");
+          default -> List.of();
+        };
+    return new Switch(
+        label(),
+        description,
+        listing,
+        harm(),
+        copies(),
+        defaultCopy().orElse(null),
+        repeats(),
+        needs);
+  }
+
+  private Switch.Harm harm() {
+    if (kind == Kind.CONTROL) {
+      return this == HISTORY_COLLECTED ? Switch.Harm.COLLECTED_HISTORY : Switch.Harm.NONE;
+    }
+    if (goesBack()) {
+      return Switch.Harm.LOST_HISTORY;
+    }
+    if (misreads()) {
+      return Switch.Harm.WRONG_READS;
+    }
+    return this == SLIPPED_NUMBERS ? Switch.Harm.WRONG_NUMBERS : Switch.Harm.WRONG_ROWS;
   }
 
   /** Why it is no bug in a store of this mode, if it is none. */

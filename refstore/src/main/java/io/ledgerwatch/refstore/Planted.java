@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.ledgerwatch.hosted.Strike;
 import io.ledgerwatch.wire.Json;
 import io.ledgerwatch.wire.Method;
 import io.ledgerwatch.wire.Network;
@@ -14,9 +15,11 @@ import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,6 +36,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class Planted implements AutoCloseable {
   static final Method STRIKES = new Method("refstore.strikes");
+  private static final DateTimeFormatter TIME =
+      DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss.SSSX").withZone(ZoneOffset.UTC);
   private static final Logger LOG = LoggerFactory.getLogger(Planted.class);
 
   private final Path file;
@@ -50,11 +55,6 @@ public final class Planted implements AutoCloseable {
             CompletableFuture.supplyAsync(() -> new Out().json(recorded.values()), loop));
   }
 
-  /** The strikes in a file; none if it does not exist. */
-  public static List<Strike> read(Path file) throws IOException {
-    return Files.exists(file) ? parse(wholeLines(Files.readAllBytes(file))) : List.of();
-  }
-
   /** Records strike {@code number} of an order, from 1, as visible now. It never blocks. */
   public void record(Arming arming, int number, long position) {
     record(arming, number, position, null);
@@ -63,7 +63,15 @@ public final class Planted implements AutoCloseable {
   /** The same, for a strike that lost transfers. */
   public void record(Arming arming, int number, long position, Strike.@Nullable Lost lost) {
     if (arming.bug().kind() != Bug.Kind.CONTROL) {
-      Strike strike = Strike.now(arming, number, position, lost);
+      Strike strike =
+          new Strike(
+              arming.bug().label(),
+              arming.copy(),
+              arming.bug().hasCommit() ? position : null,
+              TIME.format(Instant.now()),
+              arming.id(),
+              number,
+              lost);
       loop.execute(
           () -> {
             if (recorded.putIfAbsent(strike.identity(), strike) == null) {
@@ -94,9 +102,10 @@ public final class Planted implements AutoCloseable {
   private static synchronized void append(Path file, List<Strike> strikes) throws IOException {
     try (FileChannel channel = FileChannel.open(file, CREATE, READ, WRITE)) {
       channel.lock();
-      String text = wholeLines(Channels.newInputStream(channel).readAllBytes());
-      List<Long> known = parse(text).stream().map(Strike::identity).toList();
-      channel.truncate(text.length());
+      String text =
+          new String(Channels.newInputStream(channel).readAllBytes(), StandardCharsets.ISO_8859_1);
+      List<Long> known = Strike.parse(text).stream().map(Strike::identity).toList();
+      channel.truncate(text.lastIndexOf('\n') + 1L);
       for (Strike strike : strikes) {
         if (!known.contains(strike.identity())) {
           String line = Json.MAPPER.writeValueAsString(strike) + "\n";
@@ -104,14 +113,5 @@ public final class Planted implements AutoCloseable {
         }
       }
     }
-  }
-
-  private static String wholeLines(byte[] bytes) {
-    String text = new String(bytes, StandardCharsets.US_ASCII);
-    return text.substring(0, text.lastIndexOf('\n') + 1);
-  }
-
-  private static List<Strike> parse(String lines) {
-    return lines.lines().map(line -> Json.MAPPER.readValue(line, Strike.class)).toList();
   }
 }

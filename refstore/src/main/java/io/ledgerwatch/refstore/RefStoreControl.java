@@ -1,5 +1,6 @@
 package io.ledgerwatch.refstore;
 
+import io.ledgerwatch.hosted.Strike;
 import io.ledgerwatch.refstore.commit.CommitClient;
 import io.ledgerwatch.wire.Network;
 import io.ledgerwatch.wire.Out;

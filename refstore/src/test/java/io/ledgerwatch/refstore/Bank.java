@@ -11,6 +11,7 @@ import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Snapshots;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.Transactions;
+import io.ledgerwatch.hosted.Strike;
 import io.ledgerwatch.refstore.feed.Numbers;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -93,7 +94,7 @@ final class Bank implements AutoCloseable {
   }
 
   List<Strike> strikes() throws IOException {
-    return Planted.read(dir.resolve("planted"));
+    return Strike.read(dir.resolve("planted"));
   }
 
   /**

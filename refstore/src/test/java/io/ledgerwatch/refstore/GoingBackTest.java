@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.Commits.Status;
+import io.ledgerwatch.hosted.Strike;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -54,7 +55,8 @@ class GoingBackTest {
           .isEqualTo(
               new Strike.Lost(
                   bank.acknowledged.size(),
-                  bank.acknowledged.stream().mapToLong(amount -> amount).sum()));
+                  bank.acknowledged.stream().mapToLong(amount -> amount).sum(),
+                  List.of()));
       for (String copy : bank.store.copies()) {
         Bank.until(() -> bank.rows(copy).equals(backup));
       }

@@ -2,6 +2,7 @@ package io.ledgerwatch.cli.adapter;
 
 import io.ledgerwatch.api.StoreAdapter;
 import io.ledgerwatch.api.StoreWrapper;
+import io.ledgerwatch.hosted.HostedAdapter;
 import java.io.File;
 import java.net.MalformedURLException;
 import java.net.URISyntaxException;
@@ -11,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.ServiceConfigurationError;
 import java.util.ServiceLoader;
 import java.util.TreeSet;
@@ -25,16 +27,29 @@ import java.util.TreeSet;
 public final class AdapterLoader {
   private static final String JAR = ".jar";
 
+  /** Those on the program's own class path, which may use its network. */
+  private static final List<StoreAdapter> BUILT_IN =
+      load(StoreAdapter.class, AdapterLoader.class.getClassLoader());
+
   private final ClassLoader planJars;
 
   public AdapterLoader(List<Path> jars) {
     planJars = isolated(jars);
   }
 
+  /** The adapter of this {@code store.kind}, if its store's nodes are processes of this program. */
+  public static Optional<HostedAdapter> hosted(String kind) {
+    return BUILT_IN.stream()
+        .filter(adapter -> adapter instanceof HostedAdapter && adapter.name().equals(kind))
+        .map(HostedAdapter.class::cast)
+        .findFirst();
+  }
+
   /** The adapter for a {@code store.kind}. One in the plan's jars wins over a bundled one. */
   public StoreAdapter adapter(String kind) {
-    List<StoreAdapter> found = load(StoreAdapter.class, planJars);
-    TreeSet<String> known = new TreeSet<>(List.of("reference"));
+    List<StoreAdapter> found = new ArrayList<>(BUILT_IN);
+    found.addAll(load(StoreAdapter.class, planJars));
+    TreeSet<String> known = new TreeSet<>();
     File[] bundled = bundledFolder().toFile().listFiles((dir, name) -> name.endsWith(JAR));
     for (File jar : bundled == null ? new File[0] : bundled) {
       String name = jar.getName().substring(0, jar.getName().length() - JAR.length());

@@ -1,7 +1,9 @@
 package io.ledgerwatch.cli.command;
 
-import io.ledgerwatch.refstore.Bug;
-import java.util.List;
+import io.ledgerwatch.cli.adapter.AdapterLoader;
+import io.ledgerwatch.cli.plan.Plan;
+import io.ledgerwatch.hosted.HostedAdapter;
+import io.ledgerwatch.hosted.Switch;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -10,14 +12,33 @@ import picocli.CommandLine.Option;
 public final class BugsCommand implements Runnable {
   @Option(
       names = "--all",
-      description = "Adds the malformed rows, and the controls, which must never fail a run.")
+      description =
+          "Adds lost history, wrong numbers and reads, malformed rows, and the controls, which must never fail a run.")
   private boolean all;
+
+  @Option(
+      names = "--modes",
+      description = "Lists the store's legal modes instead, with their options.")
+  private boolean modes;
 
   @Override
   public void run() {
-    for (Bug bug : all ? List.of(Bug.values()) : Bug.ofKind(Bug.Kind.BUG)) {
-      String kind = bug.kind() == Bug.Kind.CONTROL ? "control: " : "";
-      System.out.printf("%-24s %s%s%n", bug.label(), kind, bug.description());
+    HostedAdapter store = AdapterLoader.hosted(Plan.Store.REFERENCE).orElseThrow();
+    if (modes) {
+      store
+          .modes()
+          .forEach(
+              (name, options) ->
+                  options.forEach(
+                      (key, value) ->
+                          System.out.printf("%-24s store.options.%s = %s%n", name, key, value)));
+      return;
+    }
+    for (Switch bug : store.switches()) {
+      if (all || bug.listing() == Switch.Listing.EVERYWHERE) {
+        System.out.printf(
+            "%-24s %s%s%n", bug.label(), bug.control() ? "control: " : "", bug.description());
+      }
     }
   }
 }

@@ -8,8 +8,7 @@ import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.PlanFile;
 import io.ledgerwatch.cli.plan.Topology;
 import io.ledgerwatch.cli.plan.UsageException;
-import io.ledgerwatch.refstore.Planted;
-import io.ledgerwatch.refstore.Strike;
+import io.ledgerwatch.hosted.Strike;
 import io.ledgerwatch.report.Report;
 import io.ledgerwatch.report.ReportFiles;
 import io.ledgerwatch.report.Reporter;
@@ -136,7 +135,7 @@ public final class Collector {
       throws IOException {
     List<Strike> all = new ArrayList<>();
     for (RunFolder folder : folders) {
-      all.addAll(Planted.read(folder.planted()));
+      all.addAll(Strike.read(folder.planted()));
     }
     all.sort(Comparator.comparing(Strike::visibleAt));
     Set<List<Integer>> seen = new HashSet<>();

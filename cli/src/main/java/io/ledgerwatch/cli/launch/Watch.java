@@ -10,8 +10,7 @@ import io.ledgerwatch.cli.process.Meter;
 import io.ledgerwatch.cli.process.NodeProcess;
 import io.ledgerwatch.cli.process.Supervisor;
 import io.ledgerwatch.harness.auditor.RunObserver;
-import io.ledgerwatch.refstore.Planted;
-import io.ledgerwatch.refstore.Strike;
+import io.ledgerwatch.hosted.Strike;
 import io.ledgerwatch.report.Reporter;
 import java.io.IOException;
 import java.time.Duration;
@@ -264,7 +263,7 @@ final class Watch {
               "A planted bug was not found. The first host, or `collect`, says if it struck."));
     }
     List<Strike> strikes = new ArrayList<>(planter.strikes());
-    strikes.addAll(Planted.read(deployment.folder().planted()));
+    strikes.addAll(Strike.read(deployment.folder().planted()));
     return BugPlanter.unfound(plan, strikes);
   }
 

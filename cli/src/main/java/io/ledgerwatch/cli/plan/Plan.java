@@ -4,12 +4,16 @@ import io.ledgerwatch.api.StoreAdapter;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.Style;
 import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.cli.adapter.AdapterLoader;
+import io.ledgerwatch.hosted.HostedAdapter;
+import io.ledgerwatch.hosted.HostedStore;
 import io.ledgerwatch.refstore.Arming;
 import io.ledgerwatch.refstore.Bug;
 import io.ledgerwatch.wire.Tls;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -41,6 +45,23 @@ public record Plan(
   public StoreAdapter.Needs needs() {
     return new StoreAdapter.Needs(
         bank.accounts(), load.rate(), duration, harness.auditDelay().plus(pass.maxPause()));
+  }
+
+  /** The store, if its nodes are processes of this program. */
+  public Optional<HostedStore> hosted() {
+    return AdapterLoader.hosted(store.kind)
+        .map(adapter -> adapter.layOut(store.settings(), size()));
+  }
+
+  public HostedAdapter.Size size() {
+    return new HostedAdapter.Size(
+        seed,
+        bank.accounts(),
+        load.workers,
+        store.shards,
+        store.gateways,
+        store.history,
+        store.historyBudgetBytes);
   }
 
   /** The effective plan, under the keys of a plan file. */

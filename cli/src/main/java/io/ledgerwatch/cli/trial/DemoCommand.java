@@ -1,7 +1,6 @@
 package io.ledgerwatch.cli.trial;
 
 import io.ledgerwatch.cli.plan.PlanFile;
-import io.ledgerwatch.refstore.Bug;
 import io.ledgerwatch.report.Words;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;
@@ -19,7 +18,7 @@ import picocli.CommandLine.Mixin;
       "Exits 0 if the first passes and the bug's commit is named exactly."
     })
 public final class DemoCommand implements Callable<Integer> {
-  private static final Bug BUG = Bug.TORN_REPLICATION;
+  private static final String BUG = "torn-replication";
 
   @Mixin private OutFolder out = new OutFolder();
 
@@ -35,8 +34,8 @@ public final class DemoCommand implements Callable<Integer> {
     }
     System.out.printf(
         "%n== 2 of 2: the same store, but once, %s. The auditors are not told.%n",
-        BUG.description());
-    Score planted = runs.trial(BUG.label()).run(parent, Redirect.INHERIT);
+        Subject.named(BUG).description());
+    Score planted = runs.trial(BUG).run(parent, Redirect.INHERIT);
     Score.Catch caught = planted.caught();
     if (caught == null || !Selftest.holds(planted)) {
       return failed(planted);

@@ -2,9 +2,10 @@ package io.ledgerwatch.cli.trial;
 
 import io.ledgerwatch.cli.plan.Action;
 import io.ledgerwatch.cli.plan.PlanFile;
-import io.ledgerwatch.refstore.Bug;
+import io.ledgerwatch.hosted.Switch;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The plan of a campaign's run, which follows from its seed alone. docs/selftest.md lists the
@@ -45,15 +46,18 @@ final class Draw {
     random = new SplittableRandom(seed);
   }
 
-  /** Even seeds have a bug, and take the sixteen in turn. */
+  /** Even seeds have a bug, and take them all in turn. */
   static Trial trial(long seed) {
     Draw draw = new Draw(seed);
     draw.set("seed", seed);
     draw.sizes();
     draw.faults();
-    if (seed % 2 == 0) {
-      List<Bug> bugs = Bug.ofKind(Bug.Kind.BUG);
-      draw.bug(bugs.get(Math.floorMod(seed / 2, bugs.size())));
+    List<Switch> bugs = Subject.bugs();
+    Switch planted =
+        seed % 2 == 0 ? bugs.get(Math.floorMod(seed / 2, bugs.size())) : draw.control();
+    draw.modes(planted);
+    if (planted != null) {
+      draw.plant(planted);
     }
     return new Trial("seed-" + seed, draw.file.plan());
   }
@@ -97,10 +101,32 @@ final class Draw {
     }
   }
 
-  private void bug(Bug bug) {
-    set("bugs.0.name", bug.label());
-    set("bugs.0.at", millis(0, SECONDS * 1000 - 2000));
-    set("bugs.0.count", bug.hasCommit() && random.nextInt(4) == 0 ? random.nextInt(2, 101) : 1);
+  /** One run in four of those with no bug has a control that must pass. */
+  private @Nullable Switch control() {
+    List<Switch> legal =
+        Subject.controls().stream().filter(control -> control.harm() == Switch.Harm.NONE).toList();
+    return random.nextInt(4) == 0 ? pick(legal) : null;
+  }
+
+  /** Each mode is on in one run of four, unless it would make the bug legal. */
+  private void modes(@Nullable Switch planted) {
+    for (String mode : Subject.ADAPTER.modes().keySet()) {
+      PlanFile changed = Subject.in(file, List.of(mode));
+      if (random.nextInt(4) == 0 && (planted == null || Subject.takes(changed, planted))) {
+        file = changed;
+      }
+    }
+  }
+
+  private void plant(Switch bug) {
+    file = Subject.with(file, bug, random.nextInt(SECONDS * 1000 - 2000));
+    if (bug.harm() == Switch.Harm.WRONG_ROWS && random.nextInt(4) == 0) {
+      set("bugs.0.count", random.nextInt(2, 101));
+    }
+    if (bug.harm() == Switch.Harm.WRONG_READS) {
+      // Longer than any one fault, in which nobody may be there to read.
+      set("bugs.0.for", "10s");
+    }
     if (!bug.copies().isEmpty()) {
       set("bugs.0.copy", pick(bug.copies()));
     }

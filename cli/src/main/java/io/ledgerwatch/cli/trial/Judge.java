@@ -5,9 +5,8 @@ import static java.util.stream.Collectors.groupingBy;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.cli.plan.Plan;
-import io.ledgerwatch.refstore.Bug;
-import io.ledgerwatch.refstore.RefStoreLayout;
-import io.ledgerwatch.refstore.Strike;
+import io.ledgerwatch.hosted.Strike;
+import io.ledgerwatch.hosted.Switch;
 import io.ledgerwatch.report.Report;
 import io.ledgerwatch.report.Violation;
 import java.time.Duration;
@@ -15,6 +14,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -219,8 +219,14 @@ final class Judge {
     notes.add(text);
   }
 
-  private static Set<String> struck(Strike strike) {
-    return strike.copy() == null ? Set.copyOf(RefStoreLayout.COPIES) : Set.of(strike.copy());
+  private Set<String> struck(Strike strike) {
+    Set<String> copies =
+        new HashSet<>(
+            strike.copy() == null ? plan.hosted().orElseThrow().copies() : List.of(strike.copy()));
+    if (strike.lost() != null) {
+      copies.removeAll(strike.lost().keptOn());
+    }
+    return copies;
   }
 
   private static List<Strike> firstOfEachBug(List<Strike> strikes) {
@@ -241,9 +247,9 @@ final class Judge {
 
   private static List<String> bugs(Plan plan) {
     return plan.bugs().stream()
-        .map(Plan.PlannedBug::bug)
-        .filter(bug -> bug.kind() != Bug.Kind.CONTROL)
-        .map(Bug::label)
+        .map(planned -> Subject.named(planned.bug().label()))
+        .filter(bug -> !bug.control())
+        .map(Switch::label)
         .toList();
   }
 

@@ -1,15 +1,15 @@
 package io.ledgerwatch.cli.trial;
 
+import io.ledgerwatch.cli.plan.Node;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.PlanFile;
 import io.ledgerwatch.cli.plan.Spelling;
+import io.ledgerwatch.cli.plan.Topology;
 import io.ledgerwatch.cli.plan.UsageException;
-import io.ledgerwatch.refstore.Bug;
-import io.ledgerwatch.refstore.RefStoreLayout;
+import io.ledgerwatch.hosted.Switch;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,26 +23,33 @@ record Selftest(PlanFile file, @Nullable String copy, int count) {
   private static final String FAILOVER = "failover";
   private static final Duration LATEST_STRIKE = Duration.ofSeconds(20);
 
-  /** The clean run, the sixteen bugs and the five controls. */
-  static List<String> rows() {
-    return Stream.of(
-            List.of(CLEAN), labels(Bug.Kind.BUG), List.of(FAILOVER), labels(Bug.Kind.CONTROL))
-        .flatMap(List::stream)
-        .filter(row -> !row.equals(Bug.UNTOLD_ROLLBACK.label()))
-        .toList();
+  /** The clean run, every bug that is one in the plan's mode, and the controls. */
+  List<String> rows() {
+    List<String> rows = new ArrayList<>(List.of(CLEAN));
+    Subject.bugs().stream()
+        .filter(bug -> Subject.takes(file, bug))
+        .forEach(bug -> rows.add(bug.label()));
+    rows.add(FAILOVER);
+    Subject.controls().forEach(control -> rows.add(control.label()));
+    return rows;
   }
 
-  /** Whether a row came out as it must. Only lost history may, and must, be inconclusive. */
+  /** Whether a row came out as it must. Only collected history may, and must, be inconclusive. */
   static boolean holds(Score score) {
-    boolean losesHistory = score.name().equals(Bug.HISTORY_COLLECTED.label());
-    return score.judgement() == (losesHistory ? Judgement.INCONCLUSIVE : Judgement.RIGHT);
+    boolean collects =
+        Subject.ADAPTER
+            .switchNamed(score.name())
+            .filter(row -> row.harm() == Switch.Harm.COLLECTED_HISTORY)
+            .isPresent();
+    return score.judgement() == (collects ? Judgement.INCONCLUSIVE : Judgement.RIGHT);
   }
 
   Trial trial(String row) {
     PlanFile clean = file.set("bugs=[]");
     Plan plan = clean.plan();
-    if (!plan.store().reference() || plan.fleet() != null) {
-      throw new UsageException("selftest needs the reference store, on this machine");
+    if (!plan.store().kind().equals(Subject.ADAPTER.name()) || plan.fleet() != null) {
+      throw new UsageException(
+          "selftest needs the " + Subject.ADAPTER.name() + " store, on this machine");
     }
     return new Trial(
         row,
@@ -53,13 +60,11 @@ record Selftest(PlanFile file, @Nullable String copy, int count) {
         });
   }
 
-  private Plan planted(PlanFile clean, Plan plan, Bug bug) {
+  private Plan planted(PlanFile clean, Plan plan, Switch bug) {
     long atMillis = Math.min(plan.duration().toMillis() / 3, LATEST_STRIKE.toMillis());
     PlanFile planted =
-        clean
-            .set("bugs.0.name=" + bug.label())
-            .set("bugs.0.at=" + atMillis + "ms")
-            .set("bugs.0.count=" + (bug.kind() == Bug.Kind.CONTROL ? 1 : count));
+        Subject.with(clean, bug, atMillis)
+            .set("bugs.0.count=" + (bug.control() || !bug.repeats() ? 1 : count));
     return (copy != null && bug.copies().contains(copy)
             ? planted.set("bugs.0.copy=" + copy)
             : planted)
@@ -72,7 +77,7 @@ record Selftest(PlanFile file, @Nullable String copy, int count) {
    */
   private static Plan failover(PlanFile clean, Plan plan) {
     PlanFile file = clean.set("duration=" + Math.max(30, plan.duration().toSeconds()) + "s");
-    List<String> nodes = RefStoreLayout.COMMIT_NODES;
+    List<String> nodes = Topology.of(plan).names(Node.Role.COMMIT);
     for (int i = 0; i < nodes.size(); i++) {
       String fault = "faults." + (plan.faults().size() + i);
       file =
@@ -84,17 +89,14 @@ record Selftest(PlanFile file, @Nullable String copy, int count) {
     return file.plan();
   }
 
-  private static Bug bug(String name) {
-    List<String> valid = new ArrayList<>(rows());
-    valid.addAll(labels(Bug.Kind.BAD_ROW));
-    return Bug.named(name)
+  private static Switch bug(String name) {
+    List<String> valid = new ArrayList<>(List.of(CLEAN, FAILOVER));
+    Subject.ADAPTER.switches().forEach(each -> valid.add(each.label()));
+    return Subject.ADAPTER
+        .switchNamed(name)
         .orElseThrow(
             () ->
                 new UsageException(
                     "--bug " + name + ": no such bug; " + Spelling.hint(name, valid)));
-  }
-
-  private static List<String> labels(Bug.Kind kind) {
-    return Bug.ofKind(kind).stream().map(Bug::label).toList();
   }
 }

@@ -3,7 +3,6 @@ package io.ledgerwatch.cli.trial;
 import io.ledgerwatch.cli.command.PlanArguments;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.UsageException;
-import io.ledgerwatch.refstore.RefStoreLayout;
 import io.ledgerwatch.report.Words;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -37,6 +36,14 @@ public final class SelftestCommand implements Callable<Integer> {
   private List<String> bugs = new ArrayList<>();
 
   @Option(
+      names = "--mode",
+      paramLabel = "NAME",
+      split = ",",
+      description =
+          "Runs the store in these modes together, or in `all`. `bugs --modes` lists them.")
+  private List<String> modes = new ArrayList<>();
+
+  @Option(
       names = "--copy",
       paramLabel = "NAME",
       description = "Strikes this copy, where a bug can.")
@@ -53,22 +60,28 @@ public final class SelftestCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
-    if (copy != null && !RefStoreLayout.COPIES.contains(copy)) {
-      throw new UsageException("--copy " + copy + ": expected one of " + RefStoreLayout.COPIES);
+    List<String> asked =
+        modes.equals(List.of("all")) ? List.copyOf(Subject.ADAPTER.modes().keySet()) : modes;
+    Selftest selftest = new Selftest(Subject.in(plan.file(), asked), copy, count);
+    List<String> copies = selftest.trial(Selftest.CLEAN).copies();
+    if (copy != null && !copies.contains(copy)) {
+      throw new UsageException("--copy " + copy + ": expected one of " + copies);
     }
     Stream<String> rows =
         bugs.isEmpty()
-            ? Selftest.rows().stream()
+            ? selftest.rows().stream()
             : Stream.concat(Stream.of(Selftest.CLEAN), bugs.stream());
-    List<Trial> trials =
-        rows.distinct().map(new Selftest(plan.file(), copy, count)::trial).toList();
+    List<Trial> trials = rows.distinct().map(selftest::trial).toList();
     int atOnce = jobs == null ? defaultJobs(trials.get(0).plan()) : Bench.checkedJobs(jobs);
     Path parent = out.create();
     System.err.printf("%d runs, %d at a time, in %s%n", trials.size(), atOnce, parent);
     System.out.println(SelftestTable.HEADING);
     List<Score> scores =
         Bench.run(
-            trials, parent, atOnce, (trial, score) -> System.out.println(SelftestTable.row(score)));
+            trials,
+            parent,
+            atOnce,
+            (trial, score) -> System.out.println(SelftestTable.row(score, copies)));
 
     List<Score> wrong = scores.stream().filter(score -> !Selftest.holds(score)).toList();
     System.out.println();

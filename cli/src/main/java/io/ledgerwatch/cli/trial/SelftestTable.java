@@ -1,14 +1,14 @@
 package io.ledgerwatch.cli.trial;
 
-import io.ledgerwatch.refstore.RefStoreLayout;
 import io.ledgerwatch.report.Words;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 
 /** The lines of the selftest's table. */
 final class SelftestTable {
   private static final String ROW =
-      "%-23s  %6s  %-6s  %-10s  %-14s  %-9s  %8s  %6s  %-8s  %-12s  %s";
+      "%-23s  %6s  %-6s  %-10s  %-20s  %-9s  %8s  %6s  %-8s  %-12s  %s";
   static final String HEADING =
       ROW.formatted(
           "bug",
@@ -25,7 +25,7 @@ final class SelftestTable {
 
   private SelftestTable() {}
 
-  static String row(Score score) {
+  static String row(Score score, List<String> copies) {
     Score.Catch caught = score.caught();
     boolean planted = !score.bugs().isEmpty();
     return ROW.formatted(
@@ -34,7 +34,7 @@ final class SelftestTable {
         planted ? yes(caught != null) : "-",
         caught == null ? "-" : Words.name(caught.check()),
         caught == null ? "-" : commit(caught),
-        caught == null ? "-" : copies(caught),
+        caught == null ? "-" : copies(caught, copies),
         caught == null ? "-" : seconds(caught.reportMillis()),
         caught == null ? "-" : seconds(caught.nameMillis()),
         caught == null ? "-" : yes(caught.replayed()),
@@ -53,10 +53,8 @@ final class SelftestTable {
     return caught.named() == null ? "none to blame" : "yes " + caught.named();
   }
 
-  private static String copies(Score.Catch caught) {
-    return caught.copies().containsAll(RefStoreLayout.COPIES)
-        ? "all"
-        : String.join(",", caught.copies());
+  private static String copies(Score.Catch caught, List<String> all) {
+    return caught.copies().containsAll(all) ? "all" : String.join(",", caught.copies());
   }
 
   private static String yes(boolean so) {

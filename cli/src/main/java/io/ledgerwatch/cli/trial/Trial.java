@@ -6,7 +6,7 @@ import io.ledgerwatch.cli.Main;
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.process.Jvm;
-import io.ledgerwatch.refstore.Planted;
+import io.ledgerwatch.hosted.Strike;
 import io.ledgerwatch.report.Report;
 import io.ledgerwatch.report.Violation;
 import java.io.IOException;
@@ -26,6 +26,10 @@ import java.util.concurrent.TimeUnit;
 record Trial(String name, Plan plan) {
   /** Beyond the plan's own times: start-up on a busy machine, and the promised time to name. */
   private static final Duration GRACE = Duration.ofMinutes(8);
+
+  List<String> copies() {
+    return plan.hosted().orElseThrow().copies();
+  }
 
   /** The run's folder, and beside it the plan and what the run printed. */
   List<Path> files(Path parent) {
@@ -71,7 +75,7 @@ record Trial(String name, Plan plan) {
         plan,
         report,
         status,
-        Planted.read(new RunFolder(dir).planted()),
+        Strike.read(new RunFolder(dir).planted()),
         violation -> replays(dir, violation));
   }
 

@@ -6,13 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.PlanFile;
-import io.ledgerwatch.refstore.Bug;
+import io.ledgerwatch.hosted.Switch;
 import io.ledgerwatch.report.ReportJson;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -24,11 +25,22 @@ class CampaignTest {
     List<Plan> plans =
         LongStream.rangeClosed(1, 200).mapToObj(seed -> Draw.trial(seed).plan()).toList();
 
-    assertThat(plans).filteredOn(plan -> plan.bugs().isEmpty()).hasSize(100);
-    assertThat(plans)
-        .flatMap(Plan::bugs)
-        .map(Plan.PlannedBug::bug)
-        .hasSameElementsAs(Bug.ofKind(Bug.Kind.BUG));
+    List<Switch> planted =
+        plans.stream()
+            .flatMap(plan -> plan.bugs().stream())
+            .map(bug -> Subject.named(bug.bug().label()))
+            .toList();
+    assertThat(planted)
+        .filteredOn(bug -> !bug.control())
+        .hasSize(100)
+        .hasSameElementsAs(Subject.bugs());
+    assertThat(planted)
+        .filteredOn(Switch::control)
+        .isNotEmpty()
+        .allMatch(control -> control.harm() == Switch.Harm.NONE);
+    for (Map<String, String> mode : Subject.ADAPTER.modes().values()) {
+      assertThat(plans).anyMatch(plan -> plan.store().options().equals(mode));
+    }
     assertThat(plans)
         .flatMap(Plan::faults)
         .map(fault -> fault.effect().verb())

@@ -20,13 +20,17 @@ class TrialsIT {
 
   @Test
   void everyRowOfTheSelftestHolds() throws Exception {
+    Selftest selftest = new Selftest(PlanFile.quick(), null, 1);
     List<String> rows =
-        WHOLE ? Selftest.rows() : List.of("clean", "lost-update", "lost-acked-commit", "bit-rot");
-    List<Trial> trials = rows.stream().map(new Selftest(PlanFile.quick(), null, 1)::trial).toList();
+        WHOLE ? selftest.rows() : List.of("clean", "lost-update", "lost-acked-commit", "bit-rot");
+    List<Trial> trials = rows.stream().map(selftest::trial).toList();
 
     List<Score> scores =
         Bench.run(
-            trials, dir, JOBS, (trial, score) -> System.out.println(SelftestTable.row(score)));
+            trials,
+            dir,
+            JOBS,
+            (trial, score) -> System.out.println(SelftestTable.row(score, trial.copies())));
 
     assertThat(scores).as("runs in %s", dir).hasSameSizeAs(rows).allMatch(Selftest::holds);
   }

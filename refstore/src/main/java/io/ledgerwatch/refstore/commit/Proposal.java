@@ -1,8 +1,8 @@
 package io.ledgerwatch.refstore.commit;
 
+import io.ledgerwatch.hosted.Strike;
 import io.ledgerwatch.refstore.Arming;
 import io.ledgerwatch.refstore.Planted;
-import io.ledgerwatch.refstore.Strike;
 import io.ledgerwatch.refstore.feed.Chunk;
 import io.ledgerwatch.wire.In;
 import io.ledgerwatch.wire.Out;

@@ -1,8 +1,9 @@
 package io.ledgerwatch.refstore.commit;
 
+import io.ledgerwatch.hosted.Strike;
 import io.ledgerwatch.refstore.Arming;
 import io.ledgerwatch.refstore.Bug;
-import io.ledgerwatch.refstore.Strike;
+import io.ledgerwatch.refstore.RefStoreLayout;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -75,7 +76,12 @@ final class Switches {
             arming,
             1,
             reported.applyAsLong(lost.first()),
-            new Strike.Lost(lost.transfers(), lost.amount())));
+            new Strike.Lost(
+                lost.transfers(),
+                lost.amount(),
+                arming.bug() == Bug.RESTORED_MEMBERS
+                    ? List.of(RefStoreLayout.FOLLOWER)
+                    : List.of())));
   }
 
   void replied(List<Proposal.Hit> confirmed) {

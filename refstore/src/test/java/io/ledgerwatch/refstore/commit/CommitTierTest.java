@@ -6,12 +6,11 @@ import static org.awaitility.Awaitility.await;
 import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.Commits.Status;
 import io.ledgerwatch.api.Transactions;
+import io.ledgerwatch.hosted.Strike;
 import io.ledgerwatch.refstore.Arming;
 import io.ledgerwatch.refstore.Bug;
-import io.ledgerwatch.refstore.Planted;
 import io.ledgerwatch.refstore.RefStoreControl;
 import io.ledgerwatch.refstore.RefStoreLayout;
-import io.ledgerwatch.refstore.Strike;
 import io.ledgerwatch.refstore.feed.Chunk;
 import io.ledgerwatch.refstore.feed.Entry;
 import io.ledgerwatch.refstore.feed.Feed;
@@ -299,8 +298,8 @@ class CommitTierTest {
     tier.start(leader);
     tier.log(leader, 0, third);
 
-    await().until(() -> Planted.read(tier.planted()).size() >= 2);
-    assertThat(Planted.read(tier.planted())).map(Strike::version).containsExactly(first, second);
+    await().until(() -> Strike.read(tier.planted()).size() >= 2);
+    assertThat(Strike.read(tier.planted())).map(Strike::version).containsExactly(first, second);
     assertThat(Files.readAllLines(tier.planted()).get(0))
         .startsWith(
             "{\"bug\":\"torn-commit\",\"copy\":null,\"version\":\"" + first + "\",\"visible_at\":");

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.hosted.Strike;
 import io.ledgerwatch.refstore.Bug;
 import io.ledgerwatch.refstore.RefStoreLayout;
-import io.ledgerwatch.refstore.Strike;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

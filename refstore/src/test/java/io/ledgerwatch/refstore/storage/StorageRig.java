@@ -6,12 +6,11 @@ import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Longs;
 import io.ledgerwatch.api.Values;
+import io.ledgerwatch.hosted.Strike;
 import io.ledgerwatch.mvstore.TableClient;
 import io.ledgerwatch.refstore.Arming;
 import io.ledgerwatch.refstore.Bug;
-import io.ledgerwatch.refstore.Planted;
 import io.ledgerwatch.refstore.RefStoreLayout;
-import io.ledgerwatch.refstore.Strike;
 import io.ledgerwatch.refstore.feed.Chunk;
 import io.ledgerwatch.refstore.feed.Entry;
 import io.ledgerwatch.refstore.feed.Feed;
@@ -124,7 +123,7 @@ final class StorageRig implements AutoCloseable {
   }
 
   List<Strike> strikes() throws IOException {
-    return Planted.read(dir.resolve("planted"));
+    return Strike.read(dir.resolve("planted"));
   }
 
   void awaitAll() {

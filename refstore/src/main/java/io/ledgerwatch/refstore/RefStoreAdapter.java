@@ -1,0 +1,53 @@
+package io.ledgerwatch.refstore;
+
+import io.ledgerwatch.api.StoreSettings;
+import io.ledgerwatch.hosted.HostedAdapter;
+import io.ledgerwatch.hosted.HostedStore;
+import io.ledgerwatch.hosted.Switch;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The reference store as {@code store.kind = "reference"}. */
+public final class RefStoreAdapter implements HostedAdapter {
+  @Override
+  public String name() {
+    return "reference";
+  }
+
+  @Override
+  public void validate(StoreSettings settings, Needs needs) {
+    Mode.of(settings.options());
+  }
+
+  @Override
+  public HostedStore layOut(StoreSettings settings, Size size) {
+    return new LaidOut(
+        RefStoreLayout.of(
+                size.shards(),
+                size.accounts(),
+                size.workers(),
+                size.gateways(),
+                size.history(),
+                size.historyBudgetBytes(),
+                size.seed())
+            .in(Mode.of(settings.options())));
+  }
+
+  @Override
+  public List<Switch> switches() {
+    return Arrays.stream(Bug.values()).map(Bug::describe).toList();
+  }
+
+  @Override
+  public Map<String, Map<String, String>> modes() {
+    return new TreeMap<>(
+        Map.of(
+            "shared-versions", Map.of("shared_versions", "true"),
+            "timestamps", Map.of("timestamps", "true"),
+            "own-positions", Map.of("own_positions", "true"),
+            "no-old-reads", Map.of("old_reads", "false"),
+            "fresh-reads", Map.of("fresh_reads", "true")));
+  }
+}
