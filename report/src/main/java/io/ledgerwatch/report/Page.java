@@ -93,6 +93,7 @@ public record Page(Report report) {
       case AGREEMENT -> "The copies are the same at the same version.";
       case LEDGER -> "The store's receipts match the intents and outcomes in the log.";
       case PROBE -> "Point reads at the newest and the oldest kept version match the history.";
+      case HEARTBEAT -> "Each heartbeat builds on the last one that was acknowledged.";
     };
   }
 
