@@ -52,14 +52,16 @@ public interface StoreAdapter {
   }
 
   /**
-   * Called once for each follower, after {@link #claim}, to find out what it can give and to ready
-   * that, such as a replication slot.
+   * Finds out what a follower can give, and changes nothing there.
    *
-   * @return the settings with which every node opens it
+   * @return the settings with which every node opens it, so that all agree on its kind
    */
-  default StoreSettings claimFollower(StoreSettings settings) {
+  default StoreSettings examineFollower(StoreSettings settings) {
     return settings;
   }
+
+  /** Called once after {@link #claim}, to ready what its history needs, such as a slot. */
+  default void claimFollower(StoreSettings settings) {}
 
   /** Removes what {@link #claimFollower} made, once the run is over and in {@code clean}. */
   default void releaseFollower(StoreSettings settings) {}

@@ -12,7 +12,6 @@ import io.ledgerwatch.postgresql.history.Slot;
 import io.ledgerwatch.sql.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -48,39 +47,54 @@ final class Followers {
   }
 
   /** Returns the settings with each {@code auto} decided. */
-  static StoreSettings claim(StoreSettings settings) {
-    if (settings.owned()) {
-      return settings;
-    }
+  static StoreSettings examine(StoreSettings settings) {
     PostgresOptions options = PostgresOptions.of(settings.options());
     Map<String, String> decided = new HashMap<>(settings.options());
-    try (Server server = only(settings)) {
-      Retry.within(
-          Claim.PATIENCE,
-          "cannot use PostgreSQL",
-          () -> {
-            server.run(Server.SLOW, connection -> decide(server, connection, options, decided));
-            if (is(decided.get("history"))) {
-              Slot.of(server.layout()).guard(server);
-            }
+    on(settings, (server, connection) -> decide(server, connection, options, decided));
+    return new StoreSettings(
+        settings.endpoints(),
+        settings.prefix(),
+        settings.owned(),
+        decided,
+        settings.settings(),
+        settings.style());
+  }
+
+  static void claim(StoreSettings settings) {
+    if (kind(settings).history() == CopyKind.History.OWN) {
+      on(
+          settings,
+          (server, connection) -> {
+            new Schema(server.layout()).publish(connection);
+            Slot slot = Slot.of(server.layout());
+            slot.drop(connection);
+            slot.ensure(connection);
+            slot.guard(server);
           });
     }
-    return new StoreSettings(
-        settings.endpoints(), settings.prefix(), false, decided, Map.of(), settings.style());
   }
 
   static void release(StoreSettings settings) {
+    on(settings, Followers::unready);
+  }
+
+  private interface Step {
+    void on(Server server, Connection connection) throws SQLException;
+  }
+
+  /** A throwaway cluster sees to its own subscriber. */
+  private static void on(StoreSettings settings, Step step) {
     if (!settings.owned()) {
       try (Server server = only(settings)) {
         Retry.within(
             Claim.PATIENCE,
-            "the replication slot " + server.layout().runName() + " may be left",
-            () -> server.run(Duration.ofSeconds(10), connection -> unready(server, connection)));
+            "cannot use PostgreSQL",
+            () -> server.run(Server.SLOW, connection -> step.on(server, connection)));
       }
     }
   }
 
-  static Server only(StoreSettings settings) {
+  private static Server only(StoreSettings settings) {
     if (settings.endpoints().size() != 1) {
       throw new IllegalArgumentException("a PostgreSQL follower has one endpoint");
     }
@@ -112,11 +126,6 @@ final class Followers {
       throw new IllegalArgumentException("to read this follower's history, a run " + lack.get());
     }
     boolean decoded = lack.isEmpty() && !options.history().equals("false");
-    if (decoded) {
-      new Schema(layout).publish(connection);
-      Slot.of(layout).drop(connection);
-      Slot.of(layout).ensure(connection);
-    }
     into.put("atomic", Boolean.toString(atomic));
     into.put("history", Boolean.toString(decoded));
   }

@@ -96,8 +96,13 @@ public final class PostgresAdapter implements StoreAdapter {
   }
 
   @Override
-  public StoreSettings claimFollower(StoreSettings settings) {
-    return Followers.claim(settings);
+  public StoreSettings examineFollower(StoreSettings settings) {
+    return Followers.examine(settings);
+  }
+
+  @Override
+  public void claimFollower(StoreSettings settings) {
+    Followers.claim(settings);
   }
 
   @Override

@@ -246,7 +246,7 @@ class UsersClusterTest {
     StoreSettings all = settings("sink");
     StoreSettings one =
         new StoreSettings(all.endpoints().subList(0, 1), "sink", false, all.options());
-    try (Bank plain = new Bank(ADAPTER.openFollower(ADAPTER.claimFollower(one)))) {
+    try (Bank plain = new Bank(ADAPTER.openFollower(ADAPTER.examineFollower(one)))) {
       assertThat(plain.store().kind("primary"))
           .isEqualTo(new CopyKind(CopyKind.History.NONE, false, false, true));
     }
@@ -255,8 +255,10 @@ class UsersClusterTest {
     }
     Map<String, String> options =
         settings("sink", Style.CONDITIONAL, Map.of("atomic", "true")).options();
-    StoreSettings atomic = new StoreSettings(one.endpoints(), "sink", false, options);
-    try (Bank decoded = new Bank(ADAPTER.openFollower(ADAPTER.claimFollower(atomic)))) {
+    StoreSettings atomic =
+        ADAPTER.examineFollower(new StoreSettings(one.endpoints(), "sink", false, options));
+    ADAPTER.claimFollower(atomic);
+    try (Bank decoded = new Bank(ADAPTER.openFollower(atomic))) {
       long start = decoded.newest("primary");
       Sql.execute(admin, "INSERT INTO sink.account VALUES (3, 'extra', 5)");
       assertThat(decoded.changes("primary", start)).extracting(Change::after).containsExactly("5");

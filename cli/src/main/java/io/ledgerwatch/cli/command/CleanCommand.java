@@ -1,5 +1,6 @@
 package io.ledgerwatch.cli.command;
 
+import io.ledgerwatch.cli.launch.Followers;
 import io.ledgerwatch.cli.launch.RealStore;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.UsageException;
@@ -18,12 +19,16 @@ public final class CleanCommand implements Runnable {
 
   @Override
   public void run() {
-    Plan.Store store = arguments.file().plan().store();
-    if (store.endpoints().isEmpty()) {
+    Plan plan = arguments.file().plan();
+    Plan.Store store = plan.store();
+    if (store.endpoints().isEmpty() && plan.followers().isEmpty()) {
       throw new UsageException(
           "the plan has no store.endpoints, so all of a run's data is in the run's own folder");
     }
-    RealStore.remove(store);
+    if (!store.endpoints().isEmpty()) {
+      RealStore.remove(store);
+    }
+    plan.followers().forEach(follower -> Followers.release(store, follower));
     System.out.println("Nothing of Ledgerwatch's is left under \"" + store.prefix() + "\".");
   }
 }

@@ -120,6 +120,11 @@ public final class Deployment implements AutoCloseable {
       }
     }
     plan.followers().forEach(this::refuseIfStoreItself);
+    // A host that rejoins must take each follower for what it did before, even if that is down.
+    followers =
+        rejoined && Files.exists(folder.wiring())
+            ? Wiring.read(folder).followers()
+            : followers.stream().map(each -> Followers.examined(plan.store(), each)).toList();
     copies = Stream.concat(copies.stream(), followers.stream().map(Follower::name)).toList();
     Plan.Fleet fleet = plan.fleet();
     Wiring wiring =
@@ -166,11 +171,9 @@ public final class Deployment implements AutoCloseable {
 
   /** Empties a real store's prefix for this run, and gives the adapter's warnings. */
   List<String> claim() {
-    if (real == null) {
-      return List.of();
-    }
-    List<String> warnings = real.claim();
+    List<String> warnings = real == null ? List.of() : real.claim();
     releasing = plan.fleet() == null;
+    followers.forEach(follower -> Followers.claim(plan.store(), follower));
     return warnings;
   }
 
@@ -261,6 +264,9 @@ public final class Deployment implements AutoCloseable {
     } finally {
       if (real != null && releasing) {
         real.release();
+      }
+      if (releasing) {
+        Followers.releaseAll(plan.store(), followers);
       }
     }
   }

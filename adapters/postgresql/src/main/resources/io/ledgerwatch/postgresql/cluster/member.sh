@@ -19,10 +19,10 @@ run() { (unprivileged "$@"); }
 read_orders() { read -r generation action port source <"$control/$name.orders"; }
 
 stop() {
-  if [ -n "$server" ]; then
-    kill -QUIT "$server" 2>/dev/null
-    wait "$server"
-  fi
+  # A server that is only just starting still ignores the signal.
+  while [ -n "$server" ] && kill -QUIT "$server" 2>/dev/null; do
+    sleep 0.1
+  done
   server=''
 }
 
