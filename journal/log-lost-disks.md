@@ -6,15 +6,15 @@ gave two counter-examples. Both are now tests. No option below was measured: eac
 ## Three wiped disks look like a new run
 
 Three empty nodes that compare lists agree that there are no streams, and call that whole. Every receipt in the store would then
-look invented. And if a node must hear from both peers before it vouches, a run whose third node never starts can never pass.
+look invented. And if a node must hear from both peers before its list counts, a run whose third node never starts can never pass.
 
 | option | verdict |
 |---|---|
 | Nodes remember each other's disk ids | Finds two wipes, not three. |
 | The keeper remembers what it has seen | A new leader has seen nothing. |
-| The lead auditor says "nothing is recorded yet" before load, to one incarnation of each node | Chosen. A node that starts empty is blank until it hears that, or hears from two peers that are not blank. |
+| The lead auditor says "nothing is recorded yet" before load, to one incarnation of each node | Chosen. A node that starts empty counts as wiped until it hears that, or hears from two peers that are not wiped. |
 
-So two blank nodes after load has begun are a loss, for good. That is stricter than it need be when every worker survives, since
+So two wiped nodes after load has begun are a loss, for good. That is stricter than it need be when every worker survives, since
 the workers could refill the nodes. But nothing could then prove that no worker had died unseen.
 
 ## The same id twice
@@ -28,10 +28,9 @@ and a ring of receipt slots.
 | A restarted node grants nothing until it has heard from both peers | One dead node and one restart would stop the load. |
 | Jump ahead by a random number | Only unlikely, and 20 bits of epoch leave little room for it. |
 | Ask the store whether the slots are unused | Opening would depend on the store under test. |
-| Each pair of nodes owns its own epochs | Chosen. An id comes twice only if both of its pair forget, and two blank nodes grant nothing. |
+| Each pair of nodes owns its own epochs | Chosen. An id comes twice only if both of its pair forget, and two wiped nodes grant nothing. |
 
-The same share-out keeps groups apart, lets an id name its group, and gives an order in which streams can be retired into totals.
-One total for each worker would have been wrong: after a wipe, another pair may grant a lower epoch later.
+The same share-out keeps groups apart, and lets an id name its group.
 
 The simulation found one hole in this, in one schedule of 60,000. A node granted an id, its full disk refused the write, and from
 then on it offered the old highest epoch and refused the claim that followed from it. The worker never got a stream. A node now

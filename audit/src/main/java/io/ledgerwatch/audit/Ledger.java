@@ -26,6 +26,8 @@ public interface Ledger {
 
   /**
    * Finds the acknowledged transfers that a copy's slots lack, as far back as the log reaches.
+   * Transfers that are older than that, or in a retired stream, count as kept if the last of them
+   * to commit are.
    *
    * @param reached for each stream and each slot of its ring, {@link Receipt#reached}. A stream
    *     that is not named has only empty slots
@@ -84,7 +86,9 @@ public interface Ledger {
    * @param first the earliest few: by position if replies carry one, else in the order logged
    * @param highest the highest position that any of them was told, or 0
    * @param exact whether every group answered, from records that reach back before the loss. If
-   *     not, the figures are lower bounds, and an earlier transfer may be lost too
+   *     not, the figures are lower bounds, and an earlier transfer may be lost too. The loss of
+   *     everything is exact however old; beyond the log's reach, {@code first} then has only the
+   *     earliest of each stream. The amount stops at {@link Long#MAX_VALUE}
    */
   record Loss(long transfers, long amount, List<Transfer> first, long highest, boolean exact) {}
 }

@@ -21,8 +21,8 @@ import picocli.CommandLine.Parameters;
     name = "history",
     header = "Prints a run's retained transfers as JSON Lines.",
     description =
-        "Each has id, from, to, amount, outcome and version. Verified transfers are trimmed unless"
-            + " the plan sets harness.keep_log; standard error says if any were.")
+        "Each has id, from, to, amount, outcome and version. A log node keeps its newest 3 GiB unless"
+            + " the plan sets harness.keep_log; standard error says if any were trimmed.")
 public final class HistoryCommand implements Callable<Integer> {
   @Parameters(
       arity = "1..*",
@@ -69,7 +69,7 @@ public final class HistoryCommand implements Callable<Integer> {
     line.append(",\"to\":").append(transfer.to());
     line.append(",\"amount\":").append(transfer.amount());
     line.append(",\"outcome\":\"").append(Words.name(transfer.outcome()));
-    if (transfer.outcome() == Outcome.COMMITTED) {
+    if (transfer.outcome() == Outcome.COMMITTED && transfer.version() > 0) {
       line.append("\",\"version\":\"").append(transfer.version()).append("\"}\n");
     } else {
       line.append("\",\"version\":null}\n");

@@ -9,12 +9,15 @@ import io.ledgerwatch.harness.log.disk.LogHistory;
 import io.ledgerwatch.harness.sim.SimDisk;
 import io.ledgerwatch.harness.sim.Specs;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LogHistoryTest {
   private final Rig rig = new Rig();
@@ -70,6 +73,25 @@ class LogHistoryTest {
                   .map(t -> Rig.as(t, t.outcome(), t.version(), t.version() == 1))
                   .toList());
     }
+  }
+
+  /**
+   * Release 0.1.0 wrote these folders, and printed this history of them. Its worker was killed with
+   * transfers open, their stream was retired, and log-1 was wiped and refilled its archive.
+   */
+  @ParameterizedTest
+  @ValueSource(strings = {"log-1", "log-2"})
+  void aKeptLogOfTheFirstFormatOpensWhole(String node) throws Exception {
+    Path kept = Path.of(LogHistoryTest.class.getResource("format-1").toURI());
+
+    assertThat(LogHistory.read(List.of(kept.resolve(node)), read::add)).isFalse();
+    assertThat(read).anyMatch(Transfer::settled);
+    assertThat(read)
+        .map(
+            t ->
+                "%s %s %s %s %s %s"
+                    .formatted(t.id(), t.from(), t.to(), t.amount(), t.outcome(), t.version()))
+        .containsExactlyInAnyOrderElementsOf(Files.readAllLines(kept.resolve("history.txt")));
   }
 
   @Test

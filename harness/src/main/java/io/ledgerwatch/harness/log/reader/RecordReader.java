@@ -110,15 +110,17 @@ final class RecordReader {
     List<Map<Long, LossSearch.Slots>> calls = new ArrayList<>(List.of(new TreeMap<>()));
     long size = 0;
     for (Map.Entry<Long, Long> limit : limits.entrySet()) {
-      if (lister.holds(limit.getKey()) && limit.getValue() > 0) {
-        long[] slots = reached.getOrDefault(limit.getKey(), new long[0]);
+      long stream = limit.getKey();
+      if (lister.holds(stream) && limit.getValue() > 0) {
+        long[] slots = reached.getOrDefault(stream, new long[0]);
         size += slots.length + 1;
         if (size / CALL_SLOTS >= calls.size()) {
           calls.add(new TreeMap<>());
         }
+        boolean retired = lister.closures().isRetired(stream);
         calls
             .get(calls.size() - 1)
-            .put(limit.getKey(), new LossSearch.Slots(slots, limit.getValue()));
+            .put(stream, new LossSearch.Slots(slots, limit.getValue(), retired));
       }
     }
     return calls;

@@ -30,15 +30,16 @@ public final class LossSearch extends Search {
    *
    * @param reached as in {@link Ledger#lost}; may be empty if all the slots are
    * @param due only transfers below this sequence number count
+   * @param retired whether all of it was verified, so that only history going back can lose any
    */
   @SuppressWarnings("ArrayRecordComponent") // Passed along, never compared.
-  public record Slots(long[] reached, long due) {
+  public record Slots(long[] reached, long due, boolean retired) {
     public static Slots read(In in) {
-      return new Slots(Codec.numbers(in), in.unsigned());
+      return new Slots(Codec.numbers(in), in.unsigned(), in.flag());
     }
 
     public void write(Out out) {
-      Codec.writeNumbers(reached, out).unsigned(due);
+      Codec.writeNumbers(reached, out).unsigned(due).flag(retired);
     }
   }
 
@@ -83,6 +84,7 @@ public final class LossSearch extends Search {
 
   private final long[] reached;
   private final long due;
+  private final boolean retired;
   private final long leastReached;
   private final long mostReached;
   private final Earliest earliest;
@@ -103,6 +105,7 @@ public final class LossSearch extends Search {
     this.earliest = earliest;
     reached = slots.reached().length == 0 ? new long[1] : slots.reached();
     due = slots.due();
+    retired = slots.retired();
     leastReached = Arrays.stream(reached).min().orElseThrow();
     mostReached = Arrays.stream(reached).max().orElseThrow();
   }
@@ -165,8 +168,8 @@ public final class LossSearch extends Search {
       }
       long newHighest = after.highest() > before.highest() ? after.highest() : 0;
       count(passed, after.amount().subtract(before.amount()), newHighest);
-    } else if (from.offset() > 0 || after.latest().stream().anyMatch(this::lacks)) {
-      // Only what is older than the log's reach counts as kept because its latest commits are.
+    } else if (from.offset() > 0 || !hasLatest(to)) {
+      // What is older than the oldest segment counts as kept if its latest commits are.
       exact = false;
       long mayBeKept = Math.max(0, mostReached - from.firstOpen());
       long notDue = Math.max(0, to.nextSequence() - due);
@@ -185,10 +188,15 @@ public final class LossSearch extends Search {
     return reached[(int) (sequence % reached.length)] <= sequence;
   }
 
+  private boolean hasLatest(Cursor cursor) {
+    return cursor.acknowledged().latest().stream().noneMatch(this::lacks);
+  }
+
   private boolean noneLost(Cursor from, Cursor to) {
     return to.acknowledged().transfers() == from.acknowledged().transfers()
         || to.acknowledged().lastSequence() < leastReached
-        || from.firstOpen() >= due;
+        || from.firstOpen() >= due
+        || (retired && hasLatest(to));
   }
 
   private boolean allLost(Cursor from, Cursor to) {
