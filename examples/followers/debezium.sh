@@ -1,0 +1,43 @@
+#!/bin/sh
+# Two PostgreSQL servers, and embedded Debezium, which writes the first's rows to the second.
+set -eu
+# shellcheck source=examples/followers/common.sh
+. "$(dirname "$0")/common.sh"
+
+slot_is() {
+  [ "$(sql "$source_port" "SELECT active FROM pg_replication_slots WHERE slot_name = 'sink'")" = "$1" ]
+}
+
+start_sink() {
+  start sink java -Xmx256m -XX:TieredStopAtLevel=1 \
+    -cp "$here/debezium/target/classes:$here/debezium/target/dependency/*" \
+    Sink "$source_port" "$follower_port" "$WORK/offsets"
+}
+
+set_up() {
+  mvn -B -q -f "$here/debezium/pom.xml" compile
+  start_postgres source "$source_port"
+  start_postgres warehouse "$follower_port"
+  sql "$source_port" 'CREATE PUBLICATION sink FOR TABLES IN SCHEMA ledgerwatch'
+  start_sink
+  await grep -q 'Processing messages' "$WORK/sink.log"
+}
+
+# The sink saves its offset every 3 s, so after a crash it writes the rows since then again.
+fault_crash() {
+  stop KILL sink
+  await slot_is f
+  start_sink
+}
+
+# While the sink is down, someone frees WAL by moving its slot, and deletes its saved offset.
+fault_wrong_offset() {
+  stop KILL sink
+  await slot_is f
+  sleep 0.5
+  sql "$source_port" "SELECT pg_replication_slot_advance('sink', pg_current_wal_lsn())"
+  rm -f "$WORK/offsets"
+  start_sink
+}
+
+main "$@"
