@@ -69,7 +69,7 @@ final class Beats {
     if (last.position() <= position) {
       return anew(position, newest);
     }
-    return read(last.position() - 1, newest)
+    return read(history, last.position() - 1, newest)
         .thenCompose(
             fresh -> {
               int at = fresh.indexOf(last);
@@ -83,10 +83,10 @@ final class Beats {
   }
 
   private CompletableFuture<Known> anew(long position, long newest) {
-    return read(position, newest).thenApply(beats -> new Known(position, beats));
+    return read(history, position, newest).thenApply(beats -> new Known(position, beats));
   }
 
-  private CompletableFuture<List<Beat>> read(long after, long through) {
+  static CompletableFuture<List<Beat>> read(Copy history, long after, long through) {
     return history
         .changes(Wanted.HEARTBEAT, after, through)
         .thenApply(

@@ -5,16 +5,13 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.KeyRange;
-import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Snapshots.Snapshot;
-import io.ledgerwatch.audit.Receipt;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -28,7 +25,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Borrowed implements Copy {
   private static final int MAX_BEATS_IN_A_LOOK = 40;
-  private static final int MAX_SKIPPED = 1 << 20;
 
   private final Copy lender;
   private final Copy rows;
@@ -44,8 +40,8 @@ final class Borrowed implements Copy {
   private final Patience patience;
   private Map<Receipts.Id, Long> lackedSince = Map.of();
 
-  private final Set<Receipts.Id> skipped = ConcurrentHashMap.newKeySet();
-  private final Set<Long> skippedPositions = ConcurrentHashMap.newKeySet();
+  private final Departures departures = new Departures();
+  private final Optional<OwnWrites> ownWrites;
 
   /** The stretch whose receipts have been looked for. */
   private volatile @Nullable Stretch checked;
@@ -67,6 +63,10 @@ final class Borrowed implements Copy {
     beats = new Beats(lender);
     kind = present.store().kind(present.name());
     patience = new Patience(kind.ordered());
+    Copy own = new Copy.Plain(present.store(), present.name());
+    ownWrites =
+        Optional.of(new OwnWrites(own, lender, departures))
+            .filter(any -> exact && Copies.hasOwnWrites(kind));
   }
 
   /** Until it is known where the audit begins, this can only be the lender's position. */
@@ -96,8 +96,7 @@ final class Borrowed implements Copy {
   public CompletableFuture<Void> changes(
       KeyRange range, long after, long through, Consumer<Changes> pages) {
     return reach(after, through)
-        .thenCompose(
-            yes -> lender.changes(range, after, through, page -> pages.accept(unskipped(page))));
+        .thenCompose(yes -> departures.list(lender, range, after, through, pages));
   }
 
   private CompletableFuture<Void> reach(long after, long through) {
@@ -163,6 +162,12 @@ final class Borrowed implements Copy {
                   .thenApply(
                       asked -> judge(receipts, held, now, kind.atomic() ? shown.position() : 0));
             })
+        .thenCompose(
+            awaited ->
+                ownWrites
+                    .map(own -> own.check(ahead))
+                    .orElse(completedFuture(awaited))
+                    .thenApply(open -> Math.min(open, awaited)))
         .thenApply(awaited -> LongStream.of(ends).filter(at -> at < awaited).max().orElse(after));
   }
 
@@ -182,8 +187,8 @@ final class Borrowed implements Copy {
         lacked.put(id, since);
         if (receipts.position(i) >= dueBelow && !patience.hasRunOut(since)) {
           awaited = Math.min(awaited, receipts.position(i));
-        } else if (skipped.size() < MAX_SKIPPED) {
-          skipped.add(id);
+        } else {
+          departures.skipped(id);
           lost.add(receipts.position(i));
         }
       }
@@ -193,31 +198,8 @@ final class Borrowed implements Copy {
         .filter(i -> held[i])
         .forEach(i -> lost.remove(receipts.position(i)));
     if (exact) {
-      skippedPositions.addAll(lost);
+      lost.forEachLong(departures::skipped);
     }
     return awaited;
-  }
-
-  /** Where a skipped transfer shares its position with a held one, only its receipt is left out. */
-  private Changes unskipped(Changes page) {
-    if (skipped.isEmpty()) {
-      return page;
-    }
-    Changes kept = new Changes(page.size());
-    for (int i = 0; i < page.size(); i++) {
-      if (!isSkipped(page, i)) {
-        kept.add(page, i);
-      }
-    }
-    return kept;
-  }
-
-  private boolean isSkipped(Changes page, int i) {
-    long key = page.keys().get(i);
-    if (Keys.table(key) == Keys.ACCOUNTS) {
-      return skippedPositions.contains(page.versions().get(i));
-    }
-    Receipt receipt = Receipt.read(page.after(), i);
-    return receipt != null && skipped.contains(new Receipts.Id(key, receipt.sequence()));
   }
 }

@@ -142,12 +142,21 @@ public final class Copies {
         kind -> !kind.atomic(),
         "rows may arrive one at a time or again, so commits were not checked to be atomic. Each"
             + " receipt was looked for in its slot, and each row had to hold a value that the store"
-            + " had. A fault that healed within three of its heartbeats, or between two snapshots, can have been missed.");
+            + " had. A skipped commit that was overwritten within three heartbeats can have been missed.");
+    note.accept(
+        kind -> !kind.atomic() && !hasOwnWrites(kind),
+        "rows were read only in snapshots. A wrong row that healed before three of them had"
+            + " shown it can have been missed.");
     note.accept(
         kind -> !kind.atomic() && !kind.ordered(),
         "rows may arrive in any order, so a wrong row cannot be told from a late one. It holds"
             + " up the audit until it is right, and is no violation.");
     return notes;
+  }
+
+  /** Without old reads a history is kept only up to a pin, and none is set in a borrower's own. */
+  static boolean hasOwnWrites(CopyKind kind) {
+    return kind.history() != History.NONE && kind.oldReads() && kind.ordered();
   }
 
   static boolean borrows(CopyKind kind) {

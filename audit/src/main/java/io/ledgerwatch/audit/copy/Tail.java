@@ -2,6 +2,7 @@ package io.ledgerwatch.audit.copy;
 
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.api.Longs;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Snapshots.Snapshot;
 import io.ledgerwatch.api.Values;
@@ -34,12 +35,26 @@ final class Tail {
 
   /** Whether a change in the tail gave a row this value, or took it away. */
   boolean had(long key, Values values, int row) {
-    for (int i = (int) last.get(key); i != NONE; i = previous[i]) {
-      if (changes.after().same(i, values, row) || changes.before().same(i, values, row)) {
-        return true;
-      }
-    }
-    return false;
+    return changesOf(key)
+        .anyMatch(
+            i -> changes.after().same(i, values, row) || changes.before().same(i, values, row));
+  }
+
+  Changes changes() {
+    return changes;
+  }
+
+  /** The indexes of a row's changes in a stretch, in order. */
+  int[] changesOf(long key, long after, long through) {
+    Longs positions = changes.versions();
+    return changesOf(key)
+        .filter(i -> positions.get(i) > after && positions.get(i) <= through)
+        .sorted()
+        .toArray();
+  }
+
+  private IntStream changesOf(long key) {
+    return IntStream.iterate((int) last.get(key), i -> i != NONE, i -> previous[i]);
   }
 
   /** Reads rows of a snapshot, and passes them on as they were at a position. */

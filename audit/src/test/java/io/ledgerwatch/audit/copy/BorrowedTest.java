@@ -9,6 +9,7 @@ import io.ledgerwatch.api.CopyKind.History;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Store;
+import io.ledgerwatch.audit.Intents;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -16,21 +17,28 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class BorrowedTest {
   private static final KeyRange SLOTS = KeyRange.table(Keys.RECEIPTS);
   private static final CopyKind ATOMIC = new CopyKind(History.NONE, false, true, true);
   private static final CopyKind ROWS = new CopyKind(History.NONE, false, false, true);
+  private static final CopyKind MIRROR = new CopyKind(History.OWN, true, false, true);
 
   /** A pipeline that applies one row at a time. */
   private static final class Pipeline {
     private final Model model;
     private final Deque<Map.Entry<Long, String>> batch = new ArrayDeque<>();
     private int offset = 1;
+    Function<Map.Entry<Long, String>, String> distort = Map.Entry::getValue;
 
     /** With a period, it sends only the last value of each row in a batch, in any order. */
     Pipeline(Model model, int batchMillis, boolean restarts) {
@@ -60,7 +68,7 @@ class BorrowedTest {
     private void apply() {
       for (int i = 0; i < 2 && !batch.isEmpty(); i++) {
         Map.Entry<Long, String> write = batch.remove();
-        Source.put(model.rows, write.getKey(), write.getValue());
+        model.write(write.getKey(), distort.apply(write));
       }
     }
 
@@ -75,7 +83,7 @@ class BorrowedTest {
 
   /** Polls as the audit does, until the copy has reached a position. */
   private static void follow(Model model, Store store, long position) {
-    model.listed(store, SLOTS, 1, 1);
+    model.clock.ask(() -> store.history().orElseThrow().changes(COPY, SLOTS, 1, 1, page -> {}));
     while (model.clock.ask(() -> store.newest(COPY)).orElseThrow() < position) {
       model.clock.pass(250);
       assertThat(model.clock.now).isLessThan(120_000);
@@ -95,10 +103,71 @@ class BorrowedTest {
         .toList();
   }
 
+  /** The changes that only the copy or only the source lists, as "position key value". */
+  private static List<String> departures(Model model, Store store, long through) {
+    Set<String> lent =
+        lines(
+            model.clock.await(
+                new Copy.Plain(model, "primary").changes(Wanted.all(KeyRange.ALL), 1, through)));
+    Set<String> own = lines(model.listed(store, KeyRange.ALL, 1, through).orElseThrow());
+    return Stream.concat(own.stream(), lent.stream())
+        .filter(line -> own.contains(line) != lent.contains(line))
+        .toList();
+  }
+
+  private static Set<String> lines(Changes changes) {
+    return IntStream.range(0, changes.size())
+        .mapToObj(
+            i ->
+                changes.versions().get(i)
+                    + " "
+                    + changes.keys().get(i)
+                    + " "
+                    + Model.text(changes.after(), i))
+        .collect(Collectors.toSet());
+  }
+
+  @Test
+  void aWrongWriteThatHealsIsFoundInTheCopysOwnHistory() {
+    long hot = new Intents(Source.BANK).accountOfRank(0);
+    for (int seed = 0; seed < 20; seed++) {
+      Model model = new Model(seed, 512, MIRROR);
+      Pipeline pipeline = new Pipeline(model, 0, false);
+      Store store = model.uniform();
+      model.clock.pass(600);
+      follow(model, store, model.source.lastHeartbeat());
+      model.clock.pass(1000 + model.clock.random.nextInt(250));
+      long before = model.source.newest();
+      List<String> due = new ArrayList<>();
+      if (seed % 2 == 0) {
+        model.write(hot, "77");
+      } else {
+        pipeline.distort =
+            write ->
+                write.getKey() == hot && due.isEmpty() && due.add(write.getValue())
+                    ? "77"
+                    : write.getValue();
+      }
+      model.clock.pass(1500);
+      long heartbeat = model.source.lastHeartbeat();
+      follow(model, store, heartbeat);
+      List<String> found = departures(model, store, heartbeat);
+      assertThat(found).as("seed %d", seed).hasSize(1 + due.size());
+      long position = Long.parseLong(found.get(0).replace(" " + hot + " 77", ""));
+      assertThat(position).isGreaterThanOrEqualTo(before);
+      if (due.isEmpty()) {
+        assertThat(model.source.at(position, Source.HEARTBEAT))
+            .isNotEqualTo(model.source.at(position - 1, Source.HEARTBEAT));
+      } else {
+        assertThat(found.get(1)).isEqualTo(position + " " + hot + " " + due.get(0));
+      }
+    }
+  }
+
   @Test
   void aPipelineThatSplitsRepeatsAndMergesRowsLooksLikeTheSource() {
-    for (int seed = 0; seed < 30; seed++) {
-      Model model = new Model(seed, 512, ROWS);
+    for (int seed = 0; seed < 42; seed++) {
+      Model model = new Model(seed, 512, seed % 7 < 3 ? ROWS : MIRROR);
       model.source.sharesPositions = seed % 5 == 0;
       model.source.editedFromOutside = seed % 4 == 0;
       new Pipeline(model, new int[] {0, 300, 3000}[seed % 3], seed % 2 == 0);
@@ -110,9 +179,7 @@ class BorrowedTest {
         assertThat(model.scanned(store, heartbeat))
             .as("seed %d", seed)
             .contains(model.source.at(heartbeat));
-        assertThat(positions(model.listed(store, KeyRange.ALL, 1, heartbeat).orElseThrow()))
-            .as("seed %d", seed)
-            .isEqualTo(positions(model, heartbeat, commit -> true));
+        assertThat(departures(model, store, heartbeat)).as("seed %d", seed).isEmpty();
       }
       assertThat(model.openSnapshots).isZero();
     }

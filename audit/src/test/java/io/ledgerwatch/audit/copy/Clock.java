@@ -70,7 +70,7 @@ final class Clock {
   <T> Optional<T> ask(Supplier<CompletableFuture<T>> call) {
     for (long deadline = now + 20_000; now < deadline; pass(100)) {
       try {
-        return Optional.of(await(call.get()));
+        return Optional.ofNullable(await(call.get()));
       } catch (CompletionException e) {
         if (StoreException.of(e).kind() != StoreException.Kind.NOT_YET) {
           throw e;

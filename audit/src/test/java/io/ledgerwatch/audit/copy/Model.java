@@ -15,6 +15,8 @@ import io.ledgerwatch.api.Snapshots.Snapshot;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.Values;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -45,6 +47,9 @@ final class Model extends ForwardingStore {
 
   private final CopyKind kind;
   private long busyUntil;
+
+  /** The history of a copy that is not atomic: one position for each write. */
+  private final List<Source.Commit> own = new ArrayList<>();
 
   Model(long seed, int ring, CopyKind kind) {
     super(null);
@@ -86,6 +91,28 @@ final class Model extends ForwardingStore {
     if (!skips.test(commit)) {
       commit.after().forEach((key, value) -> Source.put(rows, key, value));
     }
+  }
+
+  void write(long key, String value) {
+    own.add(
+        new Source.Commit(
+            own.size() + 1,
+            Collections.singletonMap(key, rows.get(key)),
+            Collections.singletonMap(key, value),
+            null));
+    Source.put(rows, key, value);
+  }
+
+  private boolean isOwn(String copy) {
+    return !kind(copy).atomic();
+  }
+
+  private NavigableMap<Long, String> ownAt(long position) {
+    NavigableMap<Long, String> then = new TreeMap<>(rows);
+    for (int i = own.size() - 1; i >= position; i--) {
+      own.get(i).before().forEach((key, value) -> Source.put(then, key, value));
+    }
+    return then;
   }
 
   static byte[] bytes(String text) {
@@ -142,20 +169,25 @@ final class Model extends ForwardingStore {
 
   @Override
   public CompletableFuture<Long> newest(String copy) {
-    return clock.call(source::newest);
+    return clock.call(() -> isOwn(copy) ? own.size() : source.newest());
   }
 
   @Override
   public CompletableFuture<Rows> read(String copy, long version, long[] keys) {
     assertThat(kind(copy).oldReads()).isTrue();
-    return clock.call(() -> pick(version, LongStream.of(keys), key -> source.at(version, key)));
+    return clock.call(
+        () ->
+            pick(
+                version,
+                LongStream.of(keys),
+                isOwn(copy) ? ownAt(version)::get : key -> source.at(version, key)));
   }
 
   @Override
   public CompletableFuture<Void> scan(
       String copy, long version, KeyRange range, Consumer<Rows> pages) {
     assertThat(kind(copy).oldReads()).isTrue();
-    return page(version, source.at(version), range, pages);
+    return page(version, isOwn(copy) ? ownAt(version) : source.at(version), range, pages);
   }
 
   @Override
@@ -164,7 +196,7 @@ final class Model extends ForwardingStore {
         (copy, range, after, through, pages) -> {
           assertThat(kind(copy).history()).isNotEqualTo(History.NONE);
           Changes changes = new Changes(16);
-          for (Source.Commit commit : source.commits) {
+          for (Source.Commit commit : isOwn(copy) ? own : source.commits) {
             if (commit.position() > after && commit.position() <= through) {
               commit
                   .after()

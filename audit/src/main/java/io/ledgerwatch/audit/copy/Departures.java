@@ -1,0 +1,96 @@
+package io.ledgerwatch.audit.copy;
+
+import io.ledgerwatch.api.Changes;
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.audit.Receipt;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Where a copy has been seen to depart from the history that it borrows. Thread-safe. */
+final class Departures {
+  private static final int MAX_SKIPPED = 1 << 20;
+  private static final int MAX_WRITES = 1 << 10;
+
+  private final Set<Receipts.Id> skipped = ConcurrentHashMap.newKeySet();
+  private final Set<Long> skippedPositions = ConcurrentHashMap.newKeySet();
+
+  /** Writes of the copy's own, each a batch of one change. */
+  private final Map<Place, Changes> writes = new ConcurrentHashMap<>();
+
+  private record Place(long position, long key) {}
+
+  /** The copy lacks this transfer's receipt. */
+  void skipped(Receipts.Id transfer) {
+    if (skipped.size() < MAX_SKIPPED) {
+      skipped.add(transfer);
+    }
+  }
+
+  /** The copy lacks every receipt of this position. */
+  void skipped(long position) {
+    if (skippedPositions.size() < MAX_SKIPPED) {
+      skippedPositions.add(position);
+    }
+  }
+
+  /** The copy made one of its own changes at this position, in place of any to the same row. */
+  void wrote(long position, Changes own, int i) {
+    long key = own.keys().get(i);
+    Changes one = new Changes(1);
+    one.add(position, key, own.before().get(i), own.after().get(i));
+    if (writes.size() < MAX_WRITES) {
+      writes.putIfAbsent(new Place(position, key), one);
+    }
+  }
+
+  /** Lists the lender's changes as the copy made them. */
+  CompletableFuture<Void> list(
+      Copy lender, KeyRange range, long after, long through, Consumer<Changes> pages) {
+    if (skipped.isEmpty() && writes.isEmpty()) {
+      return lender.changes(range, after, through, pages);
+    }
+    return lender
+        .changes(Wanted.all(range), after, through)
+        .thenAccept(
+            lent -> {
+              Changes all = new Changes(lent.size());
+              IntStream.range(0, lent.size())
+                  .filter(i -> isKept(lent, i))
+                  .forEach(i -> all.add(lent, i));
+              writes.forEach(
+                  (place, one) -> {
+                    if (range.contains(place.key())
+                        && place.position() > after
+                        && place.position() <= through) {
+                      all.add(one, 0);
+                    }
+                  });
+              Changes sorted = new Changes(all.size());
+              IntStream.range(0, all.size())
+                  .boxed()
+                  .sorted(Comparator.comparingLong(all.versions()::get))
+                  .forEach(i -> sorted.add(all, i));
+              pages.accept(sorted);
+            });
+  }
+
+  /** Where a skipped transfer shares its position with a held one, only its receipt is left out. */
+  private boolean isKept(Changes lent, int i) {
+    long key = lent.keys().get(i);
+    long position = lent.versions().get(i);
+    if (writes.containsKey(new Place(position, key))) {
+      return false;
+    }
+    if (Keys.table(key) == Keys.ACCOUNTS) {
+      return !skippedPositions.contains(position);
+    }
+    Receipt receipt = Receipt.read(lent.after(), i);
+    return receipt == null || !skipped.contains(new Receipts.Id(key, receipt.sequence()));
+  }
+}

@@ -1,0 +1,142 @@
+package io.ledgerwatch.audit.copy;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.ledgerwatch.api.Changes;
+import io.ledgerwatch.api.KeyRange;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/**
+ * Checks the history of a copy that is not atomic, so that a wrong row is caught even if it heals.
+ * Take four heartbeats that the copy shows one after another, each later than the last. Whatever it
+ * writes between the second and the third must be a value that the lender had between the first and
+ * the fourth. That holds however rows are split, merged or sent again: a replay from further back
+ * brings an old heartbeat, which breaks the four. One call at a time.
+ */
+final class OwnWrites {
+  private static final int RUN = 4;
+  private static final int MAX_RUN = 40;
+  private static final Wanted ROWS = Wanted.all(new KeyRange(0, Wanted.HEARTBEAT.range().from()));
+  private static final long UNKNOWN = -1;
+
+  private final Copy own;
+  private final Copy lender;
+  private final Departures departures;
+
+  /** The heartbeats above this position of the copy's own have yet to be used. */
+  private long cursor = UNKNOWN;
+
+  /** A heartbeat's position on the copy, and on the lender. */
+  private record Pair(long own, long lent) {}
+
+  OwnWrites(Copy own, Copy lender, Departures departures) {
+    this.own = own;
+    this.lender = lender;
+    this.departures = departures;
+  }
+
+  /**
+   * Checks what is new, and returns the lender's position from which more may yet be found.
+   *
+   * @param ahead the lender's heartbeats that the audit has not been shown yet
+   */
+  CompletableFuture<Long> check(List<Beat> ahead) {
+    return own.newest()
+        .thenCompose(
+            newest -> {
+              cursor = cursor == UNKNOWN ? newest : Math.min(cursor, newest);
+              return Beats.read(own, cursor, newest);
+            })
+        .thenCompose(
+            shown -> {
+              List<Pair> run = run(shown, ahead);
+              int next = Math.max(0, run.size() - RUN + 1);
+              return (next == 0 ? CompletableFuture.<Void>completedFuture(null) : compare(run))
+                  .thenApply(done -> run.isEmpty() ? Long.MAX_VALUE : resumeAt(run.get(next)));
+            })
+        .exceptionallyCompose(
+            failure -> {
+              if (!Waits.isCollected(failure)) {
+                return CompletableFuture.failedFuture(failure);
+              }
+              // A follower's owner may compact it. Its rows are still checked in snapshots.
+              cursor = UNKNOWN;
+              return completedFuture(Long.MAX_VALUE);
+            });
+  }
+
+  private long resumeAt(Pair first) {
+    cursor = first.own() - 1;
+    return first.lent();
+  }
+
+  /** The first run of rising heartbeats that is long enough, or else the one that may yet be. */
+  private List<Pair> run(List<Beat> shown, List<Beat> ahead) {
+    Map<String, Long> lent =
+        ahead.stream().collect(Collectors.toMap(Beat::text, Beat::position, Math::min));
+    long last = Beat.ordinal(ahead.get(ahead.size() - 1).text());
+    List<Pair> run = new ArrayList<>();
+    for (Beat beat : shown) {
+      long position = lent.getOrDefault(beat.text(), 0L);
+      boolean rises = position > (run.isEmpty() ? 0 : run.get(run.size() - 1).lent());
+      boolean tooNew =
+          position == 0
+              && Beat.ordinal(beat.text()) > last
+              && beat.position() == shown.get(shown.size() - 1).position();
+      if (tooNew || run.size() == MAX_RUN || (!rises && run.size() >= RUN)) {
+        break;
+      }
+      if (!rises) {
+        run.clear();
+      }
+      if (position > 0) {
+        run.add(new Pair(beat.position(), position));
+      } else {
+        cursor = beat.position();
+      }
+    }
+    return run;
+  }
+
+  private CompletableFuture<Void> compare(List<Pair> run) {
+    Pair last = run.get(run.size() - 1);
+    return own.changes(ROWS, run.get(1).own(), last.own())
+        .thenAcceptBoth(
+            lender.changes(ROWS, run.get(0).lent(), last.lent()),
+            (written, lent) -> {
+              Tail due = new Tail(lent);
+              Tail made = new Tail(written);
+              for (int i = 0; i < written.size(); i++) {
+                long at = written.versions().get(i);
+                long key = written.keys().get(i);
+                if (at <= run.get(run.size() - 2).own()
+                    && !written.after().same(i, written.before(), i)
+                    && !due.had(key, written.after(), i)) {
+                  int end = (int) run.stream().filter(pair -> pair.own() < at).count();
+                  departures.wrote(
+                      place(written, i, made, due, run.get(end - 1), run.get(end)), written, i);
+                }
+              }
+            });
+  }
+
+  /**
+   * The commit that a wrong write stands for, if the copy wrote the row as often as the lender did
+   * between the same heartbeats, and rightly until then. Any other is put at the second heartbeat.
+   */
+  private static long place(Changes written, int i, Tail made, Tail due, Pair from, Pair to) {
+    long key = written.keys().get(i);
+    int[] own = made.changesOf(key, from.own(), to.own());
+    int[] lent = due.changesOf(key, from.lent(), to.lent());
+    for (int n = 0; n < own.length && own.length == lent.length; n++) {
+      if (!written.after().same(own[n], due.changes().after(), lent[n])) {
+        return own[n] == i ? due.changes().versions().get(lent[n]) : to.lent();
+      }
+    }
+    return to.lent();
+  }
+}
