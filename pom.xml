@@ -23,6 +23,7 @@
     <module>refstore</module>
     <module>report</module>
     <module>adapters/etcd</module>
+    <module>adapters/mariadb</module>
     <module>adapters/remote</module>
     <module>adapters/mongodb</module>
     <module>adapters/sql</module>

@@ -108,6 +108,19 @@
     </dependency>
     <dependency>
       <groupId>io.ledgerwatch</groupId>
+      <artifactId>ledgerwatch-mariadb</artifactId>
+      <version>${project.version}</version>
+      <type>pom</type>
+      <scope>test</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>io.ledgerwatch</groupId>
       <artifactId>ledgerwatch-mongodb</artifactId>
       <version>${project.version}</version>
       <type>pom</type>
@@ -142,6 +155,13 @@
             <configuration>
               <outputDirectory>${project.build.directory}/lib/adapters</outputDirectory>
               <artifactItems>
+                <artifactItem>
+                  <groupId>io.ledgerwatch</groupId>
+                  <artifactId>ledgerwatch-mariadb</artifactId>
+                  <version>${project.version}</version>
+                  <classifier>adapter</classifier>
+                  <destFileName>mariadb.jar</destFileName>
+                </artifactItem>
                 <artifactItem>
                   <groupId>io.ledgerwatch</groupId>
                   <artifactId>ledgerwatch-remote</artifactId>

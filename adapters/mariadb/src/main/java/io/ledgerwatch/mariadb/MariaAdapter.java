@@ -1,0 +1,194 @@
+package io.ledgerwatch.mariadb;
+
+import io.ledgerwatch.api.CopyKind;
+import io.ledgerwatch.api.LocalCluster;
+import io.ledgerwatch.api.MemberInfo;
+import io.ledgerwatch.api.Store;
+import io.ledgerwatch.api.StoreAdapter;
+import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.api.StoreSettings;
+import io.ledgerwatch.api.Style;
+import io.ledgerwatch.api.kit.BlockingStore;
+import io.ledgerwatch.api.kit.Downstream;
+import io.ledgerwatch.mariadb.binlog.Binlog;
+import io.ledgerwatch.mariadb.cluster.LocalGalera;
+import io.ledgerwatch.mariadb.server.Database;
+import io.ledgerwatch.mariadb.server.MariaOptions;
+import io.ledgerwatch.mariadb.server.Server;
+import io.ledgerwatch.sql.Sql;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The adapter for {@code store.kind = "mariadb"}. */
+public final class MariaAdapter implements StoreAdapter {
+  private static final Duration QUICK = Duration.ofSeconds(2);
+  private static final Duration DDL_LIMIT = Duration.ofMinutes(1);
+
+  private final Map<List<String>, String> gtidStarts = new ConcurrentHashMap<>();
+
+  @Override
+  public String name() {
+    return "mariadb";
+  }
+
+  @Override
+  public Set<Style> styles() {
+    return EnumSet.allOf(Style.class);
+  }
+
+  @Override
+  public void validate(StoreSettings settings, Needs needs) {
+    MariaOptions.of(settings.options());
+    Database.of(settings);
+    if (!settings.endpoints().isEmpty()) {
+      Server.all(settings);
+    }
+  }
+
+  @Override
+  public List<MemberInfo> members(StoreSettings settings) {
+    return answering(settings).map(NodeSettings::info).toList();
+  }
+
+  /** Every node takes writes, so this is the first that does. */
+  @Override
+  public OptionalInt leader(StoreSettings settings) {
+    List<Server> servers = Server.all(settings);
+    return IntStream.range(0, servers.size())
+        .filter(i -> ask(servers.get(i)).anyMatch(NodeSettings::isSynced))
+        .findFirst();
+  }
+
+  @Override
+  public String label(StoreSettings settings, long position) {
+    String start =
+        settings.owned() || settings.endpoints().isEmpty()
+            ? LocalGalera.GTID_START
+            : gtidStarts.computeIfAbsent(
+                settings.endpoints(),
+                any -> answering(settings).map(NodeSettings::gtidStart).findFirst().orElse(null));
+    return start == null ? "the GTID that ends in -" + position : start + position;
+  }
+
+  @Override
+  public Store open(StoreSettings settings) {
+    return new MariaStore(settings, CopyKind.History.OWN);
+  }
+
+  /** Any MariaDB server will do: only its rows are read. */
+  @Override
+  public Store openFollower(StoreSettings settings) {
+    return new Downstream(new MariaStore(settings, CopyKind.History.NONE), false);
+  }
+
+  @Override
+  public List<String> claim(StoreSettings settings, Needs needs) {
+    Set<String> warnings = new TreeSet<>();
+    Set<String> numberings = new HashSet<>();
+    for (Server server : Server.all(settings)) {
+      NodeSettings node = refusing(() -> NodeSettings.of(server, DDL_LIMIT));
+      warnings.addAll(node.check(needs));
+      numberings.add(node.gtidStart());
+      refusing(() -> Binlog.tryReading(server, Database.of(settings)));
+    }
+    if (numberings.size() > 1) {
+      throw new IllegalArgumentException(
+          "all nodes need the same wsrep_gtid_domain_id, and the same server_id");
+    }
+    onSchema(settings, Schema::claim);
+    return List.copyOf(warnings);
+  }
+
+  @Override
+  public void release(StoreSettings settings) {
+    onSchema(settings, Schema::release);
+  }
+
+  @Override
+  public void remove(StoreSettings settings) {
+    onSchema(settings, Schema::remove);
+  }
+
+  @Override
+  public List<String> remains(StoreSettings settings) {
+    return List.of("The run's commits stay in each node's binlog until that expires.");
+  }
+
+  @Override
+  public Optional<LocalCluster> localCluster() {
+    return Optional.of(new LocalGalera());
+  }
+
+  @Override
+  public Optional<List<String>> lookup(
+      StoreSettings settings, String copy, long version, long key) {
+    return BlockingStore.endpointOf(copy, settings.endpoints())
+        .map(endpoint -> Server.all(settings).get(settings.endpoints().indexOf(endpoint)))
+        .map(server -> Lookup.command(settings, server, QUICK, version, key));
+  }
+
+  private interface Step {
+    void on(Schema schema, Connection connection) throws SQLException;
+  }
+
+  /** Returns once every node that is up has done the step, so that none shows the old tables. */
+  private void onSchema(StoreSettings settings, Step step) {
+    List<Server> servers = Server.all(settings);
+    Schema schema = new Schema(Database.of(settings));
+    refusing(
+        () ->
+            servers
+                .get(leader(settings).orElse(0))
+                .once(
+                    DDL_LIMIT,
+                    connection -> {
+                      catchUp(connection);
+                      step.on(schema, connection);
+                      return true;
+                    }));
+    for (Server server : servers) {
+      if (ask(server).anyMatch(NodeSettings::isSynced)) {
+        refusing(() -> server.once(DDL_LIMIT, MariaAdapter::catchUp));
+      }
+    }
+  }
+
+  private static boolean catchUp(Connection connection) throws SQLException {
+    Sql.execute(connection, "SET SESSION wsrep_sync_wait = 15");
+    Sql.execute(connection, "SELECT 1");
+    return true;
+  }
+
+  private static Stream<NodeSettings> answering(StoreSettings settings) {
+    return Server.all(settings).stream().flatMap(MariaAdapter::ask);
+  }
+
+  private static Stream<NodeSettings> ask(Server server) {
+    try {
+      return Stream.of(NodeSettings.of(server, QUICK));
+    } catch (StoreException down) {
+      return Stream.empty();
+    }
+  }
+
+  private static <T> T refusing(Supplier<T> step) {
+    try {
+      return step.get();
+    } catch (StoreException e) {
+      throw new IllegalArgumentException("cannot use MariaDB: " + e.getMessage(), e);
+    }
+  }
+}

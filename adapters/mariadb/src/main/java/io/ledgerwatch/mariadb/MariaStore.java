@@ -1,0 +1,155 @@
+package io.ledgerwatch.mariadb;
+
+import io.ledgerwatch.api.Commits;
+import io.ledgerwatch.api.CopyKind;
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.LatestRows;
+import io.ledgerwatch.api.Promise;
+import io.ledgerwatch.api.RowHistory;
+import io.ledgerwatch.api.Rows;
+import io.ledgerwatch.api.Snapshots;
+import io.ledgerwatch.api.Store;
+import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.api.StoreSettings;
+import io.ledgerwatch.api.Transactions;
+import io.ledgerwatch.api.kit.BlockingStore;
+import io.ledgerwatch.api.kit.Pool;
+import io.ledgerwatch.mariadb.binlog.Binlog;
+import io.ledgerwatch.mariadb.server.Database;
+import io.ledgerwatch.mariadb.server.Server;
+import io.ledgerwatch.sql.Connections;
+import io.ledgerwatch.sql.Reads;
+import io.ledgerwatch.sql.SqlSnapshot;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** A Galera cluster: each node is a copy, with its own binlog and its own snapshots. */
+final class MariaStore implements Store {
+  private static final Duration READ_LIMIT = Duration.ofSeconds(5);
+  private static final int THREADS = 16;
+
+  private final Map<String, Copy> copies = new LinkedHashMap<>();
+  private final MariaWriter writer;
+  private final Reads reads;
+  private final boolean freshReads;
+  private final CopyKind kind;
+
+  private record Copy(Connections connections, Binlog binlog, Pool reads, Pool history) {}
+
+  MariaStore(StoreSettings settings, CopyKind.History history) {
+    List<Server> servers = Server.all(settings);
+    Database database = Database.of(settings);
+    writer = new MariaWriter(servers, database, settings.style());
+    reads = new Reads(database);
+    freshReads = servers.get(0).options().freshReads();
+    kind = new CopyKind(history, false, true, false);
+    for (Server server : servers) {
+      String name = BlockingStore.copyName(copies.size());
+      Connections connections =
+          server.connections(
+              READ_LIMIT,
+              "SET SESSION TRANSACTION ISOLATION LEVEL REPEATABLE READ",
+              "SET SESSION idle_transaction_timeout = 30");
+      copies.put(
+          name,
+          new Copy(
+              connections,
+              new Binlog(name, server, connections, database),
+              new Pool(name + "-read", THREADS, READ_LIMIT),
+              new Pool(name + "-history", THREADS, READ_LIMIT)));
+    }
+  }
+
+  @Override
+  public List<String> copies() {
+    return List.copyOf(copies.keySet());
+  }
+
+  /**
+   * GTIDs should be the same on every node, but a crash can shift them, so that is not promised.
+   */
+  @Override
+  public Set<Promise> promises() {
+    return freshReads ? Set.of(Promise.FRESH_READS) : Set.of();
+  }
+
+  @Override
+  public CopyKind kind(String copy) {
+    return kind;
+  }
+
+  @Override
+  public CompletableFuture<LatestRows> readLatest(long[] keys) {
+    return writer.readLatest(keys);
+  }
+
+  @Override
+  public CompletableFuture<Commits> commit(Transactions batch) {
+    return writer.commit(batch);
+  }
+
+  @Override
+  public CompletableFuture<Void> fill(KeyRange range, byte[] value) {
+    return writer.fill(range, value);
+  }
+
+  @Override
+  public CompletableFuture<Long> newest(String name) {
+    Copy copy = copy(name);
+    return copy.reads.call(copy.binlog::checkedNewest);
+  }
+
+  @Override
+  public CompletableFuture<Rows> read(String copy, long version, long[] keys) {
+    return noOldReads();
+  }
+
+  @Override
+  public CompletableFuture<Void> scan(
+      String copy, long version, KeyRange range, Consumer<Rows> pages) {
+    return noOldReads();
+  }
+
+  @Override
+  public Optional<RowHistory> history() {
+    RowHistory binlogs =
+        (name, range, after, through, pages) -> {
+          Copy copy = copy(name);
+          return copy.history.run(() -> copy.binlog.changes(range, after, through, pages));
+        };
+    return kind.history() == CopyKind.History.NONE ? Optional.empty() : Optional.of(binlogs);
+  }
+
+  @Override
+  public Optional<Snapshots> snapshots() {
+    return Optional.of(
+        name -> SqlSnapshot.open(copy(name).connections, copy(name).reads, reads, any -> true));
+  }
+
+  @Override
+  public void close() {
+    writer.close();
+    for (Copy copy : copies.values()) {
+      copy.reads.close();
+      copy.history.close();
+      copy.binlog.close();
+      copy.connections.close();
+    }
+  }
+
+  private Copy copy(String name) {
+    return Objects.requireNonNull(copies.get(name), name);
+  }
+
+  private static <T> CompletableFuture<T> noOldReads() {
+    return CompletableFuture.failedFuture(
+        new StoreException(StoreException.Kind.UNAVAILABLE, "MariaDB cannot read the past"));
+  }
+}

@@ -1,0 +1,157 @@
+package io.ledgerwatch.mariadb;
+
+import io.ledgerwatch.api.Commits;
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.LatestRows;
+import io.ledgerwatch.api.Rows;
+import io.ledgerwatch.api.Style;
+import io.ledgerwatch.api.Transactions;
+import io.ledgerwatch.api.kit.Pool;
+import io.ledgerwatch.mariadb.server.Database;
+import io.ledgerwatch.mariadb.server.MariaOptions;
+import io.ledgerwatch.mariadb.server.Server;
+import io.ledgerwatch.sql.Reads;
+import io.ledgerwatch.sql.Sql;
+import io.ledgerwatch.sql.Table;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Writes, and the reads that prepare them, spread over all nodes. */
+final class MariaWriter implements AutoCloseable {
+  private static final int FILL_ROWS = 5000;
+  private static final int FILL_TRIES = 5;
+  private static final int CONFLICT = 1213;
+
+  /** A duplicate key, a lock timeout, a conflict, a row changed since the snapshot, our signal. */
+  private static final Set<Integer> REFUSALS = Set.of(1062, 1205, CONFLICT, 1020, 1644);
+
+  private final Nodes nodes;
+  private final Database database;
+  private final Statements statements;
+  private final boolean oneString;
+  private final Pool commits;
+  private final Pool reads = new Pool("read-latest", 8, Duration.ofSeconds(2));
+  private final Pool fills = new Pool("fill", 1, Duration.ofMinutes(2));
+
+  MariaWriter(List<Server> servers, Database database, Style style) {
+    MariaOptions options = servers.get(0).options();
+    this.database = database;
+    nodes = new Nodes(servers);
+    statements = new Statements(database, style);
+    oneString = options.oneString();
+    commits = new Pool("commit", options.inFlight(), Duration.ofSeconds(1));
+  }
+
+  CompletableFuture<LatestRows> readLatest(long[] keys) {
+    return reads.call(
+        () -> {
+          Nodes.Node node = nodes.next();
+          Rows rows = node.call(connection -> new Reads(database).read(connection, keys));
+          LatestRows latest = new LatestRows(keys.length);
+          for (int i = 0; i < keys.length; i++) {
+            latest.add(rows.values().get(i), 0, 0);
+            latest.sources().add(node.index);
+          }
+          return latest;
+        });
+  }
+
+  CompletableFuture<Commits> commit(Transactions batch) {
+    Commits answers = new Commits(batch.size());
+    CompletableFuture<?>[] tries = new CompletableFuture<?>[batch.size()];
+    for (int i = 0; i < batch.size(); i++) {
+      int transaction = i;
+      Consumer<Commits.Status> outcome = status -> answers.set(transaction, status, 0);
+      outcome.accept(Commits.Status.REFUSED); // Stands unless a COMMIT is sent.
+      tries[i] =
+          commits.run(
+              () -> {
+                List<Statements.Step> steps = statements.of(batch, transaction);
+                boolean marker =
+                    Table.of(batch.keys().get(batch.firstWrite(transaction))) == Table.MARKER;
+                nodes.next().call(connection -> attempt(connection, steps, marker, outcome));
+              });
+    }
+    return CompletableFuture.allOf(tries).handle((done, failure) -> answers);
+  }
+
+  CompletableFuture<Void> fill(KeyRange range, byte[] value) {
+    return fills.run(
+        () -> {
+          Nodes.Node node = nodes.next();
+          for (long from = range.from(); from < range.to(); from += FILL_ROWS) {
+            String sql =
+                statements.fill(new KeyRange(from, Math.min(range.to(), from + FILL_ROWS)), value);
+            node.call(connection -> insert(connection, sql));
+          }
+        });
+  }
+
+  @Override
+  public void close() {
+    List.of(commits, reads, fills).forEach(Pool::close);
+    nodes.close();
+  }
+
+  private boolean attempt(
+      Connection connection,
+      List<Statements.Step> steps,
+      boolean marker,
+      Consumer<Commits.Status> outcome)
+      throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.setEscapeProcessing(false);
+      if (oneString || prepared(statement, steps)) {
+        outcome.accept(Commits.Status.UNKNOWN);
+        statement.execute(oneString ? Statements.oneString(steps) : "COMMIT");
+        outcome.accept(Commits.Status.COMMITTED);
+        return true;
+      }
+    } catch (SQLException e) {
+      boolean lacksTable = database.lacksTable(connection, e);
+      if (!lacksTable && !REFUSALS.contains(e.getErrorCode())) {
+        throw e;
+      }
+      outcome.accept(Commits.Status.REFUSED);
+      if (lacksTable && marker) {
+        // A cluster that lost everything must take a heartbeat, which is what proves the loss.
+        Sql.execute(connection, "ROLLBACK");
+        new Schema(database).create(connection);
+      }
+    }
+    Sql.execute(connection, "ROLLBACK");
+    return false;
+  }
+
+  private static boolean prepared(Statement statement, List<Statements.Step> steps)
+      throws SQLException {
+    statement.execute("START TRANSACTION");
+    for (Statements.Step step : steps) {
+      statement.execute(step.sql());
+      if (step.mustMatch() && statement.getUpdateCount() == 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Two nodes that fill the same rows at once conflict, and the second try finds them there. */
+  private static boolean insert(Connection connection, String sql) throws SQLException {
+    for (int tries = 1; ; tries++) {
+      try {
+        Sql.execute(connection, sql);
+        return true;
+      } catch (SQLException e) {
+        if (e.getErrorCode() != CONFLICT || tries == FILL_TRIES) {
+          throw e;
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,109 @@
+package io.ledgerwatch.mariadb;
+
+import io.ledgerwatch.api.MemberInfo;
+import io.ledgerwatch.api.StoreAdapter;
+import io.ledgerwatch.api.kit.Release;
+import io.ledgerwatch.mariadb.server.Server;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** What one node says of itself, and whether a run can be audited on it. */
+record NodeSettings(String endpoint, Map<String, String> variables, Map<String, String> status) {
+  private static final Release LOWEST = new Release(10, 11, 0);
+
+  private static final Map<String, String> NEEDED =
+      new TreeMap<>(
+          Map.of(
+              "wsrep_on", "ON",
+              "wsrep_gtid_mode", "ON",
+              "log_bin", "ON",
+              "log_slave_updates", "ON",
+              "log_bin_compress", "OFF",
+              "binlog_format", "ROW",
+              "binlog_row_image", "FULL"));
+
+  private static final List<String> REPORTED =
+      List.of(
+          "innodb_flush_log_at_trx_commit",
+          "innodb_snapshot_isolation",
+          "sync_binlog",
+          "wsrep_retry_autocommit",
+          "wsrep_slave_threads",
+          "wsrep_sst_method");
+
+  static NodeSettings of(Server server, Duration limit) {
+    return server.once(
+        limit,
+        connection ->
+            new NodeSettings(
+                server.endpoint().toString(),
+                Server.variables(connection),
+                Server.status(connection, "wsrep%")));
+  }
+
+  boolean isSynced() {
+    return "Synced".equals(status.get("wsrep_local_state_comment"));
+  }
+
+  /** A GTID of the cluster's, less its last part. */
+  String gtidStart() {
+    return get("wsrep_gtid_domain_id") + "-" + get("server_id") + "-";
+  }
+
+  MemberInfo info() {
+    Map<String, String> shown = new TreeMap<>(variables);
+    shown.keySet().retainAll(REPORTED);
+    return new MemberInfo(
+        endpoint,
+        status.getOrDefault("wsrep_cluster_state_uuid", ""),
+        status.getOrDefault("wsrep_gcomm_uuid", endpoint),
+        "MariaDB "
+            + release(get("version"))
+            + " with Galera "
+            + release(status.getOrDefault("wsrep_provider_version", "")),
+        shown);
+  }
+
+  /** Refuses a node that cannot be audited, and gives the warnings for one that can. */
+  List<String> check(StoreAdapter.Needs needs) {
+    if (!get("version").contains("MariaDB")) {
+      throw new IllegalArgumentException(endpoint + " is not MariaDB; MySQL is not supported");
+    }
+    Release.in(get("version")).ifPresent(release -> release.require(LOWEST, endpoint));
+    List<String> wrong =
+        NEEDED.entrySet().stream()
+            .filter(needed -> !get(needed.getKey()).equals(needed.getValue()))
+            .map(needed -> needed.getKey() + " = " + needed.getValue())
+            .toList();
+    if (!wrong.isEmpty()) {
+      throw new IllegalArgumentException(endpoint + " needs " + String.join(", ", wrong));
+    }
+    if (get("gtid_domain_id").equals(get("wsrep_gtid_domain_id"))) {
+      throw new IllegalArgumentException(
+          endpoint
+              + " needs a gtid_domain_id other than its wsrep_gtid_domain_id, or its local"
+              + " statements would take the cluster's numbers");
+    }
+    long kept = Long.parseLong(get("binlog_expire_logs_seconds"));
+    if (kept != 0 && kept < needs.history().toSeconds()) {
+      throw new IllegalArgumentException(
+          endpoint
+              + " needs binlog_expire_logs_seconds of "
+              + needs.history().toSeconds()
+              + " or more");
+    }
+    return get("innodb_flush_log_at_trx_commit").equals("1")
+        ? List.of()
+        : List.of("innodb_flush_log_at_trx_commit is not 1, so a crash may lose commits");
+  }
+
+  private String get(String name) {
+    return variables.getOrDefault(name, "");
+  }
+
+  private static String release(String text) {
+    return Release.in(text).map(Release::toString).orElse("unknown");
+  }
+}

@@ -1,0 +1,126 @@
+package io.ledgerwatch.mariadb.binlog;
+
+import io.ledgerwatch.api.Changes;
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.RowHistory;
+import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.api.kit.FeedSource;
+import io.ledgerwatch.api.kit.StreamedHistory;
+import io.ledgerwatch.mariadb.server.Database;
+import io.ledgerwatch.mariadb.server.Server;
+import io.ledgerwatch.sql.Connections;
+import io.ledgerwatch.sql.Sql;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** One node's changes, from its own binlog. */
+public final class Binlog implements FeedSource, AutoCloseable {
+  private static final Duration TRIAL = Duration.ofSeconds(10);
+
+  private final Server server;
+  private final Connections connections;
+  private final Database database;
+  private final StreamedHistory history;
+  private final Landmarks landmarks = new Landmarks();
+
+  public Binlog(String copy, Server server, Connections connections, Database database) {
+    this.server = server;
+    this.connections = connections;
+    this.database = database;
+    history = StreamedHistory.of(copy, this);
+  }
+
+  /** The name of the file that holds a position, if the node still has it. */
+  public static Optional<String> fileOf(Connection connection, long position) throws SQLException {
+    return BinlogFile.since(connection, domain(connection), position).stream()
+        .filter(file -> file.first() <= position)
+        .map(BinlogFile::name)
+        .findFirst();
+  }
+
+  /** Fails unless the login may list the node's binlog and stream it. Gives its newest position. */
+  public static long tryReading(Server server, Database database) {
+    try (Connections connections = server.connections(TRIAL);
+        Binlog binlog = new Binlog("trial", server, connections, database)) {
+      long newest = binlog.newest();
+      try (BinlogFeed feed = binlog.feed(newest)) {
+        feed.awaitStart();
+      }
+      return newest;
+    }
+  }
+
+  /** Does what {@link RowHistory#changes} describes, and blocks meanwhile. */
+  public void changes(KeyRange range, long after, long through, Consumer<Changes> pages)
+      throws InterruptedException {
+    history.changes(
+        range,
+        after,
+        through,
+        page -> {
+          landmarks.requireNoGap(after, through);
+          pages.accept(page);
+        });
+    landmarks.requireNoGap(after, through);
+  }
+
+  /** As {@link #newest}, and drops the cache if the node has gone back. */
+  public long checkedNewest() {
+    return history.newest();
+  }
+
+  /** A node that is catching up is not asked, since it is still repeating old positions. */
+  @Override
+  public long newest() {
+    return connections.call(
+        connection -> {
+          if (!Server.isReady(connection)) {
+            throw new StoreException(
+                StoreException.Kind.UNAVAILABLE, server.endpoint() + " is not in the cluster now");
+          }
+          return Sql.list(
+                  connection,
+                  row -> position(row.getString(1), row.getLong(2)),
+                  "SELECT @@gtid_binlog_pos, @@wsrep_gtid_domain_id")
+              .get(0);
+        });
+  }
+
+  @Override
+  public BinlogFeed feed(long after) {
+    long newest = newest();
+    long domain = connections.call(Binlog::domain);
+    List<BinlogFile> files = connections.call(c -> BinlogFile.since(c, domain, after + 1));
+    if (after < newest && files.get(0).first() > after + 1) {
+      throw new StoreException(
+          StoreException.Kind.COLLECTED,
+          "the binlog of " + server.endpoint() + " begins after position " + (after + 1));
+    }
+    Landmarks.Place start = landmarks.before(files.get(0), after + 1);
+    return new BinlogFeed(
+        server, start, new CommitReader(database.name(), domain, files, start, after, landmarks));
+  }
+
+  @Override
+  public void close() {
+    history.close();
+  }
+
+  private static long domain(Connection connection) throws SQLException {
+    return Long.parseLong(Sql.text(connection, "SELECT @@wsrep_gtid_domain_id").orElseThrow());
+  }
+
+  /** The cluster's entry in a list of GTIDs such as {@code 1-1-4711,101-1-2}. */
+  private static long position(String gtids, long domain) {
+    return Stream.of(gtids.split(",", -1))
+        .filter(gtid -> gtid.startsWith(domain + "-"))
+        .mapToLong(gtid -> Long.parseLong(gtid.substring(gtid.lastIndexOf('-') + 1)))
+        .findFirst()
+        .orElse(0);
+  }
+}

@@ -1,0 +1,183 @@
+package io.ledgerwatch.mariadb.binlog;
+
+import com.github.shyiko.mysql.binlog.BinaryLogClient;
+import com.github.shyiko.mysql.binlog.event.deserialization.EventDeserializer;
+import com.github.shyiko.mysql.binlog.network.SSLMode;
+import io.ledgerwatch.api.Changes;
+import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.api.kit.Feed;
+import io.ledgerwatch.mariadb.server.Server;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.SocketException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.logging.Level;
+import java.util.logging.Logger;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.SSLSocketFactory;
+import org.jspecify.annotations.Nullable;
+
+/** One replication connection. Its thread hands commits over to the feed's reader. */
+final class BinlogFeed extends BinaryLogClient.AbstractLifecycleListener implements Feed {
+  private static final Logger CLIENT_LOG = Logger.getLogger("com.github.shyiko.mysql.binlog");
+  private static final int HEARTBEAT_MILLIS = 1000;
+  private static final int SILENCE_MILLIS = 5000;
+  private static final int WAIT_MILLIS = 100;
+
+  static {
+    CLIENT_LOG.setLevel(Level.SEVERE);
+  }
+
+  private final Server server;
+  private final CommitReader reader;
+  private final Socket socket = new Socket();
+  private final BlockingQueue<CommitReader.Commit> commits = new ArrayBlockingQueue<>(4096);
+  private final AtomicReference<@Nullable StoreException> failure = new AtomicReference<>();
+  private final Thread thread;
+  private final CompletableFuture<Void> started = new CompletableFuture<>();
+  private long through;
+
+  BinlogFeed(Server server, Landmarks.Place start, CommitReader reader) {
+    this.server = server;
+    this.reader = reader;
+    through = reader.delivered();
+    thread = new Thread(() -> run(start), "binlog-" + server.endpoint());
+    thread.setDaemon(true);
+    thread.setUncaughtExceptionHandler((ended, cause) -> end(cause));
+    thread.start();
+  }
+
+  /** Waits for the server's first event, or for its refusal. */
+  void awaitStart() {
+    started.join();
+    idle();
+  }
+
+  @Override
+  public long next(Changes into) throws InterruptedException {
+    idle();
+    List<CommitReader.Commit> ready = new ArrayList<>();
+    Optional.ofNullable(commits.poll(WAIT_MILLIS, TimeUnit.MILLISECONDS)).ifPresent(ready::add);
+    commits.drainTo(ready);
+    for (CommitReader.Commit commit : ready) {
+      through = commit.position();
+      for (CommitReader.Change change : commit.changes()) {
+        into.add(through, change.key(), change.before(), change.after());
+      }
+    }
+    return through;
+  }
+
+  @Override
+  public void idle() {
+    StoreException why = failure.get();
+    if (why != null) {
+      throw why;
+    }
+  }
+
+  @Override
+  public void close() {
+    end(new IOException("the feed was closed"));
+    thread.interrupt();
+  }
+
+  @Override
+  public void onCommunicationFailure(BinaryLogClient client, Exception cause) {
+    end(cause);
+  }
+
+  @Override
+  public void onEventDeserializationFailure(BinaryLogClient client, Exception cause) {
+    try {
+      reader.unreadable();
+    } catch (StoreException e) {
+      end(e);
+    }
+  }
+
+  private void run(Landmarks.Place start) {
+    BinaryLogClient client =
+        new BinaryLogClient(
+            server.endpoint().host(),
+            server.endpoint().port(),
+            server.login().user(),
+            server.login().password());
+    client.setBinlogFilename(start.file());
+    client.setBinlogPosition(start.offset());
+    // The server ends an earlier reader that has the same id.
+    client.setServerId(ThreadLocalRandom.current().nextLong(1L << 30, 1L << 31));
+    client.setKeepAlive(false);
+    client.setHeartbeatInterval(HEARTBEAT_MILLIS);
+    client.setSocketFactory(() -> socket);
+    EventDeserializer events = new EventDeserializer();
+    events.setCompatibilityMode(EventDeserializer.CompatibilityMode.CHAR_AND_BINARY_AS_BYTE_ARRAY);
+    client.setEventDeserializer(events);
+    server.tls().ifPresent(tls -> useTls(client, tls.context().getSocketFactory()));
+    client.registerLifecycleListener(this);
+    client.registerEventListener(
+        event -> {
+          started.complete(null);
+          // The client would log an exception and go on, which would leave a change out.
+          try {
+            Optional<CommitReader.Commit> commit =
+                failure.get() == null ? reader.accept(event) : Optional.empty();
+            if (commit.isPresent()) {
+              commits.put(commit.get());
+            }
+          } catch (InterruptedException | RuntimeException e) {
+            end(e);
+          }
+        });
+    try {
+      socket.setSoTimeout(SILENCE_MILLIS);
+      client.connect();
+      end(new IOException("the server closed the stream"));
+    } catch (IOException | RuntimeException e) {
+      end(e);
+    }
+    reader.failed();
+  }
+
+  private void useTls(BinaryLogClient client, SSLSocketFactory factory) {
+    client.setSSLMode(SSLMode.REQUIRED);
+    client.setSslSocketFactory(
+        plain -> {
+          try {
+            SSLSocket secured =
+                (SSLSocket)
+                    factory.createSocket(plain, server.endpoint().host(), plain.getPort(), true);
+            SSLParameters parameters = secured.getSSLParameters();
+            parameters.setEndpointIdentificationAlgorithm("HTTPS");
+            secured.setSSLParameters(parameters);
+            return secured;
+          } catch (IOException e) {
+            throw new SocketException(e.toString());
+          }
+        });
+  }
+
+  private void end(Throwable cause) {
+    failure.compareAndSet(
+        null,
+        new StoreException(
+            StoreException.Kind.UNAVAILABLE,
+            "the binlog of " + server.endpoint() + ": " + cause.getMessage(),
+            cause));
+    started.complete(null);
+    try {
+      socket.close();
+    } catch (IOException ignored) {
+      // The first failure is the one to report.
+    }
+  }
+}

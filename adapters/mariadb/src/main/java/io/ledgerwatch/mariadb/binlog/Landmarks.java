@@ -1,0 +1,61 @@
+package io.ledgerwatch.mariadb.binlog;
+
+import io.ledgerwatch.api.StoreException;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** What earlier feeds have learned of a node's binlog: where to seek to, and what it lacks. */
+final class Landmarks {
+  /** A place is kept for every this many commits. */
+  static final int SPACING = 1000;
+
+  private static final int MAX_ENTRIES = 10_000;
+  private static final long FILE_START = 4;
+
+  private final NavigableMap<Long, Place> places = new TreeMap<>();
+
+  /** From the first position of each gap to its last. */
+  private final NavigableMap<Long, Long> gaps = new TreeMap<>();
+
+  /** Where a commit begins. The position is {@link BinlogFile#NONE} in a file with none yet. */
+  record Place(String file, long offset, long position) {}
+
+  /** The nearest known place in a file from which a position is reached. */
+  synchronized Place before(BinlogFile file, long position) {
+    Map.Entry<Long, Place> near = places.floorEntry(position);
+    return near != null && near.getValue().file().equals(file.name())
+        ? near.getValue()
+        : new Place(file.name(), FILE_START, file.first());
+  }
+
+  synchronized void add(Place place) {
+    places.put(place.position(), place);
+    trim(places);
+  }
+
+  /** After a state transfer, a file may have an old name and other contents. */
+  synchronized void forgetPlaces() {
+    places.clear();
+  }
+
+  synchronized void addGap(long first, long last) {
+    gaps.put(first, last);
+    trim(gaps);
+  }
+
+  synchronized void requireNoGap(long after, long through) {
+    Map.Entry<Long, Long> gap = gaps.floorEntry(through);
+    if (gap != null && gap.getValue() > after && after < through) {
+      throw new StoreException(
+          StoreException.Kind.COLLECTED,
+          "its binlog lacks positions " + gap.getKey() + " to " + gap.getValue());
+    }
+  }
+
+  private static void trim(NavigableMap<Long, ?> entries) {
+    if (entries.size() > MAX_ENTRIES) {
+      entries.pollFirstEntry();
+    }
+  }
+}

@@ -1,0 +1,42 @@
+package io.ledgerwatch.mariadb.server;
+
+import io.ledgerwatch.api.StoreSettings;
+import io.ledgerwatch.sql.Dialect;
+import io.ledgerwatch.sql.Sql;
+import io.ledgerwatch.sql.Table;
+import java.sql.Connection;
+import java.sql.SQLException;
+
+/** The database that a plan's prefix names. */
+public record Database(String name) implements Dialect {
+  private static final int NO_DATABASE = 1049;
+  private static final int NO_TABLE = 1146;
+
+  public static Database of(StoreSettings settings) {
+    String name = Table.schema(settings.prefix(), 64);
+    if (name.endsWith(" ") || name.chars().anyMatch(c -> c > '~')) {
+      throw new IllegalArgumentException(
+          "store.prefix names a database, so it must be ASCII and not end in a space");
+    }
+    return new Database(name);
+  }
+
+  public String quoted() {
+    return "`" + name.replace("`", "``") + "`";
+  }
+
+  @Override
+  public String name(Table table) {
+    return quoted() + "." + table.label();
+  }
+
+  @Override
+  public void beginSnapshot(Connection connection) throws SQLException {
+    Sql.execute(connection, "START TRANSACTION WITH CONSISTENT SNAPSHOT, READ ONLY");
+  }
+
+  @Override
+  public boolean lacksTable(Connection connection, SQLException failure) {
+    return failure.getErrorCode() == NO_DATABASE || failure.getErrorCode() == NO_TABLE;
+  }
+}

@@ -1,0 +1,47 @@
+package io.ledgerwatch.mariadb.server;
+
+import io.ledgerwatch.api.kit.Options;
+import java.util.Locale;
+import java.util.Map;
+
+/**
+ * The plan's options.
+ *
+ * @param isolation as SQL spells it
+ * @param oneString whether a transaction is sent as one string of statements
+ * @param syncWait whether a worker's statements wait for what other nodes have committed
+ * @param freshReads whether the cluster is held to showing every acknowledged commit
+ */
+public record MariaOptions(
+    Options all,
+    Map<String, String> values,
+    String isolation,
+    boolean oneString,
+    boolean syncWait,
+    boolean freshReads,
+    int inFlight) {
+
+  public static MariaOptions of(Map<String, String> values) {
+    Options all =
+        new Options(
+            values,
+            "binary",
+            "provider",
+            "isolation",
+            "one_string",
+            "sync_wait",
+            "fresh_reads",
+            "in_flight");
+    boolean syncWait = all.choice("sync_wait", "true", "false").equals("true");
+    return new MariaOptions(
+        all,
+        values,
+        all.choice("isolation", "read-committed", "repeatable-read", "serializable")
+            .replace('-', ' ')
+            .toUpperCase(Locale.ROOT),
+        all.flag("one_string"),
+        syncWait,
+        all.text("fresh_reads").isPresent() ? all.flag("fresh_reads") : syncWait,
+        (int) all.number("in_flight", 12, 1, 1024));
+  }
+}

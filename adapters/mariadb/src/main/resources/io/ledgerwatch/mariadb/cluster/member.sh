@@ -1,0 +1,87 @@
+#!/bin/sh
+# Runs one Galera node in the folder $0. Arguments: the folder of MariaDB's tools, the SQL that makes the
+# login, the ports PORT:FRONT if there is a relay, then the server and its options.
+#
+# A node must not choose by itself between joining and founding a cluster. So it writes its position
+# to waiting.PID, and waits until the class Operator has written "join" or "found" to go.PID.
+set -eu
+dir=$0 tools=$1 login=$2 hop=$3 server=$4
+shift 4
+cd "$dir"
+mkdir -p bin tmp
+: >my.cnf
+set -- --defaults-file="$dir/my.cnf" --user="$(id -un)" --datadir="$dir/data" --tmpdir="$dir/tmp" "$@"
+
+# State transfers use MariaDB's own rsync script, with two of its programs replaced. Started as root,
+# the rsync daemon would become nobody, who cannot write here; and sync would flush the whole machine.
+cat >bin/wsrep_sst_rsync_local <<'END'
+#!/usr/bin/env bash
+rsync() {
+  [ "$1" != --daemon ] || [ "$UID" != 0 ] || exec rsync "$@" --dparam=uid=0 --dparam=gid=0
+  [ "$1" != --daemon ] || exec rsync "$@"
+  command rsync "$@"
+}
+sync() { :; }
+export -f rsync sync
+exec wsrep_sst_rsync "$@"
+END
+chmod +x bin/wsrep_sst_rsync_local
+PATH=$dir/bin:$tools:$PATH
+
+# Peers dial the port on which a node says it listens, which would go round the relay at FRONT. So the
+# node listens on FRONT too, at another address, and the relay's connections to PORT are led there.
+if [ "$hop" ]; then
+  setpriv --pdeathsig KILL socat "TCP-LISTEN:${hop%:*},bind=127.0.0.1,reuseaddr,fork,nodelay" \
+    "TCP:127.0.0.2:${hop#*:},nodelay" 2>/dev/null &
+fi
+
+# A setting that the server refuses must end the run at once, not be tried for ever.
+if [ ! -d data ] && ! "$server" "$@" --help --verbose >/dev/null 2>options.log; then
+  tail -n 1 options.log | tee refused
+  exit 2
+fi
+
+install() {
+  printf 'FLUSH PRIVILEGES;\n%s\n' "$login" >login.sql
+  TMPDIR=$dir/tmp mariadb-install-db --no-defaults --datadir="$dir/data" --skip-test-db --skip-name-resolve \
+    --auth-root-socket-user="$(id -un)" --extra-file="$dir/login.sql" --innodb-log-file-size=8M >install.log 2>&1 ||
+    { cat install.log && exit 1; }
+}
+
+# A node that is killed during a state transfer has no grastate.dat worth the name, and starts empty.
+recover() {
+  position=00000000-0000-0000-0000-000000000000:-1
+  if grep -qs '^uuid: .*[1-9a-f]' data/grastate.dat; then
+    "$server" "$@" --wsrep-recover >recover.log 2>&1 || { cat recover.log && exit 1; }
+    position=$(sed -n 's/.*WSREP: Recovered position: *//p' recover.log)
+  else
+    rm -rf data
+    mkdir data
+  fi
+}
+
+while :; do
+  rm -f waiting.* go.*
+  recover "$@"
+  echo "$position" >position && mv position waiting.$$
+  until [ -s go.$$ ]; do sleep 0.1; done
+  read -r order <go.$$
+  echo "ledgerwatch: at $position, told to $order"
+  new=
+  if [ "$order" = found ]; then
+    new=--wsrep-new-cluster
+    if [ -f data/grastate.dat ]; then
+      sed -i 's/^safe_to_bootstrap: 0/safe_to_bootstrap: 1/' data/grastate.dat
+    else
+      install
+    fi
+  fi
+  status=0
+  setpriv --pdeathsig KILL "$server" "$@" --wsrep-start-position="$position" $new || status=$?
+  # Galera ends a node on purpose when it cannot join, and expects its service to be restarted.
+  case $status in
+    1 | 134) echo "ledgerwatch: the server gave up with status $status, and is started again" ;;
+    *) exit "$status" ;;
+  esac
+  sleep 1
+done
