@@ -20,7 +20,7 @@
     <dependency>
       <groupId>io.etcd</groupId>
       <artifactId>jetcd-grpc</artifactId>
-      <version>0.8.5</version>
+      <version>0.8.7</version>
       <exclusions>
         <exclusion>
           <groupId>io.vertx</groupId>

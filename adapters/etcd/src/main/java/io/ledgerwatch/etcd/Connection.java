@@ -1,7 +1,15 @@
 package io.ledgerwatch.etcd;
 
+import com.google.common.util.concurrent.Futures;
 import io.etcd.jetcd.api.AuthGrpc;
 import io.etcd.jetcd.api.AuthenticateRequest;
+import io.etcd.jetcd.api.KVGrpc;
+import io.etcd.jetcd.api.MaintenanceGrpc;
+import io.etcd.jetcd.api.RangeRequest;
+import io.etcd.jetcd.api.RangeResponse;
+import io.etcd.jetcd.api.StatusRequest;
+import io.etcd.jetcd.api.TxnRequest;
+import io.etcd.jetcd.api.TxnResponse;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ChannelCredentials;
@@ -21,10 +29,16 @@ import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.kit.ClientTls;
 import io.ledgerwatch.api.kit.Endpoint;
 import io.ledgerwatch.api.kit.Options;
+import io.ledgerwatch.api.kit.Release;
+import io.ledgerwatch.api.kit.Replies;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /** The connection to one member. It sends each request at most once. */
@@ -41,14 +55,25 @@ final class Connection implements AutoCloseable {
   private static final Set<Status.Code> STALE_TOKEN =
       Set.of(Status.Code.UNAUTHENTICATED, Status.Code.INVALID_ARGUMENT);
 
+  /** From 3.5.0 until this release, etcd crashes if a read-only transaction is cancelled. */
+  private static final Release MENDED = new Release(3, 5, 7);
+
   private final Endpoint endpoint;
+  private final Optional<ClientTls> tls;
   private final ManagedChannel channel;
   private final Optional<Options.Login> login;
   private volatile @Nullable Channel loggedIn;
   private volatile long reconnectedAt = System.nanoTime();
 
+  /** Forgotten when the member goes away, as it may come back with another release or quota. */
+  private volatile @Nullable Health health;
+
+  private volatile Metrics metrics = new Metrics("");
+  private volatile boolean restarted = true;
+
   Connection(Endpoint endpoint, Optional<ClientTls> tls, Optional<Options.Login> login) {
     this.endpoint = endpoint;
+    this.tls = tls;
     this.login = login;
     ChannelCredentials credentials =
         tls.map(
@@ -80,11 +105,51 @@ final class Connection implements AutoCloseable {
   }
 
   <Q, R> R call(MethodDescriptor<Q, R> method, Q request, Duration limit) {
-    try {
-      return ClientCalls.blockingUnaryCall(channel(), method, within(limit), request);
-    } catch (StatusRuntimeException e) {
-      throw failure(e.getStatus());
+    return await(
+        ClientCalls.futureUnaryCall(channel().newCall(method, CallOptions.DEFAULT), request),
+        limit);
+  }
+
+  /**
+   * Several reads, each with the header of its reply. They are one transaction only where that is
+   * safe: a timeout, or a harness node's death, cancels it.
+   */
+  List<RangeResponse> read(List<RangeRequest> ranges) {
+    if (ranges.size() > 1 && survivesCancelledReads()) {
+      TxnRequest.Builder reads = TxnRequest.newBuilder();
+      ranges.forEach(range -> reads.addSuccessBuilder().setRequestRange(range));
+      TxnResponse reply = call(KVGrpc.getTxnMethod(), reads.build(), QUICK);
+      return reply.getResponsesList().stream()
+          .map(part -> part.getResponseRange().toBuilder().setHeader(reply.getHeader()).build())
+          .toList();
     }
+    Channel open = channel();
+    return await(
+        Futures.allAsList(
+            ranges.stream()
+                .map(
+                    range ->
+                        ClientCalls.futureUnaryCall(
+                            open.newCall(KVGrpc.getRangeMethod(), CallOptions.DEFAULT), range))
+                .toList()),
+        QUICK);
+  }
+
+  Health health() {
+    Health now;
+    try {
+      now =
+          Health.of(
+              call(MaintenanceGrpc.getStatusMethod(), StatusRequest.getDefaultInstance(), QUICK),
+              this::firstMetrics);
+    } catch (StoreException e) {
+      if (code(e) != Status.Code.PERMISSION_DENIED) {
+        throw e;
+      }
+      now = Health.of(Metrics.of(endpoint, tls));
+    }
+    health = now;
+    return now;
   }
 
   /** The channel, logged in if need be. */
@@ -100,11 +165,14 @@ final class Connection implements AutoCloseable {
     if (STALE_TOKEN.contains(status.getCode())) {
       loggedIn = null;
     }
+    if (status.getCode() == Status.Code.UNAVAILABLE) {
+      health = null;
+      restarted = true;
+    }
     String cause = status.getCause() == null ? "" : " (" + status.getCause().getMessage() + ")";
     return new StoreException(
         StoreException.Kind.UNAVAILABLE,
-        "etcd at "
-            + endpoint
+        this
             + (isDown() ? " is out of reach: " : " answered ")
             + status.getCode()
             + ", "
@@ -120,6 +188,45 @@ final class Connection implements AutoCloseable {
   @Override
   public void close() {
     channel.shutdownNow();
+  }
+
+  @Override
+  public String toString() {
+    return "etcd at " + endpoint;
+  }
+
+  private <R> R await(Future<R> reply, Duration limit) {
+    try {
+      return Replies.await(reply, limit);
+    } catch (ExecutionException e) {
+      throw failure(Status.fromThrowable(e.getCause()));
+    } catch (TimeoutException e) {
+      throw failure(
+          Status.DEADLINE_EXCEEDED.withDescription("no reply in " + limit.toSeconds() + " s"));
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw failure(Status.CANCELLED.withDescription("interrupted"));
+    }
+  }
+
+  private boolean survivesCancelledReads() {
+    Health known = health;
+    return (known == null ? health() : known)
+        .release()
+        .filter(release -> release.isBelow(new Release(3, 5, 0)) || !release.isBelow(MENDED))
+        .isPresent();
+  }
+
+  /** Read once for its quota, which only a restart can change. */
+  private Metrics firstMetrics() {
+    if (restarted) {
+      Metrics now = Metrics.of(endpoint, tls);
+      if (!now.page().isEmpty()) {
+        metrics = now;
+        restarted = false;
+      }
+    }
+    return metrics;
   }
 
   private Channel logIn(Options.Login who) {

@@ -2,20 +2,21 @@ package io.ledgerwatch.etcd;
 
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.LocalCluster;
+import io.ledgerwatch.api.MemberInfo;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreAdapter;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.kit.BlockingStore;
 import io.ledgerwatch.api.kit.ClientTls;
-import io.ledgerwatch.api.kit.Endpoint;
+import io.ledgerwatch.api.kit.Downstream;
 import io.ledgerwatch.api.kit.Options;
-import io.ledgerwatch.api.kit.Prefix;
 import io.ledgerwatch.api.kit.Retry;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
+import java.util.OptionalInt;
+import java.util.function.BiConsumer;
 
 /** The adapter for {@code store.kind = "etcd"}. */
 public final class EtcdAdapter implements StoreAdapter {
@@ -28,41 +29,76 @@ public final class EtcdAdapter implements StoreAdapter {
   }
 
   @Override
+  public void validate(StoreSettings settings, Needs needs) {
+    EtcdOptions options = EtcdOptions.of(settings);
+    KeySpace.check(settings.prefix());
+    if (settings.owned()) {
+      LocalEtcd.checkBinary(options);
+    } else {
+      Cluster.of(settings).close();
+    }
+    // The quota of a cluster that the user runs is otherwise known only to its members.
+    if (settings.owned() || options.quotaBytes().isPresent()) {
+      long quota = settings.owned() ? LocalEtcd.quota(settings) : options.quotaBytes().getAsLong();
+      Quota.check(
+          new Usage(0, quota, false),
+          needs,
+          settings.prefix(),
+          options.compact() ? Compaction.Right.GRANTED : Compaction.Right.NOT_ASKED);
+    }
+  }
+
+  @Override
+  public List<MemberInfo> members(StoreSettings settings) {
+    try (Cluster cluster = Cluster.of(settings)) {
+      return cluster.describe();
+    }
+  }
+
+  @Override
+  public OptionalInt leader(StoreSettings settings) {
+    try (Cluster cluster = Cluster.of(settings)) {
+      return cluster.leader();
+    }
+  }
+
+  @Override
   public Store open(StoreSettings settings) {
-    EtcdOptions options = EtcdOptions.of(settings.options());
+    EtcdOptions options = EtcdOptions.of(settings);
     KeySpace keys = new KeySpace(settings.prefix());
-    List<Connection> connections = connect(settings);
-    EtcdWriter writer = new EtcdWriter(connections, keys);
+    List<Connection> connections = Cluster.of(settings).members();
+    EtcdWriter writer = new EtcdWriter(connections, keys, options);
     ProgressRequests trusted = options.trustProgress() ? new ProgressRequests() : null;
     return new EtcdStore(
         connections.stream().map(member -> new EtcdMember(member, keys, trusted)).toList(),
         writer,
         options.inFlight(),
-        new EtcdPins(writer, keys, options, settings.owned() || options.compact()));
+        new EtcdPins(writer, keys, options));
+  }
+
+  /** {@code etcdctl make-mirror} puts one key at a time, so a mirror is not atomic by default. */
+  @Override
+  public Store openFollower(StoreSettings settings) {
+    return new Downstream(open(settings), EtcdOptions.of(settings).atomic());
   }
 
   @Override
   public List<String> claim(StoreSettings settings, Needs needs) {
-    EtcdOptions options = EtcdOptions.of(settings.options());
-    KeySpace keys = new KeySpace(settings.prefix());
+    EtcdOptions options = EtcdOptions.of(settings);
+    members(settings); // Refuses a release that is too old.
     List<String> warnings = new ArrayList<>();
-    try (EtcdWriter writer = new EtcdWriter(connect(settings), keys)) {
-      Prefix prefix = new EtcdPrefix(settings.prefix(), writer, keys);
-      Retry.within(
-          PATIENCE,
-          FAILURE,
-          () -> {
-            warnings.clear();
-            warnings.addAll(
-                Quota.check(
-                    Quota.usedBytes(writer),
-                    needs,
-                    settings.prefix(),
-                    options,
-                    settings.owned() || options.compact()));
-            prefix.claim();
-          });
-    }
+    onPrefix(
+        settings,
+        (prefix, writer) -> {
+          Usage usage = writer.space().measure();
+          Compaction.Right right = Compaction.right(writer, options.compact());
+          warnings.clear();
+          warnings.addAll(Quota.check(usage, needs, settings.prefix(), right));
+          if (right == Compaction.Right.DENIED) {
+            warnings.add(Compaction.DENIAL + "; this run fits without it");
+          }
+          prefix.claim();
+        });
     if (!settings.owned()) {
       warnings.add(
           "etcd does not tell whether it compacts by itself; if it keeps less than "
@@ -77,12 +113,33 @@ public final class EtcdAdapter implements StoreAdapter {
 
   @Override
   public void release(StoreSettings settings) {
-    onPrefix(settings, Prefix::release);
+    onPrefix(settings, (prefix, writer) -> prefix.release());
   }
 
   @Override
   public void remove(StoreSettings settings) {
-    onPrefix(settings, Prefix::remove);
+    onPrefix(
+        settings,
+        (prefix, writer) -> {
+          prefix.remove();
+          prefix.reclaim();
+        });
+  }
+
+  @Override
+  public List<String> remains(StoreSettings settings) {
+    List<String> remains = new ArrayList<>();
+    onPrefix(
+        settings,
+        (prefix, writer) -> {
+          Usage usage = writer.space().measure();
+          remains.add("Old revisions take space until etcd is compacted; " + usage + ".");
+          if (usage.noSpace()) {
+            remains.add(
+                "Its NOSPACE alarm is raised: compact and defragment it, then run `etcdctl alarm disarm`.");
+          }
+        });
+    return remains;
   }
 
   @Override
@@ -93,34 +150,38 @@ public final class EtcdAdapter implements StoreAdapter {
   @Override
   public Optional<List<String>> lookup(
       StoreSettings settings, String copy, long version, long key) {
+    Options options = EtcdOptions.of(settings).all();
     return BlockingStore.endpointOf(copy, settings.endpoints())
         .map(
-            endpoint ->
-                List.of(
-                    "etcdctl",
-                    "--endpoints=" + endpoint,
-                    "get",
-                    "--consistency=s",
-                    "--rev=" + version,
-                    "--",
-                    settings.prefix() + Keys.name(key)));
+            endpoint -> {
+              List<String> words = new ArrayList<>(List.of("etcdctl"));
+              words.add("--endpoints=" + (ClientTls.asked(options) ? "https://" : "") + endpoint);
+              options.text("ca_file").ifPresent(file -> words.add("--cacert=" + file));
+              options
+                  .text("cert_file")
+                  .ifPresent(
+                      file ->
+                          words.addAll(
+                              List.of(
+                                  "--cert=" + file,
+                                  "--key=" + options.text("key_file").orElse(file))));
+              words.addAll(
+                  List.of(
+                      "get",
+                      "--consistency=s",
+                      "--rev=" + version,
+                      "--",
+                      settings.prefix() + Keys.name(key)));
+              return options.withLogin("ETCDCTL_USER", "ETCDCTL_PASSWORD", words);
+            });
   }
 
-  private static void onPrefix(StoreSettings settings, Consumer<Prefix> step) {
+  private static void onPrefix(StoreSettings settings, BiConsumer<EtcdPrefix, EtcdWriter> step) {
+    EtcdOptions options = EtcdOptions.of(settings);
     KeySpace keys = new KeySpace(settings.prefix());
-    try (EtcdWriter writer = new EtcdWriter(connect(settings), keys)) {
-      Retry.within(
-          PATIENCE, FAILURE, () -> step.accept(new EtcdPrefix(settings.prefix(), writer, keys)));
+    try (EtcdWriter writer = new EtcdWriter(Cluster.of(settings).members(), keys, options)) {
+      EtcdPrefix prefix = new EtcdPrefix(settings.prefix(), writer, options.compact());
+      Retry.within(PATIENCE, FAILURE, () -> step.accept(prefix, writer));
     }
-  }
-
-  static List<Connection> connect(StoreSettings settings) {
-    Options options = EtcdOptions.of(settings.options()).all();
-    // A throwaway cluster has no users, whatever the environment holds for another.
-    Optional<Options.Login> login = settings.owned() ? Optional.empty() : options.login();
-    Optional<ClientTls> tls = settings.owned() ? Optional.empty() : ClientTls.of(options);
-    return Endpoint.parse(settings.endpoints()).stream()
-        .map(endpoint -> new Connection(endpoint, tls, login))
-        .toList();
   }
 }

@@ -3,7 +3,7 @@ package io.ledgerwatch.etcd;
 import io.etcd.jetcd.api.KVGrpc;
 import io.etcd.jetcd.api.KeyValue;
 import io.etcd.jetcd.api.RangeRequest;
-import io.etcd.jetcd.api.TxnRequest;
+import io.etcd.jetcd.api.RangeResponse;
 import io.grpc.Status;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.Values;
@@ -40,7 +40,7 @@ final class EtcdMember implements Member {
   @Override
   public List<NamedRow> get(long version, List<String> names) {
     // Without any range in it, etcd would not look at the revision.
-    TxnRequest reads =
+    List<RangeRequest> reads =
         keys.reads(names.isEmpty() ? List.of("") : names, at(version, RangeRequest.newBuilder()));
     return read(version, reads).stream().flatMap(found -> keys.rows(found).stream()).toList();
   }
@@ -71,27 +71,23 @@ final class EtcdMember implements Member {
    * costs more than the commit did. It also omits them silently if they are compacted.
    */
   private Values befores(List<KeyValue> changed) {
-    TxnRequest.Builder reads = TxnRequest.newBuilder();
-    for (KeyValue row : changed) {
-      reads
-          .addSuccessBuilder()
-          .setRequestRange(
-              at(row.getModRevision() - 1, RangeRequest.newBuilder().setKey(row.getKey())));
-    }
+    List<RangeRequest> reads =
+        changed.stream()
+            .map(
+                row ->
+                    at(row.getModRevision() - 1, RangeRequest.newBuilder().setKey(row.getKey()))
+                        .build())
+            .toList();
     Values values = new Values(changed.size());
-    for (List<KeyValue> found :
-        read(changed.get(changed.size() - 1).getModRevision() - 1, reads.build())) {
+    for (List<KeyValue> found : read(changed.get(changed.size() - 1).getModRevision() - 1, reads)) {
       values.add(found.isEmpty() ? null : found.get(0).getValue().toByteArray());
     }
     return values;
   }
 
-  private List<List<KeyValue>> read(long highestVersion, TxnRequest reads) {
-    return classified(
-            highestVersion, () -> connection.call(KVGrpc.getTxnMethod(), reads, Connection.QUICK))
-        .getResponsesList()
-        .stream()
-        .map(reply -> reply.getResponseRange().getKvsList())
+  private List<List<KeyValue>> read(long highestVersion, List<RangeRequest> reads) {
+    return classified(highestVersion, () -> connection.read(reads)).stream()
+        .map(RangeResponse::getKvsList)
         .toList();
   }
 

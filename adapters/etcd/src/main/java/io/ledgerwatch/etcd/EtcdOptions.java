@@ -1,41 +1,46 @@
 package io.ledgerwatch.etcd;
 
+import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.kit.Options;
-import java.util.Map;
+import java.util.OptionalLong;
 
 /**
  * The adapter's options.
  *
- * @param compact whether a cluster that the user runs may be compacted
+ * @param compact whether the cluster may be compacted, as a throwaway one always may
  * @param keepRevisions how far below the lowest pin a compaction stays, while there is room
+ * @param quotaBytes a quota to keep to, besides the one that the members tell
  * @param trustProgress makes the follower believe requested progress, which is known to be unsafe
+ * @param atomic whether what feeds a follower applies each commit whole
  */
 record EtcdOptions(
     Options all,
     int inFlight,
     boolean compact,
     long keepRevisions,
-    long quotaBytes,
-    boolean trustProgress) {
-  /** etcd's default. Its API does not tell what a cluster's quota is. */
-  private static final long DEFAULT_QUOTA_BYTES = 2L << 30;
-
-  static EtcdOptions of(Map<String, String> values) {
+    OptionalLong quotaBytes,
+    boolean trustProgress,
+    boolean atomic) {
+  static EtcdOptions of(StoreSettings settings) {
     Options all =
         new Options(
-            values,
+            settings.options(),
             "binary",
             "in_flight",
             "compact",
             "keep_revisions",
             "quota_bytes",
-            "trust_progress");
+            "trust_progress",
+            "atomic");
     return new EtcdOptions(
         all,
         (int) all.number("in_flight", 128, 1, 4096),
-        all.flag("compact"),
+        all.flag("compact") || settings.owned(),
         all.number("keep_revisions", 100_000, 0, 1L << 40),
-        all.number("quota_bytes", DEFAULT_QUOTA_BYTES, 1 << 20, 1L << 40),
-        all.flag("trust_progress"));
+        all.text("quota_bytes").isEmpty()
+            ? OptionalLong.empty()
+            : OptionalLong.of(all.number("quota_bytes", 0, 1 << 20, 1L << 40)),
+        all.flag("trust_progress"),
+        all.flag("atomic"));
   }
 }

@@ -1,7 +1,6 @@
 package io.ledgerwatch.etcd;
 
 import com.google.protobuf.ByteString;
-import io.etcd.jetcd.api.CompactionRequest;
 import io.etcd.jetcd.api.KVGrpc;
 import io.etcd.jetcd.api.KeyValue;
 import io.etcd.jetcd.api.RangeRequest;
@@ -14,6 +13,7 @@ import io.ledgerwatch.api.kit.Pool;
 import io.ledgerwatch.api.kit.Prefix;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -25,14 +25,18 @@ import java.util.concurrent.CompletableFuture;
  */
 final class EtcdPins implements Pins, AutoCloseable {
   /** Above this share of the quota, nothing below the lowest pin is kept. */
-  private static final double TIGHT = 0.5;
+  static final double TIGHT = 0.5;
+
+  /** When space is tight, a compaction is worth it for this share of the quota. */
+  private static final double WORTH = 0.01;
 
   private final EtcdWriter writer;
   private final KeySpace keys;
   private final EtcdOptions options;
-  private final boolean mayCompact;
   private final Pool threads = new Pool("pin", 2, Duration.ofSeconds(2));
   private volatile long compacted;
+  private volatile boolean denied;
+  private volatile Optional<String> trouble = Optional.empty();
 
   /** A pin's row holds these two numbers, in decimal text. */
   private record Pin(long version, long untilEpochSecond) {
@@ -45,25 +49,20 @@ final class EtcdPins implements Pins, AutoCloseable {
     }
   }
 
-  EtcdPins(EtcdWriter writer, KeySpace keys, EtcdOptions options, boolean mayCompact) {
+  EtcdPins(EtcdWriter writer, KeySpace keys, EtcdOptions options) {
     this.writer = writer;
     this.keys = keys;
     this.options = options;
-    this.mayCompact = mayCompact;
   }
 
   @Override
   public CompletableFuture<Double> pin(String name, long version, Duration lease) {
-    return threads.call(
-        () -> {
-          long held = register(keys.key(Prefix.PINS + name), version, lease);
-          double share = (double) Quota.usedBytes(writer).orElse(0) / options.quotaBytes();
-          if (mayCompact) {
-            compact(share > TIGHT ? 0 : options.keepRevisions());
-          }
-          requireKept(name, held);
-          return share;
-        });
+    return threads.call(() -> renew(name, version, lease));
+  }
+
+  @Override
+  public Optional<String> trouble() {
+    return trouble;
   }
 
   @Override
@@ -76,6 +75,44 @@ final class EtcdPins implements Pins, AutoCloseable {
   @Override
   public void close() {
     threads.close();
+  }
+
+  /** Gives the share in use whatever else fails, since that is what pauses the load. */
+  private double renew(String name, long version, Duration lease) {
+    Usage usage;
+    try {
+      usage = writer.space().recent();
+    } catch (IllegalArgumentException untold) {
+      trouble = Optional.of(untold.getMessage() + ".");
+      return 1;
+    }
+    List<String> causes = new ArrayList<>();
+    if (usage.noSpace()) {
+      causes.add("etcd has raised NOSPACE, and refuses every write");
+    }
+    try {
+      // In a full database a pin is worth its space only if it lets a compaction go further.
+      if (usage.share() <= Space.LIMIT || (options.compact() && !denied)) {
+        long held = register(keys.key(Prefix.PINS + name), version, lease);
+        requireKept(name, held);
+      }
+      if (options.compact()) {
+        compact(usage);
+      }
+    } catch (StoreException e) {
+      if (e.kind() == StoreException.Kind.COLLECTED) {
+        throw e;
+      }
+      causes.add("The pin could not be moved: " + e.getMessage());
+    }
+    if (denied) {
+      causes.add(Compaction.DENIAL);
+    }
+    if (!causes.isEmpty() || usage.share() > TIGHT) {
+      causes.add(usage + (options.compact() ? "" : ", and store.options.compact is not set"));
+    }
+    trouble = causes.isEmpty() ? Optional.empty() : Optional.of(String.join(". ", causes) + ".");
+    return usage.noSpace() ? Math.max(1, usage.share()) : usage.share();
   }
 
   /** Returns the version that the pin now holds. */
@@ -116,27 +153,31 @@ final class EtcdPins implements Pins, AutoCloseable {
     }
   }
 
-  private void compact(long keepRevisions) {
+  private void compact(Usage usage) {
+    boolean tight = usage.share() > TIGHT;
     long target =
         read(keys.range(Prefix.PINS, Names.endOf(Prefix.PINS), 0)).stream()
                 .flatMap(row -> Pin.of(row).stream())
                 .mapToLong(Pin::version)
                 .min()
                 .orElse(0)
-            - keepRevisions;
+            - (tight ? 0 : options.keepRevisions());
     // Each compaction walks the whole index, so it should be worth it.
-    if (target > compacted + options.keepRevisions() / 4) {
+    long step = options.keepRevisions() / 4;
+    if (tight) {
+      step = Math.min(step, (long) (WORTH * usage.quotaBytes() / (3 * Quota.ROW_BYTES)));
+    }
+    if (target > compacted + step) {
       try {
-        writer.call(
-            KVGrpc.getCompactMethod(),
-            CompactionRequest.newBuilder().setRevision(target).build(),
-            Connection.SLOW);
+        Compaction.upTo(writer, target, false);
+        compacted = target;
+        denied = false;
       } catch (StoreException e) {
-        if (Connection.code(e) != Status.Code.OUT_OF_RANGE) { // Someone was there first.
+        if (!Compaction.denied(e)) {
           throw e;
         }
+        denied = true;
       }
-      compacted = target;
     }
   }
 

@@ -1,10 +1,12 @@
 package io.ledgerwatch.etcd;
 
 import io.ledgerwatch.api.Pins;
+import io.ledgerwatch.api.Promise;
 import io.ledgerwatch.api.kit.BlockingStore;
 import io.ledgerwatch.api.kit.Member;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** The kit's store, with pins. */
 final class EtcdStore extends BlockingStore {
@@ -13,6 +15,12 @@ final class EtcdStore extends BlockingStore {
   EtcdStore(List<? extends Member> members, EtcdWriter writer, int inFlight, EtcdPins pins) {
     super(members, writer, inFlight);
     this.pins = pins;
+  }
+
+  /** Rows for writing are read linearizably. */
+  @Override
+  public Set<Promise> promises() {
+    return Set.of(Promise.SAME_POSITIONS, Promise.POSITION_IN_REPLY, Promise.FRESH_READS);
   }
 
   @Override

@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import io.etcd.jetcd.api.KVGrpc;
 import io.etcd.jetcd.api.KeyValue;
 import io.etcd.jetcd.api.RangeRequest;
-import io.etcd.jetcd.api.ResponseOp;
+import io.etcd.jetcd.api.RangeResponse;
 import io.etcd.jetcd.api.TxnRequest;
 import io.etcd.jetcd.api.TxnResponse;
 import io.grpc.MethodDescriptor;
@@ -17,8 +17,10 @@ import io.ledgerwatch.api.kit.Pool;
 import io.ledgerwatch.api.kit.Writer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 
 /** Sends writes and linearizable reads to one member, until it fails and another answers. */
 final class EtcdWriter implements Writer {
@@ -27,11 +29,13 @@ final class EtcdWriter implements Writer {
 
   private final List<Connection> connections;
   private final KeySpace keys;
+  private final Space space;
   private final Pool probes;
   private final AtomicBoolean probing = new AtomicBoolean();
   private volatile Connection current;
 
-  EtcdWriter(List<Connection> connections, KeySpace keys) {
+  EtcdWriter(List<Connection> connections, KeySpace keys, EtcdOptions options) {
+    space = new Space(connections, options);
     this.connections = connections;
     this.keys = keys;
     probes = new Pool("probe", connections.size(), Connection.QUICK);
@@ -45,16 +49,27 @@ final class EtcdWriter implements Writer {
 
   @Override
   public void readLatest(List<String> names, LatestRows into) {
-    for (ResponseOp reply :
-        transact(keys.reads(names, RangeRequest.newBuilder())).getResponsesList()) {
-      List<KeyValue> found = reply.getResponseRange().getKvsList();
-      long revision = found.isEmpty() ? 0 : found.get(0).getModRevision();
-      into.add(found.isEmpty() ? null : found.get(0).getValue().toByteArray(), revision, revision);
-    }
+    List<RangeRequest> reads = keys.reads(names, RangeRequest.newBuilder());
+    onMember(
+        member -> {
+          for (RangeResponse reply : member.read(reads)) {
+            List<KeyValue> found = reply.getKvsList();
+            long revision = found.isEmpty() ? 0 : found.get(0).getModRevision();
+            into.add(
+                found.isEmpty() ? null : found.get(0).getValue().toByteArray(), revision, revision);
+            into.sources().add(connections.indexOf(member));
+            into.readAt().add(reply.getHeader().getRevision());
+          }
+          return into;
+        });
   }
 
   @Override
   public void commit(Transactions batch, int transaction, Commits into) {
+    if (space.objection().isPresent()) {
+      into.set(transaction, Commits.Status.REFUSED, 0);
+      return;
+    }
     TxnRequest.Builder request = TxnRequest.newBuilder();
     for (int i = batch.firstWrite(transaction); i < batch.endWrite(transaction); i++) {
       ByteString key = keys.key(Keys.name(batch.keys().get(i)));
@@ -76,6 +91,7 @@ final class EtcdWriter implements Writer {
 
   @Override
   public void fill(List<String> names, byte[] value) {
+    requireRoom();
     TxnRequest.Builder request = TxnRequest.newBuilder();
     for (String name : names) {
       request
@@ -91,14 +107,30 @@ final class EtcdWriter implements Writer {
     return call(KVGrpc.getTxnMethod(), request, Connection.QUICK);
   }
 
+  Space space() {
+    return space;
+  }
+
+  void requireRoom() {
+    Optional<String> objection = space.objection();
+    if (objection.isPresent()) {
+      throw new StoreException(
+          StoreException.Kind.UNAVAILABLE, "nothing is written, as " + objection.get());
+    }
+  }
+
   <Q, R> R call(MethodDescriptor<Q, R> method, Q request, Duration limit) {
+    return onMember(member -> member.call(method, request, limit));
+  }
+
+  private <R> R onMember(Function<Connection, R> call) {
     Connection chosen = current;
     if (chosen.isDown()) {
       chosen = connections.stream().filter(member -> !member.isDown()).findFirst().orElse(chosen);
       current = chosen;
     }
     try {
-      return chosen.call(method, request, limit);
+      return call.apply(chosen);
     } catch (StoreException e) {
       if (chosen.equals(current)) {
         findAnother();
@@ -109,6 +141,7 @@ final class EtcdWriter implements Writer {
 
   @Override
   public void close() {
+    space.close();
     probes.close();
     connections.forEach(Connection::close);
   }

@@ -8,7 +8,6 @@ import io.etcd.jetcd.api.KeyValue;
 import io.etcd.jetcd.api.PutRequest;
 import io.etcd.jetcd.api.RangeRequest;
 import io.etcd.jetcd.api.RequestOp;
-import io.etcd.jetcd.api.TxnRequest;
 import io.ledgerwatch.api.kit.NamedRow;
 import io.ledgerwatch.api.kit.Names;
 import java.util.List;
@@ -20,11 +19,15 @@ final class KeySpace {
   private final ByteString end;
 
   KeySpace(String prefix) {
+    check(prefix);
+    this.prefix = ByteString.copyFromUtf8(prefix);
+    end = ByteString.copyFrom(Names.endOf(this.prefix.toString(ISO_8859_1)), ISO_8859_1);
+  }
+
+  static void check(String prefix) {
     if (prefix.isEmpty()) {
       throw new IllegalArgumentException("store.prefix must not be empty");
     }
-    this.prefix = ByteString.copyFromUtf8(prefix);
-    end = ByteString.copyFrom(Names.endOf(this.prefix.toString(ISO_8859_1)), ISO_8859_1);
   }
 
   ByteString key(String name) {
@@ -47,11 +50,9 @@ final class KeySpace {
     return RangeRequest.newBuilder().setKey(key(from)).setRangeEnd(end(to)).setLimit(limit);
   }
 
-  /** One request that reads several rows, each as the template says. */
-  TxnRequest reads(List<String> names, RangeRequest.Builder template) {
-    TxnRequest.Builder reads = TxnRequest.newBuilder();
-    names.forEach(name -> reads.addSuccessBuilder().setRequestRange(template.setKey(key(name))));
-    return reads.build();
+  /** A read of each row, as the template says. */
+  List<RangeRequest> reads(List<String> names, RangeRequest.Builder template) {
+    return names.stream().map(name -> template.setKey(key(name)).build()).toList();
   }
 
   /** Holds if the row was last written at this revision, or for 0, if there is no row. */

@@ -1,30 +1,66 @@
 package io.ledgerwatch.etcd;
 
-import io.etcd.jetcd.api.KVGrpc;
+import io.etcd.jetcd.api.MaintenanceGrpc;
+import io.etcd.jetcd.api.MoveLeaderRequest;
+import io.etcd.jetcd.api.ResponseHeader;
 import io.ledgerwatch.api.LocalCluster;
+import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.StoreSettings;
+import io.ledgerwatch.api.kit.Pool;
+import io.ledgerwatch.api.kit.Release;
 import io.ledgerwatch.api.kit.Retry;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.IntSupplier;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Three members on loopback, with etcd's own defaults for durability and elections. */
 final class LocalEtcd implements LocalCluster {
   private static final int MEMBERS = 3;
   private static final String LOOPBACK = "127.0.0.1:";
+  private static final String QUOTA = "quota-backend-bytes";
+  private static final String PEER = "--initial-advertise-peer-urls=";
+
+  /** The flags that say who a member is, where it listens and where it writes. */
+  private static final String RESERVED =
+      "name|config-file|.*-dir|.*-urls|initial-cluster.*|discovery.*|force-new-cluster";
+
+  /** The members that are yet to start, after all had lost their disks. */
+  private final Set<Path> founders = new HashSet<>();
+
+  static void checkBinary(EtcdOptions options) {
+    String binary = binary(options);
+    Release.in(Release.ask(binary, "--version"))
+        .ifPresent(release -> release.require(Cluster.LOWEST, binary));
+  }
+
+  static long quota(StoreSettings settings) {
+    String bytes = flags(settings).getOrDefault(QUOTA, "");
+    return bytes.matches("[1-9][0-9]{0,17}") ? Long.parseLong(bytes) : Quota.DEFAULT_BYTES;
+  }
 
   @Override
   public List<Member> members(
-      Path dir, IntSupplier freePorts, IntUnaryOperator front, Map<String, String> values) {
-    EtcdOptions options = EtcdOptions.of(values);
-    String binary = options.all().binary("etcd", "install it (on Debian, the package etcd-server)");
+      Path dir, IntSupplier freePorts, IntUnaryOperator front, Map<String, String> options) {
+    return members(dir, freePorts, front, new StoreSettings(List.of(), "", true, options));
+  }
+
+  @Override
+  public List<Member> members(
+      Path dir, IntSupplier freePorts, IntUnaryOperator front, StoreSettings settings) {
+    String binary = binary(EtcdOptions.of(settings));
     int[] peerPorts = IntStream.generate(freePorts).limit(MEMBERS).toArray();
     int[] peerFronts = IntStream.of(peerPorts).map(front).toArray();
     String cluster =
@@ -37,10 +73,8 @@ final class LocalEtcd implements LocalCluster {
       int port = freePorts.getAsInt();
       int dialled = front.applyAsInt(port);
       Path data = dir.resolve(name(i));
-      members.add(
-          new Member(
-              LOOPBACK + dialled,
-              data,
+      List<String> command =
+          new ArrayList<>(
               List.of(
                   binary,
                   "--name=" + name(i),
@@ -48,36 +82,117 @@ final class LocalEtcd implements LocalCluster {
                   "--listen-client-urls=" + url(port),
                   "--advertise-client-urls=" + url(dialled),
                   "--listen-peer-urls=" + url(peerPorts[i]),
-                  "--initial-advertise-peer-urls=" + url(peerFronts[i]),
+                  PEER + url(peerFronts[i]),
                   "--initial-cluster=" + cluster,
-                  "--initial-cluster-token=" + token,
-                  "--quota-backend-bytes=" + options.quotaBytes(),
-                  // etcd 3.4 copies a buffer for each transaction, sized for its largest batch.
-                  "--backend-batch-limit=500",
-                  "--logger=zap",
-                  "--log-level=error")));
+                  "--initial-cluster-token=" + token));
+      flags(settings).forEach((flag, value) -> command.add("--" + flag + "=" + value));
+      members.add(new Member(LOOPBACK + dialled, data, List.copyOf(command)));
     }
     return members;
   }
 
   @Override
   public void initialize(StoreSettings settings) {
-    KeySpace keys = new KeySpace(settings.prefix());
-    List<Connection> connections = EtcdAdapter.connect(settings);
-    try {
+    try (Cluster cluster = Cluster.of(settings)) {
       Retry.within(
           Duration.ofSeconds(30),
           "the etcd members did not form a cluster",
-          () ->
-              connections.forEach(
-                  member ->
-                      member.call(
-                          KVGrpc.getRangeMethod(),
-                          keys.range("", null, 1).build(),
-                          Connection.QUICK)));
-    } finally {
-      connections.forEach(Connection::close);
+          () -> cluster.members().forEach(member -> cluster.header(member, true)));
     }
+  }
+
+  @Override
+  public List<String> rejoin(StoreSettings settings, Member member) {
+    if (!needsNewIdentity(member.dataDir())) {
+      return member.command();
+    }
+    String peerUrl =
+        member.command().stream()
+            .filter(word -> word.startsWith(PEER))
+            .findFirst()
+            .orElseThrow()
+            .substring(PEER.length());
+    try (Cluster cluster = Cluster.of(settings)) {
+      Retry.within(
+          Duration.ofSeconds(60),
+          "etcd did not take a wiped member back",
+          () -> Replacement.prepare(cluster, peerUrl));
+    }
+    return Stream.concat(member.command().stream(), Stream.of("--initial-cluster-state=existing"))
+        .toList();
+  }
+
+  /** If the leader is down, the others elect one by themselves. */
+  @Override
+  public void failover(StoreSettings settings) {
+    try (Cluster cluster = Cluster.of(settings)) {
+      OptionalInt before = cluster.leader();
+      Retry.within(
+          Duration.ofSeconds(30),
+          "no other etcd member took the lead",
+          () -> {
+            Map<Integer, ResponseHeader> live =
+                Pool.askEach(cluster.members(), member -> cluster.header(member, true));
+            int leader = cluster.leader().orElse(-1);
+            if (!live.containsKey(leader)) {
+              throw new StoreException(StoreException.Kind.UNAVAILABLE, "there is no leader");
+            }
+            if (before.equals(OptionalInt.of(leader))) {
+              int next = live.containsKey((leader + 1) % MEMBERS) ? leader + 1 : leader + 2;
+              ResponseHeader heir =
+                  live.getOrDefault(next % MEMBERS, ResponseHeader.getDefaultInstance());
+              cluster
+                  .members()
+                  .get(leader)
+                  .call(
+                      MaintenanceGrpc.getMoveLeaderMethod(),
+                      MoveLeaderRequest.newBuilder().setTargetID(heir.getMemberId()).build(),
+                      Connection.SLOW);
+            }
+          });
+    }
+  }
+
+  /** If all members lost their disks, they form a cluster again as they did at first. */
+  private synchronized boolean needsNewIdentity(Path dir) {
+    List<Path> all =
+        IntStream.range(0, MEMBERS).mapToObj(i -> dir.resolveSibling(name(i))).toList();
+    if (all.stream().noneMatch(LocalEtcd::hasLog) && !founders.contains(dir)) {
+      founders.addAll(all);
+    }
+    return !founders.remove(dir) && !hasLog(dir);
+  }
+
+  private static Map<String, String> flags(StoreSettings settings) {
+    Map<String, String> flags = new LinkedHashMap<>();
+    flags.put(
+        QUOTA, Long.toString(EtcdOptions.of(settings).quotaBytes().orElse(Quota.DEFAULT_BYTES)));
+    // etcd 3.4 copies a buffer for each transaction, sized for its largest batch.
+    flags.put("backend-batch-limit", "500");
+    flags.put("logger", "zap");
+    flags.put("log-level", "error");
+    settings
+        .settings()
+        .forEach(
+            (name, value) -> {
+              String flag = name.replaceFirst("^-+", "").replace('_', '-');
+              if (!flag.matches("[a-z0-9-]+") || flag.matches(RESERVED)) {
+                throw new IllegalArgumentException(
+                    "store.settings."
+                        + name
+                        + " is no flag of etcd that a plan may set; Ledgerwatch chooses the members' names, addresses and folders");
+              }
+              flags.put(flag, value);
+            });
+    return flags;
+  }
+
+  private static String binary(EtcdOptions options) {
+    return options.all().binary("etcd", "install it (on Debian, the package etcd-server)");
+  }
+
+  private static boolean hasLog(Path memberDir) {
+    return Files.isDirectory(memberDir.resolve("data/member/wal"));
   }
 
   private static String name(int index) {

@@ -91,12 +91,9 @@ final class WatchFeed implements Feed {
               .setProgressRequest(WatchProgressRequest.getDefaultInstance())
               .build());
     }
-    Status status = ended;
-    WatchResponse first = replies.poll(status == null ? POLL.toMillis() : 0, TimeUnit.MILLISECONDS);
+    idle();
+    WatchResponse first = replies.poll(POLL.toMillis(), TimeUnit.MILLISECONDS);
     if (first == null) {
-      if (status != null) {
-        throw connection.failure(status);
-      }
       return complete;
     }
     Thread.sleep(GATHER.toMillis());
@@ -108,7 +105,17 @@ final class WatchFeed implements Feed {
     for (int at = 0; at < events.size(); at += EtcdWriter.MAX_NAMES) {
       add(events.subList(at, Math.min(events.size(), at + EtcdWriter.MAX_NAMES)), into);
     }
+    idle();
     return complete;
+  }
+
+  /** Queued replies are dropped too: their earlier values may now be read from another branch. */
+  @Override
+  public void idle() {
+    Status status = ended;
+    if (status != null) {
+      throw connection.failure(status);
+    }
   }
 
   @Override

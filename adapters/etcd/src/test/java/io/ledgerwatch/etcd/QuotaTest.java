@@ -6,8 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.ledgerwatch.api.StoreAdapter;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 
 class QuotaTest {
@@ -27,6 +25,9 @@ class QuotaTest {
     StoreAdapter.Needs needs =
         new StoreAdapter.Needs(3000, 200, Duration.ofHours(hours), Duration.ofMinutes(1));
     return Quota.check(
-        OptionalLong.of(usedBytes), needs, "ledgerwatch/", EtcdOptions.of(Map.of()), mayCompact);
+        new Usage(usedBytes, Quota.DEFAULT_BYTES, false),
+        needs,
+        "ledgerwatch/",
+        mayCompact ? Compaction.Right.GRANTED : Compaction.Right.NOT_ASKED);
   }
 }

@@ -2,22 +2,20 @@ package io.ledgerwatch.mongodb;
 
 import com.mongodb.client.ClientSession;
 import io.ledgerwatch.api.Changes;
-import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.kit.Feed;
-import io.ledgerwatch.api.kit.Member;
-import io.ledgerwatch.api.kit.NamedRow;
 import io.ledgerwatch.api.kit.Names;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.bson.BsonArray;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import org.bson.BsonInt64;
 import org.bson.BsonString;
 import org.bson.BsonTimestamp;
-import org.bson.BsonValue;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A change stream on the run's collection. Nothing in it marks the end of a transaction, so a
@@ -31,16 +29,16 @@ final class ChangeFeed implements Feed {
   private static final Duration GATHER = Duration.ofMillis(40);
 
   private final Client client;
-  private final Member member;
+  private final MongoMember member;
   private final boolean withBefore;
   private final ClientSession session;
+  private final Map<String, Images.Write> held = new LinkedHashMap<>();
   private BsonInt64 cursor = new BsonInt64(0);
-  private Changes held = new Changes(4);
   private long heldVersion;
   private long complete;
   private boolean behind;
 
-  ChangeFeed(Client client, Member member, long after, boolean withBefore) {
+  ChangeFeed(Client client, MongoMember member, long after, boolean withBefore) {
     this.client = client;
     this.member = member;
     this.withBefore = withBefore;
@@ -51,34 +49,14 @@ final class ChangeFeed implements Feed {
 
   @Override
   public long next(Changes into) throws InterruptedException {
+    List<Images.Commit> commits = new ArrayList<>();
     if (cursor.getValue() == 0) {
-      release(into);
+      release(commits);
       cursor = run(open()).getInt64("id");
-      return complete;
+    } else {
+      poll(commits);
     }
-    if (!behind) {
-      Thread.sleep(GATHER.toMillis());
-    }
-    BsonDocument reply =
-        run(
-            client
-                .getMore(cursor)
-                .append("batchSize", new BsonInt32(MAX_EVENTS))
-                .append("maxTimeMS", new BsonInt64(POLL.toMillis())));
-    cursor = reply.getInt64("id");
-    List<BsonDocument> events = Client.batch(reply);
-    behind = events.size() == MAX_EVENTS;
-    for (BsonDocument event : events) {
-      long version = event.getTimestamp("clusterTime").getValue();
-      if (version != heldVersion) {
-        release(into);
-        heldVersion = version;
-      }
-      hold(event);
-    }
-    if (events.isEmpty()) {
-      release(into);
-    }
+    Images.add(member, commits, withBefore, into);
     return complete;
   }
 
@@ -92,19 +70,58 @@ final class ChangeFeed implements Feed {
             client.command("killCursors").append("cursors", new BsonArray(List.of(cursor))));
       }
     } catch (StoreException e) {
-      // The member is out of reach. It drops the cursor when the session expires.
+      // The member is out of reach. Releasing the prefix ends the cursor.
     }
   }
 
+  private void poll(List<Images.Commit> commits) throws InterruptedException {
+    if (!behind) {
+      Thread.sleep(GATHER.toMillis());
+    }
+    long reached = member.reached();
+    BsonDocument reply =
+        run(
+            client
+                .getMore(cursor)
+                .append("batchSize", new BsonInt32(MAX_EVENTS))
+                .append("maxTimeMS", new BsonInt64(POLL.toMillis())));
+    cursor = reply.getInt64("id");
+    List<BsonDocument> events = Client.batch(reply);
+    behind = events.size() == MAX_EVENTS;
+    for (BsonDocument event : events) {
+      long version = event.getTimestamp("clusterTime").getValue();
+      if (version != heldVersion) {
+        release(commits);
+        heldVersion = version;
+      }
+      hold(event);
+    }
+    if (events.isEmpty()) {
+      release(commits);
+      // Until the server has read an entry, its token names the start, which may not exist yet.
+      complete = Math.max(complete, Math.min(reached, scannedThrough(reply)));
+      heldVersion = complete;
+    }
+  }
+
+  /** A resume token starts with the byte 0x82 and a cluster time. */
+  private static long scannedThrough(BsonDocument reply) {
+    String token =
+        reply
+            .getDocument("postBatchResumeToken", new BsonDocument())
+            .getString("_data", new BsonString(""))
+            .getValue();
+    return token.matches("82[0-9A-Fa-f]{16,}")
+        ? Long.parseUnsignedLong(token.substring(2, 18), 16)
+        : 0;
+  }
+
   private BsonDocument open() {
-    BsonDocument stream =
-        new BsonDocument("startAtOperationTime", new BsonTimestamp(complete + 1))
-            .append("fullDocument", new BsonString("whenAvailable"))
-            .append(
-                "fullDocumentBeforeChange", new BsonString(withBefore ? "whenAvailable" : "off"));
+    BsonDocument stream = new BsonDocument("startAtOperationTime", new BsonTimestamp(complete + 1));
     return client
         .command("aggregate")
         .append("pipeline", new BsonArray(List.of(new BsonDocument("$changeStream", stream))))
+        .append("comment", new BsonString(client.application()))
         .append("cursor", new BsonDocument("batchSize", new BsonInt32(0)));
   }
 
@@ -112,11 +129,11 @@ final class ChangeFeed implements Feed {
     return client.run(session, client.rows().getDatabaseName(), command).getDocument("cursor");
   }
 
-  private void release(Changes into) {
-    for (int i = 0; i < held.size(); i++) {
-      into.add(held, i);
+  private void release(List<Images.Commit> commits) {
+    if (!held.isEmpty()) {
+      commits.add(new Images.Commit(heldVersion, List.copyOf(held.values())));
+      held.clear();
     }
-    held = new Changes(4);
     complete = heldVersion;
   }
 
@@ -124,13 +141,14 @@ final class ChangeFeed implements Feed {
     String operation = event.getString("operationType").getValue();
     switch (operation) {
       case "insert", "replace", "update", "delete" -> {
-        BsonValue id = event.getDocument("documentKey").get(Documents.ID);
-        if (id instanceof BsonString name && Names.inTable(name.getValue())) {
-          held.add(
-              heldVersion,
-              Keys.parse(name.getValue()),
-              image(event, "fullDocumentBeforeChange", withBefore && !operation.equals("insert")),
-              image(event, "fullDocument", !operation.equals("delete")));
+        if (event.getDocument("documentKey").get(Documents.ID) instanceof BsonString name) {
+          hold(
+              new Images.Write(
+                  name.getValue(),
+                  event.get("fullDocument") instanceof BsonDocument row
+                      ? Documents.value(row)
+                      : null,
+                  operation.equals("update")));
         }
       }
       // One event stands for the loss of every row, and then the server ends the stream.
@@ -139,26 +157,14 @@ final class ChangeFeed implements Feed {
               (from, to, limit) -> member.page(heldVersion - 1, from, to, limit),
               "",
               null,
-              this::holdDeletions);
+              rows -> rows.forEach(row -> hold(new Images.Write(row.name(), null, false))));
       default -> {}
     }
   }
 
-  private void holdDeletions(List<NamedRow> rows) {
-    rows.stream()
-        .filter(row -> Names.inTable(row.name()))
-        .forEach(row -> held.add(heldVersion, Keys.parse(row.name()), row.value(), null));
-  }
-
-  private byte @Nullable [] image(BsonDocument event, String field, boolean needed) {
-    if (!needed) {
-      return null;
+  private void hold(Images.Write write) {
+    if (Names.inTable(write.name())) {
+      held.put(write.name(), write);
     }
-    if (event.get(field) instanceof BsonDocument document) {
-      return Documents.value(document);
-    }
-    throw new StoreException(
-        StoreException.Kind.COLLECTED,
-        "MongoDB has no image of a row that changed at version " + heldVersion);
   }
 }

@@ -5,6 +5,7 @@ import com.mongodb.MongoClientSettings;
 import com.mongodb.MongoCommandException;
 import com.mongodb.MongoCredential;
 import com.mongodb.MongoException;
+import com.mongodb.MongoIncompatibleDriverException;
 import com.mongodb.MongoNamespace;
 import com.mongodb.MongoSecurityException;
 import com.mongodb.ServerAddress;
@@ -12,6 +13,9 @@ import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
 import com.mongodb.connection.ClusterConnectionMode;
+import com.mongodb.connection.ServerDescription;
+import com.mongodb.event.CommandListener;
+import com.mongodb.event.CommandSucceededEvent;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.kit.ClientTls;
@@ -20,6 +24,8 @@ import io.ledgerwatch.api.kit.NamedRow;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.bson.BsonArray;
@@ -27,6 +33,7 @@ import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import org.bson.BsonInt64;
 import org.bson.BsonString;
+import org.bson.BsonTimestamp;
 import org.bson.BsonValue;
 
 /** A connection to one member, or to whichever is primary. It sends each command at most once. */
@@ -35,8 +42,21 @@ final class Client implements AutoCloseable {
   static final Duration QUICK = Duration.ofSeconds(3);
   static final Duration SLOW = Duration.ofSeconds(30);
 
-  /** SnapshotTooOld and ChangeStreamHistoryLost. */
-  private static final Set<Integer> COLLECTED = Set.of(239, 286);
+  /**
+   * SnapshotTooOld, ChangeStreamHistoryLost, and SnapshotUnavailable, which is how MongoDB 6.0
+   * refuses a time before the member last started.
+   */
+  private static final Set<Integer> COLLECTED = Set.of(239, 286, 246);
+
+  /** The driver tells a listener which server answered, on the thread that asked. */
+  private static final ThreadLocal<ServerAddress> ANSWERED = new ThreadLocal<>();
+
+  /**
+   * The answer to a read.
+   *
+   * @param at the cluster time that it was read at, if it read a snapshot
+   */
+  record Found(List<NamedRow> rows, OptionalLong at, ServerAddress server) {}
 
   private final MongoClient driver;
   private final String description;
@@ -52,7 +72,14 @@ final class Client implements AutoCloseable {
     description = "MongoDB at " + (endpoints.size() == 1 ? endpoints.get(0) : endpoints);
     MongoClientSettings.Builder builder =
         MongoClientSettings.builder()
-            .applicationName("ledgerwatch")
+            .applicationName(application())
+            .addCommandListener(
+                new CommandListener() {
+                  @Override
+                  public void commandSucceeded(CommandSucceededEvent event) {
+                    ANSWERED.set(event.getConnectionDescription().getServerAddress());
+                  }
+                })
             .retryReads(false)
             .retryWrites(false)
             .applyToClusterSettings(
@@ -82,9 +109,7 @@ final class Client implements AutoCloseable {
               who ->
                   builder.credential(
                       MongoCredential.createCredential(
-                          who.user(),
-                          options.all().text("auth_source").orElse(ADMIN),
-                          who.password().toCharArray())));
+                          who.user(), options.authSource(), who.password().toCharArray())));
       ClientTls.of(options.all())
           .ifPresent(
               tls -> builder.applyToSslSettings(ssl -> ssl.enabled(true).context(tls.context())));
@@ -119,6 +144,18 @@ final class Client implements AutoCloseable {
     return rows;
   }
 
+  /** Marks the sessions of all runs on this collection. The server allows 128 bytes. */
+  String application() {
+    return "ledgerwatch-" + Integer.toHexString(rows.getFullName().hashCode());
+  }
+
+  /** Whether this connection's member is the one that the set knows by that address. */
+  boolean reaches(ServerAddress server) {
+    return driver.getClusterDescription().getServerDescriptions().stream()
+        .map(ServerDescription::getCanonicalAddress)
+        .anyMatch(me -> me != null && new ServerAddress(me).equals(server));
+  }
+
   /** The start of a command on that collection. */
   BsonDocument command(String name) {
     return new BsonDocument(name, new BsonString(rows.getCollectionName()));
@@ -145,6 +182,9 @@ final class Client implements AutoCloseable {
     } catch (MongoSecurityException e) {
       // Its message names the user.
       throw new StoreException(StoreException.Kind.UNAVAILABLE, description + " refused the login");
+    } catch (MongoIncompatibleDriverException e) {
+      throw new IllegalArgumentException(
+          description + " is too old: Ledgerwatch needs release 6.0 or later", e);
     } catch (MongoException e) {
       String why =
           e instanceof MongoCommandException refusal
@@ -165,7 +205,7 @@ final class Client implements AutoCloseable {
   }
 
   /** The first rows that match, in name order. */
-  List<NamedRow> find(BsonDocument filter, int limit, BsonDocument readConcern) {
+  Found find(BsonDocument filter, int limit, BsonDocument readConcern) {
     List<NamedRow> found = new ArrayList<>();
     try (ClientSession session = session()) {
       BsonDocument cursor =
@@ -176,10 +216,14 @@ final class Client implements AutoCloseable {
         throw new StoreException(
             StoreException.Kind.UNAVAILABLE, description + " read at another cluster time");
       }
+      OptionalLong at =
+          cursor.get("atClusterTime") instanceof BsonTimestamp time
+              ? OptionalLong.of(time.getValue())
+              : OptionalLong.empty();
       while (true) {
         batch(cursor).forEach(document -> found.add(Documents.row(document)));
         if (cursor.getInt64("id").getValue() == 0) {
-          return found;
+          return new Found(found, at, Objects.requireNonNull(ANSWERED.get()));
         }
         cursor =
             run(session, rows.getDatabaseName(), getMore(cursor.getInt64("id")))
@@ -220,6 +264,11 @@ final class Client implements AutoCloseable {
   /** The server's error code behind a failure, or 0. */
   static int code(StoreException failure) {
     return failure.getCause() instanceof MongoException cause ? cause.getCode() : 0;
+  }
+
+  @Override
+  public String toString() {
+    return description;
   }
 
   @Override

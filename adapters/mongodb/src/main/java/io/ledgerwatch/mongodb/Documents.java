@@ -3,8 +3,10 @@ package io.ledgerwatch.mongodb;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.ledgerwatch.api.kit.NamedRow;
+import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.regex.Pattern;
 import org.bson.BsonArray;
 import org.bson.BsonBinary;
@@ -22,7 +24,7 @@ final class Documents {
   static final String ID = "_id";
   static final String VALUE = "value";
 
-  private static final Pattern NUMBER = Pattern.compile("0|-?[1-9][0-9]{0,17}");
+  private static final Pattern NUMBER = Pattern.compile("0|-?[1-9][0-9]{0,18}");
 
   private Documents() {}
 
@@ -67,11 +69,20 @@ final class Documents {
     return document.toJson().getBytes(UTF_8);
   }
 
+  /** The whole number that a value spells, if it is one of 64 bits. */
+  static OptionalLong number(byte @Nullable [] value) {
+    String text = value == null ? "" : new String(value, UTF_8);
+    return NUMBER.matcher(text).matches() && new BigInteger(text).bitLength() < Long.SIZE
+        ? OptionalLong.of(Long.parseLong(text))
+        : OptionalLong.empty();
+  }
+
   private static BsonValue encode(byte[] value) {
-    String text = new String(value, UTF_8);
-    if (NUMBER.matcher(text).matches()) {
-      return new BsonInt64(Long.parseLong(text));
+    OptionalLong number = number(value);
+    if (number.isPresent()) {
+      return new BsonInt64(number.getAsLong());
     }
+    String text = new String(value, UTF_8);
     return Arrays.equals(text.getBytes(UTF_8), value)
         ? new BsonString(text)
         : new BsonBinary(value);

@@ -1,16 +1,23 @@
 package io.ledgerwatch.mongodb;
 
 import io.ledgerwatch.api.LocalCluster;
+import io.ledgerwatch.api.StoreAdapter;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.StoreSettings;
+import io.ledgerwatch.api.kit.Release;
 import io.ledgerwatch.api.kit.Retry;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.function.IntSupplier;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.bson.BsonArray;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
@@ -26,56 +33,136 @@ final class LocalReplicaSet implements LocalCluster {
   private static final String ELECTIONS =
       "{electionTimeoutMillis: 3000, heartbeatIntervalMillis: 500, heartbeatTimeoutSecs: 2}";
 
+  /** Set once all members have lost their disks, until they form a set again. */
+  private volatile boolean unformed;
+
+  static void validate(StoreSettings settings, StoreAdapter.Needs needs) {
+    MongoOptions options = MongoOptions.of(settings.options());
+    String binary = binary(settings);
+    Release.in(Release.ask(binary, "--version"))
+        .ifPresent(release -> release.require(ReplicaSet.LOWEST, binary));
+    if (!settings.settings().containsKey(Retention.WINDOW)) {
+      Retention.requireWindow(options.historySeconds(), needs, true);
+    }
+    if (options.acknowledgers() > MEMBERS) {
+      throw new IllegalArgumentException(
+          "store.options.write_concern is more than the "
+              + MEMBERS
+              + " members of a throwaway cluster");
+    }
+  }
+
   @Override
   public List<Member> members(
-      Path dir, IntSupplier freePorts, IntUnaryOperator front, Map<String, String> values) {
-    MongoOptions options = MongoOptions.of(values);
-    String binary =
-        options.all().binary("mongod", "install it (on conda-forge, the package mongodb)");
+      Path dir, IntSupplier freePorts, IntUnaryOperator front, Map<String, String> options) {
+    return members(dir, freePorts, front, new StoreSettings(List.of(), "", true, options));
+  }
+
+  @Override
+  public List<Member> members(
+      Path dir, IntSupplier freePorts, IntUnaryOperator front, StoreSettings settings) {
+    String binary = binary(settings);
+    List<String> flags = ServerFlags.of(binary, settings);
     List<Member> members = new ArrayList<>();
     for (int i = 1; i <= MEMBERS; i++) {
       int port = freePorts.getAsInt();
       Path data = dir.resolve("member-" + i);
+      Stream<String> own =
+          Stream.of(
+              binary,
+              "--replSet=" + SET,
+              "--dbpath=" + data,
+              "--bind_ip=127.0.0.1",
+              "--port=" + port,
+              "--nounixsocket");
       members.add(
           new Member(
               "127.0.0.1:" + front.applyAsInt(port),
               data,
-              List.of(
-                  binary,
-                  "--replSet=" + SET,
-                  "--dbpath=" + data,
-                  "--bind_ip=127.0.0.1",
-                  "--port=" + port,
-                  "--nounixsocket",
-                  "--quiet",
-                  "--slowms=2000",
-                  "--oplogSize=1024",
-                  "--wiredTigerCacheSizeGB=1",
-                  "--setParameter=diagnosticDataCollectionEnabled=false",
-                  // A dead worker's open transactions keep their rows locked this long.
-                  "--setParameter=transactionLifetimeLimitSeconds=4",
-                  "--setParameter=minSnapshotHistoryWindowInSeconds=" + options.historySeconds())));
+              Stream.concat(own, flags.stream()).toList()));
     }
     return members;
   }
 
   @Override
   public void initialize(StoreSettings settings) {
-    List<Client> members = Client.toMembers(settings, Client.SLOW);
-    try {
+    try (ReplicaSet set = ReplicaSet.of(settings, Client.SLOW)) {
       Retry.within(
           Duration.ofSeconds(60),
           "the MongoDB members did not form a replica set",
           () -> {
-            members.forEach(
-                member -> member.run(Client.ADMIN, new BsonDocument("ping", new BsonInt32(1))));
-            initiate(members.get(0), settings.endpoints());
-            members.forEach(member -> new MongoMember(member).newest());
-            stepUp(members.get(0));
+            set.members().forEach(member -> ReplicaSet.ask(member, "ping"));
+            initiate(set.members().get(0), settings.endpoints());
+            set.members().forEach(member -> new MongoMember(member).newest());
+            stepUp(set.members().get(0));
           });
-    } finally {
-      members.forEach(Client::close);
     }
+  }
+
+  /** A wiped member copies the others by itself. If all were wiped, none knows the set. */
+  @Override
+  public List<String> rejoin(StoreSettings settings, Member member) {
+    if (IntStream.rangeClosed(1, MEMBERS)
+        .noneMatch(
+            i ->
+                Files.exists(
+                    member.dataDir().resolveSibling("member-" + i).resolve("WiredTiger")))) {
+      unformed = true;
+    }
+    return member.command();
+  }
+
+  @Override
+  public void tend(StoreSettings settings) {
+    if (unformed) {
+      try (ReplicaSet set = ReplicaSet.of(settings, Client.SLOW)) {
+        if (set.hellos().size() == MEMBERS) {
+          initialize(settings);
+          unformed = false;
+        }
+      }
+    }
+  }
+
+  /** If the primary is down, the others would elect one by themselves, only later. */
+  @Override
+  public void failover(StoreSettings settings) {
+    try (ReplicaSet set = ReplicaSet.of(settings, Client.QUICK)) {
+      OptionalInt before = set.primary();
+      Retry.within(
+          Duration.ofSeconds(30),
+          "no other MongoDB member became primary",
+          () -> {
+            OptionalInt now = set.primary();
+            if (now.isEmpty() || now.equals(before)) {
+              stepUp(set.members().get(heir(set.hellos(), before)));
+            }
+          });
+    }
+  }
+
+  /** The secondary with the latest write. Any other would lose the election. */
+  private static int heir(Map<Integer, BsonDocument> hellos, OptionalInt deposed) {
+    return hellos.entrySet().stream()
+        .filter(member -> ReplicaSet.says(member.getValue(), "secondary"))
+        .filter(member -> !deposed.equals(OptionalInt.of(member.getKey())))
+        .max(
+            Comparator.comparing(
+                member ->
+                    member
+                        .getValue()
+                        .getDocument("lastWrite")
+                        .getDocument("opTime")
+                        .getTimestamp("ts")))
+        .orElseThrow(
+            () -> new StoreException(StoreException.Kind.UNAVAILABLE, "there is no secondary"))
+        .getKey();
+  }
+
+  private static String binary(StoreSettings settings) {
+    return MongoOptions.of(settings.options())
+        .all()
+        .binary("mongod", "install it (on conda-forge, the package mongodb)");
   }
 
   private static void initiate(Client first, List<String> endpoints) {
@@ -99,13 +186,9 @@ final class LocalReplicaSet implements LocalCluster {
   }
 
   private static void stepUp(Client member) {
-    if (!member
-        .run(Client.ADMIN, new BsonDocument("hello", new BsonInt32(1)))
-        .getBoolean("isWritablePrimary")
-        .getValue()) {
-      member.run(Client.ADMIN, new BsonDocument("replSetStepUp", new BsonInt32(1)));
-      throw new StoreException(
-          StoreException.Kind.UNAVAILABLE, "the first member is not yet primary");
+    if (!ReplicaSet.says(ReplicaSet.ask(member, "hello"), "isWritablePrimary")) {
+      ReplicaSet.ask(member, "replSetStepUp");
+      throw new StoreException(StoreException.Kind.UNAVAILABLE, member + " is not yet primary");
     }
   }
 }

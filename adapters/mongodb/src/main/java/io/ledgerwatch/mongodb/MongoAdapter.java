@@ -1,24 +1,25 @@
 package io.ledgerwatch.mongodb;
 
-import com.mongodb.MongoNamespace;
-import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.LocalCluster;
+import io.ledgerwatch.api.MemberInfo;
+import io.ledgerwatch.api.Promise;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreAdapter;
 import io.ledgerwatch.api.StoreSettings;
+import io.ledgerwatch.api.Style;
 import io.ledgerwatch.api.kit.BlockingStore;
+import io.ledgerwatch.api.kit.ClientTls;
+import io.ledgerwatch.api.kit.Downstream;
+import io.ledgerwatch.api.kit.Endpoint;
 import io.ledgerwatch.api.kit.Prefix;
 import io.ledgerwatch.api.kit.Retry;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Consumer;
-import org.bson.BsonDocument;
-import org.bson.BsonString;
-import org.bson.json.JsonMode;
-import org.bson.json.JsonWriterSettings;
 
 /** The adapter for {@code store.kind = "mongodb"}. It has no pins: MongoDB keeps a fixed window. */
 public final class MongoAdapter implements StoreAdapter {
@@ -31,40 +32,95 @@ public final class MongoAdapter implements StoreAdapter {
   }
 
   @Override
+  public Set<Style> styles() {
+    return Set.of(Style.CONDITIONAL, Style.READ_WRITE);
+  }
+
+  @Override
+  public void validate(StoreSettings settings, Needs needs) {
+    MongoOptions options = MongoOptions.of(settings.options());
+    Client.rows(settings);
+    if (settings.owned()) {
+      LocalReplicaSet.validate(settings, needs);
+    } else {
+      Endpoint.parse(settings.endpoints());
+      options.all().login();
+      ClientTls.of(options.all());
+    }
+  }
+
+  @Override
+  public List<MemberInfo> members(StoreSettings settings) {
+    try (ReplicaSet set = ReplicaSet.of(settings, Client.QUICK)) {
+      return set.describe();
+    }
+  }
+
+  @Override
+  public OptionalInt leader(StoreSettings settings) {
+    try (ReplicaSet set = ReplicaSet.of(settings, Client.QUICK)) {
+      return set.primary();
+    }
+  }
+
+  @Override
+  public String label(StoreSettings settings, long position) {
+    return Lookup.label(position);
+  }
+
+  @Override
   public Store open(StoreSettings settings) {
     MongoOptions options = MongoOptions.of(settings.options());
     List<Client> members = Client.toMembers(settings, Client.QUICK);
     return new BlockingStore(
         members.stream().map(MongoMember::new).toList(),
-        new MongoWriter(Client.toPrimary(settings, Client.QUICK), members, options.majority()),
-        options.inFlight());
+        new MongoWriter(
+            Client.toPrimary(settings, Client.QUICK), members, options, settings.style()),
+        options.inFlight()) {
+      @Override
+      public Set<Promise> promises() {
+        return options.freshReads()
+            ? Set.of(Promise.SAME_POSITIONS, Promise.POSITION_IN_REPLY, Promise.FRESH_READS)
+            : super.promises();
+      }
+    };
+  }
+
+  @Override
+  public Store openFollower(StoreSettings settings) {
+    return new Downstream(open(settings), MongoOptions.of(settings.options()).atomic());
   }
 
   @Override
   public List<String> claim(StoreSettings settings, Needs needs) {
+    MongoOptions options = MongoOptions.of(settings.options());
     Set<String> warnings = new LinkedHashSet<>();
-    List<Client> members = Client.toMembers(settings, Client.QUICK);
-    try (Client primary = Client.toPrimary(settings, Client.SLOW)) {
-      Prefix prefix = new MongoPrefix(primary);
+    try (ReplicaSet set = ReplicaSet.of(settings, Client.QUICK);
+        Client primary = Client.toPrimary(settings, Client.SLOW)) {
+      set.describe(); // Refuses a server that cannot be tested.
+      Prefix prefix = new MongoPrefix(primary, settings);
       Retry.within(
           PATIENCE,
           FAILURE,
           () -> {
-            members.forEach(
-                member -> warnings.addAll(Retention.check(member, needs, settings.owned())));
+            set.members()
+                .forEach(
+                    member -> warnings.addAll(Retention.check(member, needs, settings.owned())));
             prefix.claim();
           });
-    } finally {
-      members.forEach(Client::close);
     }
-    if (!MongoOptions.of(settings.options()).majority()) {
+    if (options.acknowledgers() == 1) {
       warnings.add("write_concern is 1: MongoDB documents that a failover can undo such commits");
+    }
+    if (!options.majority() && !options.journal().orElse(false)) {
+      warnings.add("journal is not set: a crash can undo commits that were acknowledged");
     }
     return List.copyOf(warnings);
   }
 
   @Override
   public void release(StoreSettings settings) {
+    ReplicaSet.endSessions(settings);
     onPrefix(settings, Prefix::release);
   }
 
@@ -81,32 +137,14 @@ public final class MongoAdapter implements StoreAdapter {
   @Override
   public Optional<List<String>> lookup(
       StoreSettings settings, String copy, long version, long key) {
-    MongoNamespace rows = Client.rows(settings);
-    BsonDocument find =
-        new BsonDocument("find", new BsonString(rows.getCollectionName()))
-            .append("filter", Documents.named(Keys.name(key)))
-            .append("readConcern", MongoMember.snapshotAt(version));
-    String script =
-        "db.runCommand("
-            + find.toJson(JsonWriterSettings.builder().outputMode(JsonMode.SHELL).build())
-            + ")";
     return BlockingStore.endpointOf(copy, settings.endpoints())
-        .map(
-            endpoint ->
-                List.of(
-                    "mongosh",
-                    "mongodb://"
-                        + endpoint
-                        + "/"
-                        + rows.getDatabaseName()
-                        + "?directConnection=true&readPreference=nearest",
-                    "--eval",
-                    script));
+        .map(endpoint -> Lookup.of(settings, endpoint, version, key));
   }
 
   private static void onPrefix(StoreSettings settings, Consumer<Prefix> step) {
     try (Client primary = Client.toPrimary(settings, Client.SLOW)) {
-      Retry.within(PATIENCE, FAILURE, () -> step.accept(new MongoPrefix(primary)));
+      Prefix prefix = new MongoPrefix(primary, settings);
+      Retry.within(PATIENCE, FAILURE, () -> step.accept(prefix));
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.ledgerwatch.mongodb;
 
+import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.kit.BlockingStore;
 import io.ledgerwatch.api.kit.Feed;
 import io.ledgerwatch.api.kit.Member;
@@ -21,10 +22,23 @@ final class MongoMember implements Member {
   @Override
   public long newest() {
     // Given no time, the member picks its newest snapshot that a majority has, and says which.
-    BsonDocument probe = client.findCommand(Documents.named(""), 1, Client.readConcern("snapshot"));
-    long newest = client.run(probe).getDocument("cursor").getTimestamp("atClusterTime").getValue();
+    long newest;
+    try {
+      newest =
+          client.find(Documents.named(""), 1, Client.readConcern("snapshot")).at().orElseThrow();
+    } catch (StoreException e) {
+      reached = 0;
+      // No version was asked for, so none can be gone.
+      throw new StoreException(
+          StoreException.Kind.UNAVAILABLE, String.valueOf(e.getMessage()), e.getCause());
+    }
     reached = newest;
     return newest;
+  }
+
+  /** What {@link #newest} last said. */
+  long reached() {
+    return reached;
   }
 
   @Override
@@ -40,6 +54,7 @@ final class MongoMember implements Member {
 
   @Override
   public Feed feed(long after, Feed.Purpose purpose) {
+    get(after, List.of()); // A member that was seeded again has nothing from before.
     return new ChangeFeed(client, this, after, purpose == Feed.Purpose.HISTORY);
   }
 
@@ -47,10 +62,10 @@ final class MongoMember implements Member {
     if (version > reached) { // A member that is behind would wait, and then only time out.
       BlockingStore.requireReached(newest(), version);
     }
-    return client.find(filter, limit, snapshotAt(version));
+    return client.find(filter, limit, snapshotAt(version)).rows();
   }
 
-  static BsonDocument snapshotAt(long version) {
+  private static BsonDocument snapshotAt(long version) {
     // A time within second 0 would be refused as no time at all.
     return Client.readConcern("snapshot")
         .append("atClusterTime", new BsonTimestamp(Math.max(1L << 32, version)));

@@ -2,6 +2,8 @@ package io.ledgerwatch.mongodb;
 
 import io.ledgerwatch.api.kit.Options;
 import java.util.Map;
+import java.util.Optional;
+import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import org.bson.BsonString;
@@ -9,11 +11,21 @@ import org.bson.BsonString;
 /**
  * The adapter's options.
  *
- * @param majority false acknowledges a commit on the primary alone, which a failover can undo
+ * @param acknowledgers how many members have a commit before it is acknowledged; 0 for a majority
+ * @param journal whether they have it in their journals; empty leaves that to the server
+ * @param readConcern as the plan gives it
  * @param historySeconds how long a throwaway cluster keeps snapshots
+ * @param atomic whether what feeds a follower applies each commit whole
  */
 record MongoOptions(
-    Options all, String database, int inFlight, boolean majority, long historySeconds) {
+    Options all,
+    String database,
+    int inFlight,
+    int acknowledgers,
+    Optional<Boolean> journal,
+    Optional<String> readConcern,
+    long historySeconds,
+    boolean atomic) {
   static MongoOptions of(Map<String, String> values) {
     Options all =
         new Options(
@@ -23,16 +35,67 @@ record MongoOptions(
             "auth_source",
             "in_flight",
             "write_concern",
-            "history_seconds");
+            "read_concern",
+            "journal",
+            "history_seconds",
+            "atomic");
+    String members = all.choice("write_concern", "majority", "1", "2", "3", "4", "5", "6", "7");
     return new MongoOptions(
         all,
         all.text("database").orElse("ledgerwatch"),
         (int) all.number("in_flight", 32, 1, 1024),
-        all.choice("write_concern", "majority", "1").equals("majority"),
-        all.number("history_seconds", 300, 1, 86_400));
+        members.equals("majority") ? 0 : Integer.parseInt(members),
+        all.text("journal").map(given -> all.flag("journal")),
+        all.text("read_concern")
+            .map(
+                given ->
+                    all.choice("read_concern", "snapshot", "majority", "linearizable", "local")),
+        all.number("history_seconds", 300, 1, 86_400),
+        all.flag("atomic"));
   }
 
-  static BsonDocument writeConcern(boolean majority) {
-    return new BsonDocument("w", majority ? new BsonString("majority") : new BsonInt32(1));
+  static BsonDocument onMajority() {
+    return new BsonDocument("w", new BsonString("majority"));
+  }
+
+  static BsonDocument on(int members) {
+    return new BsonDocument("w", new BsonInt32(members));
+  }
+
+  boolean majority() {
+    return acknowledgers == 0;
+  }
+
+  BsonDocument writeConcern() {
+    BsonDocument concern = majority() ? onMajority() : on(acknowledgers);
+    journal.ifPresent(synced -> concern.append("j", BsonBoolean.valueOf(synced)));
+    return concern;
+  }
+
+  /**
+   * For the reads before a transfer. A snapshot shows what a majority has, and also says at what
+   * time. With a weaker write concern it would often lack a worker's own last commit.
+   */
+  String latestReads() {
+    return readConcern.orElse(majority() ? "snapshot" : "local");
+  }
+
+  /** A transaction cannot read linearizably. Its strongest level is a snapshot. */
+  Optional<String> transactionReads() {
+    return readConcern.map(level -> level.equals("linearizable") ? "snapshot" : level);
+  }
+
+  /** A deposed primary goes on answering majority reads for a while, so those may be stale. */
+  boolean freshReads() {
+    return majority() && latestReads().equals("linearizable");
+  }
+
+  /** For the report. */
+  Map<String, String> concerns() {
+    return Map.of("write concern", writeConcern().toJson(), "read concern", latestReads());
+  }
+
+  String authSource() {
+    return all.text("auth_source").orElse(Client.ADMIN);
   }
 }

@@ -1,32 +1,35 @@
 package io.ledgerwatch.mongodb;
 
 import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.api.StoreSettings;
+import io.ledgerwatch.api.Style;
 import io.ledgerwatch.api.kit.NamedRow;
 import io.ledgerwatch.api.kit.Prefix;
 import java.util.List;
 import java.util.Optional;
 import org.bson.BsonArray;
-import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
+import org.bson.BsonString;
 import org.jspecify.annotations.Nullable;
 
 /** The run's collection. */
 final class MongoPrefix extends Prefix {
-  private static final int NAMESPACE_EXISTS = 48;
-
   private final Client primary;
+  private final StoreSettings settings;
 
-  MongoPrefix(Client primary) {
+  MongoPrefix(Client primary, StoreSettings settings) {
     super(
         "the MongoDB collection \"" + primary.rows() + "\"",
-        new MongoWriter(primary, List.of(), true));
+        new MongoWriter(
+            primary, List.of(), MongoOptions.of(settings.options()), Style.CONDITIONAL));
     this.primary = primary;
+    this.settings = settings;
   }
 
   @Override
   public List<NamedRow> page(String from, @Nullable String to, int limit) {
-    return primary.find(Documents.between(from, to), limit, Client.readConcern("local"));
+    return primary.find(Documents.between(from, to), limit, Client.readConcern("local")).rows();
   }
 
   @Override
@@ -39,23 +42,19 @@ final class MongoPrefix extends Prefix {
         .or(super::foreignRow);
   }
 
+  /** The first row makes the collection, so that none is ever left without the owner's mark. */
   @Override
   protected void create() {
-    try {
-      write(
-          primary
-              .command("create")
-              .append(
-                  "changeStreamPreAndPostImages", new BsonDocument("enabled", BsonBoolean.TRUE)));
-    } catch (StoreException e) {
-      if (Client.code(e) == NAMESPACE_EXISTS) {
-        throw new IllegalArgumentException(
-            "someone else made the MongoDB collection \""
-                + primary.rows()
-                + "\"; choose another store.prefix",
-            e);
-      }
-      throw e;
+    BsonDocument list =
+        BsonDocument.parse("{listCollections: 1, nameOnly: true, authorizedCollections: true}")
+            .append(
+                "filter",
+                new BsonDocument("name", new BsonString(primary.rows().getCollectionName())));
+    if (!Client.batch(primary.run(list).getDocument("cursor")).isEmpty()) {
+      throw new IllegalArgumentException(
+          "someone else made the MongoDB collection \""
+              + primary.rows()
+              + "\"; choose another store.prefix");
     }
   }
 
@@ -73,10 +72,11 @@ final class MongoPrefix extends Prefix {
 
   @Override
   protected void deleteAll() {
+    ReplicaSet.endSessions(settings); // The drop would wait for their locks.
     write(primary.command("drop"));
   }
 
   private BsonDocument write(BsonDocument command) {
-    return primary.run(command.append("writeConcern", MongoOptions.writeConcern(true)));
+    return primary.run(command.append("writeConcern", MongoOptions.onMajority()));
   }
 }

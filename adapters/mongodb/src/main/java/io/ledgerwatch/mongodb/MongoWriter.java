@@ -1,23 +1,29 @@
 package io.ledgerwatch.mongodb;
 
-import com.mongodb.client.ClientSession;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.LatestRows;
 import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.api.Style;
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.api.kit.Writer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
 import org.bson.BsonArray;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
-import org.bson.BsonInt64;
 import org.bson.BsonValue;
+import org.jspecify.annotations.Nullable;
 
-/** Writes on the primary. A write is conditional on the value that was read. */
+/** Writes on the primary. A conditional write tests the value that was read. */
 final class MongoWriter implements Writer {
   private static final int MAX_NAMES = 1000;
   private static final int DUPLICATE_KEY = 11000;
@@ -27,12 +33,14 @@ final class MongoWriter implements Writer {
 
   private final Client primary;
   private final List<Client> members;
-  private final boolean majority;
+  private final MongoOptions options;
+  private final Style style;
 
-  MongoWriter(Client primary, List<Client> members, boolean majority) {
+  MongoWriter(Client primary, List<Client> members, MongoOptions options, Style style) {
     this.primary = primary;
     this.members = members;
-    this.majority = majority;
+    this.options = options;
+    this.style = style;
   }
 
   @Override
@@ -42,37 +50,55 @@ final class MongoWriter implements Writer {
 
   @Override
   public void readLatest(List<String> names, LatestRows into) {
-    Map<String, byte[]> found = new HashMap<>();
-    // A receipt read here settles an unknown outcome, so it must be as durable as a commit.
-    primary
-        .find(
-            Documents.anyOf(names),
-            names.size(),
-            Client.readConcern(majority ? "majority" : "local"))
-        .forEach(row -> found.put(row.name(), row.value()));
-    names.forEach(name -> into.add(found.get(name), 0, 0));
+    Client.Found found =
+        primary.find(
+            Documents.anyOf(names), names.size(), Client.readConcern(options.latestReads()));
+    Map<String, byte[]> values = new HashMap<>();
+    found.rows().forEach(row -> values.put(row.name(), row.value()));
+    OptionalInt source =
+        IntStream.range(0, members.size())
+            .filter(i -> members.get(i).reaches(found.server()))
+            .findFirst();
+    for (String name : names) {
+      into.add(values.get(name), 0, 0);
+      if (source.isPresent()) {
+        into.sources().add(source.getAsInt());
+        found.at().ifPresent(into.readAt()::add);
+      }
+    }
   }
 
   @Override
   public void commit(Transactions batch, int transaction, Commits into) {
     // Until the commit command is sent, nothing can make this transaction commit.
     into.set(transaction, Commits.Status.REFUSED, 0);
-    try (ClientSession session = primary.session()) {
-      BsonInt64 number = new BsonInt64(session.getServerSession().advanceTransactionNumber());
+    List<Integer> writes =
+        IntStream.range(batch.firstWrite(transaction), batch.endWrite(transaction))
+            .boxed()
+            .toList();
+    List<Integer> accounts =
+        writes.stream().filter(i -> Keys.table(batch.keys().get(i)) == Keys.ACCOUNTS).toList();
+    // Only the default level can make the collection again, for a heartbeat after it was lost.
+    Optional<String> level = accounts.isEmpty() ? Optional.empty() : options.transactionReads();
+    try (Transaction open = new Transaction(primary, level)) {
+      List<Integer> reread = style == Style.READ_WRITE ? accounts : List.of();
+      Map<String, byte[]> balances =
+          reread.isEmpty()
+              ? Map.of()
+              : open.read(reread.stream().map(i -> name(batch, i)).toList());
       BsonArray updates = new BsonArray();
       BsonArray deletes = new BsonArray();
-      for (int i = batch.firstWrite(transaction); i < batch.endWrite(transaction); i++) {
-        addWrite(batch, i, updates, deletes);
+      for (int i : writes) {
+        if (!reread.contains(i)) {
+          addConditional(batch, i, updates, deletes);
+        } else if (!addMoved(batch, i, balances.get(name(batch, i)), updates)) {
+          open.abort();
+          return;
+        }
       }
-      boolean matched =
-          (updates.isEmpty() || write(session, number, "update", updates, true))
-              && (deletes.isEmpty()
-                  || write(session, number, "delete", deletes, updates.isEmpty()));
-      if (matched) {
+      if (open.write("update", updates) && open.write("delete", deletes)) {
         into.set(transaction, Commits.Status.UNKNOWN, 0);
-        BsonDocument reply = end(session, number, "commitTransaction", majority);
-        into.set(
-            transaction, Commits.Status.COMMITTED, reply.getTimestamp("operationTime").getValue());
+        into.set(transaction, Commits.Status.COMMITTED, open.commit(options.writeConcern()));
       }
     }
   }
@@ -87,7 +113,7 @@ final class MongoWriter implements Writer {
                     "documents",
                     new BsonArray(names.stream().map(name -> Documents.of(name, value)).toList()))
                 .append("ordered", BsonBoolean.FALSE)
-                .append("writeConcern", MongoOptions.writeConcern(true)));
+                .append("writeConcern", MongoOptions.onMajority()));
     for (BsonValue error : reply.getArray("writeErrors", new BsonArray())) {
       if (error.asDocument().getNumber("code").intValue() != DUPLICATE_KEY) {
         throw new StoreException(
@@ -102,8 +128,26 @@ final class MongoWriter implements Writer {
     members.forEach(Client::close);
   }
 
-  private static void addWrite(Transactions batch, int i, BsonArray updates, BsonArray deletes) {
-    String name = Keys.name(batch.keys().get(i));
+  /** Writes the balance that was read plus the difference. False if that would be no balance. */
+  private static boolean addMoved(
+      Transactions batch, int i, byte @Nullable [] read, BsonArray updates) {
+    OptionalLong balance = Documents.number(read);
+    OptionalLong from = Documents.number(batch.expected().get(i));
+    OptionalLong to = Documents.number(batch.values().get(i));
+    if (balance.isEmpty() || from.isEmpty() || to.isEmpty()) {
+      return false;
+    }
+    long moved =
+        Math.addExact(balance.getAsLong(), Math.subtractExact(to.getAsLong(), from.getAsLong()));
+    updates.add(
+        new BsonDocument("q", Documents.named(name(batch, i)))
+            .append("u", Documents.of(name(batch, i), Long.toString(moved).getBytes(UTF_8))));
+    return moved >= 0;
+  }
+
+  private static void addConditional(
+      Transactions batch, int i, BsonArray updates, BsonArray deletes) {
+    String name = name(batch, i);
     byte[] expected = batch.expected().get(i);
     byte[] value = batch.values().get(i);
     // Where no row is expected, nothing matches; the insert then fails if there is one after all.
@@ -122,43 +166,7 @@ final class MongoWriter implements Writer {
     }
   }
 
-  /** Whether every statement found its row as expected. If not, the transaction is over. */
-  private boolean write(
-      ClientSession session, BsonInt64 number, String verb, BsonArray statements, boolean first) {
-    BsonDocument command = within(number, primary.command(verb).append(verb + "s", statements));
-    if (first) {
-      command.append("startTransaction", BsonBoolean.TRUE);
-    }
-    BsonDocument reply;
-    try {
-      reply = primary.run(session, primary.rows().getDatabaseName(), command);
-    } catch (StoreException e) {
-      // The server aborts on an error of its own. After a timeout the rows may still be locked.
-      if (Client.code(e) <= 0) {
-        end(session, number, "abortTransaction", false);
-      }
-      throw e;
-    }
-    if (reply.containsKey("writeErrors")) {
-      return false;
-    }
-    boolean matched = reply.getNumber("n").intValue() == statements.size();
-    if (!matched) {
-      end(session, number, "abortTransaction", false);
-    }
-    return matched;
-  }
-
-  private BsonDocument end(
-      ClientSession session, BsonInt64 number, String verb, boolean onMajority) {
-    BsonDocument command = within(number, new BsonDocument(verb, new BsonInt32(1)));
-    return primary.run(
-        session,
-        Client.ADMIN,
-        command.append("writeConcern", MongoOptions.writeConcern(onMajority)));
-  }
-
-  private static BsonDocument within(BsonInt64 transactionNumber, BsonDocument command) {
-    return command.append("txnNumber", transactionNumber).append("autocommit", BsonBoolean.FALSE);
+  private static String name(Transactions batch, int write) {
+    return Keys.name(batch.keys().get(write));
   }
 }

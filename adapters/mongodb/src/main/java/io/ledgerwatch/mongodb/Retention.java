@@ -11,7 +11,7 @@ import org.bson.BsonString;
 
 /** Whether a replica set keeps snapshots and changes for as long as a run needs them. */
 final class Retention {
-  private static final String WINDOW = "minSnapshotHistoryWindowInSeconds";
+  static final String WINDOW = "minSnapshotHistoryWindowInSeconds";
   private static final String LIFETIME = "transactionLifetimeLimitSeconds";
   private static final int UNAUTHORIZED = 13;
 
@@ -35,14 +35,8 @@ final class Retention {
               + "; below "
               + seconds
               + ", the run may end as inconclusive");
-    } else if (window.getAsLong() < seconds) {
-      throw new IllegalArgumentException(
-          "MongoDB keeps snapshots for "
-              + window.getAsLong()
-              + " s, and this plan needs "
-              + seconds
-              + " s (audit_delay and max_pause): raise "
-              + (owned ? "store.options.history_seconds" : WINDOW + " on every member"));
+    } else {
+      requireWindow(window.getAsLong(), needs, owned);
     }
     long rate = needs.rate() == 0 ? TOP_RATE : Math.min(needs.rate(), TOP_RATE);
     long bytes = rate * Math.min(seconds, needs.duration().toSeconds()) * OPLOG_BYTES;
@@ -72,6 +66,18 @@ final class Retention {
               + " transfers a second; too little load ends a run as inconclusive");
     }
     return warnings;
+  }
+
+  static void requireWindow(long keptSeconds, StoreAdapter.Needs needs, boolean owned) {
+    if (keptSeconds < needs.history().toSeconds()) {
+      throw new IllegalArgumentException(
+          "MongoDB keeps snapshots for "
+              + keptSeconds
+              + " s, and this plan needs "
+              + needs.history().toSeconds()
+              + " s (audit_delay and max_pause): raise "
+              + (owned ? "store.options.history_seconds" : WINDOW + " on every member"));
+    }
   }
 
   private static OptionalLong parameter(Client member, String name) {

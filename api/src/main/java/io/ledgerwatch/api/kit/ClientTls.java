@@ -24,9 +24,7 @@ import javax.net.ssl.TrustManagerFactory;
 public record ClientTls(KeyManagerFactory keys, TrustManagerFactory trust) {
   /** Empty unless {@code tls} is true or a file is named. */
   public static Optional<ClientTls> of(Options options) {
-    if (!options.flag("tls")
-        && Stream.of("ca_file", "cert_file", "key_file")
-            .allMatch(name -> options.text(name).isEmpty())) {
+    if (!asked(options)) {
       return Optional.empty();
     }
     try {
@@ -34,6 +32,13 @@ public record ClientTls(KeyManagerFactory keys, TrustManagerFactory trust) {
     } catch (GeneralSecurityException | IOException e) {
       throw unusable(e);
     }
+  }
+
+  /** Whether the options ask for TLS. It reads no file. */
+  public static boolean asked(Options options) {
+    return options.flag("tls")
+        || Stream.of("ca_file", "cert_file", "key_file")
+            .anyMatch(name -> options.text(name).isPresent());
   }
 
   public SSLContext context() {

@@ -90,13 +90,18 @@ public final class Options {
     return user.map(name -> new Login(name, password.orElseThrow()));
   }
 
+  /** Whether a login is given. It reads no file. */
+  public boolean hasLogin() {
+    return Stream.of("user", "password")
+        .anyMatch(name -> text(name + "_file").or(() -> variable(name)).isPresent());
+  }
+
   /**
    * A command for the user that first puts the login in these two variables, from wherever {@link
    * #login} finds it. It shows no secret. Without a login it is the command as given.
    */
   public List<String> withLogin(String userVariable, String passwordVariable, List<String> words) {
-    if (Stream.of("user", "password")
-        .noneMatch(name -> text(name + "_file").or(() -> variable(name)).isPresent())) {
+    if (!hasLogin()) {
       return words;
     }
     String script =

@@ -2,12 +2,17 @@ package io.ledgerwatch.api.kit;
 
 import io.ledgerwatch.api.StoreException;
 import java.time.Duration;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 
 /** Threads for blocking calls. A call that cannot start in time fails, and never starts. */
 public final class Pool implements AutoCloseable {
@@ -29,6 +34,31 @@ public final class Pool implements AutoCloseable {
             new LinkedBlockingQueue<>(MAX_WAITING),
             task -> daemon(name, task));
     threads.allowCoreThreadTimeOut(true);
+  }
+
+  /**
+   * Asks all members at once, and gives the answers by each member's index. One that fails with a
+   * {@link StoreException} is left out; any other exception is thrown.
+   */
+  public static <M, A> SortedMap<Integer, A> askEach(List<M> members, Function<M, A> question) {
+    List<CompletableFuture<A>> asked =
+        members.stream()
+            .map(
+                member ->
+                    CompletableFuture.supplyAsync(
+                        () -> question.apply(member), task -> daemon("ask", task).start()))
+            .toList();
+    SortedMap<Integer, A> answers = new TreeMap<>();
+    for (int i = 0; i < asked.size(); i++) {
+      try {
+        answers.put(i, asked.get(i).join());
+      } catch (CompletionException e) {
+        if (!(e.getCause() instanceof StoreException)) {
+          throw e.getCause() instanceof RuntimeException own ? own : e;
+        }
+      }
+    }
+    return answers;
   }
 
   static Thread daemon(String name, Runnable task) {

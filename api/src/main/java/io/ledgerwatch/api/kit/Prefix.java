@@ -81,21 +81,32 @@ public abstract class Prefix implements Names.Pages {
               + foreign.get().replaceAll("\\p{Cntrl}", "?")
               + "\"; choose another store.prefix");
     }
-    if (marked()) {
-      requireQuiet();
+    try {
+      if (marked()) {
+        requireQuiet();
+        hold();
+        deleteAll();
+      }
+      create();
+      mark();
       hold();
-      deleteAll();
+    } catch (RuntimeException e) {
+      letGo(e);
+      throw e;
     }
-    create();
-    writer.fill(List.of(OWNER), MARK.getBytes(UTF_8));
-    hold();
   }
 
-  /** Lets a later run claim the prefix. The rows stay until then. */
+  /** Lets a later run claim the prefix, and drops the pins. The other rows stay until then. */
   public final void release() {
     if (marked()) {
       delete(List.of(IN_USE));
+    } else if (markers().isEmpty() && pins().isEmpty()) {
+      return;
+    } else {
+      // The store lost the mark during the run. Without it, nothing would remove what came after.
+      mark();
     }
+    pins().forEach(pin -> delete(List.of(pin.name())));
   }
 
   /** Deletes Ledgerwatch's rows, also those of a run that was killed, and leaves any others. */
@@ -143,6 +154,25 @@ public abstract class Prefix implements Names.Pages {
               + "; choose another store.prefix or, if that run was killed, remove its rows with"
               + " `ledgerwatch clean PLAN`");
     }
+  }
+
+  /** A claim that fails halfway must not leave the prefix held. */
+  private void letGo(RuntimeException failure) {
+    try {
+      if (has(IN_USE, holder)) {
+        delete(List.of(IN_USE));
+      }
+    } catch (RuntimeException e) {
+      failure.addSuppressed(e);
+    }
+  }
+
+  private List<NamedRow> pins() {
+    return page(PINS, Names.endOf(PINS), Names.PAGE_ROWS);
+  }
+
+  private void mark() {
+    writer.fill(List.of(OWNER), MARK.getBytes(UTF_8));
   }
 
   private boolean marked() {

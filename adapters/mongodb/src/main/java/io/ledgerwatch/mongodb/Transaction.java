@@ -1,0 +1,96 @@
+package io.ledgerwatch.mongodb;
+
+import com.mongodb.client.ClientSession;
+import io.ledgerwatch.api.StoreException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.bson.BsonArray;
+import org.bson.BsonBoolean;
+import org.bson.BsonDocument;
+import org.bson.BsonInt32;
+import org.bson.BsonInt64;
+
+/** One transaction on the primary, in plain commands, because the driver would retry its commit. */
+final class Transaction implements AutoCloseable {
+  private final Client primary;
+  private final Optional<String> readConcern;
+  private final ClientSession session;
+  private final BsonInt64 number;
+  private boolean started;
+
+  Transaction(Client primary, Optional<String> readConcern) {
+    this.primary = primary;
+    this.readConcern = readConcern;
+    session = primary.session();
+    number = new BsonInt64(session.getServerSession().advanceTransactionNumber());
+  }
+
+  /** The values of those rows that exist. */
+  Map<String, byte[]> read(List<String> names) {
+    BsonDocument reply = run(primary.command("find").append("filter", Documents.anyOf(names)));
+    Map<String, byte[]> found = new HashMap<>();
+    Client.batch(reply.getDocument("cursor")).stream()
+        .map(Documents::row)
+        .forEach(row -> found.put(row.name(), row.value()));
+    return found;
+  }
+
+  /** Whether every statement found its row. If not, the transaction is over. */
+  boolean write(String verb, BsonArray statements) {
+    if (statements.isEmpty()) {
+      return true;
+    }
+    BsonDocument reply = run(primary.command(verb).append(verb + "s", statements));
+    if (reply.containsKey("writeErrors")) {
+      return false;
+    }
+    boolean matched = reply.getNumber("n").intValue() == statements.size();
+    if (!matched) {
+      abort();
+    }
+    return matched;
+  }
+
+  /** Returns the commit's cluster time. */
+  long commit(BsonDocument writeConcern) {
+    return end("commitTransaction", writeConcern).getTimestamp("operationTime").getValue();
+  }
+
+  void abort() {
+    end("abortTransaction", MongoOptions.on(1));
+  }
+
+  @Override
+  public void close() {
+    session.close();
+  }
+
+  private BsonDocument run(BsonDocument command) {
+    within(command);
+    if (!started) {
+      started = true;
+      command.append("startTransaction", BsonBoolean.TRUE);
+      readConcern.ifPresent(level -> command.append("readConcern", Client.readConcern(level)));
+    }
+    try {
+      return primary.run(session, primary.rows().getDatabaseName(), command);
+    } catch (StoreException e) {
+      // The server aborts on an error of its own. After a timeout the rows may still be locked.
+      if (Client.code(e) <= 0) {
+        abort();
+      }
+      throw e;
+    }
+  }
+
+  private BsonDocument end(String verb, BsonDocument writeConcern) {
+    BsonDocument command = within(new BsonDocument(verb, new BsonInt32(1)));
+    return primary.run(session, Client.ADMIN, command.append("writeConcern", writeConcern));
+  }
+
+  private BsonDocument within(BsonDocument command) {
+    return command.append("txnNumber", number).append("autocommit", BsonBoolean.FALSE);
+  }
+}
