@@ -106,5 +106,9 @@ public interface StoreAdapter {
    * @param rate committed transfers a second, or 0 for as many as possible
    * @param history how long old versions must stay readable
    */
-  record Needs(long accounts, long rate, Duration duration, Duration history) {}
+  record Needs(long accounts, long rate, Duration duration, Duration history) {
+    public Needs withAccounts(long other) {
+      return new Needs(other, rate, duration, history);
+    }
+  }
 }

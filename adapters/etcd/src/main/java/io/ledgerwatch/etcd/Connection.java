@@ -39,6 +39,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
 
 /** The connection to one member. It sends each request at most once. */
@@ -57,6 +59,15 @@ final class Connection implements AutoCloseable {
 
   /** From 3.5.0 until this release, etcd crashes if a read-only transaction is cancelled. */
   private static final Release MENDED = new Release(3, 5, 7);
+
+  /**
+   * gRPC would tell the user that it has no epoll. A logger's level lasts only while it is held.
+   */
+  private static final Logger GRPC = Logger.getLogger("io.grpc");
+
+  static {
+    GRPC.setLevel(Level.WARNING);
+  }
 
   private final Endpoint endpoint;
   private final Optional<ClientTls> tls;

@@ -11,6 +11,7 @@ class PrefixTest {
   private final MemoryStore memory = new MemoryStore();
   private boolean beating;
   private byte beats;
+  private boolean deniesAccounts;
 
   private final Prefix prefix = forNewRun();
 
@@ -26,6 +27,9 @@ class PrefixTest {
 
       @Override
       protected void delete(List<String> names) {
+        if (deniesAccounts && names.contains(Keys.name(1))) {
+          throw new IllegalArgumentException("denied");
+        }
         memory.rows.subMap(names.get(0), true, names.get(names.size() - 1), true).clear();
       }
     };
@@ -75,6 +79,27 @@ class PrefixTest {
     assertThat(memory.rows).containsKey(Keys.name(1));
     second.claim();
     assertThat(memory.rows).containsOnlyKeys("in-use", "owner");
+  }
+
+  @Test
+  void aClaimThatFailsHalfwayDoesNotHoldThePrefix() {
+    prefix.claim();
+    memory.put(Keys.name(1));
+    prefix.release();
+    deniesAccounts = true;
+    assertThatThrownBy(forNewRun()::claim).hasMessage("denied");
+    assertThat(memory.rows).containsOnlyKeys(Keys.name(1), "owner");
+  }
+
+  @Test
+  void whatARunWroteAfterTheStoreLostEverythingCanBeRemoved() {
+    prefix.claim();
+    memory.rows.clear();
+    List.of(Keys.name(Keys.of(Keys.MARKERS, 0)), "pin/audit").forEach(memory::put);
+    prefix.release();
+    assertThat(memory.rows).doesNotContainKey("pin/audit");
+    forNewRun().remove();
+    assertThat(memory.rows).isEmpty();
   }
 
   @Test

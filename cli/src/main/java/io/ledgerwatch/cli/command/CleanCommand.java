@@ -1,5 +1,6 @@
 package io.ledgerwatch.cli.command;
 
+import io.ledgerwatch.cli.doctor.Signal;
 import io.ledgerwatch.cli.launch.Followers;
 import io.ledgerwatch.cli.launch.RealStore;
 import io.ledgerwatch.cli.plan.Plan;
@@ -25,10 +26,16 @@ public final class CleanCommand implements Runnable {
       throw new UsageException(
           "the plan has no store.endpoints, so all of a run's data is in the run's own folder");
     }
-    if (!store.endpoints().isEmpty()) {
-      RealStore.remove(store);
+    // A removal that is cut short may leave the prefix held, so a signal waits for it.
+    try (Signal signal = new Signal()) {
+      if (!store.endpoints().isEmpty()) {
+        RealStore.remove(store);
+      }
+      plan.followers().forEach(follower -> Followers.release(store, follower));
+      System.out.println("Nothing of Ledgerwatch's is left under \"" + store.prefix() + "\".");
+      if (!store.endpoints().isEmpty() && !signal.came()) {
+        RealStore.remains(store).forEach(System.out::println);
+      }
     }
-    plan.followers().forEach(follower -> Followers.release(store, follower));
-    System.out.println("Nothing of Ledgerwatch's is left under \"" + store.prefix() + "\".");
   }
 }

@@ -2,6 +2,7 @@ package io.ledgerwatch.cli.command;
 
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.cli.doctor.Doctor;
+import io.ledgerwatch.cli.doctor.Signal;
 import io.ledgerwatch.cli.launch.Deployment;
 import io.ledgerwatch.cli.launch.RealStore;
 import io.ledgerwatch.cli.plan.Plan;
@@ -13,6 +14,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -29,7 +31,8 @@ import picocli.CommandLine.Option;
     exitCodeList = {
       "0:every check holds",
       "1:a check failed",
-      "2:bad usage, or the store refused the plan"
+      "2:bad usage, or the store refused the plan",
+      "3:interrupted"
     })
 public final class DoctorCommand implements Callable<Integer> {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
@@ -48,44 +51,51 @@ public final class DoctorCommand implements Callable<Integer> {
       throw new UsageException("--retention must not be negative");
     }
     Plan plan = arguments.file().plan();
-    Path dir = Files.createTempDirectory("ledgerwatch-doctor");
-    boolean keepLogs = false;
-    try {
-      boolean healthy = examine(plan, dir);
-      keepLogs = !healthy;
-      if (!plan.store().endpoints().isEmpty()) {
-        RealStore.remove(plan.store());
+    try (Signal signal = new Signal()) {
+      Path dir = Files.createTempDirectory("ledgerwatch-doctor");
+      boolean keepLogs = false;
+      try {
+        boolean healthy = examine(plan, dir, signal);
+        keepLogs = !healthy;
+        System.out.println(
+            healthy
+                ? "The contract holds."
+                : "The contract is broken, so a run's verdict could not be trusted. Logs: "
+                    + dir.resolve("logs"));
+        return healthy ? 0 : 1;
+      } catch (CancellationException stopped) {
+        System.out.println("Interrupted. What was written has been removed.");
+        return Signal.STATUS;
+      } finally {
+        delete(keepLogs ? dir.resolve("data") : dir);
       }
-      System.out.println(
-          healthy
-              ? "The contract holds."
-              : "The contract is broken, so a run's verdict could not be trusted. Logs: "
-                  + dir.resolve("logs"));
-      return healthy ? 0 : 1;
-    } finally {
-      delete(keepLogs ? dir.resolve("data") : dir);
     }
   }
 
-  private boolean examine(Plan plan, Path dir) throws IOException {
-    try (Deployment deployment = Deployment.storeOnly(plan, dir);
+  private boolean examine(Plan plan, Path dir, Signal signal) throws IOException {
+    Deployment deployment = Deployment.storeOnly(plan, dir, Doctor.ACCOUNTS);
+    // Only now is the prefix ours to empty.
+    try (deployment;
         Store store = deployment.openStore()) {
       Doctor doctor =
-          new Doctor(
-              store,
-              PATIENCE,
-              result ->
-                  System.out.printf(
-                      "%-7s %-15s %s%n",
-                      result.status() == Doctor.Status.FAILED
-                          ? "FAILED"
-                          : result.status().name().toLowerCase(Locale.ROOT),
-                      result.check(),
-                      result.detail()));
+          new Doctor(store, plan.store().style(), PATIENCE, signal::came, DoctorCommand::print);
       boolean healthy = doctor.examine(Duration.ofSeconds(retentionSeconds));
       doctor.outlook().forEach(System.out::println);
       return healthy;
+    } finally {
+      if (!plan.store().endpoints().isEmpty()) {
+        RealStore.remove(plan.store());
+      }
     }
+  }
+
+  private static void print(Doctor.Result result) {
+    String status = result.status().name();
+    System.out.printf(
+        "%-7s %-15s %s%n",
+        result.status() == Doctor.Status.FAILED ? status : status.toLowerCase(Locale.ROOT),
+        result.check(),
+        result.detail());
   }
 
   private static void delete(Path dir) throws IOException {

@@ -1,22 +1,28 @@
 package io.ledgerwatch.cli.doctor;
 
+import io.ledgerwatch.api.CopyKind;
+import io.ledgerwatch.api.Pins;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.api.Style;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
-/** Runs every check of the contract on a store whose prefix is empty. */
+/** Checks a store, whose prefix is empty, against the contract and what its adapter declares. */
 public final class Doctor {
   /** How many accounts it writes. */
-  public static final int ACCOUNTS = WriteChecks.ACCOUNTS;
+  public static final int ACCOUNTS = Bank.ACCOUNTS;
 
   private final Store store;
-  private final Patient patient;
+  private final Bank bank;
   private final Consumer<Result> results;
 
   /** How a check ended. */
@@ -30,31 +36,47 @@ public final class Doctor {
   /** One check, and what it saw. */
   public record Result(String check, Status status, String detail) {}
 
-  /** Waits {@code patience} for any one answer, and hands on each result as it comes. */
-  public Doctor(Store store, Duration patience, Consumer<Result> results) {
+  /**
+   * Hands on each result as it comes.
+   *
+   * @param patience how long it waits for any one answer
+   * @param stopped once true, {@link #examine} throws a {@link CancellationException}
+   */
+  public Doctor(
+      Store store,
+      Style style,
+      Duration patience,
+      BooleanSupplier stopped,
+      Consumer<Result> results) {
     this.store = store;
     this.results = results;
-    patient = new Patient(store, patience);
+    bank = new Bank(new Patient(store, patience, stopped), style);
   }
 
   /** Whether every check holds. A version must stay readable for {@code retention}. */
   public boolean examine(Duration retention) {
-    WriteChecks writes = new WriteChecks(patient);
-    PastChecks past = new PastChecks(patient);
-    if (!check("copies", writes::layout) || !check("commit", () -> "at version " + patient.now())) {
+    ReadChecks reads = new ReadChecks(bank);
+    WriteChecks writes = new WriteChecks(bank);
+    VersionChecks versions = new VersionChecks(bank);
+    HistoryChecks history = new HistoryChecks(bank);
+    if (!check("copies", reads::layout) || !check("commit", reads::commit)) {
       return false; // The other checks would only wait, and fail for the same reason.
     }
+    boolean differences = bank.style() != Style.CONDITIONAL;
     return !List.of(
-            check("fill and scan", writes::fillAndScan),
-            check("exact versions", writes::exactVersions),
+            check("fill and scan", reads::fillAndScan),
+            checkOn("exact versions", Copy::numbered, versions::exact),
+            checkOn("snapshots", copy -> !copy.kind().oldReads(), reads::snapshots),
+            check("latest reads", reads::latest),
             check("conflicts", writes::conflicts),
+            !differences || check("style", writes::differences),
             check("fencing", writes::fencing),
             checkIfOffered(
                 "chains", Optional.of(store).filter(Store::takesChains), s -> writes.chains()),
-            check("not yet", past::notYet),
-            checkIfOffered("history", store.history(), past::history),
-            checkIfOffered("change stream", store.changeStream(), past::changeStream),
-            check("retention", () -> past.retention(retention)))
+            checkOn("not yet", Copy::numbered, versions::notYet),
+            checkOn("history", Copy::hasHistory, history::history),
+            checkIfOffered("change stream", store.changeStream(), history::changeStream),
+            checkOn("retention", Copy::numbered, copies -> versions.retention(copies, retention)))
         .contains(false);
   }
 
@@ -62,17 +84,44 @@ public final class Doctor {
   public List<String> outlook() {
     List<String> lines = new ArrayList<>();
     lines.add(
-        store.history().isPresent()
+        bank.copies().stream().anyMatch(Copy::hasHistory)
             ? "A run gets all five checks: total, commits, continuity, agreement and ledger."
             : "With no row history, a run gets the snapshot checks and point reads only. It may miss damage that heals, and cannot always prove which bad commit was first.");
+    say(
+        lines,
+        copy -> !copy.kind().oldReads(),
+        "Read by snapshots of the present, which are placed by their receipts");
+    if (bank.copies().stream().anyMatch(Copy::hasHistory)) {
+      say(
+          lines,
+          copy -> copy.kind().history() != CopyKind.History.OWN,
+          "With no history of their own, and so told apart only by their rows");
+    }
+    say(
+        lines,
+        copy -> !copy.kind().atomic(),
+        "Applying rows one at a time, and so examined here only once they have caught up");
     if (store.changeStream().isPresent()) {
-      lines.add("A follower fed by the change stream is audited as one more copy.");
-    }
-    if (store.pins().isEmpty()) {
       lines.add(
-          "With no pins, a run is inconclusive if its audit falls behind what the store keeps.");
+          "Ledgerwatch feeds a follower of its own from the change stream, and audits it as one more copy.");
     }
+    if (store.pins().isEmpty() && bank.copies().stream().anyMatch(Copy::numbered)) {
+      lines.add("A run's audit must not fall behind what the store keeps.");
+    }
+    store.pins().flatMap(Pins::trouble).ifPresent(lines::add);
     return lines;
+  }
+
+  private void say(List<String> lines, Predicate<Copy> kind, String what) {
+    List<String> names = bank.copies().stream().filter(kind).map(Copy::name).toList();
+    if (!names.isEmpty()) {
+      lines.add(what + ": " + String.join(", ", names) + ".");
+    }
+  }
+
+  private boolean checkOn(String name, Predicate<Copy> kind, Function<List<Copy>, String> check) {
+    return checkIfOffered(
+        name, Optional.of(bank.atomic(kind)).filter(copies -> !copies.isEmpty()), check);
   }
 
   private <T> boolean checkIfOffered(String name, Optional<T> ability, Function<T, String> check) {
@@ -87,6 +136,8 @@ public final class Doctor {
     Result result;
     try {
       result = new Result(name, Status.OK, check.get());
+    } catch (CancellationException stopped) {
+      throw stopped;
     } catch (Breach | StoreException e) {
       result = new Result(name, Status.FAILED, String.valueOf(e.getMessage()));
     } catch (RuntimeException e) {

@@ -6,35 +6,45 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.LatestRows;
-import io.ledgerwatch.api.Rows;
+import io.ledgerwatch.api.Pins;
+import io.ledgerwatch.api.Promise;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.Transactions;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 
-/** The store under examination, called one step at a time. */
+/**
+ * The store under examination, called one step at a time. Each value written is the highest yet.
+ */
 final class Patient {
   static final long HEARTBEAT = Keys.of(Keys.MARKERS, 0);
 
-  private static final Duration PAUSE = Duration.ofMillis(50);
+  private static final Duration PAUSE = Duration.ofMillis(25);
 
   private final Store store;
   private final Duration patience;
+  private final BooleanSupplier stopped;
   private long lastValue = 1000;
+  private boolean waiting;
+  private long giveUpAt;
 
-  Patient(Store store, Duration patience) {
+  Patient(Store store, Duration patience, BooleanSupplier stopped) {
     this.store = store;
     this.patience = patience;
+    this.stopped = stopped;
   }
 
   Store store() {
@@ -62,46 +72,72 @@ final class Patient {
     return until(() -> once(call.get()));
   }
 
+  /** The same, for an answer in pages. */
+  <T> List<T> collect(Function<Consumer<T>, CompletableFuture<Void>> call) {
+    return until(
+        () -> {
+          List<T> pages = new ArrayList<>();
+          once(call.apply(pages::add));
+          return pages;
+        });
+  }
+
+  /**
+   * A wait inside a step shares that step's time. It stops only between calls, never in a write.
+   */
   <T> T until(Supplier<T> step) {
-    long start = System.nanoTime();
-    while (true) {
-      try {
-        return step.get();
-      } catch (StoreException e) {
-        if (e.kind() == StoreException.Kind.COLLECTED
-            || System.nanoTime() - start > patience.toNanos()) {
-          throw e;
+    boolean nested = waiting;
+    giveUpAt = nested ? giveUpAt : System.nanoTime() + patience.toNanos();
+    waiting = true;
+    try {
+      while (!stopped.getAsBoolean()) {
+        try {
+          return step.get();
+        } catch (StoreException e) {
+          if (e.kind() == StoreException.Kind.COLLECTED || System.nanoTime() - giveUpAt > 0) {
+            throw e;
+          }
+          pause();
+          beat();
         }
-        LockSupport.parkNanos(PAUSE.toNanos());
-        beat();
       }
+      throw new CancellationException();
+    } finally {
+      waiting = nested;
     }
   }
 
-  List<String> read(String copy, long version, long... keys) {
-    return texts(ask(() -> store.read(copy, version, keys)), version, keys);
+  /** Repeats a check until it holds, for a copy that may be between two commits. */
+  void eventually(Runnable check) {
+    until(
+        () -> {
+          try {
+            check.run();
+            return true;
+          } catch (Breach e) {
+            throw new StoreException(
+                StoreException.Kind.NOT_YET, String.valueOf(e.getMessage()), e);
+          }
+        });
   }
 
-  static List<String> texts(Rows rows, long version, long... keys) {
-    require(
-        rows.version() == version,
-        "a read at version %d was answered at %d",
-        version,
-        rows.version());
-    require(
-        Arrays.equals(rows.keys().toArray(), keys),
-        "a read did not give one row for each key, in order");
-    return IntStream.range(0, keys.length).mapToObj(i -> Change.text(rows.values(), i)).toList();
+  void pause() {
+    LockSupport.parkNanos(PAUSE.toNanos());
   }
 
-  /** Reads rows, and adds to a batch a transaction that gives each a value never used before. */
-  void prepare(Transactions batch, long... keys) {
+  LatestRows readLatest(long... keys) {
     LatestRows read = once(store.readLatest(keys));
     require(
         read.size() == keys.length,
         "readLatest gave %d rows for %d keys",
         read.size(),
         keys.length);
+    return read;
+  }
+
+  /** Reads rows, and adds to a batch a transaction that gives each a new value. */
+  void prepare(Transactions batch, long... keys) {
+    LatestRows read = readLatest(keys);
     for (int i = 0; i < keys.length; i++) {
       add(batch, keys[i], read, i);
     }
@@ -120,93 +156,76 @@ final class Patient {
     batch.end();
   }
 
-  Commits commit(Transactions batch) {
+  /** For each transaction, its commit; nothing if it was refused. */
+  List<Optional<Commit>> commit(Transactions batch) {
+    Commits answers;
     try {
-      Commits answers = once(store.commit(batch));
-      require(
-          answers.size() == batch.size(),
-          "%d answers to %d transactions",
-          answers.size(),
-          batch.size());
-      return answers;
+      answers = once(store.commit(batch));
     } catch (StoreException e) {
       throw new Breach("commit failed, where it must answer \"unknown\": " + e.getMessage());
     }
+    require(
+        answers.size() == batch.size(),
+        "%d answers to %d transactions",
+        answers.size(),
+        batch.size());
+    List<Optional<Commit>> commits = new ArrayList<>();
+    for (int i = 0; i < batch.size(); i++) {
+      require(
+          answers.status(i) != Commits.Status.UNKNOWN,
+          "a commit's outcome is unknown, though nothing is meant to be failing");
+      commits.add(
+          answers.status(i) == Commits.Status.REFUSED
+              ? Optional.empty()
+              : Optional.of(committed(batch, answers, i)));
+    }
+    return commits;
   }
 
   /** Commits one transaction. A refusal is tried again, because a read may be stale. */
-  List<Change> write(long... keys) {
+  Commit write(long... keys) {
     return until(
         () -> {
           Transactions batch = new Transactions(keys.length);
           prepare(batch, keys);
-          List<Change> changes = changes(batch, commit(batch), 0);
-          if (changes.isEmpty()) {
-            throw new StoreException(
-                StoreException.Kind.UNAVAILABLE, "a transaction with no rival was refused");
-          }
-          return changes;
+          return commit(batch).get(0).orElseThrow(this::refusal);
         });
   }
 
-  /** What a transaction changed, at its exact version; nothing if it was refused. */
-  List<Change> changes(Transactions batch, Commits answers, int transaction) {
-    Commits.Status status = answers.status(transaction);
-    require(
-        status != Commits.Status.UNKNOWN,
-        "a commit's outcome is unknown, though nothing is meant to be failing");
-    List<Change> changes = new ArrayList<>();
-    if (status != Commits.Status.REFUSED) {
-      int first = batch.firstWrite(transaction);
-      long version = answers.version(transaction);
-      require(version > 0, "a commit has the version %d", version);
-      if (status == Commits.Status.COMMITTED_BY) {
-        version =
-            firstShowing(batch.keys().get(first), Change.text(batch.values(), first), version);
-      }
-      for (int i = first; i < batch.endWrite(transaction); i++) {
-        changes.add(
-            new Change(
-                version,
-                batch.keys().get(i),
-                Change.text(batch.expected(), i),
-                Change.text(batch.values(), i)));
-      }
-    }
-    return changes;
+  /** The store may know why, if it is short of space. */
+  StoreException refusal() {
+    return new StoreException(
+        StoreException.Kind.UNAVAILABLE,
+        "a transaction with no rival was refused"
+            + store.pins().flatMap(Pins::trouble).map(why -> ": " + why).orElse(""));
   }
 
-  /** The version of a fresh heartbeat, which is above that of every commit so far. */
-  long now() {
-    return write(HEARTBEAT).get(0).version();
+  private Commit committed(Transactions batch, Commits answers, int transaction) {
+    boolean told = store.promises().contains(Promise.POSITION_IN_REPLY);
+    long version = told ? answers.version(transaction) : 0;
+    require(
+        !told || version > 0, "replies are promised to carry a version, and one gave %d", version);
+    List<Change> changes = new ArrayList<>();
+    for (int i = batch.firstWrite(transaction); i < batch.endWrite(transaction); i++) {
+      changes.add(
+          new Change(
+              version,
+              batch.keys().get(i),
+              Change.text(batch.expected(), i),
+              Change.text(batch.values(), i)));
+    }
+    return new Commit(changes, answers.status(transaction) == Commits.Status.COMMITTED);
   }
 
   private byte[] nextValue() {
     return Long.toString(++lastValue).getBytes(UTF_8);
   }
 
-  /** Steps back from a bound in growing strides, then closes in. */
-  private long firstShowing(long key, String value, long bound) {
-    String primary = store.copies().get(0);
-    long shown = bound;
-    long stride = 1;
-    while (stride < shown && read(primary, shown - stride, key).contains(value)) {
-      shown -= stride;
-      stride *= 2;
-    }
-    for (stride /= 2; stride > 0; stride /= 2) {
-      if (stride < shown && read(primary, shown - stride, key).contains(value)) {
-        shown -= stride;
-      }
-    }
-    return shown;
-  }
-
   private void beat() {
     try {
       Transactions batch = new Transactions(1);
       prepare(batch, HEARTBEAT);
-      commit(batch);
+      once(store.commit(batch));
     } catch (StoreException e) {
       // Whoever is waiting reports a store that stays out of reach.
     }

@@ -1,189 +1,95 @@
 package io.ledgerwatch.cli.doctor;
 
+import static io.ledgerwatch.cli.doctor.Bank.ACCOUNTS;
+import static io.ledgerwatch.cli.doctor.Bank.slot;
 import static io.ledgerwatch.cli.doctor.Breach.require;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.ledgerwatch.api.Commits;
-import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.LatestRows;
-import io.ledgerwatch.api.Rows;
-import io.ledgerwatch.api.Store;
-import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.api.Style;
 import io.ledgerwatch.api.Transactions;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.LongStream;
+import java.util.Optional;
 
-/** What a store promises of writes. Each check has accounts and slots of its own. */
+/** What a store promises of writes. */
 final class WriteChecks {
-  /** Enough for several pages. */
-  static final int ACCOUNTS = 12_000;
-
   private static final int ROUNDS = 16;
+  private static final int RIVALS = 4;
 
+  private final Bank bank;
   private final Patient patient;
-  private final Store store;
 
-  WriteChecks(Patient patient) {
-    this.patient = patient;
-    store = patient.store();
-  }
-
-  static long slot(long index) {
-    return Keys.of(Keys.RECEIPTS, index);
-  }
-
-  String layout() {
-    List<String> copies = store.copies();
-    require(copies.indexOf("primary") == 0, "the first copy must be named primary: %s", copies);
-    require(Set.copyOf(copies).size() == copies.size(), "copies share a name: %s", copies);
-    long next = KeyRange.ALL.from();
-    for (KeyRange partition : store.partitions()) {
-      require(partition.from() == next, "the partitions have a gap or an overlap at key %d", next);
-      next = partition.to();
-    }
-    require(next == KeyRange.ALL.to(), "the partitions end at key %d", next);
-    // A follower holds nothing from before it started, so no check may begin before it answers.
-    copies.forEach(copy -> patient.ask(() -> store.newest(copy)));
-    return String.join(", ", copies);
-  }
-
-  String fillAndScan() {
-    int half = ACCOUNTS / 2;
-    patient.ask(() -> store.fill(new KeyRange(0, half), "100".getBytes(UTF_8)));
-    patient.ask(() -> store.fill(new KeyRange(0, ACCOUNTS), "200".getBytes(UTF_8)));
-    long version = patient.now();
-    patient.write(1); // A scan must not see this.
-    for (String copy : store.copies()) {
-      for (KeyRange range :
-          List.of(KeyRange.table(Keys.ACCOUNTS), new KeyRange(half - 3, half + 3))) {
-        long next = range.from();
-        for (Rows page : scan(copy, version, range)) {
-          require(
-              page.version() == version,
-              "%s scanned at version %d, not %d",
-              copy,
-              page.version(),
-              version);
-          for (int i = 0; i < page.size(); i++, next++) {
-            String value = Change.text(page.values(), i);
-            require(
-                page.keys().get(i) == next,
-                "a scan of %s gave %s where account %d was due",
-                copy,
-                Keys.name(page.keys().get(i)),
-                next);
-            require(
-                value.equals(next < half ? "100" : "200"),
-                "after two fills, a scan of %s has %s for account %d",
-                copy,
-                value,
-                next);
-          }
-        }
-        require(
-            next == Math.min(range.to(), ACCOUNTS),
-            "a scan of %s ended before account %d",
-            copy,
-            next);
-      }
-    }
-    return ACCOUNTS + " rows on every copy; a second fill changes none";
-  }
-
-  String exactVersions() {
-    List<List<Change>> commits = new ArrayList<>();
-    long last = 0;
-    for (int i = 0; i < ROUNDS; i++) {
-      commits.add(patient.write(10 + i % 3, ACCOUNTS - 1 - i % 2, slot(i % 4)));
-      long version = commits.get(i).get(0).version();
-      require(version > last, "version %d was given out after %d", version, last);
-      last = version;
-    }
-    Transactions batch = new Transactions(3 * ROUNDS);
-    for (int i = 0; i < ROUNDS; i++) {
-      patient.prepare(batch, 100 + i, 200 + i, slot(100 + i));
-    }
-    Commits answers = patient.commit(batch);
-    for (int i = 0; i < ROUNDS; i++) {
-      commits.add(patient.changes(batch, answers, i));
-    }
-    commits.removeIf(List::isEmpty);
-    require(
-        commits.stream().map(commit -> commit.get(0).version()).distinct().count()
-            == commits.size(),
-        "two transactions share a version");
-    for (String copy : store.copies()) {
-      for (List<Change> commit : commits) {
-        long version = commit.get(0).version();
-        long[] keys = commit.stream().mapToLong(Change::key).toArray();
-        List<String> at = patient.read(copy, version, keys);
-        List<String> before = patient.read(copy, version - 1, keys);
-        require(
-            at.equals(commit.stream().map(Change::after).toList())
-                && before.equals(commit.stream().map(Change::before).toList()),
-            "a commit changed %s, but %s has %s at that version and %s just before",
-            commit,
-            copy,
-            at,
-            before);
-      }
-      long newest = patient.ask(() -> store.newest(copy));
-      require(
-          newest >= last,
-          "%s can be read at version %d, but says that its newest is %d",
-          copy,
-          last,
-          newest);
-    }
-    return commits.size() + " commits show at their versions and not before, on every copy";
+  WriteChecks(Bank bank) {
+    this.bank = bank;
+    patient = bank.patient();
   }
 
   String conflicts() {
     long[] keys = {300, ACCOUNTS - 300, slot(300)};
-    for (long changed : keys) {
+    boolean everyRow = bank.style() == Style.CONDITIONAL;
+    for (long changed : everyRow ? keys : new long[] {slot(300)}) {
       Transactions stale = new Transactions(keys.length);
       patient.prepare(stale, keys);
-      List<String> before = patient.read("primary", patient.write(changed).get(0).version(), keys);
+      bank.write(changed);
+      List<String> before = bank.current(keys);
       require(
-          patient.commit(stale).status(0) == Commits.Status.REFUSED,
+          patient.commit(stale).get(0).isEmpty(),
           "a transaction was not refused, though %s had changed since it was read",
           Keys.name(changed));
-      List<String> after = patient.read("primary", patient.now(), keys);
+      List<String> after = bank.current(keys);
       require(after.equals(before), "a refused transaction changed %s to %s", before, after);
     }
-    return "a stale row refuses the whole transaction";
+    return "a stale " + (everyRow ? "row" : "slot") + " refuses the whole transaction";
+  }
+
+  /** In the styles that are not conditional, an account's write stands for its difference. */
+  String differences() {
+    long account = 350;
+    LatestRows stale = patient.until(() -> patient.readLatest(account));
+    long read = Long.parseLong(Change.text(stale.values(), 0));
+    long balance = Long.parseLong(bank.write(account).first().after());
+    Commit credit =
+        patient.until(
+            () -> move(account, stale, read + 7, slot(350)).orElseThrow(patient::refusal));
+    bank.settle(credit);
+    List<String> held = bank.current(account);
+    require(
+        held.equals(List.of(Long.toString(balance + 7))),
+        "a credit of 7 to a balance of %d, read as %d, left %s",
+        balance,
+        read,
+        held);
+
+    LatestRows rich = new LatestRows(1);
+    rich.add(Long.toString(balance + 8).getBytes(UTF_8), stale.stamps().get(0), 0);
+    require(
+        move(account, rich, 0, slot(351)).isEmpty(),
+        "a debit of %d from a balance of %d was not refused",
+        balance + 8,
+        balance + 7);
+    return bank.style().label() + ": a write adds its difference, and an overdraft is refused";
   }
 
   String fencing() {
     for (int round = 0; round < ROUNDS; round++) {
       // Every other round, the slot has no row yet.
-      long[] slot = {slot(400 + round / 2)};
-      LatestRows read = patient.ask(() -> store.readLatest(slot));
-      Transactions rivals = new Transactions(4);
-      LongStream.range(0, 4)
-          .forEach(
-              rival -> {
-                patient.add(rivals, slot[0], read, 0);
-                rivals.end();
-              });
-      Commits answers = patient.commit(rivals);
-      List<Change> winners = new ArrayList<>();
-      for (int i = 0; i < rivals.size(); i++) {
-        winners.addAll(patient.changes(rivals, answers, i));
+      long slot = slot(400 + round / 2);
+      LatestRows read = patient.until(() -> patient.readLatest(slot));
+      Transactions rivals = new Transactions(RIVALS);
+      for (int i = 0; i < RIVALS; i++) {
+        patient.add(rivals, slot, read, 0);
+        rivals.end();
       }
+      List<Commit> winners = patient.commit(rivals).stream().flatMap(Optional::stream).toList();
       require(winners.size() <= 1, "rivals for one slot all committed: %s", winners);
-      Change winner = (winners.isEmpty() ? patient.write(slot) : winners).get(0);
+      Change winner = (winners.isEmpty() ? patient.write(slot) : winners.get(0)).first();
       Transactions late = new Transactions(1);
-      patient.add(late, slot[0], read, 0);
+      patient.add(late, slot, read, 0);
       late.end();
       require(
-          patient.commit(late).status(0) == Commits.Status.REFUSED,
-          "a late write was not refused, after %s",
-          winner);
-      List<String> held = patient.read("primary", patient.now(), slot);
+          patient.commit(late).get(0).isEmpty(), "a late write was not refused, after %s", winner);
+      List<String> held = bank.current(slot);
       require(
           held.contains(winner.after()),
           "the winner changed %s, but the slot holds %s",
@@ -194,38 +100,43 @@ final class WriteChecks {
   }
 
   String chains() {
-    Transactions stale = new Transactions(2);
-    patient.prepare(stale, 500);
-    patient.chain(stale);
-    patient.write(500);
-    require(
-        patient.commit(stale).status(1) == Commits.Status.REFUSED,
-        "a write that was chained to a stale one was not refused");
+    if (bank.style() == Style.CONDITIONAL) {
+      Transactions stale = new Transactions(2);
+      patient.prepare(stale, 450);
+      patient.chain(stale);
+      bank.write(450);
+      require(
+          patient.commit(stale).get(1).isEmpty(),
+          "a write that was chained to a stale one was not refused");
+    }
     return patient.until(
         () -> {
           Transactions batch = new Transactions(2);
-          patient.prepare(batch, 501);
+          patient.prepare(batch, 451);
           patient.chain(batch);
-          Commits answers = patient.commit(batch);
-          List<Change> first = patient.changes(batch, answers, 0);
-          if (first.isEmpty()) {
-            throw new StoreException(StoreException.Kind.UNAVAILABLE, "a chain was refused whole");
-          }
-          List<Change> second = patient.changes(batch, answers, 1);
+          List<Optional<Commit>> commits = patient.commit(batch);
+          Commit first = commits.get(0).orElseThrow(patient::refusal);
           require(
-              !second.isEmpty() && second.get(0).version() > first.get(0).version(),
+              commits
+                  .get(1)
+                  .filter(
+                      second ->
+                          second.told() >= first.told()
+                              && bank.current(451).contains(second.first().after()))
+                  .isPresent(),
               "a write that was chained to %s did not commit after it",
               first);
           return "a chained write commits after the one before it, and falls with it";
         });
   }
 
-  private List<Rows> scan(String copy, long version, KeyRange range) {
-    return patient.until(
-        () -> {
-          List<Rows> pages = new ArrayList<>();
-          patient.once(store.scan(copy, version, range, pages::add));
-          return pages;
-        });
+  /** The slot comes first, so that the commit can be found by a value that is known. */
+  private Optional<Commit> move(long account, LatestRows from, long to, long slot) {
+    Transactions batch = new Transactions(2);
+    patient.add(batch, slot, patient.readLatest(slot), 0);
+    byte[] value = Long.toString(to).getBytes(UTF_8);
+    batch.write(account, from, 0, value, value.length);
+    batch.end();
+    return patient.commit(batch).get(0);
   }
 }

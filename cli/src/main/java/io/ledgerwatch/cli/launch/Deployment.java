@@ -78,12 +78,14 @@ public final class Deployment implements AutoCloseable {
     supervisor = new Supervisor(folder);
   }
 
-  /** Starts the store of a plan, with its prefix claimed and empty, and no harness. */
-  public static Deployment storeOnly(Plan plan, Path dir) throws IOException {
+  /** Starts a plan's store and no harness. Its prefix is empty, with room for these accounts. */
+  public static Deployment storeOnly(Plan plan, Path dir, long accounts) throws IOException {
     Deployment deployment = new Deployment(plan.onOneMachine(), dir, null);
     try {
       deployment.connect();
-      deployment.claim().forEach(warning -> System.err.println("warning: " + warning));
+      deployment
+          .claim(Math.max(accounts, plan.bank().accounts()))
+          .forEach(warning -> System.err.println("warning: " + warning));
       deployment.start(node -> !node.role().harness());
       return deployment;
     } catch (IOException | RuntimeException e) {
@@ -171,7 +173,12 @@ public final class Deployment implements AutoCloseable {
 
   /** Empties a real store's prefix for this run, and gives the adapter's warnings. */
   List<String> claim() {
-    List<String> warnings = real == null ? List.of() : real.claim();
+    return claim(plan.bank().accounts());
+  }
+
+  private List<String> claim(long accounts) {
+    List<String> warnings =
+        real == null ? List.of() : real.claim(plan.needs().withAccounts(accounts));
     releasing = plan.fleet() == null;
     followers.forEach(follower -> Followers.claim(plan.store(), follower));
     return warnings;

@@ -57,6 +57,11 @@ public final class RealStore implements StoreControl, AutoCloseable {
     Adapters.telling("store", () -> Adapters.of(store).remove(store.settings()));
   }
 
+  /** What a cluster that the user runs keeps of a run even after {@link #remove}. */
+  public static List<String> remains(Plan.Store store) {
+    return Adapters.asking("store", () -> Adapters.of(store).remains(store.settings()));
+  }
+
   StoreAdapter adapter() {
     return adapter;
   }
@@ -111,8 +116,8 @@ public final class RealStore implements StoreControl, AutoCloseable {
   }
 
   /** Takes the prefix for this run, which empties it, and gives the adapter's warnings. */
-  List<String> claim() {
-    return Adapters.asking("store", () -> adapter.claim(settings, plan.needs()));
+  List<String> claim(StoreAdapter.Needs needs) {
+    return Adapters.asking("store", () -> adapter.claim(settings, needs));
   }
 
   /** Lets a later run have the prefix. A failure here has no bearing on this run's verdict. */

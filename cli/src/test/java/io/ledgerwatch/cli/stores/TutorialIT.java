@@ -13,6 +13,7 @@ import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.StoreSettings;
+import io.ledgerwatch.api.Style;
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.cli.adapter.AdapterLoader;
 import io.ledgerwatch.cli.doctor.Doctor;
@@ -246,7 +247,9 @@ class TutorialIT {
       boolean healthy =
           new Doctor(
                   lie.apply(store),
+                  Style.CONDITIONAL,
                   Duration.ofSeconds(10),
+                  () -> false,
                   result -> {
                     if (result.status() == Doctor.Status.FAILED) {
                       failed.add(result.check());

@@ -1,0 +1,119 @@
+package io.ledgerwatch.etcd;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
+import io.etcd.jetcd.api.CompactionRequest;
+import io.etcd.jetcd.api.CompactionResponse;
+import io.etcd.jetcd.api.KVGrpc;
+import io.etcd.jetcd.api.KeyValue;
+import io.etcd.jetcd.api.MaintenanceGrpc;
+import io.etcd.jetcd.api.RangeRequest;
+import io.etcd.jetcd.api.RangeResponse;
+import io.etcd.jetcd.api.RequestOp;
+import io.etcd.jetcd.api.StatusRequest;
+import io.etcd.jetcd.api.StatusResponse;
+import io.etcd.jetcd.api.TxnRequest;
+import io.etcd.jetcd.api.TxnResponse;
+import io.grpc.Server;
+import io.grpc.Status;
+import io.grpc.netty.NettyServerBuilder;
+import io.grpc.stub.StreamObserver;
+import io.ledgerwatch.api.StoreSettings;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * Answers as releases do that Debian 12 lacks: it denies compaction, and tells its quota in its
+ * status. It stores nothing, and always has one pin.
+ */
+final class FakeEtcd implements AutoCloseable {
+  static final long QUOTA = 100 << 20;
+
+  final AtomicInteger readOnlyTransactions = new AtomicInteger();
+  final AtomicInteger writes = new AtomicInteger();
+  volatile String release = "3.6.9";
+  volatile long usedBytes = 1;
+  volatile boolean tellsQuota = true;
+  volatile boolean tellsStatus = true;
+  volatile boolean noSpace;
+
+  private final Server server;
+
+  FakeEtcd() throws IOException {
+    server =
+        NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
+            .addService(new Rows())
+            .addService(new Maintenance())
+            .build()
+            .start();
+  }
+
+  StoreSettings settings(Map<String, String> options) {
+    return new StoreSettings(List.of("127.0.0.1:" + server.getPort()), "bank/", false, options);
+  }
+
+  @Override
+  public void close() {
+    server.shutdownNow();
+  }
+
+  private static <R> void answer(StreamObserver<R> out, R reply) {
+    out.onNext(reply);
+    out.onCompleted();
+  }
+
+  private final class Rows extends KVGrpc.KVImplBase {
+    @Override
+    public void range(RangeRequest request, StreamObserver<RangeResponse> out) {
+      RangeResponse.Builder reply = RangeResponse.newBuilder();
+      if (request.getKey().toStringUtf8().equals("bank/pin/")) {
+        reply.addKvs(KeyValue.newBuilder().setValue(ByteString.copyFromUtf8("500000 99999999999")));
+      }
+      answer(out, reply.build());
+    }
+
+    @Override
+    public void txn(TxnRequest request, StreamObserver<TxnResponse> out) {
+      boolean reads = request.getSuccessList().stream().allMatch(RequestOp::hasRequestRange);
+      (reads ? readOnlyTransactions : writes).incrementAndGet();
+      if (noSpace && !reads) {
+        out.onError(Status.RESOURCE_EXHAUSTED.asException());
+        return;
+      }
+      TxnResponse.Builder reply = TxnResponse.newBuilder().setSucceeded(true);
+      request.getSuccessList().forEach(step -> reply.addResponsesBuilder());
+      answer(out, reply.build());
+    }
+
+    @Override
+    public void compact(CompactionRequest request, StreamObserver<CompactionResponse> out) {
+      out.onError(Status.PERMISSION_DENIED.asException());
+    }
+  }
+
+  private final class Maintenance extends MaintenanceGrpc.MaintenanceImplBase {
+    @Override
+    public void status(StatusRequest request, StreamObserver<StatusResponse> out) {
+      if (!tellsStatus) {
+        out.onError(Status.PERMISSION_DENIED.asException());
+        return;
+      }
+      StatusResponse.Builder reply =
+          StatusResponse.newBuilder().setVersion(release).setDbSizeInUse(usedBytes);
+      if (tellsQuota) {
+        reply.setUnknownFields(
+            UnknownFieldSet.newBuilder()
+                .addField(12, UnknownFieldSet.Field.newBuilder().addVarint(QUOTA).build())
+                .build());
+      }
+      if (noSpace) {
+        reply.addErrors("memberID:1 alarm:NOSPACE ");
+      }
+      answer(out, reply.build());
+    }
+  }
+}
