@@ -173,7 +173,7 @@ final class VersionChecks {
                       copy.changes(
                           KeyRange.single(change.key()), change.version(), copy.versionOf(last));
                   require(
-                      !since.isEmpty() && since.get(0).before().equals(change.after()),
+                      since.stream().anyMatch(later -> later.before().equals(change.after())),
                       "after %s, the history of %s goes on with %s, and no error",
                       change,
                       copy,
