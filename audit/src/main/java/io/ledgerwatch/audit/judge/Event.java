@@ -1,5 +1,6 @@
 package io.ledgerwatch.audit.judge;
 
+import io.ledgerwatch.audit.Kind;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
 import java.util.ArrayList;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /**
  * Faults of one kind at one place, on however many copies.
@@ -27,6 +29,16 @@ record Event(
     for (Filing filing : filings) {
       judge.faults(filing.exhibit()).forEach(fault -> all.add(Map.entry(fault, filing)));
     }
+    Set<String> misreading =
+        all.stream()
+            .map(Map.Entry::getKey)
+            .filter(fault -> fault.kind() == Kind.WRONG_READ)
+            .flatMap(fault -> fault.copies().stream())
+            .collect(Collectors.toSet());
+    all.removeIf(
+        entry ->
+            entry.getKey().blame() == Fault.Blame.BY_READS
+                && misreading.containsAll(entry.getKey().copies()));
     all.sort(
         Map.Entry.<Fault, Filing>comparingByKey(Grouping.EARLIEST)
             .thenComparing(entry -> entry.getKey().transfers().toString())

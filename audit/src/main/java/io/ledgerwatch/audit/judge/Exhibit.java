@@ -9,6 +9,8 @@ import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -115,13 +117,22 @@ public sealed interface Exhibit {
 
     @Override
     public String subject() {
-      long since = observations.get(0).position();
-      return "row " + key + " of " + copy + " since " + since;
+      return "row " + key + " of " + copy;
     }
 
     @Override
     public long fullness() {
-      return observations.size();
+      // A change that replaced a wrong value says more than any number of reads.
+      boolean replaced =
+          IntStream.range(1, observations.size())
+              .anyMatch(
+                  i ->
+                      observations.get(i).source() == Source.BEFORE
+                          && observations.get(i - 1).source() != Source.READ
+                          && !Objects.equals(
+                              observations.get(i).value(), observations.get(i - 1).value()));
+      return (replaced ? 1000 : 0)
+          + observations.stream().dropWhile(one -> one.source() != Source.READ).count();
     }
   }
 

@@ -31,8 +31,25 @@ public record Fault(
     OWN,
     /** The method that found it can miss an earlier one. */
     UNPROVEN,
+    /** Only reads say that a row is stored wrong, so it is void if that copy's reads are wrong. */
+    BY_READS,
     /** The copies differed already, so it has an earlier cause. */
     INHERITED
+  }
+
+  Fault with(Blame other) {
+    return new Fault(
+        kind,
+        copies,
+        examined,
+        other,
+        commit,
+        goodThrough,
+        badAt,
+        transfers,
+        accounts,
+        lost,
+        remark);
   }
 
   /** A fault of one commit. */

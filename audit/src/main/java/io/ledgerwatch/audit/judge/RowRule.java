@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -79,11 +80,20 @@ final class RowRule {
 
   private static Fault fault(Row row, int rightAt, int wrongAt) {
     List<Observation> all = row.observations();
+    Set<Source> confirming = confirming(all, wrongAt);
+    if (confirming.contains(Source.BEFORE)) {
+      return stored(row, rightAt, wrongAt);
+    }
+    Observation wrong = all.get(wrongAt);
+    return confirming.contains(Source.LATER_READ)
+        ? stored(row, rightAt, wrongAt).with(Fault.Blame.BY_READS)
+        : wrong(Kind.WRONG_READ, row, all.get(rightAt).value(), wrong.position() - 1, wrong);
+  }
+
+  private static Fault stored(Row row, int rightAt, int wrongAt) {
+    List<Observation> all = row.observations();
     Observation right = all.get(rightAt);
     Observation wrong = all.get(wrongAt);
-    if (!isStored(all, wrongAt)) {
-      return wrong(Kind.WRONG_READ, row, right.value(), wrong.position() - 1, wrong);
-    }
     boolean undone =
         right.source() == Source.AFTER
             && right.exact()
@@ -105,17 +115,15 @@ final class RowRule {
         "That was seen at version %d.".formatted(wrong.position()));
   }
 
-  private static boolean isStored(List<Observation> all, int wrongAt) {
-    boolean stored = false;
-    for (Observation later : all.subList(wrongAt, all.size())) {
-      if (later.source() == Source.AFTER) {
-        break;
-      } else if (!same(later, all.get(wrongAt))) {
-        return false;
-      }
-      stored |= later.source() == Source.BEFORE || later.source() == Source.LATER_READ;
-    }
-    return stored;
+  /**
+   * The sources that give a wrong value, up to the row's next change; none if one takes it back.
+   */
+  private static Set<Source> confirming(List<Observation> all, int wrongAt) {
+    List<Observation> later =
+        all.stream().skip(wrongAt).takeWhile(one -> one.source() != Source.AFTER).toList();
+    return later.stream().allMatch(one -> same(one, all.get(wrongAt)))
+        ? later.stream().map(Observation::source).collect(Collectors.toSet())
+        : Set.of();
   }
 
   private static Fault wrong(

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -74,7 +75,7 @@ public final class RowSearch {
       seen.add(new Observation(Source.CHECKED, base.copy, base.position, true, was.get(key)));
       seen.addAll(scale.observe(changes.getOrDefault(key, List.of())));
       seen.add(scale.observe(Source.READ, own, is.get(key)));
-      Exhibit.Row row = new Exhibit.Row(scale.copy, key, seen);
+      Exhibit.Row row = new Exhibit.Row(scale.copy, key, shortened(seen));
       judge
           .faults(row)
           .forEach(
@@ -88,6 +89,18 @@ public final class RowSearch {
         .limit(most)
         .map(Map.Entry::getValue)
         .toList();
+  }
+
+  /**
+   * A hot row has thousands of changes. Only the last that follows from the one before bears on it.
+   */
+  private static List<Observation> shortened(List<Observation> seen) {
+    int next = seen.get(0).source() == Source.BEFORE ? 2 : 1;
+    while (next < seen.size() - 1
+        && Objects.equals(seen.get(next).value(), seen.get(next - 1).value())) {
+      next += 2;
+    }
+    return List.copyOf(seen.subList(Math.max(0, next - 2), Math.min(seen.size(), next + 2)));
   }
 
   /** The first rows of a piece of the opening snapshot that lack their opening balances. */

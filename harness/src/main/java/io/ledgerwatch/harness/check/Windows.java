@@ -85,9 +85,11 @@ public final class Windows {
     return lastBefore(end, window -> window.histories.keySet().containsAll(copies));
   }
 
-  /** The last heartbeat before a window's at which a copy's snapshot was checked. */
+  /** The last heartbeat before a window's at which a copy's snapshot passed its checks. */
   public Window lastSnapshot(Window end, String copy) {
-    return lastBefore(end, window -> window.snapshots.containsKey(copy));
+    return lastBefore(
+        end,
+        window -> window.snapshots.containsKey(copy) && !window.failedSnapshots.containsKey(copy));
   }
 
   /** A copy's history between two heartbeats that it shows. */

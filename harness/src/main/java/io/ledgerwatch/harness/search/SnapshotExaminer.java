@@ -3,11 +3,8 @@ package io.ledgerwatch.harness.search;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.audit.Bank;
-import io.ledgerwatch.audit.Kind;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.judge.Exhibit;
-import io.ledgerwatch.audit.judge.Exhibit.Observation;
-import io.ledgerwatch.audit.judge.Exhibit.Source;
 import io.ledgerwatch.audit.search.RowSearch;
 import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.capture.Auditors;
@@ -39,10 +36,6 @@ final class SnapshotExaminer {
   private static final int MAX_RANGES = 4;
   private static final int MAX_ROWS = 4;
   private static final Duration LIMIT = Duration.ofSeconds(20);
-  private static final Duration LOOK_LIMIT = Duration.ofSeconds(3);
-
-  /** A wrong value that lasts this long is called stored. */
-  private static final Duration LASTING = Duration.ofMillis(2500);
 
   /** A snapshot that should lead, through some history, to the one that failed. */
   private record Base(String copy, Window window, Reading snapshot, List<Piece> history) {}
@@ -52,6 +45,7 @@ final class SnapshotExaminer {
   private final Windows windows;
   private final FactKeeper keeper;
   private final Executor slowWork;
+  private final RowWatcher watcher;
 
   SnapshotExaminer(Auditors auditors, Audit audit, FactKeeper keeper, Executor slowWork) {
     this.loop = audit.scope();
@@ -59,6 +53,7 @@ final class SnapshotExaminer {
     this.windows = audit.windows();
     this.keeper = keeper;
     this.slowWork = slowWork;
+    watcher = new RowWatcher(loop, auditors, windows, keeper.judge());
   }
 
   /** Files what a copy's snapshot shows. Completes with whether it showed anything. */
@@ -84,7 +79,7 @@ final class SnapshotExaminer {
         row -> keeper.file(List.of(row), failure.check(), failure.at(), steps);
     return found.thenCompose(
         rows ->
-            Futures.all(rows.stream().map(row -> follow(row, end.own(copy), file)).toList())
+            Futures.all(rows.stream().map(row -> watcher.watch(row, end.own(copy), file)).toList())
                 .thenApply(done -> !rows.isEmpty()));
   }
 
@@ -206,53 +201,5 @@ final class SnapshotExaminer {
                     end.own(copy),
                     MAX_ROWS),
             slowWork);
-  }
-
-  /** Sees what becomes of a wrong row, which tells a wrong read from damage. */
-  private CompletableFuture<Boolean> follow(Exhibit.Row row, long own, Consumer<Exhibit.Row> file) {
-    return look(row, own, Source.READ)
-        .thenCompose(
-            first -> {
-              file.accept(first);
-              List<Observation> seen = first.observations();
-              Observation wrong = row.observations().get(row.observations().size() - 1);
-              boolean open =
-                  keeper.judge().faults(first).stream()
-                          .allMatch(fault -> fault.kind() == Kind.WRONG_READ)
-                      && seen.subList(row.observations().size(), seen.size()).stream()
-                          .allMatch(later -> Objects.equals(later.value(), wrong.value()));
-              return open
-                  ? Futures.after(loop, LASTING)
-                      .thenCompose(due -> look(first, own, Source.LATER_READ))
-                      .thenAccept(file)
-                      .thenApply(done -> true)
-                  : CompletableFuture.completedFuture(true);
-            });
-  }
-
-  private CompletableFuture<Exhibit.Row> look(Exhibit.Row row, long own, Source source) {
-    KeyRange key = KeyRange.single(row.key());
-    CompletableFuture<Exhibit.Row> longer =
-        auditors
-            .newest(row.copy())
-            .thenCompose(
-                newest ->
-                    auditors
-                        .read(Piece.history(row.copy(), key, own, Math.max(own, newest)))
-                        .thenCombine(
-                            auditors.read(Piece.snapshot(row.copy(), key, Math.max(own, newest))),
-                            (history, read) -> {
-                              RowSearch.Scale scale = windows.scale(row.copy());
-                              // The next change settles it, and later ones say no more.
-                              List<Observation> next =
-                                  scale.observe(
-                                      RowSearch.changes(history).stream().limit(1).toList());
-                              String now = RowSearch.values(read).get(row.key());
-                              return row.with(
-                                  next.isEmpty()
-                                      ? List.of(scale.observe(source, Math.max(own, newest), now))
-                                      : next);
-                            }));
-    return Futures.within(loop, LOOK_LIMIT, longer).thenApply(some -> some.orElse(row));
   }
 }

@@ -1,0 +1,88 @@
+package io.ledgerwatch.harness.search;
+
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.audit.Kind;
+import io.ledgerwatch.audit.capture.Piece;
+import io.ledgerwatch.audit.judge.Exhibit;
+import io.ledgerwatch.audit.judge.Exhibit.Observation;
+import io.ledgerwatch.audit.judge.Exhibit.Source;
+import io.ledgerwatch.audit.judge.Judge;
+import io.ledgerwatch.audit.search.RowSearch;
+import io.ledgerwatch.harness.Futures;
+import io.ledgerwatch.harness.capture.Auditors;
+import io.ledgerwatch.harness.check.Windows;
+import io.ledgerwatch.wire.Loop;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Sees what becomes of a row that a snapshot had wrong, which tells a wrong read from damage. */
+record RowWatcher(Loop loop, Auditors auditors, Windows windows, Judge judge) {
+  private static final Duration LOOK_LIMIT = Duration.ofSeconds(3);
+
+  /** A wrong value that lasts this long is called stored. */
+  private static final Duration LASTING = Duration.ofMillis(2500);
+
+  /** What is known of a row up to one of its copy's own positions. */
+  private record Seen(Exhibit.Row row, long own) {}
+
+  /** Hands over the row after each look, so that nothing is lost if this node is. */
+  CompletableFuture<Void> watch(Exhibit.Row row, long own, Consumer<Exhibit.Row> file) {
+    if (!isOpen(row)) {
+      file.accept(row);
+      return CompletableFuture.completedFuture(null);
+    }
+    return look(new Seen(row, own), Source.READ)
+        .thenCompose(
+            first -> {
+              file.accept(first.row);
+              return isOpen(first.row)
+                  ? Futures.after(loop, LASTING)
+                      .thenCompose(due -> look(first, Source.LATER_READ))
+                      .thenAccept(last -> file.accept(last.row))
+                  : CompletableFuture.completedFuture(null);
+            });
+  }
+
+  /** Whether the row would count as damaged if a later read gave its last value again. */
+  private boolean isOpen(Exhibit.Row row) {
+    Observation last = row.observations().get(row.observations().size() - 1);
+    Observation again =
+        new Observation(
+            Source.LATER_READ, last.copy(), last.position(), last.exact(), last.value());
+    return isWrongRead(row) && !isWrongRead(row.with(List.of(again)));
+  }
+
+  private boolean isWrongRead(Exhibit.Row row) {
+    return judge.faults(row).stream().anyMatch(fault -> fault.kind() == Kind.WRONG_READ);
+  }
+
+  private CompletableFuture<Seen> look(Seen seen, Source source) {
+    String copy = seen.row.copy();
+    long key = seen.row.key();
+    CompletableFuture<Seen> longer =
+        auditors
+            .newest(copy)
+            .thenApply(newest -> Math.max(seen.own, newest))
+            .thenCompose(
+                own ->
+                    auditors
+                        .read(Piece.history(copy, KeyRange.single(key), seen.own, own))
+                        .thenCombine(
+                            auditors.read(Piece.snapshot(copy, KeyRange.single(key), own)),
+                            (history, read) -> {
+                              RowSearch.Scale scale = windows.scale(copy);
+                              Observation now =
+                                  scale.observe(source, own, RowSearch.values(read).get(key));
+                              return new Seen(
+                                  RowSearch.extend(
+                                      judge,
+                                      seen.row,
+                                      scale.observe(RowSearch.changes(history)),
+                                      now),
+                                  own);
+                            }));
+    return Futures.within(loop, LOOK_LIMIT, longer).thenApply(some -> some.orElse(seen));
+  }
+}
