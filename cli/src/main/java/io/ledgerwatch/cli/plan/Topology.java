@@ -7,6 +7,7 @@ import io.ledgerwatch.refstore.RefStoreLayout;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntFunction;
@@ -56,7 +57,7 @@ public record Topology(List<Node> nodes) {
             store.history(),
             store.historyBudgetBytes(),
             plan.seed())
-        .in(Mode.of(store.options()));
+        .in(Mode.of(store.reference() ? store.options() : Map.of()));
   }
 
   /** All that harness nodes are told of the plan. */
