@@ -92,6 +92,25 @@ public final class RowSearch {
   }
 
   /**
+   * Adds a row's later changes and a later read to what is known of it. A snapshot that was rolled
+   * back shows damage that came after its position. So if the row is wrong after those changes too,
+   * they tell of the fault, and the earlier reads do not.
+   */
+  public static Exhibit.Row extend(
+      Judge judge, Exhibit.Row row, List<Observation> changes, Observation read) {
+    if (changes.isEmpty()) {
+      return row.with(List.of(read));
+    }
+    List<Observation> seen = new ArrayList<>(row.observations());
+    seen.removeIf(one -> one.source() == Source.READ || one.source() == Source.LATER_READ);
+    seen.addAll(changes);
+    seen.add(
+        new Observation(Source.READ, read.copy(), read.position(), read.exact(), read.value()));
+    Exhibit.Row later = new Exhibit.Row(row.copy(), row.key(), shortened(seen));
+    return judge.faults(later).isEmpty() ? row.with(changes.subList(0, 2)) : later;
+  }
+
+  /**
    * A hot row has thousands of changes. Only the last that follows from the one before bears on it.
    */
   private static List<Observation> shortened(List<Observation> seen) {
