@@ -95,13 +95,14 @@ public final class Binlog implements FeedSource, AutoCloseable {
   public BinlogFeed feed(long after) {
     long newest = newest();
     long domain = connections.call(Binlog::domain);
-    List<BinlogFile> files = connections.call(c -> BinlogFile.since(c, domain, after + 1));
-    if (after < newest && files.get(0).first() > after + 1) {
+    List<BinlogFile> files = connections.call(c -> BinlogFile.since(c, domain, after));
+    long oldest = Math.min(files.get(0).first(), files.get(0).limit());
+    if (after < newest && oldest > after + 1) {
       throw new StoreException(
           StoreException.Kind.COLLECTED,
           "the binlog of " + server.endpoint() + " begins after position " + (after + 1));
     }
-    Landmarks.Place start = landmarks.before(files.get(0), after + 1);
+    Landmarks.Place start = landmarks.before(files.get(0), after);
     return new BinlogFeed(
         server, start, new CommitReader(database.name(), domain, files, start, after, landmarks));
   }

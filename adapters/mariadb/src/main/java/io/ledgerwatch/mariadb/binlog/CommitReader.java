@@ -42,6 +42,15 @@ final class CommitReader {
 
   private boolean standalone;
 
+  /** The position of the last commit in the stream, also if it was passed over. */
+  private long previous = -1;
+
+  /** Whether the server was shut down at the end of this file. */
+  private boolean stopped;
+
+  /** Whether the server crashed since the previous commit. */
+  private boolean crashed;
+
   record Commit(long position, List<Change> changes) {}
 
   @SuppressWarnings("ArrayRecordComponent") // Passed along, never compared.
@@ -72,10 +81,15 @@ final class CommitReader {
     EventData data = event.getData();
     EventHeaderV4 header = event.getHeader();
     if (data instanceof RotateEventData rotate) {
+      // The server makes one up, with no time, when it goes on from a file that just ends.
+      crashed |= header.getTimestamp() == 0 && !stopped && !rotate.getBinlogFilename().equals(file);
+      stopped = false;
       file = rotate.getBinlogFilename();
       position = 0; // A crash may have cut the last commit short.
     } else if (data instanceof MariadbGtidEventData gtid) {
       begin(gtid, header.getPosition());
+    } else if (header.getEventType() == EventType.STOP) {
+      stopped = true;
     } else if (position == 0) {
       return Optional.empty();
     } else if (data instanceof TableMapEventData map) {
@@ -123,6 +137,13 @@ final class CommitReader {
       throw broken("the binlog was replaced");
     }
     expected = BinlogFile.NONE;
+    // If InnoDB recovers no GTID, the numbers go on from the binlog's end whatever InnoDB holds. So
+    // numbers that run on across a crash may hide commits that are missing, or are logged twice.
+    if (crashed && sequence == previous + 1) {
+      landmarks.addGap(sequence, sequence);
+    }
+    crashed = false;
+    previous = sequence;
     BinlogFile known = files.get(file);
     if (known != null && sequence >= known.limit()) {
       return;

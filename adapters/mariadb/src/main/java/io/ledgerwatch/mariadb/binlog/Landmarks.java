@@ -49,7 +49,7 @@ final class Landmarks {
     if (gap != null && gap.getValue() > after && after < through) {
       throw new StoreException(
           StoreException.Kind.COLLECTED,
-          "its binlog lacks positions " + gap.getKey() + " to " + gap.getValue());
+          "its binlog has a break at position " + gap.getKey());
     }
   }
 
