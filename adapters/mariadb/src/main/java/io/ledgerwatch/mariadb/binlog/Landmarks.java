@@ -48,8 +48,7 @@ final class Landmarks {
     Map.Entry<Long, Long> gap = gaps.floorEntry(through);
     if (gap != null && gap.getValue() > after && after < through) {
       throw new StoreException(
-          StoreException.Kind.COLLECTED,
-          "its binlog has a break at position " + gap.getKey());
+          StoreException.Kind.COLLECTED, "its binlog has a break at position " + gap.getKey());
     }
   }
 
