@@ -75,6 +75,38 @@ class SocketNetworkTest {
   }
 
   @Test
+  void aGateMayHoldRequestsBackOrLetThemInWithNoWayOut() {
+    AtomicBoolean mute = new AtomicBoolean();
+    Gate gate =
+        new Gate() {
+          @Override
+          public boolean allows(String peer) {
+            return !mute.get();
+          }
+
+          @Override
+          public boolean hears(String peer) {
+            return true;
+          }
+
+          @Override
+          public long delayMillis(String peer) {
+            return mute.get() ? 0 : 200;
+          }
+        };
+    node("b", "secret", null, gate);
+    Network a = node("a", "secret", null, Gate.OPEN);
+    hello(a, PATIENT).join();
+    long start = System.nanoTime();
+    hello(a, PATIENT).join();
+    assertThat(Duration.ofNanos(System.nanoTime() - start)).isGreaterThan(Duration.ofMillis(200));
+
+    mute.set(true);
+    assertThat(failure(hello(a, Duration.ofSeconds(1))).kind()).isEqualTo(Kind.NO_REPLY);
+    assertThat(callers).hasSize(3);
+  }
+
+  @Test
   void passesOnTypedRefusals() {
     Method refuse = new Method("refuse");
     node("b", "secret", null, Gate.OPEN)

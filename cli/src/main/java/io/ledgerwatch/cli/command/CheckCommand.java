@@ -7,6 +7,7 @@ import io.ledgerwatch.cli.plan.Placement;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.Topology;
 import io.ledgerwatch.cli.plan.Units;
+import java.nio.charset.StandardCharsets;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.ToLongFunction;
@@ -32,7 +33,8 @@ public final class CheckCommand implements Runnable {
     Plan plan = arguments.file().plan();
     Preflight.check(plan);
     if (effective) {
-      System.out.print(plan.toToml());
+      System.out.writeBytes(plan.toToml().getBytes(StandardCharsets.UTF_8));
+      System.out.flush();
       return;
     }
     Topology topology = Topology.of(plan).without(Node.Role.MEMBER);

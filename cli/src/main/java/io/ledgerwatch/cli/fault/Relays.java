@@ -40,11 +40,12 @@ public final class Relays implements AutoCloseable {
     this.folder = folder;
     this.freePorts = freePorts;
     owners = new SocketOwners(folder);
+    readCuts();
     start(
         () -> {
           while (true) {
-            cuts = Cut.parse(RunFolder.read(folder.cuts()).orElse(""));
             Thread.sleep(POLL.toMillis());
+            readCuts();
           }
         });
   }
@@ -73,6 +74,10 @@ public final class Relays implements AutoCloseable {
     for (Closeable socket : open) {
       socket.close();
     }
+  }
+
+  private void readCuts() {
+    cuts = Cut.parse(RunFolder.read(folder.cuts()).orElse(""));
   }
 
   private void start(Work work) {

@@ -45,16 +45,18 @@ public record Footprint(long maxHeapBytes, long youngBytes, long liveBytes, long
           case FLAT_OUT -> 256 * MB;
         };
     long unverified = rate(plan) * (UNVERIFIED_SECONDS + plan.harness().auditDelay().toSeconds());
-    long logged = plan.harness().keepLog() ? rate(plan) * plan.duration().toSeconds() : unverified;
+    long logged = rate(plan) * plan.duration().toSeconds();
     int shards = node.role() == Node.Role.STORAGE ? plan.store().shards() : 1;
     long rows = plan.bank().accounts() * ACCOUNT_BYTES / shards;
     long budget = plan.store().historyBudgetBytes();
     long history = Math.min(budget, unverified * HISTORY_BYTES_PER_TRANSFER / shards);
     long logBytes = LOG_BYTES_PER_TRANSFER / plan.harness().logGroups() + 1;
+    long logLimit = plan.harness().keepLog() ? Long.MAX_VALUE : 3 * GB;
     long workerBytes = LOG_BYTES_PER_TRANSFER / plan.harness().workerNodes() + 1;
     return switch (node.role()) {
       case WORKER -> sized(plan, young, unverified * workerBytes, 2 * GB, 0);
-      case LOG -> sized(plan, young, unverified * logBytes, 2 * GB, logged * logBytes);
+      case LOG ->
+          sized(plan, young, unverified * logBytes, 2 * GB, Math.min(logLimit, logged * logBytes));
       case AUDITOR -> sized(plan, young, rows * 4 / plan.harness().auditors(), 2 * GB, 0);
       case COMMIT -> sized(plan, young, Math.min(256 * MB, rate(plan) * 2000), GB, GB);
       case GATEWAY -> sized(plan, young, 0, GB, 0);

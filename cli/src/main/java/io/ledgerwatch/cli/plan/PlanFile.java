@@ -21,6 +21,7 @@ import tools.jackson.dataformat.toml.TomlMapper;
 /** The text of a plan and the overrides on it. It knows where each value came from. Immutable. */
 public final class PlanFile {
   static final TomlMapper TOML = new TomlMapper();
+  private static final Pattern PASTED = Pattern.compile("[\\u00a0\\u2018-\\u201d]");
   private static final Pattern BARE_TEXT =
       Pattern.compile("([\\w.-]+)\\s*=\\s*([\\w/][^\"'#=,\\[{]*?)\\s*(#.*)?");
 
@@ -138,6 +139,12 @@ public final class PlanFile {
   private UsageException notToml(JacksonException e) {
     int line = e.getLocation() == null ? 1 : Math.max(1, e.getLocation().getLineNr());
     String shown = text.lines().skip(line - 1L).findFirst().orElse("").strip();
+    if (PASTED.matcher(shown).find()) {
+      return new UsageException(
+          "%s:%d: not valid TOML; retype its no-break spaces or curly quotes: %.100s"
+              .formatted(name, line, shown),
+          e);
+    }
     Matcher bare = BARE_TEXT.matcher(shown);
     if (bare.matches() && value(bare.group(2)).equals(StringNode.valueOf(bare.group(2)))) {
       return new UsageException(

@@ -65,6 +65,9 @@ final class StoreReader {
         throw table.error(
             key, "an action's name has small letters, digits, hyphens and underscores");
       }
+      if (commands.getOrDefault(key, "").isBlank()) {
+        throw table.error(key, "is empty, so the fault would do nothing");
+      }
       if (Effect.commands().contains(key)) {
         if (throwaway) {
           throw table.error(key, "needs store.endpoints: it is for a cluster that you run");

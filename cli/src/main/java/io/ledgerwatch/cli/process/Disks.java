@@ -65,6 +65,11 @@ public final class Disks {
     }
   }
 
+  /** Unmounts the disks of a run whose folder was deleted before they could be detached. */
+  static void sweep(RunFolder folder) {
+    var unused = Shell.failure(SCRIPT, List.of("sweep", folder.disks().toString()));
+  }
+
   private static void run(String verb, Path image, String size) throws IOException {
     String at = Files.readSymbolicLink(link(image)).toString();
     Optional<String> failure = Shell.failure(SCRIPT, List.of(verb, image.toString(), at, size));

@@ -52,6 +52,8 @@ public final class Reaper implements AutoCloseable {
       if (Shell.await(() -> tryLock(lock), System.nanoTime() + TimeUnit.SECONDS.toNanos(1))) {
         reap(folder);
       }
+    } finally {
+      Disks.sweep(folder);
     }
   }
 

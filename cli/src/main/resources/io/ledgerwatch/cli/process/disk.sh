@@ -80,4 +80,12 @@ case $1 in
     mv "$image.files" "$folder"
     rm "$image"
     ;;
+  sweep)
+    # IMAGE is the folder of images here.
+    for loop in /sys/block/loop*; do
+      case $(cat "$loop/loop/backing_file" 2>/dev/null) in
+        "$image"/*.img" (deleted)") umount --lazy "/dev/${loop##*/}" ;;
+      esac
+    done
+    ;;
 esac

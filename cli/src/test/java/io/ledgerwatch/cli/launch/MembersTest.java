@@ -1,0 +1,34 @@
+package io.ledgerwatch.cli.launch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ledgerwatch.api.MemberInfo;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class MembersTest {
+  private static MemberInfo member(String endpoint, String cluster, String identity) {
+    return new MemberInfo(endpoint, cluster, identity, "1.0", Map.of());
+  }
+
+  @Test
+  void endpointsMustBeDifferentMembersOfOneCluster() {
+    List<MemberInfo> good = List.of(member("a:1", "x", "m1"), member("b:1", "x", "m2"));
+    assertThat(Identities.objection(good)).isEmpty();
+    assertThat(Identities.objection(List.of(good.get(0), good.get(1), member("c:1", "x", "m1"))))
+        .hasValueSatisfying(text -> assertThat(text).contains("a:1 and c:1 are the same member"));
+    assertThat(Identities.objection(List.of(good.get(0), member("c:1", "y", "m3"))))
+        .hasValueSatisfying(text -> assertThat(text).contains("different clusters"));
+  }
+
+  @Test
+  void aThrowawayMemberInheritsNoVariableThatConfiguresADatabase() {
+    Set<String> variables =
+        Set.of("PATH", "ETCD_CONFIG_FILE", "ETCD_UNSUPPORTED_ARCH", "PGDATA", "MY_DB_DIR");
+    assertThat(String.join(" ", MemberEnvironment.clearing("my-db", variables)))
+        .isEqualTo("env -u ETCD_CONFIG_FILE -u MY_DB_DIR -u PGDATA");
+    assertThat(MemberEnvironment.clearing("etcd", Set.of("PATH"))).isEmpty();
+  }
+}
