@@ -54,6 +54,9 @@
     <div><dt>aborted</dt><dd>${Words.count(transfers.aborted())}</dd></div>
     <div><dt>still unknown</dt><dd>${Words.count(transfers.unknown())}</dd></div>
     <div><dt>settled after doubt</dt><dd>${Words.count(transfers.wereUnknown())}</dd></div>
+    @if(transfers.unanswered() != null)
+    <div><dt>with no reply on record</dt><dd>${Words.count(transfers.unanswered())}</dd></div>
+    @endif
     <div><dt>commits a second</dt><dd>${Words.count(transfers.perSecond())}</dd></div>
     <div><dt>load, of ${Words.span(report.progress().plannedMillis())}</dt><dd>${Words.span(report.progress().loadMillis())}</dd></div>
   </dl>

@@ -10,9 +10,15 @@
   <dl class="figures small">
     @if(violation.firstBadCommit() != null)
     <div><dt>${violation.firstProven() ? "first bad commit" : "bad commit, not proven the first"}</dt><dd class="commit">${violation.firstBadCommit()}</dd></div>
+      @if(!violation.firstBadCommit().equals(violation.commitLabel()))
+    <div><dt>as the store prints it</dt><dd>${violation.commitLabel()}</dd></div>
+      @endif
     @else
     <div><dt>no commit to blame; right through</dt><dd>${violation.goodThrough()}</dd></div>
     <div><dt>wrong at</dt><dd>${violation.badAt()}</dd></div>
+    @endif
+    @if(violation.lost() != null)
+    <div><dt>acknowledged transfers lost</dt><dd class="lost">${violation.lost().exact() ? "" : "at least "}${Words.count(violation.lost().transfers())}, which moved ${Words.count(violation.lost().amount())}</dd></div>
     @endif
     <div><dt>copies blamed</dt><dd>${String.join(", ", violation.copies())}</dd></div>
     <div><dt>found by</dt><dd>${Words.name(violation.check())} check</dd></div>

@@ -133,7 +133,9 @@ class FaultsIT {
         .extracting(Reason::text)
         .anySatisfy(text -> assertThat(text).contains("member-2 ended with status", "The log of"))
         .anySatisfy(text -> assertThat(text).contains("typo member-1", "dokcer: not found"));
-    await().atMost(Program.PATIENCE).until(() -> run.resolve("state/disks").toFile().list().length == 0);
+    await()
+        .atMost(Program.PATIENCE)
+        .until(() -> run.resolve("state/disks").toFile().list().length == 0);
     assertThat(Program.processesOf(run)).isEmpty();
     assertNoMounts();
   }

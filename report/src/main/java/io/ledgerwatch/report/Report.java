@@ -109,8 +109,10 @@ public record Report(
   private static void addLaterFields(JsonNode report) {
     add(report, "coverage", Coverage.UNKNOWN);
     add(report, "warnings", List.of());
+    add(report.path("transfers"), "unanswered", null);
     report.path("faults").forEach(fault -> add(fault, "detail", ""));
     for (JsonNode violation : report.path("violations")) {
+      add(violation, "lost", null);
       add(violation, "commit_label", violation.get("first_bad_commit"));
     }
   }

@@ -165,12 +165,15 @@ public final class Summary {
   }
 
   private static String transfers(Report.Transfers transfers) {
-    return "%s committed, %s aborted, %s unknown; %s settled after doubt"
+    return "%s committed, %s aborted, %s unknown; %s settled after doubt%s"
         .formatted(
             Words.count(transfers.committed()),
             Words.count(transfers.aborted()),
             Words.count(transfers.unknown()),
-            Words.count(transfers.wereUnknown()));
+            Words.count(transfers.wereUnknown()),
+            transfers.unanswered() == null || transfers.unanswered() == 0
+                ? ""
+                : ", " + Words.count(transfers.unanswered()) + " of them with no reply on record");
   }
 
   private static String verified(Report report) {

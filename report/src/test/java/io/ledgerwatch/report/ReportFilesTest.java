@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import javax.xml.parsers.DocumentBuilderFactory;
 import org.jsoup.Jsoup;
 import org.jsoup.nodes.Document;
@@ -139,6 +140,29 @@ class ReportFilesTest {
     assertHolds(json(), ReportJson.MAPPER.readTree(stored.resolve("report.json")));
     assertThat(page().select("h1").text()).startsWith("FAIL missing-leg on replica-2 at commit");
     assertThat(page().select("#events").text()).contains("kill log-", "load paused");
+  }
+
+  @Test
+  void aCommitHasTheStoresOwnLabelAndAPassSaysWhatItCovered() throws IOException {
+    run.reporter.coverage(
+        new Coverage(
+            "1.0",
+            List.of(
+                new Coverage.Member("primary", "member-1", "db:1", "<m1>", "etcd 3.4", Map.of())),
+            List.of(new Coverage.Follower("follower", Coverage.Feeder.LEDGERWATCH, List.of()))));
+    run.reporter.labels(position -> "0/" + Long.toHexString(position));
+    run.second(100);
+    assertThat(Scope.of(run.latest))
+        .extracting(Scope.Line::text)
+        .contains("<m1>, etcd 3.4, at db:1", "none applied")
+        .anyMatch(text -> text.contains("not one of yours"));
+
+    run.findings = List.of(FakeRun.finding("a", 255L, "A leg is missing.", "100"));
+    run.second(100).reporter.finish(List.of());
+    assertThat(json().at("/violations/0/commit_label").asString()).isEqualTo("0/ff");
+    assertThat(page().select("h1").text()).endsWith("at commit 255 (0/ff)");
+    assertThat(page().select(".scope").text()).contains("<m1>, etcd 3.4");
+    assertThat(Report.read(dir)).isEqualTo(run.latest);
   }
 
   @Test

@@ -1,8 +1,8 @@
 package io.ledgerwatch.cli.node;
 
-import io.ledgerwatch.cli.plan.Effect;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ledgerwatch.cli.plan.Effect;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,12 +36,14 @@ class CutsTest {
     RunFolder folder = new RunFolder(dir);
     Files.createDirectories(folder.state());
     List<Cut> cuts =
-        List.of(new Cut(List.of("a"), Effect.INBOUND, 0), new Cut(List.of("c"), Effect.NETWORK, 70));
+        List.of(
+            new Cut(List.of("a"), Effect.INBOUND, 0), new Cut(List.of("c"), Effect.NETWORK, 70));
     RunFolder.replace(folder.cuts(), Cut.format(cuts));
     Cuts a = new Cuts(folder, "a", Set.of("a", "b", "c"));
     Cuts b = new Cuts(folder, "b", Set.of("a", "b", "c"));
 
-    assertThat(List.of(a.allows("b"), b.hears("a"), b.allows("c"), b.hears("c"))).containsOnly(true);
+    assertThat(List.of(a.allows("b"), b.hears("a"), b.allows("c"), b.hears("c")))
+        .containsOnly(true);
     assertThat(List.of(a.hears("b"), b.allows("a"))).containsOnly(false);
     assertThat(List.of(b.delayMillis("c"), b.delayMillis("a"))).containsExactly(70L, 0L);
   }
