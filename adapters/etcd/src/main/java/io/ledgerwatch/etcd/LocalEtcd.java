@@ -9,7 +9,6 @@ import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.kit.Pool;
 import io.ledgerwatch.api.kit.Release;
 import io.ledgerwatch.api.kit.Retry;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -192,7 +191,8 @@ final class LocalEtcd implements LocalCluster {
   }
 
   private static boolean hasLog(Path memberDir) {
-    return Files.isDirectory(memberDir.resolve("data/member/wal"));
+    String[] logs = memberDir.resolve("data/member/wal").toFile().list();
+    return logs != null && logs.length > 0;
   }
 
   private static String name(int index) {
