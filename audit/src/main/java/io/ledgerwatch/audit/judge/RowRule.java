@@ -85,9 +85,18 @@ final class RowRule {
       return stored(row, rightAt, wrongAt);
     }
     Observation wrong = all.get(wrongAt);
-    return confirming.contains(Source.LATER_READ)
-        ? stored(row, rightAt, wrongAt).with(Fault.Blame.BY_READS)
-        : wrong(Kind.WRONG_READ, row, all.get(rightAt).value(), wrong.position() - 1, wrong);
+    if (confirming.contains(Source.LATER_READ)) {
+      return stored(row, rightAt, wrongAt).with(Fault.Blame.BY_READS);
+    }
+    String remark =
+        confirming.isEmpty() ? "" : "Whether the stored row is wrong too is not known yet.";
+    return Fault.between(
+        Kind.WRONG_READ,
+        row.copy(),
+        wrong.position() - 1,
+        wrong.position(),
+        accounts(row, all.get(rightAt).value(), wrong),
+        remark);
   }
 
   private static Fault stored(Row row, int rightAt, int wrongAt) {

@@ -6,19 +6,20 @@ import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.audit.judge.Exhibit.Observation;
 import io.ledgerwatch.audit.judge.Exhibit.Source;
-import io.ledgerwatch.audit.judge.Judge;
 import io.ledgerwatch.audit.search.RowSearch;
 import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.check.Windows;
+import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** Sees what becomes of a row that a snapshot had wrong, which tells a wrong read from damage. */
-record RowWatcher(Loop loop, Auditors auditors, Windows windows, Judge judge) {
+record RowWatcher(Loop loop, Auditors auditors, Windows windows, FactKeeper keeper) {
   private static final Duration LOOK_LIMIT = Duration.ofSeconds(3);
 
   /** A wrong value that lasts this long is called stored. */
@@ -33,7 +34,15 @@ record RowWatcher(Loop loop, Auditors auditors, Windows windows, Judge judge) {
       file.accept(row);
       return CompletableFuture.completedFuture(null);
     }
-    return look(new Seen(row, own), Source.READ)
+    // An earlier leader may have begun the wait.
+    Instant lasting = keeper.now().minus(LASTING);
+    boolean waited =
+        keeper.facts().filings().stream()
+            .anyMatch(
+                one ->
+                    one.exhibit().subject().equals(row.subject())
+                        && one.namedAt().isBefore(lasting));
+    return look(new Seen(row, own), waited ? Source.LATER_READ : Source.READ)
         .thenCompose(
             first -> {
               file.accept(first.row);
@@ -55,7 +64,7 @@ record RowWatcher(Loop loop, Auditors auditors, Windows windows, Judge judge) {
   }
 
   private boolean isWrongRead(Exhibit.Row row) {
-    return judge.faults(row).stream().anyMatch(fault -> fault.kind() == Kind.WRONG_READ);
+    return keeper.judge().faults(row).stream().anyMatch(fault -> fault.kind() == Kind.WRONG_READ);
   }
 
   private CompletableFuture<Seen> look(Seen seen, Source source) {
@@ -77,7 +86,7 @@ record RowWatcher(Loop loop, Auditors auditors, Windows windows, Judge judge) {
                                   scale.observe(source, own, RowSearch.values(read).get(key));
                               return new Seen(
                                   RowSearch.extend(
-                                      judge,
+                                      keeper.judge(),
                                       seen.row,
                                       scale.observe(RowSearch.changes(history)),
                                       now),

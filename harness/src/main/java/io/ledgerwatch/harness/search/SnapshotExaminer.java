@@ -53,7 +53,7 @@ final class SnapshotExaminer {
     this.windows = audit.windows();
     this.keeper = keeper;
     this.slowWork = slowWork;
-    watcher = new RowWatcher(loop, auditors, windows, keeper.judge());
+    watcher = new RowWatcher(loop, auditors, windows, keeper);
   }
 
   /** Files what a copy's snapshot shows. Completes with whether it showed anything. */
