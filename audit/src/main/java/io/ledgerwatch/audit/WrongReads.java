@@ -36,13 +36,14 @@ public record WrongReads(@Nullable String copy, long reads, long millis, List<Ro
    */
   public record Row(
       How how, long key, long position, @Nullable String got, @Nullable String right) {
-    boolean holds() {
+    /** Whether the two answers differ. */
+    public boolean holds() {
       return !Objects.equals(got, right);
     }
 
     String sentence() {
       String read =
-          (position == 0 ? "A" : "At position " + position + ", a")
+          (position == 0 ? "A" : "At the copy's position " + position + ", a")
               + (how == How.SECOND_LIST ? " list of changes" : " read")
               + " gave "
               + (how == How.SECOND_LIST ? "no change" : quote(got))
@@ -61,9 +62,16 @@ public record WrongReads(@Nullable String copy, long reads, long millis, List<Ro
       return read + rest.formatted(quote(right));
     }
 
+    /** The text comes from the store, so nothing in it may reach a terminal as a control. */
     private static String quote(@Nullable String value) {
-      return value == null ? "no row" : '"' + value + '"';
+      return value == null ? "no row" : '"' + value.replaceAll("[^ -~]", "?") + '"';
     }
+  }
+
+  /** What stays the same as these reads go on, and tells them from others. */
+  public String subject() {
+    Row first = rows.get(0);
+    return "reads of " + copy + " from " + first.key() + " at " + first.position();
   }
 
   /** Whether the rows show a contradiction. */

@@ -64,8 +64,7 @@ public final class HarnessNode implements AutoCloseable {
               spec,
               network,
               loop,
-              new Workers(
-                  spec, network.self(), loop, store, log, new ReplyFile(dataDir), wrong -> {}));
+              new Workers(spec, network.self(), loop, store, log, new ReplyFile(dataDir)));
         });
   }
 
@@ -83,7 +82,8 @@ public final class HarnessNode implements AutoCloseable {
         new LogKeeper(spec, network, ledgerLoop, new Fencer(spec, store, ledgerLoop));
     Member.Tools tools =
         new Member.Tools(store, ledger, shelf, searches, Clock.systemUTC(), new SecureRandom());
-    loop.execute(() -> new Member(spec, network, loop, tools));
+    ThreadLoop reads = loop("reads");
+    loop.execute(() -> new Member(spec, network, loop, tools).startReading(reads));
   }
 
   private ThreadLoop loop(String name) {

@@ -1,6 +1,7 @@
 package io.ledgerwatch.report;
 
 import io.ledgerwatch.audit.Check;
+import io.ledgerwatch.audit.ReadCounts;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Verdict;
@@ -36,6 +37,7 @@ public record Report(
     Progress progress,
     RunState.Gauges now,
     Map<Check, String> checkedThrough,
+    @Nullable ReadCounts reads,
     List<String> notChecked,
     Coverage coverage,
     List<String> warnings,

@@ -3,6 +3,7 @@ package io.ledgerwatch.report;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Counts;
 import io.ledgerwatch.audit.Finding;
+import io.ledgerwatch.audit.ReadCounts;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Verdict;
@@ -239,6 +240,7 @@ public final class Reporter {
         asText(
             known.checkedThrough().keySet().stream().sorted().toList(),
             (Check check) -> known.checkedThrough().getOrDefault(check, 0L)),
+        known.reads(),
         known.notChecked(),
         coverage,
         List.copyOf(warnings),
@@ -277,6 +279,7 @@ public final class Reporter {
         Map.of(),
         Map.of(),
         0,
+        ReadCounts.ZERO,
         List.of(),
         List.of(),
         List.of(),

@@ -1,6 +1,7 @@
 package io.ledgerwatch.report;
 
 import io.ledgerwatch.audit.Check;
+import io.ledgerwatch.audit.ReadCounts;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,6 +31,9 @@ public final class Scope {
     coverage.followers().forEach(follower -> lines.add(new Line(follower.copy(), whose(follower))));
     lines.add(new Line("faults", faults(report)));
     lines.add(new Line("checks", checks(report)));
+    if (report.reads() != null && report.reads().checked() > 0) {
+      lines.add(new Line("reads", reads(report.reads())));
+    }
     return lines;
   }
 
@@ -75,6 +79,15 @@ public final class Scope {
                         + Words.names(
                             faults.stream().flatMap(f -> f.nodes().stream()).distinct().toList()))
             .collect(Collectors.joining("; "));
+  }
+
+  private static String reads(ReadCounts reads) {
+    return "%s rows checked%s; the longest that a partition went unread was %s ms, on %s"
+        .formatted(
+            Words.count(reads.checked()),
+            reads.notJudged() == 0 ? "" : ", " + Words.count(reads.notJudged()) + " not judged",
+            Words.count(reads.longestUnreadMillis()),
+            reads.longestUnreadCopy());
   }
 
   private static String checks(Report report) {

@@ -4,6 +4,7 @@ import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Counts;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Outcome;
+import io.ledgerwatch.audit.ReadCounts;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Transfer;
 import java.time.Duration;
@@ -70,6 +71,7 @@ final class FakeRun {
                 committed),
             Map.of(Check.TOTAL, committed, Check.COMMITS, committed),
             committed,
+            new ReadCounts(3 * committed, 0, 80, "replica-1"),
             findings,
             pauses,
             List.of("The store has no row history."),

@@ -8,6 +8,7 @@ import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
+import io.ledgerwatch.audit.WrongReads;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Exhibit.Placement.class, name = "transfer"),
   @JsonSubTypes.Type(value = Exhibit.Row.class, name = "row"),
   @JsonSubTypes.Type(value = Exhibit.Listing.class, name = "listing"),
+  @JsonSubTypes.Type(value = Exhibit.Reads.class, name = "reads"),
   @JsonSubTypes.Type(value = Exhibit.Loss.class, name = "loss"),
   @JsonSubTypes.Type(value = Exhibit.Disputed.class, name = "dispute")
 })
@@ -173,6 +175,24 @@ public sealed interface Exhibit {
     @Override
     public long fullness() {
       return 0;
+    }
+  }
+
+  /**
+   * Reads that the store itself contradicts.
+   *
+   * @param after with {@code through}, where the first of them was. For a copy with positions of
+   *     its own, these are only the members' positions of about that time
+   */
+  record Reads(WrongReads reads, long after, long through) implements Exhibit {
+    @Override
+    public String subject() {
+      return reads.subject();
+    }
+
+    @Override
+    public long fullness() {
+      return reads.reads();
     }
   }
 

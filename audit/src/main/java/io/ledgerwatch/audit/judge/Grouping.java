@@ -102,7 +102,7 @@ public final class Grouping {
     Set<String> more = fewer.equals(first.copies()) ? later.copies() : first.copies();
     return first.fault().kind() == later.fault().kind()
         && more.containsAll(fewer)
-        && (fewer.size() > 1 || more.size() == 1);
+        && (fewer.size() > 1 || more.size() <= 1);
   }
 
   private static List<Filing> filings(List<Event> group) {

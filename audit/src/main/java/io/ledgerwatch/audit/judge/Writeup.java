@@ -56,7 +56,7 @@ final class Writeup {
         mayBeInnocent
             ? "The transfer may have read a balance that was already wrong on %s, so it is not named as the cause."
                 .formatted(Explanation.names(unexamined))
-            : fault.remark();
+            : (fault.remark() + " " + ReadRule.longest(group)).strip();
     Filing filing = cause.filings().get(0);
     return new Finding(
         (fault.kind().label() + "-" + fault.badAt() + "-" + String.join("-", copies))
@@ -101,7 +101,9 @@ final class Writeup {
     sentences.add(
         "On %s, at version %d, %s."
             .formatted(
-                Explanation.names(copies),
+                copies.isEmpty()
+                    ? "a member that the store does not name"
+                    : Explanation.names(copies),
                 Objects.requireNonNullElse(fault.commit(), fault.badAt()),
                 fault.kind().meaning()));
     Finding.Lost lost = fault.lost();
@@ -117,7 +119,7 @@ final class Writeup {
               lost.amount()));
     }
     sentences.add(remark);
-    if (copies.stream().allMatch(setting::isStreamFed)) {
+    if (!copies.isEmpty() && copies.stream().allMatch(setting::isStreamFed)) {
       sentences.add(
           "Ledgerwatch builds the follower from the store's change stream, so this is about the stream as delivered.");
     }

@@ -52,7 +52,7 @@ public record Topology(List<Node> nodes) {
     return RefStoreLayout.of(
             store.shards(),
             plan.bank().accounts(),
-            plan.load().workers(),
+            streams(plan),
             store.gateways(),
             store.history(),
             store.historyBudgetBytes(),
@@ -60,12 +60,21 @@ public record Topology(List<Node> nodes) {
         .in(Mode.of(store.reference() ? store.options() : Map.of()));
   }
 
+  /**
+   * Each worker has a stream, up to a limit from which they share them. A stream costs every log
+   * node and the leader some work several times a second, however idle it is. And more would carry
+   * no more load: at 64 slots each, these hold more transfers than their nodes may have in flight.
+   */
+  private static int streams(Plan plan) {
+    return Math.min(plan.load().workers(), Math.max(2048, 128 * plan.harness().workerNodes()));
+  }
+
   /** All that harness nodes are told of the plan. */
   public RunSpec spec(Plan plan) {
     List<String> logs = names(Role.LOG);
     return new RunSpec(
         plan.bank(),
-        plan.load().workers(),
+        streams(plan),
         plan.load().rate(),
         plan.duration(),
         plan.harness().auditDelay(),

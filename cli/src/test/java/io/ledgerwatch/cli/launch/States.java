@@ -1,6 +1,7 @@
 package io.ledgerwatch.cli.launch;
 
 import io.ledgerwatch.audit.Counts;
+import io.ledgerwatch.audit.ReadCounts;
 import io.ledgerwatch.audit.RunState;
 import java.time.Instant;
 import java.util.List;
@@ -28,6 +29,7 @@ final class States {
         Map.of("primary", 1500L, "follower", 1400L),
         Map.of(),
         1200,
+        ReadCounts.ZERO,
         List.of(),
         List.of(),
         List.of(),

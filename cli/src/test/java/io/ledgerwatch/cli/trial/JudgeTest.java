@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Counts;
 import io.ledgerwatch.audit.Finding;
+import io.ledgerwatch.audit.ReadCounts;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Verdict;
@@ -165,6 +166,7 @@ class JudgeTest {
             Map.of("primary", verifiedThrough),
             Map.of(),
             100,
+            ReadCounts.ZERO,
             findings,
             List.of(),
             List.of(),

@@ -4,6 +4,7 @@ import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Counts;
 import io.ledgerwatch.audit.Explanation;
 import io.ledgerwatch.audit.Finding;
+import io.ledgerwatch.audit.ReadCounts;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.RunState.Gauges;
 import io.ledgerwatch.audit.RunState.Waits;
@@ -19,6 +20,7 @@ public record LeaderView(
     long unanswered,
     Map<String, Long> verifiedThrough,
     Map<Check, Long> checkedThrough,
+    ReadCounts reads,
     List<String> notChecked,
     Gauges gauges) {
   static final LeaderView NONE =
@@ -28,6 +30,7 @@ public record LeaderView(
           0,
           Map.of(),
           Map.of(),
+          ReadCounts.ZERO,
           List.of(),
           new Gauges(Map.of(), 0, 0, 0, 0, Waits.NONE));
 
@@ -47,6 +50,7 @@ public record LeaderView(
         stillVerified(findings),
         checkedThrough,
         progress == null ? 0 : progress.join().transfers(),
+        reads,
         findings,
         facts.clock().pauses(),
         Stream.of(notChecked.stream(), facts.skipped().stream(), unexamined)

@@ -44,6 +44,10 @@ final class HeardWorkers {
     return recent().anyMatch(Load.Status::slotsBehind);
   }
 
+  long readsNotJudged() {
+    return nodes.values().stream().mapToLong(heard -> heard.status().readsNotJudged()).sum();
+  }
+
   Waits waits() {
     return recent()
         .map(Load.Status::waits)

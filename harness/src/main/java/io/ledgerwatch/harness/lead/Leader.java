@@ -1,6 +1,7 @@
 package io.ledgerwatch.harness.lead;
 
 import io.ledgerwatch.api.Store;
+import io.ledgerwatch.audit.ReadCounts;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.RunState.Ending;
 import io.ledgerwatch.audit.RunState.Phase;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One node's time as lead auditor: it takes the run through opening, load and closing. */
@@ -53,7 +55,8 @@ public final class Leader {
   private static final Duration SETTLING_IN = Duration.ofMillis(600);
 
   /** What a leader needs from outside its loop. {@code slowWork} runs one long task at a time. */
-  public record Tools(Store store, LedgerKeeper ledger, Executor slowWork) {}
+  public record Tools(
+      Store store, LedgerKeeper ledger, Executor slowWork, Supplier<ReadCounts> reads) {}
 
   private record Work(Audit audit, Searches searches) {}
 
@@ -97,7 +100,7 @@ public final class Leader {
     log = new LogWatch(scope, tools.ledger(), keeper);
     pin = new Pin(scope, tools.store().pins(), keeper);
     pacing = new Pacing(scope, spec, heartbeats, pin, workers);
-    viewer = new Viewer(spec, auditors.layout(), pin, workers, log);
+    viewer = new Viewer(spec, auditors.layout(), pin, workers, log, tools.reads());
     scope.schedule(SETTLING_IN, () -> settledIn = true);
     int slowdown = auditors.layout().partitions() > WIDE_PARTITIONS ? 2 : 1;
     scope.every(WINDOW.multipliedBy(slowdown), this::mark);

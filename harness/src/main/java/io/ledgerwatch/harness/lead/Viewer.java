@@ -1,5 +1,6 @@
 package io.ledgerwatch.harness.lead;
 
+import io.ledgerwatch.audit.ReadCounts;
 import io.ledgerwatch.audit.RunState.Gauges;
 import io.ledgerwatch.audit.capture.Layout;
 import io.ledgerwatch.harness.RunSpec;
@@ -9,15 +10,29 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Puts together what a leader shows of its run. No verdict rests on it. */
-record Viewer(RunSpec spec, Layout layout, Pin pin, HeardWorkers workers, LogWatch log) {
+record Viewer(
+    RunSpec spec,
+    Layout layout,
+    Pin pin,
+    HeardWorkers workers,
+    LogWatch log,
+    Supplier<ReadCounts> reads) {
   LeaderView view(String self, LeaderView before, @Nullable Standing audit, boolean closing) {
     List<String> gaps = notChecked(closing);
     if (audit == null) {
       return new LeaderView(
-          self, before.counts(), before.unanswered(), Map.of(), Map.of(), gaps, before.gauges());
+          self,
+          before.counts(),
+          before.unanswered(),
+          Map.of(),
+          Map.of(),
+          before.reads(),
+          gaps,
+          before.gauges());
     }
     Gauges gauges =
         new Gauges(
@@ -34,6 +49,7 @@ record Viewer(RunSpec spec, Layout layout, Pin pin, HeardWorkers workers, LogWat
         log.census().whole() ? log.census().unanswered() : unanswered,
         audit.verifiedThrough(),
         audit.checkedThrough(),
+        before.reads().max(reads.get().plus(new ReadCounts(0, workers.readsNotJudged(), 0, ""))),
         gaps,
         gauges);
   }

@@ -76,6 +76,7 @@ public final class Member {
   private final Leader.Tools tools;
   private final Roster roster;
   private final FactKeeper keeper;
+  private final ReadLink reads;
   private final CaptureServer captures;
   private final Heartbeats heartbeats;
   private final Election election;
@@ -97,7 +98,6 @@ public final class Member {
             spec.bank(),
             spec.slots(),
             millis -> Futures.after(loop, Duration.ofMillis(millis)));
-    tools = new Leader.Tools(store, given.ledger(), given.slowWork());
     roster = Roster.of(spec);
     int rank = roster.candidates().indexOf(network.self());
     boolean streamFed =
@@ -111,6 +111,8 @@ public final class Member {
             streamFed,
             Copies.exactPositions(store, store.copies().get(0)));
     keeper = new FactKeeper(loop, setting, given.shelf(), given.wallClock());
+    reads = new ReadLink(loop, given.store(), keeper);
+    tools = new Leader.Tools(store, given.ledger(), given.slowWork(), reads::counts);
     captures = new CaptureServer(spec.bank(), store, network);
     heartbeats = new Heartbeats(loop, store, keeper, rank, given.random());
     election = new Election(loop, rank);
@@ -128,6 +130,13 @@ public final class Member {
     if (rank >= 0) {
       loop.every(TICK, this::tick);
       loop.every(PROBE, this::probeStore);
+    }
+  }
+
+  /** Takes part in reading every copy all the time, on a loop of its own. Call it on the loop. */
+  public void startReading(Loop own) {
+    if (roster.candidates().contains(network.self())) {
+      reads.start(spec, roster.candidates(), network, own);
     }
   }
 
@@ -173,6 +182,7 @@ public final class Member {
 
   private Load.Order checkIn(String worker, Load.Status status) {
     checkedIn.put(worker, status);
+    status.wrongReads().forEach(reads::file);
     if (heard == null || !hearsWorkingLeader()) {
       throw CallException.refusal(0, "no leader that reaches the store");
     }

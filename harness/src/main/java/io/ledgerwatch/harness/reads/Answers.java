@@ -7,28 +7,14 @@ import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.Values;
 import io.ledgerwatch.audit.Decimal;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /** The calls to one copy that all readers make. */
 record Answers(Store store, String copy) {
-  private static final int MAX_TEXT = 100;
-
   /** A copy that catches up lists far more in one step than is worth reading. */
   private static final int MAX_CHANGES = 1 << 16;
-
-  static @Nullable String text(Values values, int i) {
-    return values.isAbsent(i)
-        ? null
-        : new String(
-            values.array(),
-            values.offset(i),
-            Math.min(MAX_TEXT, values.length(i)),
-            StandardCharsets.UTF_8);
-  }
 
   static boolean isBalance(Values values, int i) {
     return Decimal.read(values, i) != Decimal.MALFORMED;

@@ -8,6 +8,7 @@ import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.WrongReads.How;
 import io.ledgerwatch.audit.WrongReads.Row;
+import io.ledgerwatch.audit.judge.Text;
 import io.ledgerwatch.harness.reads.Suspects.Contradicted;
 import io.ledgerwatch.harness.reads.Suspects.Open;
 import io.ledgerwatch.wire.Loop;
@@ -117,7 +118,7 @@ public final class FreshReads {
   }
 
   private void suspect(Write write, LatestRows read, int row) {
-    String got = Answers.text(read.values(), row);
+    String got = Text.of(read.values(), row);
     Row stale =
         new Row(How.ACKNOWLEDGEMENT, write.key(), WorkerReads.position(read, row), got, null);
     suspects

@@ -6,6 +6,7 @@ import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.Values;
 import io.ledgerwatch.audit.WrongReads.How;
 import io.ledgerwatch.audit.WrongReads.Row;
+import io.ledgerwatch.audit.judge.Text;
 import io.ledgerwatch.harness.reads.Suspects.Answer;
 import io.ledgerwatch.harness.reads.Suspects.Contradicted;
 import io.ledgerwatch.harness.reads.Suspects.Open;
@@ -74,7 +75,7 @@ final class HistoryQuestion implements Suspects.Question {
   }
 
   private Answer judge(Values stored, Answer ifAsRead) {
-    String text = Answers.text(stored, 0);
+    String text = Text.of(stored, 0);
     if (Objects.equals(text, read.got())) {
       return ifAsRead;
     }

@@ -5,6 +5,7 @@ import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.WrongReads.How;
 import io.ledgerwatch.audit.WrongReads.Row;
+import io.ledgerwatch.audit.judge.Text;
 import io.ledgerwatch.wire.Loop;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -73,7 +74,7 @@ final class Lists {
     for (Changes page : pages(partitions)) {
       for (int i = 0; i < page.size(); i++) {
         long position = page.versions().get(i);
-        String after = Answers.text(page.after(), i);
+        String after = Text.of(page.after(), i);
         rows.add(new Row(How.SECOND_LIST, page.keys().get(i), position, null, after));
       }
     }

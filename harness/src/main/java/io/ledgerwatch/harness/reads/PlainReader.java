@@ -6,6 +6,7 @@ import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.WrongReads.How;
 import io.ledgerwatch.audit.WrongReads.Row;
+import io.ledgerwatch.audit.judge.Text;
 import io.ledgerwatch.harness.reads.Suspects.Contradicted;
 import io.ledgerwatch.harness.reads.Suspects.Open;
 import io.ledgerwatch.wire.Loop;
@@ -116,7 +117,7 @@ final class PlainReader implements Reader {
 
   private void suspectMissing(Rows rows, int row) {
     long key = rows.keys().get(row);
-    String got = Answers.text(rows.values(), row);
+    String got = Text.of(rows.values(), row);
     Row read = new Row(How.LATER_READ, key, rows.version(), got, null);
     suspects.suspect(
         read,
@@ -155,8 +156,8 @@ final class PlainReader implements Reader {
               How.SECOND_READ,
               hot[row],
               first.version(),
-              Answers.text(wrong.values(), row),
-              Answers.text(other.values(), row)));
+              Text.of(wrong.values(), row),
+              Text.of(other.values(), row)));
     } else if (row >= 0) {
       coverage.notJudged();
     }

@@ -105,7 +105,7 @@ public final class Readers {
   /** The auditors, starting with another one for each area; then the others. */
   private List<String> order(int area) {
     List<String> order = new ArrayList<>(nodes.stream().filter(spec.auditors()::contains).toList());
-    Collections.rotate(order, -1 - area);
+    Collections.rotate(order, -area);
     nodes.stream().filter(node -> !spec.auditors().contains(node)).forEach(order::add);
     return order;
   }

@@ -5,6 +5,7 @@ import io.ledgerwatch.api.Longs;
 import io.ledgerwatch.api.Values;
 import io.ledgerwatch.audit.WrongReads.How;
 import io.ledgerwatch.audit.WrongReads.Row;
+import io.ledgerwatch.audit.judge.Text;
 import java.util.Arrays;
 import java.util.List;
 import org.agrona.collections.LongHashSet;
@@ -56,10 +57,10 @@ record Sample(long position, long[] keys, @Nullable Values values) {
 
   /** A row of an answer that is not right, beside what history says of it. */
   Row wrong(Values answer, int row) {
-    String got = Answers.text(answer, row);
+    String got = Text.of(answer, row);
     return values == null
         ? new Row(How.LATER_READ, keys[row], position, got, null)
-        : new Row(How.HISTORY, keys[row], position, got, Answers.text(values, row));
+        : new Row(How.HISTORY, keys[row], position, got, Text.of(values, row));
   }
 
   boolean isRight(Values answer, int row) {

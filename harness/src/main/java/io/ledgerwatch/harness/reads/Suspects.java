@@ -3,6 +3,7 @@ package io.ledgerwatch.harness.reads;
 import io.ledgerwatch.api.Values;
 import io.ledgerwatch.audit.WrongReads;
 import io.ledgerwatch.audit.WrongReads.Row;
+import io.ledgerwatch.audit.judge.Text;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -39,7 +40,7 @@ final class Suspects {
   record Contradicted(Row row) implements Answer {
     static Contradicted by(Row read, Values right, int i) {
       return new Contradicted(
-          new Row(read.how(), read.key(), read.position(), read.got(), Answers.text(right, i)));
+          new Row(read.how(), read.key(), read.position(), read.got(), Text.of(right, i)));
     }
   }
 

@@ -10,15 +10,17 @@ import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.audit.WrongReads;
 import io.ledgerwatch.audit.WrongReads.How;
 import io.ledgerwatch.audit.WrongReads.Row;
+import io.ledgerwatch.audit.judge.Text;
 import io.ledgerwatch.harness.reads.Suspects.Answer;
 import io.ledgerwatch.harness.reads.Suspects.Contradicted;
 import io.ledgerwatch.harness.reads.Suspects.Open;
 import io.ledgerwatch.wire.Loop;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
@@ -31,12 +33,13 @@ public final class WorkerReads {
 
   private static final long SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final int SAMPLE_ROWS = 32;
+  private static final int MAX_FOUND = 4;
 
   private final Bank bank;
   private final Loop loop;
   private final Store store;
-  private final Consumer<WrongReads> sink;
   private final FreshReads fresh;
+  private final Map<String, WrongReads> found = new LinkedHashMap<>();
   private final Map<Integer, Suspects> suspects = new HashMap<>();
 
   /** For each source, the lowest position at which it has shown a trace of a transfer. */
@@ -46,11 +49,10 @@ public final class WorkerReads {
   private int samples;
   private long notJudged;
 
-  public WorkerReads(Bank bank, Loop loop, Store store, Consumer<WrongReads> sink) {
+  public WorkerReads(Bank bank, Loop loop, Store store) {
     this.bank = bank;
     this.loop = loop;
     this.store = store;
-    this.sink = sink;
     fresh = new FreshReads(loop, store, this::suspects);
     sampledAt = loop.nanoTime();
   }
@@ -58,6 +60,11 @@ public final class WorkerReads {
   /** The test of a store's promise of fresh reads. */
   public FreshReads fresh() {
     return fresh;
+  }
+
+  /** The first few runs of wrong reads, each as far as it has got. */
+  public List<WrongReads> found() {
+    return List.copyOf(found.values());
   }
 
   /** How many answers looked wrong, where the store then gave no way to tell. */
@@ -83,7 +90,7 @@ public final class WorkerReads {
       return;
     }
     int source = source(read, row);
-    String got = Answers.text(read.values(), row);
+    String got = Text.of(read.values(), row);
     Row wrong = new Row(How.LATER_READ, keys[row], position(read, row), got, null);
     long writtenAt = read.writtenAt().get(row);
     suspects(source).suspect(wrong, () -> findBalance(source, wrong, writtenAt));
@@ -164,8 +171,8 @@ public final class WorkerReads {
         (again, failure) -> {
           int at = failure == null ? firstDifference(read, rows, again) : -1;
           if (at >= 0 && differedBefore) {
-            String got = Answers.text(read.values(), rows[at]);
-            String right = Answers.text(again.values(), at);
+            String got = Text.of(read.values(), rows[at]);
+            String right = Text.of(again.values(), at);
             suspects(source)
                 .contradicted(new Row(How.SECOND_READ, sample[at], position, got, right));
           } else if (at >= 0) {
@@ -195,9 +202,15 @@ public final class WorkerReads {
         .orElse(-1);
   }
 
+  private void keep(WrongReads reads) {
+    if (found.size() < MAX_FOUND || found.containsKey(reads.subject())) {
+      found.put(reads.subject(), reads);
+    }
+  }
+
   private Suspects suspects(int source) {
     String copy = source == UNKNOWN_SOURCE ? null : store.copies().get(source);
     return suspects.computeIfAbsent(
-        source, unused -> new Suspects(copy, loop, sink, () -> notJudged++));
+        source, unused -> new Suspects(copy, loop, this::keep, () -> notJudged++));
   }
 }

@@ -1,7 +1,9 @@
 package io.ledgerwatch.harness.worker;
 
 import io.ledgerwatch.audit.RunState;
+import io.ledgerwatch.audit.WrongReads;
 import java.time.Duration;
+import java.util.List;
 
 /** The workers of one node, as the lead auditor steers them. It is used on that node's loop. */
 public interface Load {
@@ -37,11 +39,13 @@ public interface Load {
    * @param handingIn whether it has replies on its disk that the log has not taken yet
    * @param slotsBehind whether a slot keeps lacking a transfer that the store had acknowledged
    * @param readsNotJudged answers to this process that looked wrong, with no way to tell
+   * @param wrongReads the first few that this process has found. They are never taken off
    */
   record Status(
       boolean able,
       RunState.Waits waits,
       boolean handingIn,
       boolean slotsBehind,
-      long readsNotJudged) {}
+      long readsNotJudged,
+      List<WrongReads> wrongReads) {}
 }

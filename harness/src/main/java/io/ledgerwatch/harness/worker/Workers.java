@@ -2,14 +2,12 @@ package io.ledgerwatch.harness.worker;
 
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.Intents;
-import io.ledgerwatch.audit.WrongReads;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.log.IntentLog;
 import io.ledgerwatch.harness.reads.WorkerReads;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 
 /** The workers of one node: takes orders, and keeps streams open. */
 public final class Workers implements Load {
@@ -32,14 +30,7 @@ public final class Workers implements Load {
   private boolean probing;
 
   /** The workers hand in what is on their disk at once, and open no stream before an order. */
-  public Workers(
-      RunSpec spec,
-      String node,
-      Loop loop,
-      Store store,
-      IntentLog log,
-      ReplyDisk disk,
-      Consumer<WrongReads> wrongReads) {
+  public Workers(RunSpec spec, String node, Loop loop, Store store, IntentLog log, ReplyDisk disk) {
     this.loop = loop;
     this.store = store;
     ReplyBook book = new ReplyBook(disk);
@@ -53,7 +44,7 @@ public final class Workers implements Load {
             loop.nanoTime());
     vitals = new Vitals(loop);
     slots = new SlotWatch(loop, store);
-    reads = new WorkerReads(spec.bank(), loop, store, wrongReads);
+    reads = new WorkerReads(spec.bank(), loop, store);
     pipeline = new Pipeline(spec, loop, store, streams, pacer, book, slots, reads, vitals);
     loop.every(TICK, this::tick);
     loop.every(TICK, slots::tick);
@@ -86,7 +77,8 @@ public final class Workers implements Load {
         vitals.waits(),
         handIns.arePending() || streams.isClosing(),
         slots.isBehind(),
-        reads.notJudged());
+        reads.notJudged(),
+        reads.found());
   }
 
   private void tick() {

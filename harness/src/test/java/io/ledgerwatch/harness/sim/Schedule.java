@@ -7,6 +7,7 @@ import io.ledgerwatch.harness.log.node.LogNode;
 import io.ledgerwatch.harness.log.writer.QuorumLog;
 import io.ledgerwatch.harness.worker.Load;
 import io.ledgerwatch.harness.worker.Workers;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -67,15 +68,11 @@ abstract class Schedule implements Faults.Machines {
       new LogNode(spec, node, node, disks.get(name));
     } else if (spec.workerNodes().contains(name)) {
       SimReplyDisk replies = replyDisks.computeIfAbsent(name, any -> new SimReplyDisk());
-      load =
-          new Workers(
-              spec,
-              name,
-              node,
-              connect(node),
-              new QuorumLog(spec, node, node),
-              replies,
-              this::accused);
+      Workers workers =
+          new Workers(spec, name, node, connect(node), new QuorumLog(spec, node, node), replies);
+      node.every(
+          Duration.ofMillis(200), () -> workers.status().wrongReads().forEach(this::accused));
+      load = workers;
     }
     bootLeadership(node, load);
   }

@@ -75,14 +75,7 @@ class ContentionTest {
       MemoryLog log = new MemoryLog(node);
       logs.add(log);
       Workers workers =
-          new Workers(
-              spec,
-              name,
-              node,
-              slow(node, commitMillis),
-              log,
-              new SimReplyDisk(),
-              WorkersTest::noWrongReads);
+          new Workers(spec, name, node, slow(node, commitMillis), log, new SimReplyDisk());
       node.every(
           Duration.ofMillis(200),
           () -> workers.direct(new Load.Order(Load.Mode.RUN, (double) rate / nodes)));

@@ -49,9 +49,7 @@ class HandInTest {
   private void start(ReplyDisk on) {
     SimNode node = world.start("worker-1");
     log = new MemoryLog(node);
-    workers =
-        new Workers(
-            SPEC, "worker-1", node, store.connect(node), log, on, WorkersTest::noWrongReads);
+    workers = new Workers(SPEC, "worker-1", node, store.connect(node), log, on);
   }
 
   private void order(Mode mode, int seconds) {

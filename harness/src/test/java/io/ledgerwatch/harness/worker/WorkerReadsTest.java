@@ -15,9 +15,7 @@ import io.ledgerwatch.harness.sim.SimReplyDisk;
 import io.ledgerwatch.harness.sim.Specs;
 import io.ledgerwatch.harness.sim.World;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -29,20 +27,13 @@ class WorkerReadsTest {
 
   private final World world = new World(1);
   private final MisreadStore store = new MisreadStore(world, BANK);
-  private final List<WrongReads> found = new ArrayList<>();
   private Workers workers;
 
   private void start() {
     SimNode node = world.start("worker-1");
     workers =
         new Workers(
-            SPEC,
-            "worker-1",
-            node,
-            store.connect(node),
-            new MemoryLog(node),
-            new SimReplyDisk(),
-            found::add);
+            SPEC, "worker-1", node, store.connect(node), new MemoryLog(node), new SimReplyDisk());
     node.every(
         Duration.ofMillis(200), () -> workers.direct(new Load.Order(Load.Mode.RUN, SPEC.rate())));
     run(1000);
@@ -67,9 +58,12 @@ class WorkerReadsTest {
   }
 
   private void assertFound(How how, String copy) {
-    assertThat(found).isNotEmpty().allMatch(WrongReads::holds);
-    assertThat(found).extracting(WrongReads::copy).containsOnly(copy);
-    assertThat(found).flatMap(WrongReads::rows).extracting(WrongReads.Row::how).containsOnly(how);
+    assertThat(workers.status().wrongReads()).isNotEmpty().allMatch(WrongReads::holds);
+    assertThat(workers.status().wrongReads()).extracting(WrongReads::copy).containsOnly(copy);
+    assertThat(workers.status().wrongReads())
+        .flatMap(WrongReads::rows)
+        .extracting(WrongReads.Row::how)
+        .containsOnly(how);
   }
 
   @ParameterizedTest
@@ -89,7 +83,7 @@ class WorkerReadsTest {
     beStale(1, 500);
     store.namesSources = false;
     beStale(1, 500);
-    assertThat(found).isEmpty();
+    assertThat(workers.status().wrongReads()).isEmpty();
     assertThat(workers.status().readsNotJudged()).isPositive();
   }
 
@@ -98,7 +92,7 @@ class WorkerReadsTest {
     start();
     store.commit(Collections.singletonMap(new Intents(BANK).accountOfRank(0), null));
     run(2000);
-    assertThat(found).isEmpty();
+    assertThat(workers.status().wrongReads()).isEmpty();
   }
 
   @Test
@@ -112,7 +106,7 @@ class WorkerReadsTest {
   void aStaleReadIsLegalWithoutThePromise() {
     start();
     beStale(store.newest(), 3000);
-    assertThat(found).isEmpty();
+    assertThat(workers.status().wrongReads()).isEmpty();
   }
 
   @Test
@@ -120,7 +114,7 @@ class WorkerReadsTest {
     store.promises.add(Promise.FRESH_READS);
     start();
     run(2000);
-    assertThat(found).isEmpty();
+    assertThat(workers.status().wrongReads()).isEmpty();
     beStale(store.newest(), 100);
     assertFound(How.ACKNOWLEDGEMENT, "primary");
   }

@@ -10,7 +10,6 @@ import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Streams;
-import io.ledgerwatch.audit.WrongReads;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.log.StreamWriter.State;
 import io.ledgerwatch.harness.sim.SimNode;
@@ -26,6 +25,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -43,8 +43,9 @@ class WorkersTest {
   private long rate;
   private int batches;
 
-  static void noWrongReads(WrongReads reads) {
-    assertThat(reads).isNull();
+  @AfterEach
+  void noReadWasCalledWrong() {
+    assertThat(workers.status().wrongReads()).isEmpty();
   }
 
   private void start(Bank bank, long perSecond) {
@@ -63,13 +64,7 @@ class WorkersTest {
         });
     workers =
         new Workers(
-            spec,
-            "worker-1",
-            node,
-            wrapper.apply(store.connect(node)),
-            log,
-            new SimReplyDisk(),
-            WorkersTest::noWrongReads);
+            spec, "worker-1", node, wrapper.apply(store.connect(node)), log, new SimReplyDisk());
     order(Mode.PAUSE, 1);
   }
 
