@@ -24,7 +24,7 @@ public final class Explanation {
     list(finding.transfers(), Explanation::transfer, "transfers", lines);
     list(
         finding.accounts().stream().filter(account -> !account.actual().isEmpty()).toList(),
-        Explanation::account,
+        account -> account(account, finding.kind().equals(Kind.WRONG_READ.label())),
         "accounts",
         lines);
     unexamined(finding).ifPresent(lines::add);
@@ -73,7 +73,7 @@ public final class Explanation {
         .formatted(transfer.id(), transfer.amount(), transfer.from(), transfer.to(), outcome);
   }
 
-  private static String account(Finding.Account account) {
+  private static String account(Finding.Account account, boolean onlyRead) {
     Map<String, List<String>> copiesByValue = new LinkedHashMap<>();
     account
         .actual()
@@ -85,9 +85,10 @@ public final class Explanation {
             .map(value -> value.getKey() + " on " + names(value.getValue()))
             .collect(Collectors.joining("; "));
     String expected = Objects.toString(account.expected(), "");
+    String has = onlyRead ? "was read with" : "has";
     return expected.isEmpty()
-        ? "Account %d has %s.".formatted(account.account(), held)
-        : "Account %d should have %s. It has %s.".formatted(account.account(), expected, held);
+        ? "Account %d %s %s.".formatted(account.account(), has, held)
+        : "Account %d should have %s. It %s %s.".formatted(account.account(), expected, has, held);
   }
 
   /** A row's text comes from the store, so nothing in it may reach a terminal as a control. */

@@ -1,6 +1,7 @@
 package io.ledgerwatch.audit;
 
 import io.ledgerwatch.api.Keys;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -91,6 +92,7 @@ public record WrongReads(@Nullable String copy, long reads, long millis, List<Ro
                 where,
                 millis,
                 reads);
-    return head + rows.stream().filter(Row::holds).findFirst().orElseThrow().sentence();
+    Comparator<Row> accountsFirst = Comparator.comparingInt(row -> Keys.table(row.key()));
+    return head + rows.stream().filter(Row::holds).min(accountsFirst).orElseThrow().sentence();
   }
 }

@@ -110,6 +110,8 @@ public record Report(
   /** Fields are only ever added to a format, so a report of an earlier release lacks some. */
   private static void addLaterFields(JsonNode report) {
     add(report, "coverage", Coverage.UNKNOWN);
+    add(report, "reads", null);
+    add(report.path("transfers"), "unanswered", null);
     add(report, "warnings", List.of());
     add(report.path("transfers"), "unanswered", null);
     report.path("faults").forEach(fault -> add(fault, "detail", ""));

@@ -32,6 +32,8 @@ final class PlainReader implements Reader {
   /** A failover that uses positions again makes one pair of reads differ, and so does damage. */
   private static final int DIFFERING_PAIRS = 3;
 
+  private static final int LAST_EIGHT = 0xFF;
+
   private final Area area;
   private final Answers copy;
   private final Loop loop;
@@ -41,7 +43,9 @@ final class PlainReader implements Reader {
   private final long[] hot;
   private boolean reading;
   private boolean pairing;
-  private int differingPairs;
+
+  /** One bit for each recent pair of reads, set if they differed. */
+  private int differed;
 
   /** Whether the copy has shown every account, and has answered without a break since. */
   private boolean opened;
@@ -147,8 +151,8 @@ final class PlainReader implements Reader {
             .filter(i -> !first.values().same(i, second.values(), i))
             .findFirst()
             .orElse(-1);
-    differingPairs = row < 0 ? 0 : differingPairs + 1;
-    if (differingPairs >= DIFFERING_PAIRS) {
+    differed = (differed << 1 | (row < 0 ? 0 : 1)) & LAST_EIGHT;
+    if (row >= 0 && Integer.bitCount(differed) >= DIFFERING_PAIRS) {
       Rows wrong = Answers.isBalance(second.values(), row) ? first : second;
       Rows other = Answers.isBalance(second.values(), row) ? second : first;
       suspects.contradicted(

@@ -56,7 +56,7 @@ final class Turn {
     rank = order.indexOf(self);
     coverage = new Coverage(area.copy(), area.partitions().size(), loop);
     suspects = new Suspects(area.copy(), loop, sink, coverage::notJudged);
-    waitingSince = loop.nanoTime();
+    waitingSince = loop.nanoTime() - SILENCE_NANOS;
   }
 
   /** Whether the copy has a state that can be judged at any moment. */
