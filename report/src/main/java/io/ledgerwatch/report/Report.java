@@ -118,6 +118,7 @@ public record Report(
     for (JsonNode violation : report.path("violations")) {
       add(violation, "lost", null);
       add(violation, "commit_label", violation.get("first_bad_commit"));
+      add(violation, "lost", null);
     }
   }
 
