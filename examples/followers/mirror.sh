@@ -47,4 +47,9 @@ fault_restore() {
   signal CONT make-mirror
 }
 
+# The next transfer on that account will overwrite the edit.
+fault_edit() {
+  etcdctl --endpoints "127.0.0.1:$follower_port" put ledgerwatch/account/0000000007 12345
+}
+
 main "$@"

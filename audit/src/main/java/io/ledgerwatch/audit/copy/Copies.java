@@ -70,7 +70,7 @@ public final class Copies {
             new Rolled(plain, new Present(store, name), waits, new Latecomers(ledger, slots)));
       }
     }
-    for (String name : names(store, Copies::borrows)) {
+    for (String name : borrowers(store)) {
       String source = historySource(store, name);
       Copy lender = standIns.getOrDefault(source, new Copy.Plain(store, source));
       Present present = new Present(store, name);
@@ -110,6 +110,11 @@ public final class Copies {
    */
   public static boolean exactPositions(Store store, String copy) {
     return store.kind(historySource(store, copy)).history() != History.NONE;
+  }
+
+  /** The copies that are shown in a member's history, less what they are seen to lack. */
+  public static List<String> borrowers(Store store) {
+    return names(store, Copies::borrows);
   }
 
   /** Sentences for the report, on what the audit cannot see on these copies. */

@@ -48,7 +48,12 @@ public sealed interface Exhibit {
     POSITION,
 
     /** The copy lists nothing, and its changes were worked out from reads. */
-    READS
+    READS,
+
+    /**
+     * The copy wrote a row at some time in a window, and no commit of the members stands for it.
+     */
+    WINDOW
   }
 
   /**

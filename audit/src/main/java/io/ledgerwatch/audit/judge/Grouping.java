@@ -52,7 +52,12 @@ public final class Grouping {
             .orElse(null);
     List<List<Event>> groups = new ArrayList<>();
     List<Event> swept = new ArrayList<>();
+    List<Event> effects = new ArrayList<>();
     for (Event event : events) {
+      if (events.stream().anyMatch(other -> unsettles(judge.setting(), other, event))) {
+        effects.add(event);
+        continue;
+      }
       if (sweeping != null && event.fault().badAt() > sweeping.fault().goodThrough()) {
         swept.add(event.equals(sweeping) ? 0 : swept.size(), event);
         continue;
@@ -68,10 +73,33 @@ public final class Grouping {
     if (!swept.isEmpty()) {
       groups.add(swept);
     }
+    for (Event effect : effects) {
+      groups.stream()
+          .filter(group -> group.stream().anyMatch(one -> unsettles(judge.setting(), one, effect)))
+          .findFirst()
+          .ifPresent(group -> group.add(effect));
+    }
     return groups.stream()
         .map(group -> new Entry(Writeup.finding(judge.setting(), coverage, group), filings(group)))
         .sorted(Comparator.comparing(Entry::finding, Finding.ORDER))
         .toList();
+  }
+
+  /**
+   * Once a copy has departed from the history that it borrows, that history no longer tells what
+   * its rows should be.
+   */
+  private static boolean unsettles(Setting setting, Event departure, Event rows) {
+    return !isOfARow(departure)
+        && isOfARow(rows)
+        && setting.borrowers().containsAll(rows.copies())
+        && setting.borrowers().containsAll(departure.copies())
+        && departure.copies().containsAll(rows.copies())
+        && rows.fault().badAt() > departure.fault().goodThrough();
+  }
+
+  private static boolean isOfARow(Event event) {
+    return event.filings().get(0).exhibit() instanceof Exhibit.Row;
   }
 
   private static boolean explains(List<Event> group, Event later) {

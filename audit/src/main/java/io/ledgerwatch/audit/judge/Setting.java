@@ -2,6 +2,7 @@ package io.ledgerwatch.audit.judge;
 
 import io.ledgerwatch.audit.Bank;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * What a judge knows of a run besides its exhibits.
@@ -9,8 +10,23 @@ import java.util.List;
  * @param copies every copy of the store
  * @param streamFed whether Ledgerwatch builds the follower itself, from the store's change stream
  * @param listsCommits whether the store has row history, without which no commit is proven first
+ * @param borrowers the copies that are shown in a member's history, less what they are seen to lack
  */
-public record Setting(Bank bank, List<String> copies, boolean streamFed, boolean listsCommits) {
+public record Setting(
+    Bank bank,
+    List<String> copies,
+    boolean streamFed,
+    boolean listsCommits,
+    List<String> borrowers) {
+  /** Saved evidence may have no list of borrowers. */
+  public Setting {
+    borrowers = Objects.requireNonNullElse(borrowers, List.of());
+  }
+
+  public Setting(Bank bank, List<String> copies, boolean streamFed, boolean listsCommits) {
+    this(bank, copies, streamFed, listsCommits, List.of());
+  }
+
   /** Whether a copy only repeats what some member's change stream delivered. */
   public boolean isStreamFed(String copy) {
     return streamFed && copy.equals("follower");

@@ -72,6 +72,10 @@ final class StepRule {
             .toList();
     Kind kind = kind(bank, wrong, receipted.keySet());
     boolean inherited = wrong.stream().allMatch(net -> isInherited(net, peersOf.apply(net)));
+    if (step.grain() == Grain.WINDOW) {
+      return List.of(
+          Fault.between(kind, step.copy(), step.position(), step.commit(), accounts, remark(step)));
+    }
     if (step.grain() == Grain.READS && !inherited) {
       Net first = wrong.get(0);
       boolean alone =
@@ -183,11 +187,13 @@ final class StepRule {
   }
 
   private static String remark(Step step) {
-    if (step.position() != step.commit()) {
+    if (step.position() != step.commit() && step.grain() != Grain.WINDOW) {
       return "No member shows that commit, so the version is this copy's own.";
     }
     return switch (step.grain()) {
       case POSITION -> "";
+      case WINDOW ->
+          "The store never gave the row that value; the copy took it between two heartbeats.";
 
       case READS -> "It was found by reads alone, which can miss an earlier fault that healed.";
     };

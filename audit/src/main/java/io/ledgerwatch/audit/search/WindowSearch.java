@@ -1,6 +1,7 @@
 package io.ledgerwatch.audit.search;
 
 import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
@@ -36,6 +37,7 @@ public final class WindowSearch {
    *
    * @param labels whether its positions are the members'
    * @param numbered whether it promises to put each transfer where the members do
+   * @param borrowed whether its history is a member's, less what it is seen to lack
    */
   public record Side(
       String copy,
@@ -43,6 +45,7 @@ public final class WindowSearch {
       Grain grain,
       boolean labels,
       boolean numbered,
+      boolean borrowed,
       long heartbeatAt) {}
 
   private record Step(Side side, long own, List<Long> keys, List<Integer> changes) {}
@@ -176,16 +179,22 @@ public final class WindowSearch {
                         .forEach(row -> peers.add(new Peer(other.copy, row))));
       }
     }
-    long position = position(side, step.own, ids);
+    // A borrowed history puts a write of the copy's own at the next heartbeat.
+    boolean placeless = side.borrowed && ids.isEmpty() && isHeartbeat(side, step.own);
+    long position = placeless ? 0 : position(side, step.own, ids);
     return new Exhibit.Step(
         side.copy,
-        side.grain,
+        placeless ? Grain.WINDOW : side.grain,
         position == 0 ? after : position,
         position == 0 ? step.own : position,
         step.keys,
         step.changes.stream().map(side.history::change).toList(),
         peers,
         ids.stream().map(logged::get).filter(Objects::nonNull).toList());
+  }
+
+  private static boolean isHeartbeat(Side side, long own) {
+    return !rows(side, own, List.of(Heartbeat.KEY)).isEmpty();
   }
 
   private Exhibit.Placement exhibit(TransferId id, @Nullable Transfer logged) {

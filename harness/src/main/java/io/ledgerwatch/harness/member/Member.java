@@ -109,7 +109,8 @@ public final class Member {
             spec.bank(),
             store.copies(),
             streamFed,
-            Copies.exactPositions(store, store.copies().get(0)));
+            Copies.exactPositions(store, store.copies().get(0)),
+            Copies.borrowers(store));
     keeper = new FactKeeper(loop, setting, given.shelf(), given.wallClock());
     reads = new ReadLink(loop, given.store(), keeper);
     tools = new Leader.Tools(store, given.ledger(), given.slowWork(), reads::counts);

@@ -149,6 +149,7 @@ final class WindowExaminer {
         grain,
         layout.hasMembersPositions(copy),
         layout.isNumbered(copy),
+        keeper.judge().setting().borrowers().contains(copy),
         end.own(copy));
   }
 

@@ -1,0 +1,120 @@
+package io.ledgerwatch.cli.stores;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ledgerwatch.cli.process.Ports;
+import io.ledgerwatch.wire.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * The pipelines of {@code examples/followers}: real downstream systems that Ledgerwatch only reads.
+ */
+class FollowersIT {
+  private static final Path EXAMPLES = Program.ROOT.resolve("examples/followers");
+
+  @TempDir Path dir;
+
+  private final Ports ports = new Ports();
+  private final Map<String, Program> runs = new HashMap<>();
+
+  @AfterEach
+  void stop() {
+    runs.values().forEach(Program::close);
+    ports.close();
+  }
+
+  @Test
+  void anEtcdMirror() throws Exception {
+    Program.assumeInstalled("etcd", "etcdctl");
+    start("mirror", "mirror-restored", "mirror-edited");
+    expectPass("mirror", "mirror");
+    expectOneEntry("mirror-restored", "mirror");
+    JsonNode edit = expectOneEntry("mirror-edited", "mirror");
+    assertThat(edit.get("accounts").findValuesAsString("account")).containsExactly("7");
+    assertThat(edit.path("first_bad_commit").isString())
+        .as("no commit of the store is to blame")
+        .isFalse();
+  }
+
+  @Test
+  void aPostgresSubscriber() throws Exception {
+    Program.assumeInstalled("psql");
+    start("subscriber", "subscriber-skip");
+    expectPass("subscriber", "subscriber");
+    JsonNode skip = expectOneEntry("subscriber-skip", "subscriber");
+    // The script prints the LSN that the subscriber's own log gave.
+    String said = Files.readString(dir.resolve("subscriber-skip/logs/member-1.log"));
+    String[] lsn =
+        said.replaceAll("(?s).*skipped the transaction at (\\S+).*", "$1").split("/", -1);
+    long skipped = Long.parseLong(lsn[0], 16) << 32 | Long.parseLong(lsn[1], 16);
+    assertThat(skip.get("kind").asString()).isEqualTo("missing-commit");
+    assertThat(skip.get("first_bad_commit").asString()).isEqualTo(Long.toString(skipped));
+  }
+
+  @Test
+  void tablesFedByDebezium() throws Exception {
+    Program.assumeInstalled("psql", "mvn");
+    Program.start(
+            dir,
+            "mvn",
+            "-B",
+            "-q",
+            "-f",
+            EXAMPLES.resolve("debezium/pom.xml").toString(),
+            "compile")
+        .expect(0);
+    start("debezium", "debezium-wrong-offset");
+    expectPass("debezium", "warehouse");
+    JsonNode gap = expectOneEntry("debezium-wrong-offset", "warehouse");
+    assertThat(gap.get("kind").asString()).isEqualTo("missing-commit");
+    assertThat(gap.path("first_bad_commit").isString()).isTrue();
+  }
+
+  private void start(String... plans) throws IOException {
+    for (String plan : plans) {
+      String four =
+          IntStream.generate(ports)
+              .limit(4)
+              .mapToObj(Integer::toString)
+              .collect(Collectors.joining(" "));
+      List<String> command =
+          List.of(
+              EXAMPLES.resolve(plans[0] + ".sh").toString(),
+              EXAMPLES.resolve(plan + ".toml").toString(),
+              "--out",
+              dir.resolve(plan).toString());
+      runs.put(plan, new Program(dir, Map.of("PORTS", four), command));
+    }
+  }
+
+  private void expectPass(String plan, String follower) throws Exception {
+    runs.get(plan).expect(0);
+    assertThat(report(plan).get("faults")).hasSize(1);
+    assertThat(report(plan).get("verified_through").propertyNames()).contains(follower);
+  }
+
+  private JsonNode expectOneEntry(String plan, String follower) throws Exception {
+    String output = runs.get(plan).expect(1);
+    assertThat(report(plan).get("violations")).as(output).hasSize(1);
+    JsonNode violation = report(plan).at("/violations/0");
+    assertThat(Run.texts(violation.get("copies"))).containsExactly(follower);
+    Path evidence = dir.resolve(plan).resolve(violation.get("evidence").asString());
+    Program.ledgerwatch(dir, Map.of(), "replay", evidence.toString()).expect(1);
+    return violation;
+  }
+
+  private JsonNode report(String plan) {
+    return Json.MAPPER.readTree(dir.resolve(plan).resolve("report.json"));
+  }
+}
