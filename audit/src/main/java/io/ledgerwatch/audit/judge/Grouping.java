@@ -63,7 +63,13 @@ public final class Grouping {
         continue;
       }
       List<Event> group =
-          groups.stream().filter(earlier -> explains(earlier, event)).findFirst().orElse(null);
+          groups.stream()
+              .filter(
+                  earlier ->
+                      explains(earlier, event)
+                          || ofOneBorrower(judge.setting(), earlier.get(0), event))
+              .findFirst()
+              .orElse(null);
       if (group != null) {
         group.add(event);
       } else if (groups.size() < MAX_ENTRIES - 1) {
@@ -92,10 +98,15 @@ public final class Grouping {
   private static boolean unsettles(Setting setting, Event departure, Event rows) {
     return !isOfARow(departure)
         && isOfARow(rows)
-        && setting.borrowers().containsAll(rows.copies())
-        && setting.borrowers().containsAll(departure.copies())
-        && departure.copies().containsAll(rows.copies())
+        && ofOneBorrower(setting, departure, rows)
         && rows.fault().badAt() > departure.fault().goodThrough();
+  }
+
+  /**
+   * A pipeline that breaks in the middle of a commit leaves both wrong rows and missing commits.
+   */
+  private static boolean ofOneBorrower(Setting setting, Event one, Event other) {
+    return one.copies().equals(other.copies()) && setting.borrowers().containsAll(one.copies());
   }
 
   private static boolean isOfARow(Event event) {

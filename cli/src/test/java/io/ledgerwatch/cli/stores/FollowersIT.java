@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -53,11 +55,7 @@ class FollowersIT {
     start("subscriber", "subscriber-skip");
     expectPass("subscriber", "subscriber");
     JsonNode skip = expectOneEntry("subscriber-skip", "subscriber");
-    // The script prints the LSN that the subscriber's own log gave.
-    String said = Files.readString(dir.resolve("subscriber-skip/logs/member-1.log"));
-    String[] lsn =
-        said.replaceAll("(?s).*skipped the transaction at (\\S+).*", "$1").split("/", -1);
-    long skipped = Long.parseLong(lsn[0], 16) << 32 | Long.parseLong(lsn[1], 16);
+    long skipped = toldByServer("subscriber-skip");
     assertThat(skip.get("kind").asString()).isEqualTo("missing-commit");
     assertThat(skip.get("first_bad_commit").asString()).isEqualTo(Long.toString(skipped));
   }
@@ -77,8 +75,10 @@ class FollowersIT {
     start("debezium", "debezium-wrong-offset");
     expectPass("debezium", "warehouse");
     JsonNode gap = expectOneEntry("debezium-wrong-offset", "warehouse");
-    assertThat(gap.get("kind").asString()).isEqualTo("missing-commit");
-    assertThat(gap.path("first_bad_commit").isString()).isTrue();
+    // The sink may have been killed between two rows of a commit, which is then the first bad one.
+    assertThat(gap.get("kind").asString()).isIn("missing-commit", "undone-commit");
+    assertThat(Long.parseLong(gap.get("first_bad_commit").asString()))
+        .isLessThan(toldByServer("debezium-wrong-offset"));
   }
 
   private void start(String... plans) throws IOException {
@@ -112,6 +112,14 @@ class FollowersIT {
     Path evidence = dir.resolve(plan).resolve(violation.get("evidence").asString());
     Program.ledgerwatch(dir, Map.of(), "replay", evidence.toString()).expect(1);
     return violation;
+  }
+
+  /** The LSN that a plan's fault printed, which it had from the server. */
+  private long toldByServer(String plan) throws IOException {
+    String said = Files.readString(dir.resolve(plan).resolve("logs/member-1.log"));
+    Matcher lsn = Pattern.compile("(\\p{XDigit}+)/(\\p{XDigit}{6,})").matcher(said);
+    assertThat(lsn.find()).as(said).isTrue();
+    return Long.parseLong(lsn.group(1), 16) << 32 | Long.parseLong(lsn.group(2), 16);
   }
 
   private JsonNode report(String plan) {
