@@ -28,6 +28,7 @@
       <groupId>io.ledgerwatch</groupId>
       <artifactId>ledgerwatch-refstore</artifactId>
       <version>${project.version}</version>
+      <scope>runtime</scope>
     </dependency>
     <dependency>
       <groupId>io.ledgerwatch</groupId>

@@ -71,6 +71,25 @@ class ModuleRulesTest {
         .check(ALL);
   }
 
+  /** Every store, the reference store too, is reached through its adapter alone. */
+  @Test
+  void theCommandLineKnowsNoStore() {
+    noClasses()
+        .that()
+        .resideInAPackage(of("cli"))
+        .should()
+        .dependOnClassesThat(
+            resideInAPackage("io.ledgerwatch..")
+                .and(
+                    resideOutsideOfPackages(
+                        Stream.of(
+                                "cli", "api", "wire", "audit", "harness", "hosted", "mvstore",
+                                "report")
+                            .map(ModuleRulesTest::of)
+                            .toArray(String[]::new))))
+        .check(ALL);
+  }
+
   @Test
   void modulesHaveNoCycle() {
     slices().matching("io.ledgerwatch.(*)..").should().beFreeOfCycles().check(ALL);
@@ -103,7 +122,7 @@ class ModuleRulesTest {
   void onlyScoringReadsWhatWasPlanted() {
     noClasses()
         .that()
-        .resideOutsideOfPackages(of("refstore"), of("cli.trial"), of("cli.launch"))
+        .resideOutsideOfPackages(of("cli.trial"), of("cli.launch"))
         .should()
         .callMethod(Strike.class, "read", Path.class)
         .check(ALL);

@@ -19,6 +19,9 @@ public final class RefStoreAdapter implements HostedAdapter {
   @Override
   public void validate(StoreSettings settings, Needs needs) {
     Mode.of(settings.options());
+    if (!settings.settings().isEmpty()) {
+      throw new IllegalArgumentException("the reference store takes no [store.settings]");
+    }
   }
 
   @Override

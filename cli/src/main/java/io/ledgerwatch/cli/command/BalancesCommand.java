@@ -3,6 +3,7 @@ package io.ledgerwatch.cli.command;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.cli.Main;
+import io.ledgerwatch.cli.adapter.AdapterLoader;
 import io.ledgerwatch.cli.node.Connection;
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.node.Wiring;
@@ -56,7 +57,8 @@ public final class BalancesCommand implements Callable<Integer> {
   public Integer call() {
     RunFolder folder = new RunFolder(dir);
     Wiring wiring = Wiring.read(folder);
-    if (!Files.exists(folder.running()) && (wiring.layout() != null || wiring.settings().owned())) {
+    if (!Files.exists(folder.running())
+        && (AdapterLoader.hosted(wiring.kind()).isPresent() || wiring.settings().owned())) {
       throw new UsageException("the run in " + dir + " has ended, and its store with it");
     }
     if (version != null && version < 0) {
@@ -70,7 +72,7 @@ public final class BalancesCommand implements Callable<Integer> {
       }
       long at = version == null ? store.newest(copy).join() : version;
       // Some real stores take a pin as leave to collect all below it, which only the run may give.
-      if (wiring.layout() != null) {
+      if (wiring.hostedStore().isPresent()) {
         store.pins().orElseThrow().pin("balances-" + at, at, HOLD).join();
       }
       lines.read(store, copy, at);

@@ -23,7 +23,7 @@ public final class BugsCommand implements Runnable {
 
   @Override
   public void run() {
-    HostedAdapter store = AdapterLoader.hosted(Plan.Store.REFERENCE).orElseThrow();
+    HostedAdapter store = AdapterLoader.hosted(Plan.Store.DEFAULT_KIND).orElseThrow();
     if (modes) {
       store
           .modes()

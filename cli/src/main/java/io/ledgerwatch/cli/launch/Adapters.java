@@ -31,12 +31,10 @@ final class Adapters {
   /** Refuses a plan for all that its adapters can tell without a connection. */
   static void validate(Plan plan) {
     Plan.Store store = plan.store();
-    if (store.reference()) {
-      checkStyle(store, Set.of(Style.CONDITIONAL));
-    } else {
-      StoreAdapter adapter = of(store);
-      checkStyle(store, adapter.styles());
-      telling("store", () -> adapter.validate(store.settings(), plan.needs()));
+    StoreAdapter adapter = of(store);
+    checkStyle(store, adapter.styles());
+    telling("store", () -> adapter.validate(store.settings(), plan.needs()));
+    if (!store.hosted()) {
       checkFaults(plan, adapter);
     }
     // Ledgerwatch writes nothing to a follower, so no quota of its can be too small for the run.

@@ -4,26 +4,27 @@ import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.Plan.PlannedBug;
-import io.ledgerwatch.cli.plan.Topology;
+import io.ledgerwatch.hosted.HostedStore;
 import io.ledgerwatch.hosted.Strike;
-import io.ledgerwatch.refstore.Bug;
-import io.ledgerwatch.refstore.RefStoreControl;
 import io.ledgerwatch.wire.Network;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** Arms the plan's bugs in the reference store, and sees to it that such a run never passes. */
+/** Arms the plan's bugs in its store, and sees to it that such a run never passes. */
 final class BugPlanter {
   private final List<PlannedBug> bugs;
-  private final RefStoreControl control;
+  private final Optional<HostedStore> store;
+  private final Network network;
   private final Map<Integer, CompletableFuture<Void>> orders = new HashMap<>();
 
   BugPlanter(Plan plan, Network network) {
     bugs = plan.bugs();
-    control = new RefStoreControl(Topology.layout(plan), network);
+    store = plan.hostedStore();
+    this.network = network;
   }
 
   /** Arms each bug whose time has come, again and again until the store has taken the order. */
@@ -33,14 +34,14 @@ final class BugPlanter {
       CompletableFuture<Void> order = orders.get(id);
       if (loadMillis >= bug.at().toMillis()
           && (order == null || order.isCompletedExceptionally())) {
-        orders.put(id, control.arm(bug.arming(id)));
+        orders.put(id, store.orElseThrow().arm(network, bug.order(id)));
       }
     }
   }
 
   /** The strikes that the store's live nodes know of. */
   List<Strike> strikes() {
-    return control.strikes().join();
+    return store.orElseThrow().strikes(network).join();
   }
 
   /** Whether the plan has a bug, and not just controls. */
@@ -66,6 +67,6 @@ final class BugPlanter {
   }
 
   private static boolean isBug(PlannedBug bug) {
-    return bug.bug().kind() != Bug.Kind.CONTROL;
+    return !bug.bug().control();
   }
 }

@@ -3,7 +3,7 @@ package io.ledgerwatch.cli.launch;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.cli.fault.Equipment;
-import io.ledgerwatch.cli.fault.ReferenceControl;
+import io.ledgerwatch.cli.fault.HostedControl;
 import io.ledgerwatch.cli.fault.StoreControl;
 import io.ledgerwatch.cli.node.Connection;
 import io.ledgerwatch.cli.node.RunFolder;
@@ -20,7 +20,7 @@ import io.ledgerwatch.cli.process.Jvm;
 import io.ledgerwatch.cli.process.NodeProcess;
 import io.ledgerwatch.cli.process.Ports;
 import io.ledgerwatch.cli.process.Supervisor;
-import io.ledgerwatch.refstore.RefStoreLayout;
+import io.ledgerwatch.hosted.HostedStore;
 import io.ledgerwatch.wire.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -64,13 +64,13 @@ public final class Deployment implements AutoCloseable {
     Preflight.checkPlan(plan);
     space = new DiskSpace(folder);
     site = Site.of(plan, host, ports);
-    real = plan.store().reference() ? null : new RealStore(plan, folder, ports);
+    real = plan.store().hosted() ? null : new RealStore(plan, folder, ports);
     equipment = Preflight.checkFaults(plan, real, true);
     topology = equipment.topology();
     followers =
         Stream.concat(real().flatMap(RealStore::follower).stream(), plan.followers().stream())
             .toList();
-    copies = real == null ? RefStoreLayout.COPIES : List.of();
+    copies = plan.hostedStore().map(HostedStore::copies).orElse(List.of());
     if (!Files.exists(folder.state())) {
       site.checkPorts();
     }
@@ -132,7 +132,7 @@ public final class Deployment implements AutoCloseable {
     Wiring wiring =
         new Wiring(
             topology.spec(plan),
-            real == null ? Topology.layout(plan) : null,
+            real == null ? plan.size() : null,
             plan.store().kind(),
             real == null ? plan.store().settings() : real.settings(),
             followers,
@@ -207,7 +207,9 @@ public final class Deployment implements AutoCloseable {
   }
 
   StoreControl control() {
-    return real == null ? new ReferenceControl(connection().network(), supervisor) : real;
+    return real == null
+        ? new HostedControl(plan.hostedStore().orElseThrow(), connection().network(), supervisor)
+        : real;
   }
 
   /** Those that Ledgerwatch only reads. */

@@ -143,7 +143,7 @@ public final class Launcher {
         .ifPresent(real -> reporter().labels(at -> real.adapter().label(real.settings(), at)));
     RunObserver observer =
         new RunObserver(deployment.topology().spec(plan), deployment.connection().network());
-    if (!plan.store().reference() && !Files.exists(deployment.folder().claimed())) {
+    if (!plan.store().hosted() && !Files.exists(deployment.folder().claimed())) {
       if (!claimed(deployment, observer, interrupt)) {
         String text = "The first host, which claims the store's prefix, has not started.";
         return List.of(interrupt.happened() ? Interrupt.REASON : new Reason("no-leader", text));

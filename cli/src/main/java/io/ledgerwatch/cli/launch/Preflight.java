@@ -31,7 +31,7 @@ public final class Preflight {
     checkPlan(plan);
     try (Ports ports = new Ports();
         RealStore real =
-            plan.store().reference()
+            plan.store().hosted()
                 ? null
                 : new RealStore(plan, new RunFolder(Path.of("runs", "check")), ports)) {
       checkFaults(plan, real, plan.fleet() == null);

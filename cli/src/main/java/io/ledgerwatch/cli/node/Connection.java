@@ -9,9 +9,8 @@ import io.ledgerwatch.cli.plan.Address;
 import io.ledgerwatch.cli.plan.Follower;
 import io.ledgerwatch.cli.plan.Topology;
 import io.ledgerwatch.cli.plan.UsageException;
+import io.ledgerwatch.hosted.HostedStore;
 import io.ledgerwatch.mvstore.StoreWithFollower;
-import io.ledgerwatch.refstore.RefStore;
-import io.ledgerwatch.refstore.RefStoreLayout;
 import io.ledgerwatch.wire.Gate;
 import io.ledgerwatch.wire.SocketNetwork;
 import java.net.BindException;
@@ -102,9 +101,9 @@ public final class Connection implements AutoCloseable {
   }
 
   private Store openStore(UnaryOperator<Store> partitioned) {
-    RefStoreLayout layout = wiring.layout();
-    if (layout != null) {
-      return RefStore.open(layout, network);
+    Optional<HostedStore> hosted = wiring.hostedStore();
+    if (hosted.isPresent()) {
+      return hosted.get().open(network);
     }
     Store store = partitioned.apply(openAdapter());
     if (wiring.addresses().containsKey(Topology.FOLLOWER)) {

@@ -5,7 +5,6 @@ import io.ledgerwatch.cli.plan.Node;
 import io.ledgerwatch.cli.plan.UsageException;
 import io.ledgerwatch.harness.HarnessNode;
 import io.ledgerwatch.mvstore.FollowerNode;
-import io.ledgerwatch.refstore.RefStoreNode;
 import io.ledgerwatch.wire.Network;
 import io.ledgerwatch.wire.ThreadLoop;
 import java.io.IOException;
@@ -13,7 +12,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.UnaryOperator;
@@ -76,8 +74,7 @@ public final class NodeMain {
       case WORKER, LOG, AUDITOR ->
           HarnessNode.start(wiring.spec(), network, connection.openHarnessStore(partitioned), data);
       case COMMIT, STORAGE, GATEWAY ->
-          RefStoreNode.start(
-              Objects.requireNonNull(wiring.layout()), network, data, folder.planted());
+          wiring.hostedStore().orElseThrow().start(network, data, folder.planted());
       case FOLLOWER ->
           FollowerNode.start(partitioned.apply(connection.openAdapter()), network, data);
       case MEMBER -> throw new IllegalArgumentException("a member is its store's own program");

@@ -47,7 +47,11 @@ public final class Secret {
   static String of(RunFolder folder, Wiring wiring) {
     byte[] plan =
         Json.MAPPER.writeValueAsBytes(
-            Arrays.asList(wiring.spec(), wiring.layout(), new TreeMap<>(wiring.addresses())));
+            Arrays.asList(
+                wiring.spec(),
+                wiring.size(),
+                wiring.size() == null ? null : new TreeMap<>(wiring.settings().options()),
+                new TreeMap<>(wiring.addresses())));
     try {
       return RunFolder.read(folder.secret()).orElseGet(() -> token(wiring.loopback()))
           + HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(plan));

@@ -1,22 +1,25 @@
 package io.ledgerwatch.cli.node;
 
 import io.ledgerwatch.api.StoreSettings;
+import io.ledgerwatch.cli.adapter.AdapterLoader;
 import io.ledgerwatch.cli.plan.Address;
 import io.ledgerwatch.cli.plan.Follower;
 import io.ledgerwatch.cli.plan.UsageException;
 import io.ledgerwatch.harness.RunSpec;
-import io.ledgerwatch.refstore.RefStoreLayout;
+import io.ledgerwatch.hosted.HostedAdapter;
+import io.ledgerwatch.hosted.HostedStore;
 import io.ledgerwatch.wire.Json;
 import io.ledgerwatch.wire.Tls;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
  * All that the nodes of a run are told. It has nothing about bugs or faults, and no secret.
  *
- * @param layout null unless the store is the reference store
+ * @param size null unless the store is hosted
  * @param followers the downstream systems that Ledgerwatch only reads
  * @param history whether the store's row history is used
  * @param addresses of every node that Ledgerwatch itself implements
@@ -25,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Wiring(
     RunSpec spec,
-    @Nullable RefStoreLayout layout,
+    HostedAdapter.@Nullable Size size,
     String kind,
     StoreSettings settings,
     List<Follower> followers,
@@ -40,6 +43,13 @@ public record Wiring(
   /** A saved run may have no list of followers. */
   public Wiring {
     followers = Objects.requireNonNullElse(followers, List.of());
+  }
+
+  /** The store, if its nodes are processes of this program. */
+  public Optional<HostedStore> hostedStore() {
+    return Optional.ofNullable(size)
+        .flatMap(
+            known -> AdapterLoader.hosted(kind).map(adapter -> adapter.layOut(settings, known)));
   }
 
   public static Wiring read(RunFolder folder) {

@@ -1,8 +1,10 @@
 package io.ledgerwatch.cli.plan;
 
+import io.ledgerwatch.cli.adapter.AdapterLoader;
 import io.ledgerwatch.cli.plan.Plan.PlannedBug;
-import io.ledgerwatch.refstore.Bug;
-import io.ledgerwatch.refstore.Mode;
+import io.ledgerwatch.hosted.HostedAdapter;
+import io.ledgerwatch.hosted.HostedStore;
+import io.ledgerwatch.hosted.Switch;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -15,27 +17,34 @@ final class BugReader {
 
   static List<PlannedBug> bugs(Table root, Plan.Store store) {
     List<Table> tables = root.tables("bugs");
-    if (!tables.isEmpty() && !store.reference()) {
-      throw root.error("bugs", "only the reference store has bugs to plant");
+    List<Switch> switches =
+        AdapterLoader.hosted(store.kind()).map(HostedAdapter::switches).orElse(List.of());
+    if (!tables.isEmpty() && switches.isEmpty()) {
+      throw root.error("bugs", "only the " + Plan.Store.DEFAULT_KIND + " store has bugs to plant");
     }
-    List<PlannedBug> bugs = tables.stream().map(table -> bug(table, store)).toList();
-    try {
-      Mode mode = store.reference() ? Mode.of(store.options()) : Mode.PLAIN;
-      for (int id = 0; id < bugs.size(); id++) {
-        Optional<String> objection = bugs.get(id).arming(id).bug().objection(mode);
-        if (objection.isPresent()) {
-          throw tables.get(id).error("name", objection.get());
-        }
-      }
-    } catch (IllegalArgumentException e) {
-      throw new UsageException(String.valueOf(e.getMessage()), e);
-    }
-    return bugs;
+    return tables.stream().map(table -> bug(table, switches, store)).toList();
   }
 
-  private static PlannedBug bug(Table table, Plan.Store store) {
+  /** Lets a hosted store refuse its options, and the bugs that it cannot plant under them. */
+  static void check(Table root, Plan plan) {
+    Optional<HostedStore> store;
+    try {
+      store = plan.hostedStore();
+    } catch (IllegalArgumentException refusal) {
+      throw root.table("store").error("options", String.valueOf(refusal.getMessage()));
+    }
+    for (int id = 0; id < plan.bugs().size(); id++) {
+      try {
+        store.orElseThrow().check(plan.bugs().get(id).order(id));
+      } catch (IllegalArgumentException refusal) {
+        throw root.tables("bugs").get(id).error("name", String.valueOf(refusal.getMessage()));
+      }
+    }
+  }
+
+  private static PlannedBug bug(Table table, List<Switch> switches, Plan.Store store) {
     table.only("name", "at", "count", "copy", "for", "shard").require("name");
-    Bug bug = table.choice("name", List.of(Bug.values()), Bug::label);
+    Switch bug = table.choice("name", switches, Switch::label);
     if (bug.copies().isEmpty()) {
       table.forbid(bug.label() + " strikes every copy at once, so it takes no copy", "copy");
     }
@@ -43,7 +52,7 @@ final class BugReader {
         bug,
         table.time("at", Duration.ofSeconds(20), Duration.ZERO),
         table.count("count", 1, 1, MAX_STRIKES),
-        table.has("copy") ? table.choice("copy", bug.copies()) : bug.defaultCopy().orElse(null),
+        table.has("copy") ? table.choice("copy", bug.copies()) : bug.defaultCopy(),
         table.optionalTime("for", Duration.ofMillis(1)),
         table.count("shard", 0, 1, store.shards()));
   }

@@ -96,7 +96,7 @@ public record Footprint(long maxHeapBytes, long youngBytes, long liveBytes, long
         fleet == null
             ? Runtime.getRuntime().availableProcessors()
             : (long) fleet.cores() * fleet.hosts().size();
-    long max = plan.store().reference() ? Math.min(FLAT_OUT_RATE, cores * RATE_PER_CORE) : 10_000;
+    long max = plan.store().hosted() ? Math.min(FLAT_OUT_RATE, cores * RATE_PER_CORE) : 10_000;
     return plan.load().rate() == 0 ? max : plan.load().rate();
   }
 }

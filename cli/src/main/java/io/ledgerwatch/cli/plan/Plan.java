@@ -7,8 +7,7 @@ import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.cli.adapter.AdapterLoader;
 import io.ledgerwatch.hosted.HostedAdapter;
 import io.ledgerwatch.hosted.HostedStore;
-import io.ledgerwatch.refstore.Arming;
-import io.ledgerwatch.refstore.Bug;
+import io.ledgerwatch.hosted.Switch;
 import io.ledgerwatch.wire.Tls;
 import java.time.Duration;
 import java.util.List;
@@ -48,7 +47,7 @@ public record Plan(
   }
 
   /** The store, if its nodes are processes of this program. */
-  public Optional<HostedStore> hosted() {
+  public Optional<HostedStore> hostedStore() {
     return AdapterLoader.hosted(store.kind)
         .map(adapter -> adapter.layOut(store.settings(), size()));
   }
@@ -57,7 +56,7 @@ public record Plan(
     return new HostedAdapter.Size(
         seed,
         bank.accounts(),
-        load.workers,
+        Topology.streams(this),
         store.shards,
         store.gateways,
         store.history,
@@ -91,7 +90,7 @@ public record Plan(
   /**
    * The store under test.
    *
-   * @param historyBudgetBytes of each storage node of the reference store
+   * @param historyBudgetBytes of each storage node of a hosted store
    * @param jars absolute paths
    * @param serverSettings of a throwaway cluster
    * @param style how transfers are written
@@ -110,10 +109,11 @@ public record Plan(
       Map<String, String> serverSettings,
       Style style,
       Map<String, String> commands) {
-    public static final String REFERENCE = "reference";
+    public static final String DEFAULT_KIND = "reference";
 
-    public boolean reference() {
-      return kind.equals(REFERENCE);
+    /** Whether its nodes are processes of this program. */
+    public boolean hosted() {
+      return AdapterLoader.hosted(kind).isPresent();
     }
 
     /** What the adapter is told. A throwaway cluster has no endpoints until it is laid out. */
@@ -138,7 +138,7 @@ public record Plan(
       List<String> hosts, int basePort, int cores, long memoryBytes, @Nullable Tls tls) {}
 
   /**
-   * A bug or a control of the reference store.
+   * A bug or a control of a hosted store.
    *
    * @param at in time of load
    * @param copy null if it strikes every copy
@@ -146,9 +146,14 @@ public record Plan(
    * @param shard 0 leaves it to the seed
    */
   public record PlannedBug(
-      Bug bug, Duration at, int count, @Nullable String copy, @Nullable Duration lasts, int shard) {
-    public Arming arming(int id) {
-      return new Arming(id, bug, count, copy, lasts == null ? 0 : lasts.toMillis(), shard);
+      Switch bug,
+      Duration at,
+      int count,
+      @Nullable String copy,
+      @Nullable Duration lasts,
+      int shard) {
+    public HostedStore.Order order(int id) {
+      return new HostedStore.Order(id, bug.label(), count, copy, lasts, shard);
     }
   }
 

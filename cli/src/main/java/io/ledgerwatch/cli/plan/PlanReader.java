@@ -2,7 +2,6 @@ package io.ledgerwatch.cli.plan;
 
 import io.ledgerwatch.api.Style;
 import io.ledgerwatch.audit.Bank;
-import io.ledgerwatch.refstore.RefStoreLayout;
 import java.time.Duration;
 import java.util.List;
 
@@ -56,12 +55,12 @@ final class PlanReader {
 
     Table storeTable = root.table("store");
     int shards = storeTable.count("shards", sizing.shards(), 1, MAX_NODES / 4);
-    int storeNodes = RefStoreLayout.COMMIT_NODES.size() + shards * RefStoreLayout.COPIES.size();
+    int storeNodes = Sizing.storeNodes(shards);
     Plan.Harness harness = harness(root.table("harness"), load, sizing, storeNodes);
     Plan.Store store =
         StoreReader.store(
             storeTable, style(loadTable), shards, sizing.gateways(harness.workerNodes()));
-    if (fleet != null && !store.reference() && store.endpoints().isEmpty()) {
+    if (fleet != null && !store.hosted() && store.endpoints().isEmpty()) {
       throw storeTable.error("endpoints", "is missing; a fleet starts no throwaway cluster");
     }
     Plan plan =
@@ -78,6 +77,7 @@ final class PlanReader {
             BugReader.bugs(root, store),
             FaultReader.faults(root, store),
             hooks(root.table("hooks")));
+    BugReader.check(root, plan);
     FaultReader.check(root, plan);
     return plan;
   }

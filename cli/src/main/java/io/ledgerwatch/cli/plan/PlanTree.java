@@ -89,7 +89,7 @@ final class PlanTree {
 
   private static void store(ObjectNode to, Plan.Store store) {
     to.put("kind", store.kind());
-    if (store.reference()) {
+    if (store.hosted()) {
       to.put("shards", store.shards())
           .put("gateways", store.gateways())
           .put("history_budget", Units.sizeText(store.historyBudgetBytes()));

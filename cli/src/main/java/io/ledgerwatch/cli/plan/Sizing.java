@@ -17,6 +17,11 @@ record Sizing(long accounts, int workers, long rate, int hosts) {
     return Math.max(2, each(accounts, hosts == 0 ? 10_000_000 : 5_000_000));
   }
 
+  /** The hosts to leave to a store: three for its commits, and four copies of each shard. */
+  static int storeNodes(int shards) {
+    return 3 + 4 * shards;
+  }
+
   int auditors() {
     return Math.max(3, each(accounts, hosts == 0 ? 10_000_000 : 2_000_000));
   }

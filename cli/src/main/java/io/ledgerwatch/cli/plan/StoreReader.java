@@ -2,6 +2,7 @@ package io.ledgerwatch.cli.plan;
 
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.Style;
+import io.ledgerwatch.cli.adapter.AdapterLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -28,9 +29,9 @@ final class StoreReader {
         "options",
         "settings",
         "commands");
-    String kind = table.name("kind", Plan.Store.REFERENCE);
-    if (kind.equals(Plan.Store.REFERENCE)) {
-      table.forbid("the reference store is started by the run; set store.kind", "endpoints");
+    String kind = table.name("kind", Plan.Store.DEFAULT_KIND);
+    if (AdapterLoader.hosted(kind).isPresent()) {
+      table.forbid("the " + kind + " store is started by the run; set store.kind", "endpoints");
     }
     List<String> endpoints = endpoints(table);
     if (!endpoints.isEmpty() && !table.table("settings").asTexts().isEmpty()) {
@@ -90,12 +91,12 @@ final class StoreReader {
         throw table.expected("name", "up to 40 letters, digits, dots, hyphens and underscores");
       }
       if (name.matches("primary|replica-\\d+")
-          || (store.reference() && name.equals(Follower.DEFAULT_NAME))
+          || (store.hosted() && name.equals(Follower.DEFAULT_NAME))
           || followers.stream().anyMatch(other -> other.name().equals(name))) {
         throw table.error("name", "another copy is named \"" + name + "\"");
       }
       String kind = table.name("kind", "");
-      if (kind.equals(Plan.Store.REFERENCE)) {
+      if (AdapterLoader.hosted(kind).isPresent()) {
         throw table.expected("kind", "the name of an adapter");
       }
       List<String> endpoints = endpoints(table);

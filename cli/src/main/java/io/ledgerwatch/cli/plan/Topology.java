@@ -2,12 +2,10 @@ package io.ledgerwatch.cli.plan;
 
 import io.ledgerwatch.cli.plan.Node.Role;
 import io.ledgerwatch.harness.RunSpec;
-import io.ledgerwatch.refstore.Mode;
-import io.ledgerwatch.refstore.RefStoreLayout;
+import io.ledgerwatch.hosted.HostedStore;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntFunction;
@@ -30,14 +28,12 @@ public record Topology(List<Node> nodes) {
     nodes.addAll(numbered(Role.AUDITOR, harness.auditors(), i -> "auditor" + i / 3));
     nodes.addAll(numbered(Role.LOG, harness.logGroups() * 3, i -> "log" + i / 3));
     nodes.addAll(numbered(Role.WORKER, harness.workerNodes(), i -> "worker" + i / 3));
-    if (plan.store().reference()) {
-      RefStoreLayout layout = layout(plan);
-      nodes.addAll(numbered(Role.COMMIT, RefStoreLayout.COMMIT_NODES.size(), i -> "commit"));
-      for (String name : layout.storageNodes()) {
-        String shard = "shard" + RefStoreLayout.numberOf(name);
-        nodes.add(new Node(name, Role.STORAGE, RefStoreLayout.roleOf(name), shard));
+    Optional<HostedStore> hosted = plan.hostedStore();
+    if (hosted.isPresent()) {
+      for (HostedStore.Part part : hosted.get().nodes()) {
+        nodes.add(
+            new Node(part.name(), Role.valueOf(part.job().name()), part.label(), part.group()));
       }
-      nodes.addAll(numbered(Role.GATEWAY, layout.gateways(), i -> "gateway" + i / 3));
     } else {
       boolean named =
           plan.followers().stream().anyMatch(each -> each.name().equals(Follower.DEFAULT_NAME));
@@ -47,25 +43,12 @@ public record Topology(List<Node> nodes) {
     return new Topology(List.copyOf(nodes));
   }
 
-  public static RefStoreLayout layout(Plan plan) {
-    Plan.Store store = plan.store();
-    return RefStoreLayout.of(
-            store.shards(),
-            plan.bank().accounts(),
-            streams(plan),
-            store.gateways(),
-            store.history(),
-            store.historyBudgetBytes(),
-            plan.seed())
-        .in(Mode.of(store.reference() ? store.options() : Map.of()));
-  }
-
   /**
    * Each worker has a stream, up to a limit from which they share them. A stream costs every log
    * node and the leader some work several times a second, however idle it is. And more would carry
    * no more load: at 64 slots each, these hold more transfers than their nodes may have in flight.
    */
-  private static int streams(Plan plan) {
+  static int streams(Plan plan) {
     return Math.min(plan.load().workers(), Math.max(2048, 128 * plan.harness().workerNodes()));
   }
 
@@ -129,9 +112,7 @@ public record Topology(List<Node> nodes) {
           "\"" + fault.target() + "\" is not in this run; " + Spelling.hint(fault.target(), valid));
     }
     Plan.Store store = plan.store();
-    if (plan.fleet() != null
-        && store.reference()
-        && fault.target().equals(Plan.Fault.STORE_LEADER)) {
+    if (plan.fleet() != null && store.hosted() && fault.target().equals(Plan.Fault.STORE_LEADER)) {
       return Optional.of("the hosts of a fleet would each find another leader; name a commit node");
     }
     if (store.endpoints().isEmpty() || hit.stream().noneMatch(node -> node.role() == Role.MEMBER)) {

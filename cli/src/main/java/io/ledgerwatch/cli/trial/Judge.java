@@ -222,7 +222,9 @@ final class Judge {
   private Set<String> struck(Strike strike) {
     Set<String> copies =
         new HashSet<>(
-            strike.copy() == null ? plan.hosted().orElseThrow().copies() : List.of(strike.copy()));
+            strike.copy() == null
+                ? plan.hostedStore().orElseThrow().copies()
+                : List.of(strike.copy()));
     if (strike.lost() != null) {
       copies.removeAll(strike.lost().keptOn());
     }
@@ -247,7 +249,7 @@ final class Judge {
 
   private static List<String> bugs(Plan plan) {
     return plan.bugs().stream()
-        .map(planned -> Subject.named(planned.bug().label()))
+        .map(Plan.PlannedBug::bug)
         .filter(bug -> !bug.control())
         .map(Switch::label)
         .toList();

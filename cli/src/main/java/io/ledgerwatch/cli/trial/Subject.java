@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 
 /** The store on which Ledgerwatch tests itself: the one that a plan gets when it names none. */
 final class Subject {
-  static final HostedAdapter ADAPTER = AdapterLoader.hosted(Plan.Store.REFERENCE).orElseThrow();
+  static final HostedAdapter ADAPTER = AdapterLoader.hosted(Plan.Store.DEFAULT_KIND).orElseThrow();
 
   private Subject() {}
 

@@ -28,7 +28,7 @@ record Trial(String name, Plan plan) {
   private static final Duration GRACE = Duration.ofMinutes(8);
 
   List<String> copies() {
-    return plan.hosted().orElseThrow().copies();
+    return plan.hostedStore().orElseThrow().copies();
   }
 
   /** The run's folder, and beside it the plan and what the run printed. */

@@ -57,7 +57,8 @@ class ActionsTest {
     supervisor.start(List.of(member));
     Injector.Listener listener = new Injector.Listener(reported::add, said::add, said::add);
     injector =
-        new Injector(plan, topology, supervisor, new ReferenceControl(null, null), true, listener);
+        new Injector(
+            plan, topology, supervisor, new HostedControl(null, null, null), true, listener);
   }
 
   private void advance(long millis) {

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.Style;
-import io.ledgerwatch.refstore.Bug;
+import io.ledgerwatch.cli.adapter.AdapterLoader;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -105,7 +105,16 @@ class PlanFileTest {
     assertThat(plan.harness().workerNodes()).isEqualTo(2);
     assertThat(plan.bugs())
         .containsExactly(
-            new Plan.PlannedBug(Bug.BIT_ROT, Duration.ofSeconds(2), 1, "replica-2", null, 0));
+            new Plan.PlannedBug(
+                AdapterLoader.hosted("reference")
+                    .orElseThrow()
+                    .switchNamed("bit-rot")
+                    .orElseThrow(),
+                Duration.ofSeconds(2),
+                1,
+                "replica-2",
+                null,
+                0));
     assertThatThrownBy(text("").set("load.rat=5")::plan)
         .hasMessageStartingWith("--set load.rat=5: load.rat: unknown key; did you mean \"rate\"?");
     assertThatThrownBy(() -> text("").set("rate")).hasMessageContaining("expected KEY=VALUE");

@@ -26,10 +26,7 @@ class CampaignTest {
         LongStream.rangeClosed(1, 200).mapToObj(seed -> Draw.trial(seed).plan()).toList();
 
     List<Switch> planted =
-        plans.stream()
-            .flatMap(plan -> plan.bugs().stream())
-            .map(bug -> Subject.named(bug.bug().label()))
-            .toList();
+        plans.stream().flatMap(plan -> plan.bugs().stream()).map(Plan.PlannedBug::bug).toList();
     assertThat(planted)
         .filteredOn(bug -> !bug.control())
         .hasSize(100)

@@ -11,7 +11,6 @@ import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.cli.plan.PlanFile;
 import io.ledgerwatch.hosted.Strike;
-import io.ledgerwatch.refstore.RefStoreLayout;
 import io.ledgerwatch.report.Report;
 import io.ledgerwatch.report.Reporter;
 import java.time.Duration;
@@ -150,7 +149,10 @@ class JudgeTest {
     Reporter reporter =
         new Reporter(
             new Reporter.Setup(
-                plan.plan().toTree(), Duration.ofSeconds(10), 15, RefStoreLayout.COPIES),
+                plan.plan().toTree(),
+                Duration.ofSeconds(10),
+                15,
+                plan.plan().hostedStore().orElseThrow().copies()),
             () -> VISIBLE,
             List.of());
     reporter.state(
