@@ -159,6 +159,9 @@ final class Judge {
     } else if (!sameCopies(entry, strike)) {
       note(Judgement.WRONG_COPIES, both);
     }
+    Wording.objection(
+            entry, strike, report.transfers().wereUnknown() + report.transfers().unknown())
+        .ifPresent(why -> note(Judgement.MISDESCRIBED, both + "; " + why));
     Instant visible = Instant.parse(strike.visibleAt());
     Duration toReport = Duration.between(visible, entry.reportedAt());
     Duration toName = Duration.between(visible, entry.namedAt());

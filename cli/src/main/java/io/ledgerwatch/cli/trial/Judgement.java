@@ -14,6 +14,8 @@ enum Judgement {
   NOT_REPLAYED,
   /** One bug made several entries. */
   EXTRA_ENTRY,
+  /** The entry is of the wrong kind, or miscounts what was lost. */
+  MISDESCRIBED,
   WRONG_COPIES,
   MISNAMED,
   /** The run crashed, hung, or ended with a status that its report does not bear out. */

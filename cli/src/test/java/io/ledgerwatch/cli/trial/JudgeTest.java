@@ -34,6 +34,8 @@ class JudgeTest {
   private long verifiedThrough = 40;
   private Integer exitStatus;
   private boolean replays = true;
+  private String kind = "torn";
+  private Finding.Lost lost;
 
   @Test
   void aCleanPassIsRightUnlessItLeftSomethingOpen() {
@@ -87,6 +89,39 @@ class JudgeTest {
   }
 
   @Test
+  void aLossMustBeNamedAndCountedAndSpareTheCopyThatKeptIt() {
+    plan = plan.set("bugs.0.name=restored-members");
+    strikes.add(
+        new Strike(
+            "restored-members",
+            null,
+            50L,
+            VISIBLE.toString(),
+            0,
+            1,
+            new Strike.Lost(7, 20, List.of("follower"))));
+    assertThat(judgedAs("missing-commit", new Finding.Lost(7, 20, true)))
+        .isEqualTo(Judgement.MISDESCRIBED);
+    assertThat(judgedAs("lost-history", null)).isEqualTo(Judgement.MISDESCRIBED);
+    assertThat(judgedAs("lost-history", new Finding.Lost(6, 18, true)))
+        .isEqualTo(Judgement.MISDESCRIBED);
+    assertThat(judgedAs("lost-history", new Finding.Lost(7, 21, true)))
+        .isEqualTo(Judgement.MISDESCRIBED);
+    assertThat(judgedAs("lost-history", new Finding.Lost(7, 20, true))).isEqualTo(Judgement.RIGHT);
+    findings.clear();
+    find(50L, 1, "primary", "replica-1", "replica-2", "follower");
+    assertThat(judged()).isEqualTo(Judgement.WRONG_COPIES);
+  }
+
+  @Test
+  void storedDamageMayNotBeCalledAWrongRead() {
+    strike(0, 50L, "primary");
+    kind = "wrong-read";
+    find(50L, 1, "primary");
+    assertThat(judged()).isEqualTo(Judgement.MISDESCRIBED);
+  }
+
+  @Test
   void eachOfTwoBugsNeedsItsEntry() {
     strike(0, 50L, "follower");
     strike(1, 70L, "primary");
@@ -117,6 +152,14 @@ class JudgeTest {
     assertThat(judged()).isEqualTo(Judgement.BROKEN);
   }
 
+  private Judgement judgedAs(String entryKind, Finding.Lost counted) {
+    kind = entryKind;
+    lost = counted;
+    findings.clear();
+    find(50L, 1, "primary", "replica-1", "replica-2");
+    return judged();
+  }
+
   private void strike(int bug, Long version, String copy) {
     plan = plan.set("bugs." + bug + ".name=torn-replication");
     strikes.add(new Strike("torn-replication", copy, version, VISIBLE.toString(), bug, 1, null));
@@ -127,7 +170,7 @@ class JudgeTest {
     findings.add(
         new Finding(
             "f" + commit,
-            "torn",
+            kind,
             Check.COMMITS,
             "Torn.",
             List.of(copies),
@@ -142,7 +185,7 @@ class JudgeTest {
             at,
             at,
             List.of(),
-            null));
+            lost));
   }
 
   private Judgement judged() {
