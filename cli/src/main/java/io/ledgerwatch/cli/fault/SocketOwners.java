@@ -10,6 +10,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
@@ -17,9 +19,16 @@ import tools.jackson.databind.JsonNode;
 public final class SocketOwners {
   private static final Path TABLES = Path.of("/proc/self/net");
 
+  /** A pair of ports is not used again this soon. */
+  private static final long FRESH_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   private final RunFolder folder;
-  private Map<String, String> nodeByPorts = Map.of();
-  private long readAt = System.nanoTime();
+
+  /** Fair, or connections that no node owns would keep a cluster's own waiting until they fail. */
+  private final ReentrantLock reading = new ReentrantLock(true);
+
+  private volatile Map<String, String> nodeByPorts = Map.of();
+  private volatile long readAt = System.nanoTime();
 
   SocketOwners(RunFolder folder) {
     this.folder = folder;
@@ -31,15 +40,24 @@ public final class SocketOwners {
 
   /** The remote port of a listening socket is 0. */
   Optional<String> of(int localPort, int remotePort) {
+    String ports = "%04X %04X".formatted(localPort, remotePort);
     long askedAt = System.nanoTime();
-    synchronized (this) {
-      // When a cut begins, every connection asks at once. One reading serves all that waited for
-      // it.
-      if (readAt - askedAt < 0) {
-        readAt = System.nanoTime();
+    String known = askedAt - readAt < FRESH_NANOS ? nodeByPorts.get(ports) : null;
+    if (known != null) {
+      return Optional.of(known);
+    }
+    reading.lock();
+    try {
+      // When a cut begins, every connection asks at once. One reading serves all that waited.
+      if (readAt - askedAt < 0
+          && (askedAt - readAt >= FRESH_NANOS || !nodeByPorts.containsKey(ports))) {
+        long startedAt = System.nanoTime();
         nodeByPorts = read();
+        readAt = startedAt;
       }
-      return Optional.ofNullable(nodeByPorts.get("%04X %04X".formatted(localPort, remotePort)));
+      return Optional.ofNullable(nodeByPorts.get(ports));
+    } finally {
+      reading.unlock();
     }
   }
 
