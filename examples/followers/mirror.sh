@@ -31,20 +31,26 @@ fault_restart() {
   start_mirroring
 }
 
+revision() {
+  etcdctl --endpoints "127.0.0.1:$follower_port" get nothing -w fields | grep '"Revision"'
+}
+
+is_idle() { [ "$(revision)" = "$(sleep 0.5 && revision)" ]; }
+
 # The mirror goes back to a backup of a moment ago. make-mirror reconnects and notices nothing.
 fault_restore() {
   signal STOP mirror
   cp -R "$WORK/mirror" "$WORK/backup"
   signal CONT mirror
   sleep 1
-  # A call that is under way would fail, and end make-mirror.
-  signal STOP make-mirror
-  sleep 0.3
+  # A call that is under way would fail and end make-mirror, so it is left to run out of work.
+  signal STOP source
+  await is_idle
   stop KILL mirror
   rm -r "$WORK/mirror"
   mv "$WORK/backup" "$WORK/mirror"
   start_etcd mirror "$follower_port" "$follower_peer"
-  signal CONT make-mirror
+  signal CONT source
 }
 
 # The next transfer on that account will overwrite the edit.
