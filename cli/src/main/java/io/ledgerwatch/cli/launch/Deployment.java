@@ -2,6 +2,7 @@ package io.ledgerwatch.cli.launch;
 
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreSettings;
+import io.ledgerwatch.audit.copy.Copies;
 import io.ledgerwatch.cli.fault.Equipment;
 import io.ledgerwatch.cli.fault.HostedControl;
 import io.ledgerwatch.cli.fault.StoreControl;
@@ -154,6 +155,13 @@ public final class Deployment implements AutoCloseable {
       connection = Connection.client(folder, wiring);
     } catch (UncheckedIOException | IllegalArgumentException e) {
       throw new UsageException("fleet: " + e.getMessage(), e);
+    }
+    try (Store store = openStore()) {
+      Optional<String> refusal = Copies.refusal(store);
+      if (refusal.isPresent()) {
+        throw new UsageException(
+            (plan.store().history() ? "store: " : "store.history: ") + refusal.get());
+      }
     }
   }
 
