@@ -93,15 +93,15 @@ class FaultsIT {
             store.kind = "etcd"
             faults = [
               {at = "1s", action = "failover"},
-              {at = "2s", action = "slow", target = "member", share = "1/3", for = "1s"},
-              {at = "3s", action = "power-loss", target = "store-leader"},
+              {at = "1s", action = "power-loss", target = "store-leader"},
+              {at = "6s", action = "slow", target = "member", share = "1/3", for = "1s"},
             ]
             """);
     Program launcher = Program.run(dir, RUN);
     assertThat(launcher.status()).as(launcher.output() + launcher.errors()).isZero();
     List<Fault> faults = Report.read(run).faults();
-    assertThat(faults).extracting(Fault::action).containsExactly("failover", "slow", "power-loss");
-    assertThat(faults.get(2).nodes()).hasSize(1).isNotEqualTo(faults.get(0).nodes());
+    assertThat(faults).extracting(Fault::action).containsExactly("failover", "power-loss", "slow");
+    assertThat(faults.get(1).nodes()).hasSize(1).isNotEqualTo(faults.get(0).nodes());
     assertThat(launcher.output())
         .contains("Ledgerwatch's own follower", "3 applied")
         .containsPattern("replica-2 +.*etcd 3\\.");
@@ -128,6 +128,14 @@ class FaultsIT {
       await().atMost(Program.PATIENCE).until(() -> Report.read(run).reasons().size() == 3);
       assertThat(Files.readString(Path.of("/proc/mounts"))).contains(run + "/data/member-3");
       assertThat(launcher.output()).contains("store-crashed");
+
+      String member = Program.node(run, "member-1").get("address").asString();
+      String twice = "['%s','%s']".formatted(member, member.replace("127.0.0.1", "localhost"));
+      Program same =
+          Program.run(
+              dir, "run plan.toml --out same --set faults=[] --set store.endpoints=" + twice);
+      assertThat(same.status()).isEqualTo(2);
+      assertThat(same.errors()).contains("are the same member");
     }
     assertThat(Report.read(run).reasons())
         .extracting(Reason::text)

@@ -47,9 +47,18 @@ public final class Scope {
   }
 
   private static String who(Coverage.Member member, String kind) {
-    return member.identity() == null
-        ? "%s at %s, which did not say who it is".formatted(kind, member.endpoint())
-        : "%s, %s, at %s".formatted(member.identity(), member.release(), member.endpoint());
+    String identity = member.identity();
+    if (identity == null) {
+      return "%s, %s at %s; it did not say who it is"
+          .formatted(member.node(), kind, member.endpoint());
+    }
+    boolean said = identity.equals(member.node()) || identity.equals(member.endpoint());
+    return "%s, %s at %s%s"
+        .formatted(
+            member.node(),
+            member.release(),
+            member.endpoint(),
+            said ? "" : ", known as " + identity);
   }
 
   private static String whose(Coverage.Follower follower) {

@@ -154,14 +154,14 @@ class ReportFilesTest {
     run.second(100);
     assertThat(Scope.of(run.latest))
         .extracting(Scope.Line::text)
-        .contains("<m1>, etcd 3.4, at db:1", "none applied")
+        .contains("member-1, etcd 3.4 at db:1, known as <m1>", "none applied")
         .anyMatch(text -> text.contains("not one of yours"));
 
     run.findings = List.of(FakeRun.finding("a", 255L, "A leg is missing.", "100"));
     run.second(100).reporter.finish(List.of());
     assertThat(json().at("/violations/0/commit_label").asString()).isEqualTo("0/ff");
     assertThat(page().select("h1").text()).endsWith("at commit 255 (0/ff)");
-    assertThat(page().select(".scope").text()).contains("<m1>, etcd 3.4");
+    assertThat(page().select(".scope").text()).contains("known as <m1>");
     assertThat(Report.read(dir)).isEqualTo(run.latest);
   }
 

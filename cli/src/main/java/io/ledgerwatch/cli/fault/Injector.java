@@ -179,6 +179,10 @@ public final class Injector implements AutoCloseable {
   }
 
   private boolean aim(Episode episode, String auditor) {
+    if (episode.fault().target().equals(Plan.Fault.STORE_LEADER) && operations.failingOver()) {
+      leaders.forget(episode);
+      return false;
+    }
     String leader =
         episode.fault().target().equals(Plan.Fault.LEADER) ? auditor : leaders.askedFor(episode);
     if (!leader.isEmpty()) {

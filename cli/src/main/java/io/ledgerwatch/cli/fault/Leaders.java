@@ -37,6 +37,11 @@ final class Leaders implements AutoCloseable {
     return leader;
   }
 
+  /** Drops an answer that is about to be out of date. */
+  void forget(Episode episode) {
+    questions.remove(episode.number());
+  }
+
   @Override
   public void close() {
     threads.shutdownNow();

@@ -35,6 +35,7 @@ final class Operations implements AutoCloseable {
   private final List<Operation> pending = new ArrayList<>();
   private final Map<Integer, Fault> applied = new HashMap<>();
   private final Set<String> replacing = new HashSet<>();
+  private int failovers;
 
   /**
    * The same work on several nodes.
@@ -80,6 +81,7 @@ final class Operations implements AutoCloseable {
 
   void begin(Episode episode) {
     long at = nowMillis.getAsLong();
+    failovers += episode.action() == Action.FAILOVER ? 1 : 0;
     start(
         episode.nodes(),
         node ->
@@ -92,6 +94,11 @@ final class Operations implements AutoCloseable {
             },
         cause -> sentence(episode.index(), episode.fault(), "applied", cause),
         answers -> began(episode, at, answers));
+  }
+
+  /** Whether the store is changing its leader on our order. */
+  boolean failingOver() {
+    return failovers > 0;
   }
 
   void end(Episode episode, List<Episode> inForce) {
@@ -205,6 +212,7 @@ final class Operations implements AutoCloseable {
   }
 
   private void began(Episode episode, long atMillis, Map<String, Optional<String>> answers) {
+    failovers -= episode.action() == Action.FAILOVER ? 1 : 0;
     File backups = folder.backups().resolve(Integer.toString(episode.number())).toFile();
     FileUtils.deleteQuietly(backups);
     List<String> hit = new ArrayList<>();

@@ -83,7 +83,7 @@ final class ProcessVictim implements Victim {
       paused = true;
     }
     if (action == Action.CLOCK && process.alive() && killedPid == 0) {
-      Clocks.requireFitted(process);
+      Clocks.requireFitted(folder, process);
     }
     adjust(false);
     return Optional.of("").filter(none -> ours || episode.effect().onNetwork());

@@ -4,6 +4,7 @@ import io.ledgerwatch.cli.node.RunFolder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -27,9 +28,13 @@ public final class Clocks {
     if (library().isEmpty()) {
       return Optional.of("libfaketime (on Debian, the package libfaketime)");
     }
-    return Optional.of("a program that asks the C library for the time, and %s is written in Go")
-        .filter(text -> Shell.failure("grep -qaF ' Go buildinf:' \"$1\"", of(program)).isEmpty())
-        .map(text -> text.formatted(program));
+    if (holds(program, " Go buildinf:")) {
+      return Optional.of(
+          "a program that asks the C library for the time, and " + program + " is written in Go");
+    }
+    // That allocator calls the library as it starts, which calls the allocator: a deadlock.
+    return Optional.of("a program that starts under libfaketime, and " + program + " uses tcmalloc")
+        .filter(text -> holds(program, "TCMALLOC_"));
   }
 
   /** Words to put before a node's command, for a clock that starts right. */
@@ -53,9 +58,15 @@ public final class Clocks {
   }
 
   /** Fails unless every process of a node takes its time from the library. */
-  public static void requireFitted(NodeProcess node) throws IOException {
+  public static void requireFitted(RunFolder folder, NodeProcess node) throws IOException {
+    Path file = folder.clock(node.node().name());
+    Optional<String> us = ProcessHandle.current().info().user();
     for (ProcessHandle process : node.family()) {
       requireFitted(process.pid());
+      Optional<String> user = process.info().user();
+      if (user.isPresent() && !user.equals(us) && !openToAll(file)) {
+        throw new IOException("it runs as " + user.get() + ", who may not read " + file);
+      }
     }
   }
 
@@ -79,8 +90,16 @@ public final class Clocks {
     }
   }
 
-  private static List<String> of(Path program) {
-    return List.of(program.toString());
+  private static boolean holds(Path program, String marker) {
+    return Shell.failure("grep -qaF \"$1\" \"$2\"", List.of(marker, program.toString())).isEmpty();
+  }
+
+  private static boolean openToAll(Path file) throws IOException {
+    boolean open = Files.getPosixFilePermissions(file).contains(PosixFilePermission.OTHERS_READ);
+    for (Path folder = file.getParent(); folder != null; folder = folder.getParent()) {
+      open &= Files.getPosixFilePermissions(folder).contains(PosixFilePermission.OTHERS_EXECUTE);
+    }
+    return open;
   }
 
   private static Optional<Path> library() {
