@@ -39,6 +39,8 @@ class ModuleRulesTest {
                       "adapters/etcd",
                       "adapters/mongodb",
                       "adapters/sql",
+                      "adapters/mariadb",
+                      "adapters/remote",
                       "adapters/postgresql",
                       "cli")
                   .map(module -> Path.of("..", module, "target", "classes"))
@@ -56,6 +58,8 @@ class ModuleRulesTest {
     "report,   report audit",
     "etcd,     etcd api",
     "mongodb,  mongodb api",
+    "mariadb,  mariadb sql api",
+    "remote,   remote api",
     "sql,      sql api",
     "postgresql, postgresql sql api",
   })

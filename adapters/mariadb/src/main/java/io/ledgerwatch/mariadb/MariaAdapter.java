@@ -188,7 +188,7 @@ public final class MariaAdapter implements StoreAdapter {
     try {
       return step.get();
     } catch (StoreException e) {
-      throw new IllegalArgumentException("cannot use MariaDB: " + e.getMessage(), e);
+      throw new IllegalArgumentException("cannot use MariaDB: " + Server.withoutUser(e));
     }
   }
 }

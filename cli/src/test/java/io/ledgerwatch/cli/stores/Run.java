@@ -70,6 +70,11 @@ final class Run implements AutoCloseable {
     return member(member).get("address").asString();
   }
 
+  JsonNode expectPass() throws Exception {
+    launcher.expect(0);
+    return report();
+  }
+
   void expectPassAfterFaults(int faults) throws Exception {
     launcher.expect(0);
     assertThat(report().get("faults")).hasSize(faults);

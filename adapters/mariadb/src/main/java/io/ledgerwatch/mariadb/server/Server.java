@@ -14,6 +14,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.stream.Collectors;
+import org.mariadb.jdbc.Configuration;
+import org.mariadb.jdbc.Driver;
 import org.jspecify.annotations.Nullable;
 
 /** Where one server is, and how to log in to it. */
@@ -81,6 +83,11 @@ public record Server(
     return status(connection, "wsrep_ready").containsValue("ON");
   }
 
+  /** A failure's message. The server names the user whom it denies, and reports must not. */
+  public static String withoutUser(Exception failure) {
+    return String.valueOf(failure.getMessage()).replaceAll("user '.*'@'", "this login at '");
+  }
+
   private static Map<String, String> pairs(Connection connection, String sql) throws SQLException {
     return Sql.list(
             connection, row -> Map.entry(row.getString(1), String.valueOf(row.getString(2))), sql)
@@ -99,7 +106,10 @@ public record Server(
     if (tls.isPresent()) {
       PemTls.configure(properties, options.values());
     }
-    return org.mariadb.jdbc.Driver.connect(
-        org.mariadb.jdbc.Configuration.parse("jdbc:mariadb://" + endpoint + "/", properties));
+    try {
+      return Driver.connect(Configuration.parse("jdbc:mariadb://" + endpoint + "/", properties));
+    } catch (SQLException e) {
+      throw new SQLException(withoutUser(e), e.getSQLState(), e.getErrorCode());
+    }
   }
 }
