@@ -26,6 +26,8 @@ public record WrongReads(@Nullable String copy, long reads, long millis, List<Ro
     SECOND_READ,
     /** It lacks a commit that was acknowledged before it was sent, and that a later read shows. */
     ACKNOWLEDGEMENT,
+    /** It lacks an acknowledged commit, though the copy had shown that one or a later one. */
+    ORDER,
     /** It is a list of changes that left one out, which the copy listed when it was asked again. */
     SECOND_LIST
   }
@@ -58,6 +60,9 @@ public record WrongReads(@Nullable String copy, long reads, long millis, List<Ro
             case ACKNOWLEDGEMENT ->
                 ", and so lacked a commit that had been acknowledged, though the store promises"
                     + " fresh reads; a later read gave %s.";
+            case ORDER ->
+                ", and so lacked an acknowledged commit, though the copy had shown it or one that"
+                    + " was sent after it; a later read gave %s.";
             case SECOND_LIST -> "; a second list has its change to %s.";
           };
       return read + rest.formatted(quote(right));

@@ -1,6 +1,7 @@
 package io.ledgerwatch.harness.reads;
 
 import io.ledgerwatch.api.Changes;
+import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Store;
@@ -10,9 +11,13 @@ import io.ledgerwatch.audit.Decimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** The calls to one copy that all readers make. */
 record Answers(Store store, String copy) {
+  /** No copy is stopped and started again between one question and the next answer, this close. */
+  static final long UNBROKEN_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
   /** A copy that catches up lists far more in one step than is worth reading. */
   private static final int MAX_CHANGES = 1 << 16;
 
@@ -31,6 +36,11 @@ record Answers(Store store, String copy) {
 
   boolean readsThePast() {
     return store.kind(copy).oldReads();
+  }
+
+  /** Whether its reads at a position can be held against a history of its own. */
+  boolean hasOwnPast() {
+    return readsThePast() && store.kind(copy).history() == CopyKind.History.OWN;
   }
 
   CompletableFuture<Long> newest() {

@@ -21,7 +21,7 @@ import java.util.function.IntFunction;
  * Holds a store that promises fresh reads to its word: a read that is sent after an acknowledgement
  * must show that transfer. A transfer that never shows was lost, which is for the audit to report.
  */
-public final class FreshReads {
+final class FreshReads {
   private static final int TRANSFERS = 4;
   private static final long MIN_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
 
@@ -51,7 +51,7 @@ public final class FreshReads {
    * Reads the rows of the last few transfers that a batch has committed. Their slots would be read
    * again only after a whole turn of their rings.
    */
-  public void answered(Transactions batch, Commits answers) {
+  void answered(Transactions batch, Commits answers) {
     if (!promised || loop.nanoTime() - readAt < MIN_GAP_NANOS) {
       return;
     }
@@ -73,7 +73,7 @@ public final class FreshReads {
   }
 
   /** Takes a read of a slot that had {@link Receipt#reached} further before the read was sent. */
-  public void slotBehind(long slot, long reached, LatestRows read, int row) {
+  void slotBehind(long slot, long reached, LatestRows read, int row) {
     if (promised) {
       suspect(new Write(row, slot, slot, reached, 0), read, row);
     }

@@ -12,7 +12,6 @@ import io.ledgerwatch.harness.reads.Suspects.Open;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -23,9 +22,6 @@ import java.util.stream.LongStream;
 final class PlainReader implements Reader {
   private static final int FEW_ROWS = 4;
   private static final int HOT_ROWS = 256;
-
-  /** No copy is emptied and started again between two answers that are this close. */
-  private static final long UNBROKEN_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
   private static final Duration SECOND_READ = Duration.ofMillis(300);
 
@@ -84,7 +80,7 @@ final class PlainReader implements Reader {
           copy.readNow(few),
           (rows, failure) -> {
             reading = false;
-            opened &= failure == null && loop.nanoTime() - askedAt < UNBROKEN_NANOS;
+            opened &= failure == null && loop.nanoTime() - askedAt < Answers.UNBROKEN_NANOS;
             askedAt = sentAt;
             if (failure == null) {
               judge(rows);

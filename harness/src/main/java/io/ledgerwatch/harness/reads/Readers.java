@@ -94,7 +94,8 @@ public final class Readers {
   private List<Turn> turns() {
     if (turns.isEmpty()) {
       for (Area area : Area.of(store)) {
-        if (Turn.canRead(store.kind(area.copy()))) {
+        // A copy that applies rows one at a time may show anything, unless its history says what.
+        if (store.kind(area.copy()).atomic() || new Answers(store, area.copy()).hasOwnPast()) {
           turns.add(new Turn(spec, area, order(turns.size()), network.self(), loop, store, sink));
         }
       }

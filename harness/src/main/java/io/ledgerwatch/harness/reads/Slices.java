@@ -26,6 +26,7 @@ final class Slices {
     slots = new KeyRange(Keys.of(Keys.RECEIPTS, 0), end);
   }
 
+  /** Whether the run can afford to read every row that it writes. */
   boolean areWhole() {
     return count == 1;
   }

@@ -22,8 +22,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class Suspects {
   private static final int MAX_ROWS = 4;
-  private static final int MAX_ASKED = 16;
-  private static final Duration RETRY = Duration.ofMillis(40);
+  private static final int MAX_ASKED = 8;
+  private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+
+  /** A row that stays wrong is asked about less and less often: after this part of its age. */
+  private static final int RETRY_SHARE = 16;
+
   private static final long GIVE_UP_NANOS = TimeUnit.SECONDS.toNanos(60);
   private static final long SAME_EPISODE_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final Duration QUIET = Duration.ofMillis(250);
@@ -91,7 +95,7 @@ final class Suspects {
     if (episode.rows.size() < MAX_ROWS
         && asked.size() < MAX_ASKED
         && asked.putIfAbsent(row.key(), row) == null) {
-      ask(episode, row.key(), question, loop.nanoTime() + GIVE_UP_NANOS);
+      ask(episode, row.key(), question, loop.nanoTime());
     }
   }
 
@@ -116,7 +120,7 @@ final class Suspects {
     return episode;
   }
 
-  private void ask(Episode episode, long key, Question question, long deadline) {
+  private void ask(Episode episode, long key, Question question, long since) {
     long askedAt = loop.nanoTime();
     loop.when(
         question.ask(),
@@ -125,8 +129,9 @@ final class Suspects {
             episode.saw(askedAt);
           }
           boolean open = failure != null || answer == Open.STILL_WRONG;
-          if (open && deadline - askedAt > 0) {
-            loop.schedule(RETRY, () -> ask(episode, key, question, deadline));
+          if (open && askedAt - since < GIVE_UP_NANOS) {
+            long wait = Math.max(RETRY_NANOS, (askedAt - since) / RETRY_SHARE);
+            loop.schedule(Duration.ofNanos(wait), () -> ask(episode, key, question, since));
             return;
           }
           asked.remove(key);

@@ -1,6 +1,5 @@
 package io.ledgerwatch.harness.reads;
 
-import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.ReadCounts;
 import io.ledgerwatch.audit.WrongReads;
@@ -59,15 +58,6 @@ final class Turn {
     waitingSince = loop.nanoTime() - SILENCE_NANOS;
   }
 
-  /** Whether the copy has a state that can be judged at any moment. */
-  static boolean canRead(CopyKind kind) {
-    return kind.atomic() || hasOwnPast(kind);
-  }
-
-  private static boolean hasOwnPast(CopyKind kind) {
-    return kind.oldReads() && kind.history() == CopyKind.History.OWN;
-  }
-
   void tick() {
     long now = loop.nanoTime();
     if (reader == null && now - waitingSince >= SILENCE_NANOS + rank * Readers.BEAT.toNanos()) {
@@ -79,7 +69,7 @@ final class Turn {
   }
 
   private Reader takeOver(@Nullable Beat last) {
-    if (!hasOwnPast(copy.store().kind(area.copy()))) {
+    if (!copy.hasOwnPast()) {
       return new PlainReader(spec.bank(), area, copy, loop, suspects, coverage);
     }
     if (last == null) {

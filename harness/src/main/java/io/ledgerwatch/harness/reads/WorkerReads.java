@@ -1,16 +1,19 @@
 package io.ledgerwatch.harness.reads;
 
+import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.LatestRows;
 import io.ledgerwatch.api.Promise;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Store;
+import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.audit.WrongReads;
 import io.ledgerwatch.audit.WrongReads.How;
 import io.ledgerwatch.audit.WrongReads.Row;
 import io.ledgerwatch.audit.judge.Text;
+import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.reads.Suspects.Answer;
 import io.ledgerwatch.harness.reads.Suspects.Contradicted;
 import io.ledgerwatch.harness.reads.Suspects.Open;
@@ -39,6 +42,7 @@ public final class WorkerReads {
   private final Loop loop;
   private final Store store;
   private final FreshReads fresh;
+  private final OrderChecks order;
   private final Map<String, WrongReads> found = new LinkedHashMap<>();
   private final Map<Integer, Suspects> suspects = new HashMap<>();
 
@@ -49,17 +53,24 @@ public final class WorkerReads {
   private int samples;
   private long notJudged;
 
-  public WorkerReads(Bank bank, Loop loop, Store store) {
-    this.bank = bank;
+  public WorkerReads(RunSpec spec, Loop loop, Store store) {
+    bank = spec.bank();
     this.loop = loop;
     this.store = store;
     fresh = new FreshReads(loop, store, this::suspects);
+    order = new OrderChecks(spec, loop, store, this::suspects);
     sampledAt = loop.nanoTime();
   }
 
-  /** The test of a store's promise of fresh reads. */
-  public FreshReads fresh() {
-    return fresh;
+  /** Takes the store's answers to a batch that was sent at this time. */
+  public void answered(Transactions batch, Commits answers, long sentAt) {
+    fresh.answered(batch, answers);
+    order.answered(batch, answers, sentAt);
+  }
+
+  /** Takes a read of a slot that had reached further before the read was sent. */
+  public void slotBehind(long slot, long reached, LatestRows read, int row) {
+    fresh.slotBehind(slot, reached, read, row);
   }
 
   /** The first few runs of wrong reads, each as far as it has got. */

@@ -120,7 +120,7 @@ final class Batch {
     }
     if (behind != NONE) {
       int row = behind * ROWS + 2;
-      reads.fresh().slotBehind(keys[row], reached[behind], read, row);
+      reads.slotBehind(keys[row], reached[behind], read, row);
     }
     return batch;
   }

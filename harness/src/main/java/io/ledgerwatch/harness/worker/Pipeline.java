@@ -134,6 +134,7 @@ final class Pipeline {
       finish(round, writeDown(round, new Commits(0)), readAt);
       return;
     }
+    long sentAt = loop.nanoTime();
     CompletableFuture<Commits> answers =
         store
             .commit(batch)
@@ -147,7 +148,7 @@ final class Pipeline {
           if (failure != null) {
             throw new IllegalStateException("replies were not written down", failure);
           }
-          reads.fresh().answered(batch, answers.join());
+          reads.answered(batch, answers.join(), sentAt);
           finish(round, replies, readAt);
         });
   }

@@ -44,7 +44,7 @@ public final class Workers implements Load {
             loop.nanoTime());
     vitals = new Vitals(loop);
     slots = new SlotWatch(loop, store);
-    reads = new WorkerReads(spec.bank(), loop, store);
+    reads = new WorkerReads(spec, loop, store);
     pipeline = new Pipeline(spec, loop, store, streams, pacer, book, slots, reads, vitals);
     loop.every(TICK, this::tick);
     loop.every(TICK, slots::tick);

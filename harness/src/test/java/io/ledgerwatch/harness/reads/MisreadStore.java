@@ -53,9 +53,9 @@ public final class MisreadStore {
   public boolean namesSources = true;
   public final Set<Promise> promises =
       EnumSet.of(Promise.SAME_POSITIONS, Promise.POSITION_IN_REPLY);
-  CopyKind kind = CopyKind.MEMBER;
+  public CopyKind kind = CopyKind.MEMBER;
   boolean timestamps;
-  long collectedBelow;
+  public long collectedBelow;
   int changesToLeaveOut;
 
   private final World world;

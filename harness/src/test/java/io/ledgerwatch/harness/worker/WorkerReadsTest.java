@@ -2,6 +2,7 @@ package io.ledgerwatch.harness.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Promise;
 import io.ledgerwatch.audit.Bank;
@@ -15,6 +16,7 @@ import io.ledgerwatch.harness.sim.SimReplyDisk;
 import io.ledgerwatch.harness.sim.Specs;
 import io.ledgerwatch.harness.sim.World;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Collections;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -100,6 +102,56 @@ class WorkerReadsTest {
     start();
     misread((copy, key, asked) -> Keys.table(key) == Keys.ACCOUNTS ? asked - 500 : asked, 1000);
     assertFound(How.SECOND_READ, "primary");
+  }
+
+  private void startWithNoPast() {
+    store.kind = new CopyKind(CopyKind.History.SHARED, false, true, false);
+    start();
+  }
+
+  private void misreadReplica(MisreadStore.Misread misread, long millis) {
+    store.misread =
+        (copy, key, asked) -> copy.equals("primary") ? asked : misread.position(copy, key, asked);
+    run(millis);
+  }
+
+  @Test
+  void aMemberMustNotHideACommitWhileItShowsLaterOnes() {
+    startWithNoPast();
+    long hidden = store.newest() + 5;
+    misreadReplica(
+        (copy, key, asked) ->
+            asked >= hidden
+                    && Arrays.equals(store.at(key, asked), store.at(key, hidden))
+                    && !Arrays.equals(store.at(key, hidden), store.at(key, hidden - 1))
+                ? hidden - 1
+                : asked,
+        400);
+    misreadReplica(MisreadStore.NONE, 500);
+    assertFound(How.ORDER, "replica-1");
+  }
+
+  @Test
+  void aMemberMustNotGoBackWhileItKeepsAnswering() {
+    startWithNoPast();
+    long old = store.newest() - 1500;
+    misreadReplica((copy, key, asked) -> old, 300);
+    misreadReplica(MisreadStore.NONE, 500);
+    assertFound(How.ORDER, "replica-1");
+  }
+
+  @Test
+  void aMemberMayFallBehindAndMayReplayItsHistoryAfterARestart() {
+    startWithNoPast();
+    long stopped = store.newest();
+    misreadReplica((copy, key, asked) -> stopped, 1000);
+    misreadReplica(MisreadStore.NONE, 500);
+    store.collectedBelow = Long.MAX_VALUE;
+    run(200);
+    store.collectedBelow = 0;
+    misreadReplica((copy, key, asked) -> asked - 3000, 1000);
+    misreadReplica(MisreadStore.NONE, 1000);
+    assertThat(workers.status().wrongReads()).isEmpty();
   }
 
   @Test
