@@ -58,10 +58,14 @@ final class Run implements AutoCloseable {
 
   /** An entry of {@code nodes.json}. */
   JsonNode member(int number) {
+    return node("member-" + number);
+  }
+
+  JsonNode node(String name) {
     return Json.MAPPER
         .readTree(out.resolve("nodes.json"))
         .valueStream()
-        .filter(node -> node.get("name").asString().equals("member-" + number))
+        .filter(node -> node.get("name").asString().equals(name))
         .findFirst()
         .orElseThrow();
   }
