@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -181,7 +182,7 @@ public final class WindowSearch {
     }
     // A borrowed history puts a write of the copy's own at the next heartbeat.
     boolean placeless = side.borrowed && ids.isEmpty() && isHeartbeat(side, step.own);
-    long position = placeless ? 0 : position(side, step.own, ids);
+    long position = placeless ? 0 : position(step, ids);
     return new Exhibit.Step(
         side.copy,
         placeless ? Grain.WINDOW : side.grain,
@@ -191,6 +192,26 @@ public final class WindowSearch {
         step.changes.stream().map(side.history::change).toList(),
         peers,
         ids.stream().map(logged::get).filter(Objects::nonNull).toList());
+  }
+
+  /** A commit with no receipt, such as an edit from outside, is known by the rows that it wrote. */
+  private long position(Step step, List<TransferId> ids) {
+    long byReceipts = position(step.side, step.own, ids);
+    if (byReceipts != 0) {
+      return byReceipts;
+    }
+    return steps.stream()
+        .filter(other -> other.side.labels && written(other).equals(written(step)))
+        .mapToLong(Step::own)
+        .findFirst()
+        .orElse(0);
+  }
+
+  private static Set<Change> written(Step step) {
+    return step.changes.stream()
+        .map(step.side.history::change)
+        .map(change -> new Change(0, change.key(), change.before(), change.after()))
+        .collect(Collectors.toSet());
   }
 
   private static boolean isHeartbeat(Side side, long own) {
