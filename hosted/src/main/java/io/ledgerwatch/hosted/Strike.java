@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param visibleAt when that read first became possible, in ISO 8601
  * @param arming the {@link HostedStore.Order#id} behind it
  * @param number which of that order's strikes it is, from 1
+ * @param near where a commit would have been, if it is to blame but nobody was ever given a
+ *     position for it. The version is then null, and a report's bounds must hold this one.
  * @param lost null unless the store went back
  */
 public record Strike(
@@ -30,6 +32,8 @@ public record Strike(
     @JsonProperty("visible_at") String visibleAt,
     int arming,
     int number,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @JsonFormat(shape = JsonFormat.Shape.STRING)
+        @Nullable Long near,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Lost lost) {
 
   /**

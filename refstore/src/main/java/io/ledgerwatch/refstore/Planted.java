@@ -41,13 +41,15 @@ public final class Planted implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Planted.class);
 
   private final Path file;
+  private final Mode mode;
   private final ThreadLoop loop = new ThreadLoop("planted");
   private final Map<Long, Strike> recorded = new LinkedHashMap<>();
   private final List<Strike> unwritten = new ArrayList<>();
 
   /** Also answers {@link RefStoreControl#strikes} for this node, so a node makes only one. */
-  public Planted(Path file, Network network) {
+  public Planted(Path file, Network network, Mode mode) {
     this.file = file;
+    this.mode = mode;
     loop.every(Duration.ofMillis(50), this::flush);
     network.serve(
         STRIKES,
@@ -63,14 +65,17 @@ public final class Planted implements AutoCloseable {
   /** The same, for a strike that lost transfers. */
   public void record(Arming arming, int number, long position, Strike.@Nullable Lost lost) {
     if (arming.bug().kind() != Bug.Kind.CONTROL) {
+      // A commit that reached no copy has only the position in its reply.
+      boolean unnumbered = arming.bug() == Bug.LOST_ACKED_COMMIT && mode.ownPositions();
       Strike strike =
           new Strike(
               arming.bug().label(),
               arming.copy(),
-              arming.bug().hasCommit() ? position : null,
+              arming.bug().hasCommit() && !unnumbered ? position : null,
               TIME.format(Instant.now()),
               arming.id(),
               number,
+              unnumbered ? position : null,
               lost);
       loop.execute(
           () -> {

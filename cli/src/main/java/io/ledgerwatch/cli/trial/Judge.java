@@ -27,7 +27,9 @@ final class Judge {
   private static final Duration TO_REPORT = Duration.ofSeconds(30);
   private static final Duration TO_NAME = Duration.ofMinutes(5);
   private static final Comparator<Strike> EARLIEST =
-      Comparator.comparing(Strike::version, Comparator.nullsLast(Comparator.<Long>naturalOrder()))
+      Comparator.comparing(
+              (Strike strike) -> strike.version() == null ? strike.near() : strike.version(),
+              Comparator.nullsLast(Comparator.<Long>naturalOrder()))
           .thenComparing(Strike::visibleAt);
 
   private final Plan plan;
@@ -198,7 +200,11 @@ final class Judge {
   }
 
   private static boolean sameCommit(Violation entry, Strike strike) {
-    return Objects.equals(entry.firstBadCommit(), Objects.toString(strike.version(), null));
+    Long near = strike.near();
+    return Objects.equals(entry.firstBadCommit(), Objects.toString(strike.version(), null))
+        && (near == null
+            || (Long.parseLong(entry.goodThrough()) < near
+                && near <= Long.parseLong(entry.badAt())));
   }
 
   /** A struck copy may go unblamed only if a fault of the store kept it out of reach for good. */

@@ -99,6 +99,7 @@ class JudgeTest {
             VISIBLE.toString(),
             0,
             1,
+            null,
             new Strike.Lost(7, 20, List.of("follower"))));
     assertThat(judgedAs("missing-commit", new Finding.Lost(7, 20, true)))
         .isEqualTo(Judgement.MISDESCRIBED);
@@ -119,6 +120,19 @@ class JudgeTest {
     kind = "wrong-read";
     find(50L, 1, "primary");
     assertThat(judged()).isEqualTo(Judgement.MISDESCRIBED);
+  }
+
+  @Test
+  void aCommitThatNeverHadAPositionMustLieWithinTheBounds() {
+    plan = plan.set("bugs.0.name=lost-acked-commit");
+    find(null, 1, "primary", "replica-1", "replica-2", "follower");
+    for (long near : new long[] {40, 41, 60, 61}) {
+      strikes.clear();
+      strikes.add(
+          new Strike("lost-acked-commit", null, null, VISIBLE.toString(), 0, 1, near, null));
+      assertThat(judged())
+          .isEqualTo(near == 41 || near == 60 ? Judgement.RIGHT : Judgement.MISNAMED);
+    }
   }
 
   @Test
@@ -162,7 +176,8 @@ class JudgeTest {
 
   private void strike(int bug, Long version, String copy) {
     plan = plan.set("bugs." + bug + ".name=torn-replication");
-    strikes.add(new Strike("torn-replication", copy, version, VISIBLE.toString(), bug, 1, null));
+    strikes.add(
+        new Strike("torn-replication", copy, version, VISIBLE.toString(), bug, 1, null, null));
   }
 
   private void find(Long commit, int afterSeconds, String... copies) {
@@ -176,8 +191,8 @@ class JudgeTest {
             List.of(copies),
             commit,
             true,
-            commit - 1,
-            commit,
+            commit == null ? 40 : commit - 1,
+            commit == null ? 60 : commit,
             1,
             List.of(),
             List.of(),

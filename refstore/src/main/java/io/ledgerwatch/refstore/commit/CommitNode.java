@@ -51,7 +51,7 @@ public final class CommitNode implements AutoCloseable {
     this.seed = layout.seed();
     this.mode = layout.mode();
     this.logBudgetBytes = logBudgetBytes;
-    Planted strikes = new Planted(plantedFile, network);
+    Planted strikes = new Planted(plantedFile, network, mode);
     planted = strikes;
     member =
         new RaftMember<>(

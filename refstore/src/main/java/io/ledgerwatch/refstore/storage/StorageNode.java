@@ -64,7 +64,7 @@ public final class StorageNode implements AutoCloseable {
             .filter(other -> !other.equals(copy))
             .map(other -> RefStoreLayout.storageNode(other, shard))
             .toList();
-    planted = new Planted(plantedFile, network);
+    planted = new Planted(plantedFile, network, layout.mode());
     host = new TableHost(network, dataDir, layout.historyBudgetBytes(), new Owner());
     loop = host.loop();
     timeline = new Timeline(layout.mode(), copy, loop::nanoTime);
