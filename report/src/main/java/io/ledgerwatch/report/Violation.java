@@ -112,7 +112,7 @@ public record Violation(
 
   /** One line: what, on which copies, and where. */
   public String headline() {
-    return kind + " on " + String.join(", ", copies) + " " + where();
+    return kind + (copies.isEmpty() ? "" : " on " + String.join(", ", copies)) + " " + where();
   }
 
   /** The headline, with the explanation set in beneath it. */

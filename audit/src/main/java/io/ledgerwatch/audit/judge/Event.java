@@ -26,7 +26,7 @@ record Event(
   /** Every fault in some exhibits, the earliest event first. */
   static List<Event> of(Judge judge, List<Filing> filings) {
     List<Map.Entry<Fault, Filing>> all = new ArrayList<>();
-    for (Filing filing : filings) {
+    for (Filing filing : ReadRule.withoutMisreadSteps(filings)) {
       judge.faults(filing.exhibit()).forEach(fault -> all.add(Map.entry(fault, filing)));
     }
     Set<String> misreading =

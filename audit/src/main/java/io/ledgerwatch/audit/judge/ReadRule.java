@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Two answers about one row cannot both be right. Nothing stored is blamed, and no commit. */
 final class ReadRule {
@@ -40,18 +41,33 @@ final class ReadRule {
             ""));
   }
 
+  /** Leaves out changes that were worked out from the reads of a copy that is shown to misread. */
+  static List<Filing> withoutMisreadSteps(List<Filing> filings) {
+    List<@Nullable String> misreading =
+        wrongReads(filings.stream()).filter(WrongReads::holds).map(WrongReads::copy).toList();
+    return filings.stream()
+        .filter(
+            filing ->
+                !(filing.exhibit() instanceof Exhibit.Step step
+                    && step.grain() == Exhibit.Grain.READS
+                    && misreading.contains(step.copy())))
+        .toList();
+  }
+
   /** Sentences on the longest run of wrong reads in an entry; empty if it has none. */
   static String longest(List<Event> group) {
-    return group.stream()
-        .flatMap(event -> event.filings().stream())
-        .flatMap(
-            filing ->
-                filing.exhibit() instanceof Exhibit.Reads exhibit
-                    ? Stream.of(exhibit.reads())
-                    : Stream.empty())
+    return wrongReads(group.stream().flatMap(event -> event.filings().stream()))
         .max(Comparator.comparingLong(WrongReads::millis))
         .map(WrongReads::summary)
         .orElse("");
+  }
+
+  private static Stream<WrongReads> wrongReads(Stream<Filing> filings) {
+    return filings.flatMap(
+        filing ->
+            filing.exhibit() instanceof Exhibit.Reads exhibit
+                ? Stream.of(exhibit.reads())
+                : Stream.empty());
   }
 
   /** Only history says what the account held at the position of the read. */

@@ -1,0 +1,74 @@
+package io.ledgerwatch.audit.judge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.Check;
+import io.ledgerwatch.audit.Explanation;
+import io.ledgerwatch.audit.Finding;
+import io.ledgerwatch.audit.WrongReads;
+import io.ledgerwatch.audit.WrongReads.How;
+import io.ledgerwatch.audit.WrongReads.Row;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class ReadRuleTest {
+  private static final Judge JUDGE =
+      new Judge(new Setting(new Bank(1, 8, 800, 0, 5), List.of("a", "b"), true, true, List.of()));
+
+  private static Exhibit reads(String copy, long millis, long account, String got) {
+    Row row = new Row(How.HISTORY, account, 50, got, "100");
+    return new Exhibit.Reads(new WrongReads(copy, 1 + millis, millis, List.of(row)), 49, 50);
+  }
+
+  private static List<Finding> findings(Exhibit... exhibits) {
+    List<Filing> filings =
+        Stream.of(exhibits)
+            .map(one -> new Filing(one, Check.PROBE, Instant.EPOCH, Instant.EPOCH, List.of()))
+            .toList();
+    return Grouping.entries(JUDGE, Filings.merge(JUDGE, filings, List.of()), Coverage.NONE).stream()
+        .map(Grouping.Entry::finding)
+        .toList();
+  }
+
+  @Test
+  void anEntrySaysForHowLongReadsWereWrongAndNothingOfWhatIsStored() {
+    List<Finding> findings =
+        findings(reads("b", 0, 1, "7"), reads("b", 990, 1, "7"), reads("b", 40, 2, null));
+    assertThat(findings).singleElement().matches(one -> one.firstBadCommit() == null);
+    assertThat(String.join(" ", Explanation.of(findings.get(0))))
+        .contains("Reads of b were wrong for at least 990 ms", "It was read with 7 on b")
+        .doesNotContain("stored");
+  }
+
+  @Test
+  void twoAnswersThatAgreeProveNothing() {
+    assertThat(findings(reads("b", 10, 1, "100"))).isEmpty();
+  }
+
+  @Test
+  void aReadFromAnUnknownMemberBlamesNone() {
+    assertThat(findings(reads(null, 10, 1, null)))
+        .singleElement()
+        .matches(one -> one.copies().isEmpty() && !one.summary().contains("change stream"));
+  }
+
+  @Test
+  void textFromTheStoreCannotControlATerminal() {
+    assertThat(findings(reads("b", 0, 1, "\u001b[2J%s")).get(0).summary()).contains("\"?[2J%s\"");
+  }
+
+  @Test
+  void changesThatWereWorkedOutFromWrongReadsNameNoCommit() {
+    List<Exhibit.Change> changes = List.of(new Exhibit.Change(30, 3, "100", "90"));
+    Exhibit step =
+        new Exhibit.Step(
+            "b", Exhibit.Grain.READS, 30, 30, List.of(3L), changes, List.of(), List.of());
+    assertThat(findings(step)).extracting(Finding::kind).containsExactly("wrong-balance");
+    assertThat(findings(step, reads("b", 10, 1, "7")))
+        .extracting(Finding::kind)
+        .containsExactly("wrong-read");
+  }
+}
