@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CopyAudit {
   private static final int WINDOWS_IN_FLIGHT = 4;
+  private static final long SILENCE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** The history of a copy above a position and up to a window's heartbeat. */
   private static final class Stretch {
@@ -173,6 +175,18 @@ final class CopyAudit {
         });
   }
 
+  /** While no heartbeat commits, no copy is asked, so none is seen to be down. */
+  private boolean storeWasSilent() {
+    long last = checked.markedAt;
+    for (Window window : windows.after(checked.ordinal())) {
+      if (window.markedAt - last > SILENCE_NANOS) {
+        return true;
+      }
+      last = window.markedAt;
+    }
+    return false;
+  }
+
   /** The copy no longer has what the audit needs, so its audit goes on from where it is now. */
   private void startOver() {
     long neededSince =
@@ -180,7 +194,10 @@ final class CopyAudit {
             ? checked.markedAt
             : Math.min(checked.markedAt, unsnapped.element().markedAt);
     boolean wasAway =
-        inGap || checked.histories.isEmpty() || reader.wasUnavailableSince(neededSince);
+        inGap
+            || checked.histories.isEmpty()
+            || reader.wasUnavailableSince(neededSince)
+            || storeWasSilent();
     checks.lostHistory(copy, checked, wasAway, reader.trouble());
     reader.close();
     reader = readers.apply(this::startOver);

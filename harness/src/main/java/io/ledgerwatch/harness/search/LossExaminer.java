@@ -205,7 +205,9 @@ final class LossExaminer {
               if (capture.isEmpty()) {
                 return CompletableFuture.completedFuture(false);
               }
-              return find(reached(capture.get()), due)
+              Map<Long, long[]> reached = reached(capture.get());
+              return find(reached, due)
+                  .thenCompose(found -> placed(found, isLost(reached), looks))
                   .thenCompose(
                       found -> {
                         looked = true;
@@ -249,12 +251,32 @@ final class LossExaminer {
     return reached;
   }
 
+  private Predicate<TransferId> isLost(Map<Long, long[]> reached) {
+    return id -> {
+      long[] ring = reached.get(id.stream());
+      return ring == null || ring[(int) (id.sequence() % slots)] <= id.sequence();
+    };
+  }
+
+  /** Gives a position to a loss that has none, if a member's own log outlived its rows. */
+  private CompletableFuture<Optional<Found>> placed(
+      Optional<Found> found, Predicate<TransferId> isLost, List<Look> looks) {
+    if (found.isEmpty() || found.get().position != 0) {
+      return CompletableFuture.completedFuture(found);
+    }
+    Map<String, Long> newest = new LinkedHashMap<>();
+    looks.forEach(look -> newest.put(look.copy, look.own));
+    return new LastCommits(loop, auditors, ledger)
+        .first(audit.windows().verified(), newest, isLost)
+        .thenApply(
+            first ->
+                first
+                    .map(one -> new Found(one.transfer(), one.position(), found.get().totals))
+                    .or(() -> found));
+  }
+
   private CompletableFuture<Optional<Found>> find(Map<Long, long[]> reached, Due due) {
-    Predicate<TransferId> isLost =
-        id -> {
-          long[] ring = reached.get(id.stream());
-          return ring == null || ring[(int) (id.sequence() % slots)] <= id.sequence();
-        };
+    Predicate<TransferId> isLost = isLost(reached);
     // The past may reach beyond the position at which the slots were read.
     Optional<Past.Place> seen =
         audit

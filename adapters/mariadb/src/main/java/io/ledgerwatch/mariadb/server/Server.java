@@ -14,9 +14,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.mariadb.jdbc.Configuration;
 import org.mariadb.jdbc.Driver;
-import org.jspecify.annotations.Nullable;
 
 /** Where one server is, and how to log in to it. */
 public record Server(

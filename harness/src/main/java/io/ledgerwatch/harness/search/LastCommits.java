@@ -1,0 +1,119 @@
+package io.ledgerwatch.harness.search;
+
+import io.ledgerwatch.api.Changes;
+import io.ledgerwatch.api.CopyKind;
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.audit.Heartbeat;
+import io.ledgerwatch.audit.Ledger;
+import io.ledgerwatch.audit.Outcome;
+import io.ledgerwatch.audit.Receipt;
+import io.ledgerwatch.audit.Streams;
+import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.TransferId;
+import io.ledgerwatch.audit.capture.Capture;
+import io.ledgerwatch.audit.capture.Layout;
+import io.ledgerwatch.audit.capture.Piece;
+import io.ledgerwatch.harness.Futures;
+import io.ledgerwatch.harness.capture.Auditors;
+import io.ledgerwatch.harness.check.Window;
+import io.ledgerwatch.wire.Loop;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/**
+ * Finds lost transfers that are in no window, because they came after the last heartbeat before a
+ * crash. A copy's history may still list them, just before the break that the crash left in it.
+ */
+record LastCommits(Loop loop, Auditors auditors, Ledger ledger) {
+  private static final Duration LIMIT = Duration.ofSeconds(2);
+  private static final CopyKind LOGGED = new CopyKind(CopyKind.History.OWN, false, true, false);
+  private static final Comparator<Placed> EARLIEST = Comparator.comparingLong(Placed::position);
+
+  /** A committed transfer, and its position on the copy. */
+  record Placed(Transfer transfer, long position) {}
+
+  /** The earliest on any member that has a log of its own, and no old reads. */
+  CompletableFuture<Optional<Placed>> first(
+      Window verified, Map<String, Long> newest, Predicate<TransferId> isLost) {
+    Layout layout = auditors.layout();
+    return Futures.all(
+            newest.entrySet().stream()
+                .filter(copy -> layout.members().contains(copy.getKey()))
+                .filter(copy -> layout.kind(copy.getKey()).equals(LOGGED))
+                .map(c -> first(c.getKey(), verified.own(c.getKey()), c.getValue(), isLost))
+                .toList())
+        .thenApply(all -> all.stream().flatMap(Optional::stream).min(EARLIEST));
+  }
+
+  /**
+   * The first lost transfer that had committed, before the first break in a stretch, if it has one.
+   */
+  private CompletableFuture<Optional<Placed>> first(
+      String copy, long after, long through, Predicate<TransferId> isLost) {
+    return find(copy, after, through, isLost)
+        .thenCompose(
+            positions ->
+                ledger
+                    .transfers(TransferId.byStream(positions.keySet()))
+                    .thenApplyAsync(
+                        records ->
+                            records.stream()
+                                .filter(one -> one.outcome() == Outcome.COMMITTED)
+                                .map(
+                                    one ->
+                                        new Placed(
+                                            one, positions.getOrDefault(TransferId.of(one), 0L)))
+                                .min(EARLIEST),
+                        loop));
+  }
+
+  private CompletableFuture<Map<TransferId, Long>> find(
+      String copy, long after, long through, Predicate<TransferId> wanted) {
+    return servedThrough(copy, after, after, through + 1)
+        .thenCompose(
+            end -> read(copy, KeyRange.table(Keys.RECEIPTS), after, end < through ? end : after))
+        .thenApply(capture -> capture.map(found -> positions(found, wanted)).orElse(Map.of()));
+  }
+
+  private CompletableFuture<Long> servedThrough(String copy, long after, long good, long bad) {
+    if (bad - good <= 1) {
+      return CompletableFuture.completedFuture(good);
+    }
+    long middle = good + (bad - good) / 2;
+    return read(copy, KeyRange.single(Heartbeat.KEY), after, middle)
+        .thenCompose(
+            served ->
+                served.isPresent()
+                    ? servedThrough(copy, after, middle, bad)
+                    : servedThrough(copy, after, good, middle));
+  }
+
+  private CompletableFuture<Optional<Capture>> read(
+      String copy, KeyRange range, long after, long through) {
+    return after < through
+        ? Futures.within(loop, LIMIT, auditors.read(Piece.history(copy, range, after, through)))
+        : CompletableFuture.completedFuture(Optional.empty());
+  }
+
+  private static Map<TransferId, Long> positions(Capture capture, Predicate<TransferId> wanted) {
+    Map<TransferId, Long> positions = new HashMap<>();
+    Changes changes = capture.changesIn(KeyRange.ALL);
+    for (int i = 0; i < changes.size(); i++) {
+      Receipt receipt = Receipt.read(changes.after(), i);
+      if (receipt != null && !receipt.fences()) {
+        TransferId id =
+            new TransferId(Streams.ofSlotKey(changes.keys().get(i)), receipt.sequence());
+        if (wanted.test(id)) {
+          positions.putIfAbsent(id, changes.versions().get(i));
+        }
+      }
+    }
+    return positions;
+  }
+}
