@@ -38,6 +38,7 @@ final class Batch {
 
   private int size;
   private boolean hasRival;
+  private boolean lackedRows;
 
   Batch(int capacity, long total, boolean chains) {
     this.total = total;
@@ -115,6 +116,7 @@ final class Batch {
         batch.end();
       }
     }
+    lackedRows = noBalance != NONE || behind != NONE;
     if (noBalance != NONE) {
       reads.noBalance(keysToRead(), read, noBalance);
     }
@@ -123,6 +125,11 @@ final class Batch {
       reads.slotBehind(keys[row], reached[behind], read, row);
     }
     return batch;
+  }
+
+  /** Whether the read lacked a balance, or a commit in a slot. */
+  boolean lackedRows() {
+    return lackedRows;
   }
 
   /** A transfer's place among the transactions, or {@link #NONE} if it is not sent. */

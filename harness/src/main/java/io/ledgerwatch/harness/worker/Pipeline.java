@@ -130,6 +130,11 @@ final class Pipeline {
   private void send(Round round, LatestRows read, long readAt) {
     Transactions batch = round.batch(read, slots, reads);
     int count = batch.size();
+    if (count == 0 && round.lackedRows()) {
+      // A store that has lost its rows answers at once, and more attempts would only fill the log.
+      abandon(round);
+      return;
+    }
     if (count == 0) {
       finish(round, writeDown(round, new Commits(0)), readAt);
       return;

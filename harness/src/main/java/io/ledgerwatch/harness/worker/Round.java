@@ -124,6 +124,10 @@ final class Round {
     }
   }
 
+  boolean lackedRows() {
+    return batch.lackedRows();
+  }
+
   List<Part> parts() {
     return parts;
   }

@@ -128,6 +128,14 @@ class WorkersTest {
   }
 
   @Test
+  void aStoreThatHasLostItsAccountsDoesNotFloodTheLog() {
+    start(BANK, 3000);
+    LongStream.range(0, BANK.accounts()).forEach(account -> store.put(account, null));
+    order(Mode.RUN, 5);
+    assertThat(log.recorded()).isBetween(1L, 3000L);
+  }
+
+  @Test
   void aSlowStoreIsNotBuried() {
     long[] freeAt = {0};
     start(
