@@ -139,7 +139,7 @@ class FaultsIT {
     }
     assertThat(Report.read(run).reasons())
         .extracting(Reason::text)
-        .anySatisfy(text -> assertThat(text).contains("member-2 ended with status", "The log of"))
+        .anySatisfy(text -> assertThat(text).contains("member-2 ended with status", "SIGABRT"))
         .anySatisfy(text -> assertThat(text).contains("typo member-1", "dokcer: not found"));
     await()
         .atMost(Program.PATIENCE)

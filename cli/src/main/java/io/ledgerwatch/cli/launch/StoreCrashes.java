@@ -18,12 +18,14 @@ import java.util.stream.Collectors;
 final class StoreCrashes {
   static final String CODE = "store-crashed";
 
-  private static final int LINES_SEARCHED = 400;
+  private static final int LINES_SEARCHED = 4000;
   private static final int LINES_QUOTED = 5;
+
+  /** Lines that a program prints only as it dies, ahead of its stacks or its usage. */
   private static final Pattern ALARM =
       Pattern.compile(
-          "(?i)panic|fatal|assert|signal \\d|not defined|unrecogni[sz]ed|unknown (option|variable)"
-              + "|\"s\":\"F\"");
+          "^(panic|fatal error|SIG[A-Z]+): |^flag provided|\"(s\":\"F|level\":\"(panic|fatal))\""
+              + "|PANIC: |got signal \\d");
 
   private final Supervisor supervisor;
   private final Set<Long> told = new HashSet<>();
@@ -60,7 +62,7 @@ final class StoreCrashes {
         .toList();
   }
 
-  /** A dying program prints stacks or its usage after the cause, so this starts at an alarm. */
+  /** The lines from the first alarm on, or else the last few. */
   static String logEnd(RunFolder folder, NodeProcess process) {
     List<String> lines = Shell.lastLines(folder.log(process.node().name()), LINES_SEARCHED);
     List<String> fromAlarm = lines.stream().dropWhile(line -> !ALARM.matcher(line).find()).toList();

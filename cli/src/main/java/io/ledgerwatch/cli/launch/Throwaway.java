@@ -11,6 +11,7 @@ import io.ledgerwatch.cli.plan.Node;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.Topology;
 import io.ledgerwatch.cli.plan.UsageException;
+import io.ledgerwatch.cli.process.Disks;
 import io.ledgerwatch.cli.process.NodeProcess;
 import io.ledgerwatch.cli.process.Ports;
 import io.ledgerwatch.cli.process.Shell;
@@ -115,6 +116,10 @@ final class Throwaway implements AutoCloseable {
       }
     }
     Adapters.telling("store", () -> rethrow(formed, processes.get(0)));
+    // Setting the cluster up is not under test, so no loss of power may undo it.
+    for (String node : byNode.keySet()) {
+      Disks.sync(folder, node);
+    }
     var unused =
         operator.scheduleWithFixedDelay(
             this::tend, TEND_MILLIS, TEND_MILLIS, TimeUnit.MILLISECONDS);
