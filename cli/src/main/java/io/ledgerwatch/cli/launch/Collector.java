@@ -121,6 +121,14 @@ public final class Collector {
       String text =
           RunFolder.read(folder.plan())
               .orElseThrow(() -> new UsageException(folder.root() + " is not the folder of a run"));
+      if (RunFolder.read(folder.wiring())
+          .filter(json -> !json.contains("\"followers\""))
+          .isPresent()) {
+        throw new UsageException(
+            folder.root()
+                + " is of an earlier release, whose nodes kept other files; collect it with that"
+                + " release, or read its report with `ledgerwatch status`");
+      }
       // The host's name and the paths on it are all that may differ.
       plans.add(text.lines().filter(line -> !line.matches("#.*|.*(tls_|jars).*")).toList());
       if (plans.size() > 1) {
