@@ -98,7 +98,11 @@ final class MongoWriter implements Writer {
       }
       if (open.write("update", updates) && open.write("delete", deletes)) {
         into.set(transaction, Commits.Status.UNKNOWN, 0);
-        into.set(transaction, Commits.Status.COMMITTED, open.commit(options.writeConcern()));
+        OptionalLong time = open.commit(options.writeConcern());
+        into.set(
+            transaction,
+            time.isPresent() ? Commits.Status.COMMITTED : Commits.Status.REFUSED,
+            time.orElse(0));
       }
     }
   }

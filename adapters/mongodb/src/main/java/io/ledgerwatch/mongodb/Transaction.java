@@ -1,11 +1,13 @@
 package io.ledgerwatch.mongodb;
 
+import com.mongodb.MongoException;
 import com.mongodb.client.ClientSession;
 import io.ledgerwatch.api.StoreException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.bson.BsonArray;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
@@ -14,6 +16,8 @@ import org.bson.BsonInt64;
 
 /** One transaction on the primary, in plain commands, because the driver would retry its commit. */
 final class Transaction implements AutoCloseable {
+  private static final int NO_SUCH_TRANSACTION = 251;
+
   private final Client primary;
   private final Optional<String> readConcern;
   private final ClientSession session;
@@ -53,9 +57,22 @@ final class Transaction implements AutoCloseable {
     return matched;
   }
 
-  /** Returns the commit's cluster time. */
-  long commit(BsonDocument writeConcern) {
-    return end("commitTransaction", writeConcern).getTimestamp("operationTime").getValue();
+  /**
+   * Returns the commit's cluster time, or nothing if the server had already aborted it, as it does
+   * when a worker is paused for long. The commit is sent once, so no earlier one can have held.
+   */
+  OptionalLong commit(BsonDocument writeConcern) {
+    try {
+      return OptionalLong.of(
+          end("commitTransaction", writeConcern).getTimestamp("operationTime").getValue());
+    } catch (StoreException e) {
+      if (Client.code(e) == NO_SUCH_TRANSACTION
+          && e.getCause() instanceof MongoException cause
+          && cause.hasErrorLabel(MongoException.TRANSIENT_TRANSACTION_ERROR_LABEL)) {
+        return OptionalLong.empty();
+      }
+      throw e;
+    }
   }
 
   void abort() {

@@ -3,7 +3,6 @@ package io.ledgerwatch.cli.stores;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.ledgerwatch.cli.process.Ports;
 import io.ledgerwatch.wire.Json;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -30,6 +29,34 @@ class EtcdIT {
       run.awaitLoad();
       etcdctl("--endpoints=" + run.address(2), "put", "ledgerwatch-not/account/0000000007", "1");
       run.expectPassAfterFaults(3);
+    }
+  }
+
+  @Test
+  void passesWithAMemberThatIsWipedAndReplaced() throws Exception {
+    try (Run run =
+        Run.light(
+            dir,
+            "etcd.toml",
+            "duration=8s",
+            "pass.min_load=0.1",
+            "faults=[{at='1s',action='failover',target='store-leader'},{at='2s',action='wipe',target='member-2',for='1s'}]")) {
+      run.expectPassAfterFaults(2);
+    }
+  }
+
+  @Test
+  void keepsAPausedWorkersReplies() throws Exception {
+    try (Run run =
+        Run.light(
+            dir,
+            "etcd.toml",
+            "duration=3s",
+            "load.rate=1000",
+            "pass.min_load=0",
+            "faults=[{at='1s',action='pause',target='worker',for='3s'}]")) {
+      run.expectPassAfterFaults(1);
+      assertThat(run.report().at("/transfers/unanswered").asLong()).isZero();
     }
   }
 
@@ -69,49 +96,42 @@ class EtcdIT {
   @Test
   void usesASecuredClusterSafely() throws Exception {
     Secured.makeCertificates(dir);
-    try (Ports ports = new Ports()) {
-      String address = "127.0.0.1:" + ports.getAsInt();
-      String peer = "http://127.0.0.1:" + ports.getAsInt();
-      try (Program server =
-          Program.start(
-              dir,
-              "etcd",
-              "--data-dir=etcd",
-              "--bcrypt-cost=4",
-              "--listen-client-urls=https://" + address,
-              "--advertise-client-urls=https://" + address,
-              "--listen-peer-urls=" + peer,
-              "--initial-advertise-peer-urls=" + peer,
-              "--initial-cluster=default=" + peer,
-              "--cert-file=cert.pem",
-              "--key-file=key.pem",
-              "--trusted-ca-file=ca.pem",
-              "--client-cert-auth")) {
-        String[] root = {
-          "--endpoints=https://" + address, "--cacert=ca.pem", "--cert=cert.pem", "--key=key.pem"
-        };
-        await().ignoreExceptions().untilAsserted(() -> etcdctl(root, "user add root:root"));
-        for (String step :
-            List.of(
-                "user grant-role root root",
-                "user add " + Secured.USER + ":" + Secured.PASSWORD,
-                "role add bank",
-                "role grant-permission bank --prefix readwrite ledgerwatch/",
-                "user grant-role " + Secured.USER + " bank",
-                "put outside kept",
-                "auth enable")) {
-          etcdctl(root, step);
-        }
-        Secured secured = new Secured(dir, "etcd", address);
-        secured.examineAndRun();
-        // Nobody allowed compaction, so the very first write can still be read.
-        assertThat(etcdctl(root, "--user=root:root get outside --rev=2")).contains("\"count\":1");
-
-        etcdctl(root, "--user=root:root put ledgerwatch/account/0000000007x precious");
-        secured.isRefusedThenCleans("account/0000000007x");
-        assertThat(etcdctl(root, "--user=root:root get --from-key a")).contains("\"count\":2");
-        assertThat(server.alive()).isTrue();
+    try (OwnEtcd server =
+        new OwnEtcd(
+            dir,
+            "https",
+            "--bcrypt-cost=4",
+            "--cert-file=cert.pem",
+            "--key-file=key.pem",
+            "--trusted-ca-file=ca.pem",
+            "--client-cert-auth")) {
+      String address = server.address();
+      String[] root = {
+        "--endpoints=https://" + address, "--cacert=ca.pem", "--cert=cert.pem", "--key=key.pem"
+      };
+      await().ignoreExceptions().untilAsserted(() -> etcdctl(root, "user add root:root"));
+      for (String step :
+          List.of(
+              "user grant-role root root",
+              "user add " + Secured.USER + ":" + Secured.PASSWORD,
+              "role add bank",
+              "role grant-permission bank --prefix readwrite ledgerwatch/",
+              "user grant-role " + Secured.USER + " bank",
+              "put outside kept",
+              "auth enable")) {
+        etcdctl(root, step);
       }
+      Secured secured = new Secured(dir, "etcd", address);
+      secured.examineAndRun();
+      long revision = revision(etcdctl(root, "--user=root:root get outside"));
+      assertThat(secured.lookUp(revision, 7)).containsPattern("account/0000000007\n[0-9]+\n");
+      // Nobody allowed compaction, so the very first write can still be read.
+      assertThat(etcdctl(root, "--user=root:root get outside --rev=2")).contains("\"count\":1");
+
+      etcdctl(root, "--user=root:root put ledgerwatch/account/0000000007x precious");
+      secured.isRefusedThenCleans("account/0000000007x");
+      assertThat(etcdctl(root, "--user=root:root get --from-key a")).contains("\"count\":2");
+      assertThat(server.alive()).isTrue();
     }
   }
 

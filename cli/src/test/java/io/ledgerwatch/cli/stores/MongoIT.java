@@ -14,7 +14,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
-import java.util.Map;
 import org.bson.BsonDocument;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -46,6 +45,22 @@ class MongoIT {
   }
 
   @Test
+  void passesWithAWipedMemberAndKeepsAPausedWorkersReplies() throws Exception {
+    try (Run run =
+        Run.light(
+            dir,
+            "mongodb.toml",
+            "duration=8s",
+            "load.style=read-write",
+            "pass.min_load=0.1",
+            "faults=[{at='1s',action='wipe',target='member-2',for='1s'},{at='6s',action='pause',target='worker',for='4s'}]")) {
+      run.expectPassAfterFaults(2);
+      assertThat(run.report().at("/transfers/unanswered").asLong()).isZero();
+      assertThat(run.report().get("not_checked").toString()).contains("replica-1", "snapshot only");
+    }
+  }
+
+  @Test
   void namesAnOutsideEditAtItsClusterTime() throws Exception {
     try (Run run = Run.light(dir, "mongodb.toml")) {
       run.awaitLoad();
@@ -65,10 +80,8 @@ class MongoIT {
         Ports ports = new Ports()) {
       run.awaitLoad();
       JsonNode member = run.member(3);
-      ProcessHandle process = ProcessHandle.of(member.get("pid").asLong()).orElseThrow();
       command(run.address(3), "admin", "{fsync: 1}");
-      process.destroyForcibly();
-      process.onExit().join();
+      run.kill(3);
       int port = ports.getAsInt();
       try (Program alone =
           Program.start(
@@ -82,7 +95,7 @@ class MongoIT {
             .as(alone.output())
             .isEqualTo(1);
       }
-      try (Program rejoined = new Program(dir, Map.of(), Run.texts(member.get("command")))) {
+      try (Program rejoined = run.restart(3)) {
         JsonNode violation = run.expectViolation();
         assertThat(Run.texts(violation.get("copies")))
             .as(rejoined.output())
@@ -106,7 +119,7 @@ class MongoIT {
     try (Run run = Run.light(dir, "mongodb-w1.toml")) {
       JsonNode violation = run.expectViolation();
       assertThat(violation.at("/transfers/0/outcome").asString()).isEqualTo("committed");
-      assertThat(violation.get("check").asString()).isEqualToIgnoringCase("ledger");
+      assertThat(violation.get("kind").asString()).isEqualTo("lost-history");
     }
   }
 
@@ -154,6 +167,13 @@ class MongoIT {
                 .formatted(Secured.USER, Secured.PASSWORD));
         Secured secured = new Secured(dir, "mongodb", address);
         secured.examineAndRun();
+        if (Program.isInstalled("mongosh")) {
+          long now = command(root, "admin", "{ping: 1}").getTimestamp("operationTime").getValue();
+          assertThat(secured.lookUp(now, 7)).containsPattern("account/0000000007', value: Long");
+        }
+        // Such images would outlive the collection, and this user could not delete them.
+        assertThat(command(root, "config", "{count: 'system.preimages'}").getNumber("n").intValue())
+            .isZero();
 
         command(root, "ledgerwatch", "{insert: 'ledgerwatch/rows', documents: [{_id: 424242}]}");
         secured.isRefusedThenCleans("424242");
@@ -180,7 +200,7 @@ class MongoIT {
             .build());
   }
 
-  private static BsonDocument command(String address, String database, String json) {
+  static BsonDocument command(String address, String database, String json) {
     try (MongoClient client =
         MongoClients.create("mongodb://" + address + "/?directConnection=true")) {
       return command(client, database, json);

@@ -46,11 +46,13 @@ final class Program implements AutoCloseable {
   static void assumeInstalled(String... programs) {
     for (String program : programs) {
       assumeTrue(
-          System.getenv("CI") != null
-              || Stream.of(System.getenv("PATH").split(File.pathSeparator))
-                  .anyMatch(folder -> Files.isExecutable(Path.of(folder, program))),
-          program + " is not installed");
+          System.getenv("CI") != null || isInstalled(program), program + " is not installed");
     }
+  }
+
+  static boolean isInstalled(String program) {
+    return Stream.of(System.getenv("PATH").split(File.pathSeparator))
+        .anyMatch(folder -> Files.isExecutable(Path.of(folder, program)));
   }
 
   /** Waits for the end, checks the exit status, and returns the output. */

@@ -34,7 +34,7 @@ final class Run implements AutoCloseable {
                 "--out",
                 out.toString()));
     for (String setting : settings) {
-      arguments.addAll(List.of("--set", setting));
+      arguments.addAll(setting.startsWith("--") ? List.of(setting) : List.of("--set", setting));
     }
     launcher = Program.ledgerwatch(dir, Map.of(), arguments.toArray(String[]::new));
   }
@@ -95,6 +95,32 @@ final class Run implements AutoCloseable {
   /** The first violation, once its evidence has been replayed. */
   JsonNode expectViolation() throws Exception {
     launcher.expect(1);
+    return replayed();
+  }
+
+  /** With {@code --keep-store}: the only violation, while the store is still up. */
+  JsonNode awaitOnlyViolation() throws Exception {
+    await()
+        .atMost(Duration.ofMinutes(3))
+        .until(() -> !launcher.alive() || launcher.output().contains("The store stays up"));
+    assertThat(launcher.alive()).as(launcher.output()).isTrue();
+    assertThat(report().get("verdict").asString()).isEqualTo("fail");
+    assertThat(report().get("violations")).as(launcher.output()).hasSize(1);
+    return replayed();
+  }
+
+  /** Kills a member as an outside script would. */
+  void kill(int member) {
+    ProcessHandle process = ProcessHandle.of(member(member).get("pid").asLong()).orElseThrow();
+    process.destroyForcibly();
+    process.onExit().join();
+  }
+
+  Program restart(int member) throws IOException {
+    return new Program(dir, Map.of(), texts(member(member).get("command")));
+  }
+
+  private JsonNode replayed() throws Exception {
     JsonNode violation = report().at("/violations/0");
     Program.ledgerwatch(
             dir, Map.of(), "replay", out.resolve(violation.get("evidence").asString()).toString())
@@ -120,7 +146,7 @@ final class Run implements AutoCloseable {
     launcher.close();
   }
 
-  private JsonNode report() {
+  JsonNode report() {
     return Json.MAPPER.readTree(out.resolve("report.json"));
   }
 }

@@ -3,9 +3,13 @@ package io.ledgerwatch.cli.stores;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ledgerwatch.api.StoreSettings;
+import io.ledgerwatch.cli.adapter.AdapterLoader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -19,9 +23,13 @@ final class Secured {
       Map.of("LEDGERWATCH_STORE_USER", USER, "LEDGERWATCH_STORE_PASSWORD", PASSWORD);
 
   private final Path dir;
+  private final String kind;
+  private final String endpoint;
 
   Secured(Path dir, String kind, String endpoint) throws IOException {
     this.dir = dir;
+    this.kind = kind;
+    this.endpoint = endpoint;
     Files.writeString(
         dir.resolve("plan.toml"),
         """
@@ -86,6 +94,25 @@ final class Secured {
         assertThat(Files.readString(file, ISO_8859_1)).as(file.toString()).doesNotContain(secrets);
       }
     }
+  }
+
+  /** What the command prints that a finding about this account would come with. */
+  String lookUp(long version, long account) throws Exception {
+    Map<String, String> options = new HashMap<>(tlsOptions(dir));
+    options.put(
+        "password_file",
+        Files.writeString(dir.resolve("pass $word"), PASSWORD + "\r\n").toString());
+    List<String> words =
+        new AdapterLoader(List.of())
+            .adapter(kind)
+            .lookup(
+                new StoreSettings(List.of(endpoint), "ledgerwatch/", false, options),
+                "primary",
+                version,
+                account)
+            .orElseThrow();
+    assertThat(String.join(" ", words)).doesNotContain(USER, PASSWORD);
+    return new Program(dir, Map.of("LEDGERWATCH_STORE_USER", USER), words).expect(0);
   }
 
   /** With a foreign row under the prefix, beside the rows of the run before. */

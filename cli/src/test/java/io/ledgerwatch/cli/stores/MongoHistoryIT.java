@@ -1,0 +1,68 @@
+package io.ledgerwatch.cli.stores;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.mongodb.CursorType;
+import com.mongodb.MongoException;
+import com.mongodb.client.FindIterable;
+import com.mongodb.client.MongoClient;
+import com.mongodb.client.MongoClients;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.TreeMap;
+import org.bson.BsonDocument;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+/** MongoDB loses its past, and each finding is held against its oplog. */
+class MongoHistoryIT {
+  @TempDir Path dir;
+
+  @BeforeAll
+  static void installed() {
+    Program.assumeInstalled("mongod");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"action='wipe',for='1s'", "action='restore',back='2s'"})
+  void namesTheFirstTransferThatAllMembersLost(String fault) throws Exception {
+    try (Run run =
+        Run.light(
+            dir,
+            "mongodb.toml",
+            "--keep-store",
+            "pass.max_pause=90s",
+            "faults=[{at='4s',target='member'," + fault + "}]")) {
+      run.awaitLoad();
+      Map<Long, String> before = transfers(run.address(1), CursorType.TailableAwait);
+      JsonNode violation = run.awaitOnlyViolation();
+      Loss.expectNamed(violation, before, transfers(run.address(2), CursorType.NonTailable));
+      long first = Long.parseLong(violation.get("first_bad_commit").asString());
+      assertThat(violation.get("commit_label").asString())
+          .isEqualTo("Timestamp({ t: %d, i: %d })", first >>> 32, (int) first);
+    }
+  }
+
+  /** The transactions on accounts. A tailing read ends when the member dies. */
+  private static Map<Long, String> transfers(String address, CursorType type) {
+    Map<Long, String> transfers = new TreeMap<>();
+    try (MongoClient client =
+        MongoClients.create("mongodb://" + address + "/?directConnection=true&retryReads=false")) {
+      FindIterable<BsonDocument> entries =
+          client
+              .getDatabase("local")
+              .getCollection("oplog.rs", BsonDocument.class)
+              .find(BsonDocument.parse("{'o.applyOps.o2._id': {$regex: '^account/'}}"))
+              .cursorType(type);
+      entries.forEach(
+          entry ->
+              transfers.put(entry.getTimestamp("ts").getValue(), entry.getDocument("o").toJson()));
+    } catch (MongoException e) {
+      assertThat(type).as(e.toString()).isEqualTo(CursorType.TailableAwait);
+    }
+    return transfers;
+  }
+}

@@ -1,0 +1,56 @@
+package io.ledgerwatch.cli.stores;
+
+import io.ledgerwatch.cli.process.Ports;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * An etcd cluster of one that a test runs, as a user would. Its data is in the folder {@code etcd}.
+ */
+final class OwnEtcd implements AutoCloseable {
+  private final Ports ports = new Ports();
+  private final String address = "127.0.0.1:" + ports.getAsInt();
+  private final Path dir;
+  private final Program server;
+
+  OwnEtcd(Path dir, String scheme, String... flags) throws IOException {
+    this.dir = dir;
+    String peer = "http://127.0.0.1:" + ports.getAsInt();
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                "etcd",
+                "--data-dir=etcd",
+                "--listen-client-urls=" + scheme + "://" + address,
+                "--advertise-client-urls=" + scheme + "://" + address,
+                "--listen-peer-urls=" + peer,
+                "--initial-advertise-peer-urls=" + peer,
+                "--initial-cluster=default=" + peer));
+    command.addAll(List.of(flags));
+    server = new Program(dir, Map.of(), command);
+  }
+
+  String address() {
+    return address;
+  }
+
+  boolean alive() {
+    return server.alive();
+  }
+
+  /** Runs etcdctl with these words. It waits for a server that is starting. */
+  String ask(String words) throws Exception {
+    String command =
+        "etcdctl --dial-timeout=60s --command-timeout=60s --endpoints=" + address + " " + words;
+    return Program.start(dir, command.split(" ", -1)).expect(0);
+  }
+
+  @Override
+  public void close() throws IOException {
+    server.close();
+    ports.close();
+  }
+}

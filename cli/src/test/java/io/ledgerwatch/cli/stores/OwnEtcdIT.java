@@ -1,0 +1,141 @@
+package io.ledgerwatch.cli.stores;
+
+import static io.ledgerwatch.cli.Program.PATIENCE;
+import static io.ledgerwatch.cli.Program.awaitLoad;
+import static io.ledgerwatch.cli.Program.processesOf;
+import static io.ledgerwatch.cli.Program.run;
+import static io.ledgerwatch.cli.Program.start;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.ledgerwatch.cli.process.Ports;
+import io.ledgerwatch.wire.Json;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What becomes of a small cluster that a user runs. */
+class OwnEtcdIT {
+  private static final long QUOTA = 8 << 20;
+  private static final String ROWS = "get --prefix --keys-only ledgerwatch/";
+
+  @TempDir Path dir;
+  private OwnEtcd etcd;
+  private String plan;
+
+  @BeforeEach
+  void startEtcd() throws Exception {
+    Program.assumeInstalled("etcd", "etcdctl");
+    etcd = new OwnEtcd(dir, "http", "--quota-backend-bytes=" + QUOTA);
+    plan =
+        """
+        duration = "1s"
+        bank = {accounts = 100, total = 10000}
+        load = {workers = 2, rate = 50}
+        pass = {min_load = 0}
+        store = {kind = "etcd", endpoints = ["%s"]}
+        """
+            .formatted(etcd.address());
+    Files.writeString(dir.resolve("plan.toml"), plan);
+    assertThat(etcd.ask(ROWS)).isEmpty();
+  }
+
+  @AfterEach
+  void itStillTakesWrites() throws Exception {
+    if (etcd != null) {
+      try (OwnEtcd running = etcd) {
+        assertThat(running.ask("put theirs 1")).contains("OK");
+        assertThat(running.ask("alarm list")).isEmpty();
+      }
+    }
+  }
+
+  /** To the store, a run that was killed looks like one that is cut off and will be back. */
+  @Test
+  void nothingButCleanEmptiesThePrefixOfARunThatHasNotEnded() throws Exception {
+    assertThat(run(dir, "run plan.toml --out ended").status()).isZero();
+    assertThat(etcd.ask(ROWS)).doesNotContain("in-use", "pin/");
+    try (var next = start(dir, "run plan.toml --set duration=5m --out killed")) {
+      awaitLoad(dir.resolve("killed"));
+      assertThat(next.process().isAlive()).isTrue();
+    }
+    await().atMost(PATIENCE).until(() -> processesOf(dir.resolve("killed")).isEmpty());
+
+    try (Ports ports = new Ports()) {
+      Files.writeString(
+          dir.resolve("fleet.toml"),
+          plan + "fleet = {hosts = ['127.0.0.1'], base_port = %d}".formatted(ports.getAsInt()));
+      // A fleet's host may use its folder again, and must not take that for a claim.
+      for (int attempt = 0; attempt < 2; attempt++) {
+        var refused = run(dir, "run fleet.toml --host 127.0.0.1 --out replaced");
+        assertThat(refused.status()).isEqualTo(2);
+        assertThat(refused.errors()).contains("another run holds", "ledgerwatch clean");
+      }
+    }
+    assertThat(etcd.ask(ROWS)).contains("account/0000000099", "receipt/");
+
+    assertThat(run(dir, "clean plan.toml").status()).isZero();
+    assertThat(etcd.ask(ROWS)).isEmpty();
+  }
+
+  @Test
+  void aPlanIsHeldAgainstTheQuotaThatTheClusterTells() throws Exception {
+    var refused = run(dir, "run plan.toml --set duration=10m --out refused");
+    assertThat(refused.status()).isEqualTo(2);
+    assertThat(refused.errors()).contains("quota of 8.0 MiB");
+    assertThat(etcd.ask(ROWS)).isEmpty();
+  }
+
+  @Test
+  void loadStopsAndSaysWhyWhenOthersUseUpTheRoom() throws Exception {
+    try (var load =
+        start(dir, "run plan.toml --set duration=4m --set pass.max_pause=2s --out full")) {
+      awaitLoad(dir.resolve("full"));
+      for (int i = 0; usedBytes() < 0.81 * QUOTA; i++) {
+        etcd.ask("put theirs/" + i + " " + "x".repeat(120_000));
+      }
+      assertThat(load.status()).isEqualTo(3);
+      assertThat(load.output()).contains("of its quota of 8.0 MiB");
+    }
+    assertThat(run(dir, "clean plan.toml").output()).contains("until etcd is compacted");
+    assertThat(etcd.ask(ROWS)).isEmpty();
+  }
+
+  @Test
+  void aDoctorThatIsInterruptedLeavesNothing() throws Exception {
+    try (var doctor = start(dir, "doctor plan.toml --retention 600")) {
+      await().atMost(PATIENCE).until(() -> doctor.output().contains("fill and scan"));
+      doctor.process().destroy();
+      assertThat(doctor.status()).isEqualTo(3);
+    }
+    assertThat(etcd.ask(ROWS)).isEmpty();
+  }
+
+  @Test
+  void oneMemberListedTwiceAndAMemberOfAnotherClusterAreRefused() throws Exception {
+    try (OwnEtcd other = new OwnEtcd(Files.createDirectory(dir.resolve("other")), "http")) {
+      assertThat(other.ask(ROWS)).isEmpty();
+      for (String second :
+          new String[] {etcd.address().replace("127.0.0.1", "localhost"), other.address()}) {
+        var refused =
+            run(
+                dir,
+                "run plan.toml --out refused --set store.endpoints=['%s','%s']"
+                    .formatted(etcd.address(), second));
+        assertThat(refused.status()).isEqualTo(2);
+        assertThat(refused.errors()).contains(etcd.address(), second);
+      }
+    }
+    assertThat(etcd.ask(ROWS)).isEmpty();
+  }
+
+  private long usedBytes() throws Exception {
+    return Json.MAPPER
+        .readTree(etcd.ask("endpoint status --write-out=json"))
+        .at("/0/Status/dbSizeInUse")
+        .asLong();
+  }
+}
