@@ -123,7 +123,8 @@ final class EtcdPins implements Pins, AutoCloseable {
       String value = held + " " + Instant.now().plus(lease).getEpochSecond();
       TxnRequest.Builder move =
           TxnRequest.newBuilder()
-              .addCompare(KeySpace.writtenAt(key, row.map(KeyValue::getModRevision).orElse(0L)))
+              .addCompare(
+                  KeySpace.holds(key, row.map(was -> was.getValue().toByteArray()).orElse(null)))
               .addSuccess(KeySpace.put(key, ByteString.copyFromUtf8(value)));
       if (writer.transact(move.build()).getSucceeded()) {
         return held;

@@ -55,8 +55,7 @@ final class EtcdWriter implements Writer {
           for (RangeResponse reply : member.read(reads)) {
             List<KeyValue> found = reply.getKvsList();
             long revision = found.isEmpty() ? 0 : found.get(0).getModRevision();
-            into.add(
-                found.isEmpty() ? null : found.get(0).getValue().toByteArray(), revision, revision);
+            into.add(found.isEmpty() ? null : found.get(0).getValue().toByteArray(), 0, revision);
             into.sources().add(connections.indexOf(member));
             into.readAt().add(reply.getHeader().getRevision());
           }
@@ -73,7 +72,7 @@ final class EtcdWriter implements Writer {
     TxnRequest.Builder request = TxnRequest.newBuilder();
     for (int i = batch.firstWrite(transaction); i < batch.endWrite(transaction); i++) {
       ByteString key = keys.key(Keys.name(batch.keys().get(i)));
-      request.addCompare(KeySpace.writtenAt(key, batch.stamps().get(i)));
+      request.addCompare(KeySpace.holds(key, batch.expected().get(i)));
       byte[] value = batch.values().get(i);
       if (value == null) {
         request.addSuccessBuilder().getRequestDeleteRangeBuilder().setKey(key);
@@ -97,7 +96,7 @@ final class EtcdWriter implements Writer {
       request
           .addSuccessBuilder()
           .getRequestTxnBuilder()
-          .addCompare(KeySpace.writtenAt(keys.key(name), 0))
+          .addCompare(KeySpace.holds(keys.key(name), null))
           .addSuccess(KeySpace.put(keys.key(name), ByteString.copyFrom(value)));
     }
     call(KVGrpc.getTxnMethod(), request.build(), Connection.SLOW);

@@ -55,13 +55,19 @@ final class KeySpace {
     return names.stream().map(name -> template.setKey(key(name)).build()).toList();
   }
 
-  /** Holds if the row was last written at this revision, or for 0, if there is no row. */
-  static Compare writtenAt(ByteString key, long revision) {
-    return Compare.newBuilder()
-        .setKey(key)
-        .setTarget(Compare.CompareTarget.MOD)
-        .setModRevision(revision)
-        .build();
+  /**
+   * Holds if the row has this value, or for null, if there is no row. Each member tests a condition
+   * by itself, so one on revisions would make a member whose revisions slip apply other
+   * transactions, heartbeats included, and then nothing could be compared with the others.
+   */
+  static Compare holds(ByteString key, byte @Nullable [] value) {
+    Compare.Builder compare = Compare.newBuilder().setKey(key);
+    return value == null
+        ? compare.setTarget(Compare.CompareTarget.VERSION).setVersion(0).build()
+        : compare
+            .setTarget(Compare.CompareTarget.VALUE)
+            .setValue(ByteString.copyFrom(value))
+            .build();
   }
 
   static RequestOp put(ByteString key, ByteString value) {
