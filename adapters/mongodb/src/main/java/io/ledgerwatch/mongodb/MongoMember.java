@@ -54,7 +54,6 @@ final class MongoMember implements Member {
 
   @Override
   public Feed feed(long after, Feed.Purpose purpose) {
-    get(after, List.of()); // A member that was seeded again has nothing from before.
     return new ChangeFeed(client, this, after, purpose == Feed.Purpose.HISTORY);
   }
 

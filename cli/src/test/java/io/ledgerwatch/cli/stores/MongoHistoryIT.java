@@ -27,7 +27,7 @@ class MongoHistoryIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"action='wipe',for='1s'", "action='restore',back='2s'"})
+  @ValueSource(strings = {"action='wipe',for='1s'", "action='restore',back='6s'"})
   void namesTheFirstTransferThatAllMembersLost(String fault) throws Exception {
     try (Run run =
         Run.light(
@@ -35,7 +35,7 @@ class MongoHistoryIT {
             "mongodb.toml",
             "--keep-store",
             "pass.max_pause=90s",
-            "faults=[{at='4s',target='member'," + fault + "}]")) {
+            "faults=[{at='7s',target='member'," + fault + "}]")) {
       run.awaitLoad();
       Map<Long, String> before = transfers(run.address(1), CursorType.TailableAwait);
       JsonNode violation = run.awaitOnlyViolation();
