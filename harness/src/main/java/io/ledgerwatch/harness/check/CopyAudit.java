@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CopyAudit {
   private static final int WINDOWS_IN_FLIGHT = 4;
+  private static final int STARTS_FORGIVEN = 2;
   private static final long SILENCE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** The history of a copy above a position and up to a window's heartbeat. */
@@ -51,6 +52,7 @@ final class CopyAudit {
   private long position;
   private boolean finding;
   private boolean inGap;
+  private int startsLost;
   private Window checked;
   private @Nullable Reading nextSnapshot;
   private boolean snapping;
@@ -144,6 +146,7 @@ final class CopyAudit {
         if (window.snapshot) {
           unsnapped.add(window);
         }
+        startsLost = inGap ? startsLost : 0;
         inGap = false;
         found = window.ordinal();
         position = own;
@@ -193,11 +196,9 @@ final class CopyAudit {
         unsnapped.isEmpty()
             ? checked.markedAt
             : Math.min(checked.markedAt, unsnapped.element().markedAt);
-    boolean wasAway =
-        inGap
-            || checked.histories.isEmpty()
-            || reader.wasUnavailableSince(neededSince)
-            || storeWasSilent();
+    // A copy that stays up and loses each new start as well keeps too little; it was not replaced.
+    boolean unwatched = (inGap || checked.histories.isEmpty()) && ++startsLost <= STARTS_FORGIVEN;
+    boolean wasAway = unwatched || reader.wasUnavailableSince(neededSince) || storeWasSilent();
     checks.lostHistory(copy, checked, wasAway, reader.trouble());
     reader.close();
     reader = readers.apply(this::startOver);
