@@ -46,7 +46,7 @@ class MongoHistoryIT {
     }
   }
 
-  /** The transactions on accounts. A tailing read ends when the member dies. */
+  /** The transactions that update accounts. A tailing read ends when the member dies. */
   private static Map<Long, String> transfers(String address, CursorType type) {
     Map<Long, String> transfers = new TreeMap<>();
     try (MongoClient client =
@@ -55,7 +55,9 @@ class MongoHistoryIT {
           client
               .getDatabase("local")
               .getCollection("oplog.rs", BsonDocument.class)
-              .find(BsonDocument.parse("{'o.applyOps.o2._id': {$regex: '^account/'}}"))
+              .find(
+                  BsonDocument.parse(
+                      "{'o.applyOps': {$elemMatch: {op: 'u', 'o2._id': {$regex: '^account/'}}}}"))
               .cursorType(type);
       entries.forEach(
           entry ->
