@@ -1,0 +1,38 @@
+# Auditing Galera through each node's binlog
+
+**Problem.** Galera cannot read the past, and each node has its own binlog. The audit needs positions that only rise, and a history that is whole or says that it is not.
+
+## What a position is
+
+| option | what was seen |
+|---|---|
+| file and offset | A wiped node takes its donor's file numbers, so positions fall. A label would mean nothing without its node. |
+| Galera's sequence number | The same everywhere, but the binlog has it (as `Xid`) only for commits that came from another node; a local one had `Xid = 8`. |
+| the GTID's last part | Chosen. It is dense, so a gap shows; it survives a state transfer; `mariadb-binlog` prints it. |
+
+The feed asks by file and offset, not by GTID, because the server would choose a file that a later one has replaced, and would want every other GTID domain too.
+
+## Crashes
+
+The first guess was that a recovered node takes its GTID from InnoDB. Sometimes it does: one binlog ended at 1764 and its next file began at 1402, with the same commits.
+After a crash of all nodes they may be other commits, so the later file wins.
+
+But under load the recovered GTID was `0-0-0` in 7 of 11 kills, and the node then counts on from the end of its binlog, whatever InnoDB holds. That node ended with 2,144 commits logged twice,
+under new numbers. Dropping repeats by their contents would mend that, but not the reverse: a commit that InnoDB has and the binlog lacks leaves no trace in the numbers.
+So numbers that run on across a crash are a break in the history. The price is a stretch that is checked by snapshot only.
+
+## Restarting the cluster
+
+| option | why not |
+|---|---|
+| `pc.recovery` | It needs every member of the last view, so one wiped node blocks it. Not tried. |
+| start all, then `pc.bootstrap` by SQL | With rsync transfers, a node takes no connection until it has joined. |
+| a written `grastate.dat` on all three, to spare the first transfers | Joiners aborted with "received wrong state", since InnoDB had no position. |
+
+So each node's script recovers its position and waits for an order, and one rule gives the orders. Three nodes start in about 9 s on a quiet machine.
+
+As root, rsync's daemon becomes `nobody` and every transfer failed. A replacement `rsync` on the path was not used, since the server puts its own folder first; a transfer method of our own name, which calls MariaDB's script, is.
+
+## Partitions
+
+Peers dial the port that a node announces, so they would go round a relay. The node therefore listens on the relay's port number at 127.0.0.2, and `socat` joins the two.
