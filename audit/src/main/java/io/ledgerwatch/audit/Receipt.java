@@ -62,6 +62,10 @@ public record Receipt(long sequence, long from, long to, long amount) {
     return Decimal.write(amount, buffer, at + 1);
   }
 
+  public String text() {
+    return sequence + " " + from + " " + to + " " + amount;
+  }
+
   /** Stands for this transfer's accounts and amount where the log and a copy are joined. */
   public int digest(long hashKey) {
     return (int) Hash.mix(Hash.mix(Hash.mix(hashKey, from), to), amount);

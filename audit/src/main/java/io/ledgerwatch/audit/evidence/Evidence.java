@@ -6,12 +6,16 @@ import io.ledgerwatch.audit.judge.Filing;
 import io.ledgerwatch.audit.judge.Grouping;
 import io.ledgerwatch.audit.judge.Setting;
 import java.util.List;
+import java.util.Map;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.module.SimpleModule;
+import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.databind.ser.std.ToStringSerializer;
 
 /**
@@ -24,9 +28,38 @@ public record Evidence(
   /** The version of this format. */
   public static final int FORMAT = 2;
 
+  /** Bounds the memory that any file can take. */
+  private static final int MAX_TOKENS = 2_000_000;
+
+  /** The judge compares the entries of these lists with each other, so they must be short. */
+  private static final Map<String, Integer> LONGEST =
+      Map.of(
+          "filings",
+          1000,
+          "exhibits",
+          64,
+          "copies",
+          64,
+          "receipts",
+          64,
+          "rows",
+          64,
+          "claims",
+          64,
+          "history",
+          256,
+          "reads",
+          1024,
+          "trimmed",
+          256);
+
   /** Versions and keys pass 2^53, where many readers of JSON lose digits, so they are text. */
   private static final JsonMapper MAPPER =
-      JsonMapper.builder()
+      JsonMapper.builder(
+              JsonFactory.builder()
+                  .streamReadConstraints(
+                      StreamReadConstraints.builder().maxTokenCount(MAX_TOKENS).build())
+                  .build())
           .addModule(
               new SimpleModule()
                   .addSerializer(Long.class, ToStringSerializer.instance)
@@ -39,6 +72,7 @@ public record Evidence(
     return new Evidence(FORMAT, entry.finding(), setting, coverage, entry.filings());
   }
 
+  /** Reads evidence of any format so far. */
   public static Evidence parse(String json) throws UnreadableEvidenceException {
     try {
       JsonNode tree = MAPPER.readTree(json.startsWith("\uFEFF") ? json.substring(1) : json);
@@ -46,11 +80,15 @@ public record Evidence(
       if (!format.isInt()) {
         throw new UnreadableEvidenceException("its evidence has no format version");
       }
-      if (format.intValue() != FORMAT) {
+      if (format.intValue() != 1 && format.intValue() != FORMAT) {
         throw new UnreadableEvidenceException(
-            "its evidence has format " + format + ", and this Ledgerwatch reads format " + FORMAT);
+            "its evidence has format "
+                + format
+                + ", and this Ledgerwatch reads formats 1 to "
+                + FORMAT);
       }
-      return MAPPER.treeToValue(tree, Evidence.class);
+      requireShortLists(tree);
+      return format.intValue() == 1 ? formatOne(tree) : MAPPER.treeToValue(tree, Evidence.class);
     } catch (JacksonException e) {
       throw new UnreadableEvidenceException(
           "its evidence is damaged: " + e.getOriginalMessage(), e);
@@ -59,5 +97,38 @@ public record Evidence(
 
   public String toJson() {
     return MAPPER.writeValueAsString(this);
+  }
+
+  private static void requireShortLists(JsonNode node) throws UnreadableEvidenceException {
+    for (Map.Entry<String, JsonNode> field : node.properties()) {
+      int longest = LONGEST.getOrDefault(field.getKey(), MAX_TOKENS);
+      if (field.getValue().isArray() && field.getValue().size() > longest) {
+        throw new UnreadableEvidenceException(
+            "its evidence has over %d entries in one list of \"%s\""
+                .formatted(longest, field.getKey()));
+      }
+    }
+    for (JsonNode child : node) {
+      requireShortLists(child);
+    }
+  }
+
+  private static Evidence formatOne(JsonNode tree) throws UnreadableEvidenceException {
+    // These are optional in that format. All other fields are required.
+    for (JsonNode exhibit : tree.path("exhibits")) {
+      if (exhibit instanceof ObjectNode fields) {
+        fields.withArrayProperty(fields.has("logged") ? "trimmed" : "slots");
+      }
+    }
+    if (tree.path("reported") instanceof ObjectNode reported) {
+      reported.withArrayProperty("unexamined");
+      reported.putNull("lost");
+    }
+    FormatOne stored = MAPPER.treeToValue(tree, FormatOne.class);
+    try {
+      return stored.migrate();
+    } catch (RuntimeException e) {
+      throw UnreadableEvidenceException.incomplete(e);
+    }
   }
 }

@@ -1,6 +1,7 @@
 package io.ledgerwatch.audit.evidence;
 
 import io.ledgerwatch.audit.Finding;
+import io.ledgerwatch.audit.judge.Filing;
 import io.ledgerwatch.audit.judge.Grouping;
 import io.ledgerwatch.audit.judge.Judge;
 import java.nio.file.Path;
@@ -13,19 +14,30 @@ import java.util.List;
  * @param reported what the run concluded
  */
 public record Replay(List<Finding> findings, Finding reported) {
+  /** Grouping compares faults with each other. A run keeps far fewer. */
+  private static final int MAX_FAULTS = 4000;
+
   public static Replay of(Path zip) throws UnreadableEvidenceException {
     return of(EvidenceFile.read(zip));
   }
 
   public static Replay of(Evidence evidence) throws UnreadableEvidenceException {
     try {
+      Judge judge = new Judge(evidence.setting());
+      int faults = 0;
+      for (Filing filing : evidence.filings()) {
+        faults += judge.faults(filing.exhibit()).size();
+        if (faults > MAX_FAULTS) {
+          throw new UnreadableEvidenceException(
+              "its evidence shows over " + MAX_FAULTS + " faults");
+        }
+      }
       List<Grouping.Entry> entries =
-          Grouping.entries(new Judge(evidence.setting()), evidence.filings(), evidence.coverage());
+          Grouping.entries(judge, evidence.filings(), evidence.coverage());
       return new Replay(
           entries.stream().map(Grouping.Entry::finding).toList(), evidence.reported());
     } catch (RuntimeException e) {
-      // The judge takes a search's exhibits as well formed; a file may have been edited.
-      throw new UnreadableEvidenceException("its evidence is incomplete or out of range", e);
+      throw UnreadableEvidenceException.incomplete(e);
     }
   }
 }

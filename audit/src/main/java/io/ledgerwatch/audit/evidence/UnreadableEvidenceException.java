@@ -11,4 +11,9 @@ public final class UnreadableEvidenceException extends Exception {
   UnreadableEvidenceException(String message, Throwable cause) {
     super(message, cause);
   }
+
+  /** The judge takes a search's exhibits as well formed, and a file may have been edited. */
+  static UnreadableEvidenceException incomplete(RuntimeException cause) {
+    return new UnreadableEvidenceException("its evidence is incomplete or out of range", cause);
+  }
 }

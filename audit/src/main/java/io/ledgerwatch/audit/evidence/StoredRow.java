@@ -1,0 +1,111 @@
+package io.ledgerwatch.audit.evidence;
+
+import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.judge.Exhibit;
+import io.ledgerwatch.audit.judge.Exhibit.Observation;
+import io.ledgerwatch.audit.judge.Exhibit.Source;
+import io.ledgerwatch.audit.judge.Text;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Format 1's exhibit of one row at one version, on every copy. It becomes a row for each. */
+record StoredRow(long key, long version, long verified, boolean opening, List<View> copies)
+    implements FormatOne.Stored {
+  record View(String copy, List<Claim> claims, @Nullable Long snapshotSum) {
+    Optional<Claim> claim(ClaimSource source) {
+      return claims.stream().filter(claim -> claim.source == source).findFirst();
+    }
+
+    boolean agreesWithItself() {
+      return claims.stream().map(Claim::value).distinct().count() == 1;
+    }
+  }
+
+  record Claim(ClaimSource source, long version, @Nullable String value) {}
+
+  enum ClaimSource {
+    FIRST_ANSWER,
+    OTHER_ANSWER,
+    READ,
+    LAST_CHANGE,
+    NEXT_CHANGE,
+    EARLIER_READ
+  }
+
+  @Override
+  public List<Exhibit> migrate(FormatOne.Known setting) {
+    return copies.stream()
+        .<Exhibit>map(view -> new Exhibit.Row(view.copy, key, observations(view, setting.bank())))
+        .toList();
+  }
+
+  private List<Observation> observations(View view, Bank bank) {
+    if (opening) {
+      return view.claims.stream()
+          .map(claim -> new Observation(Source.OPENING, view.copy, version, true, claim.value))
+          .toList();
+    }
+    View model = model(view, bank);
+    Claim right =
+        model
+            .claim(ClaimSource.LAST_CHANGE)
+            .or(() -> model.claim(ClaimSource.READ))
+            .orElse(model.claims.get(0));
+    long since = view.claim(ClaimSource.LAST_CHANGE).map(Claim::version).orElse(verified);
+    List<Observation> seen =
+        new ArrayList<>(
+            List.of(new Observation(Source.CHECKED, model.copy, since, true, right.value)));
+    for (ClaimSource source :
+        List.of(
+            ClaimSource.EARLIER_READ,
+            ClaimSource.FIRST_ANSWER,
+            ClaimSource.OTHER_ANSWER,
+            ClaimSource.NEXT_CHANGE,
+            ClaimSource.READ)) {
+      // The last read was made once the version had aged, and is what told damage from a wrong
+      // read.
+      view.claim(source)
+          .ifPresent(
+              claim ->
+                  seen.add(
+                      new Observation(
+                          source == ClaimSource.READ && claim.value != null
+                              ? Source.LATER_READ
+                              : Source.READ,
+                          view.copy,
+                          version,
+                          true,
+                          claim.value)));
+    }
+    return seen;
+  }
+
+  /** The copy that says what is right: this one if a commit wrote the row, else the soundest. */
+  private View model(View view, Bank bank) {
+    if (view.claim(ClaimSource.LAST_CHANGE).isPresent()) {
+      return view;
+    }
+    List<View> sound =
+        copies.stream()
+            .filter(
+                one -> one.agreesWithItself() && Text.plausible(bank, key, one.claims.get(0).value))
+            .toList();
+    return sound.stream()
+        .max(
+            Comparator.<View, Boolean>comparing(
+                    one -> Objects.equals(one.snapshotSum, bank.total()))
+                .thenComparingLong(
+                    one ->
+                        sound.stream()
+                            .filter(
+                                other ->
+                                    Objects.equals(
+                                        other.claims.get(0).value, one.claims.get(0).value))
+                            .count()))
+        .orElse(view);
+  }
+}
