@@ -10,9 +10,6 @@ public enum Kind {
   LOST_HISTORY("acknowledged commits are gone"),
   RENUMBERED("commits have other versions than on the other copies, in the same order"),
   BAD_OPENING("the accounts did not hold their opening balances"),
-  DAMAGED_ROW("a stored row changed, and no commit changed it"),
-  UNDONE_COMMIT("a committed row later went back to what it held before the commit"),
-  WRONG_READ("a read gave an answer that the store itself contradicts"),
   INVENTED_COMMIT("a receipt names a transfer that no worker sent"),
   ABORTED_COMMIT("a transfer that was aborted is applied"),
   REPEATED_COMMIT("a transfer that had been applied is applied again"),
@@ -24,6 +21,9 @@ public enum Kind {
   MISSING_COMMIT("a committed transaction is missing"),
   WRONG_AMOUNT("a balance moved by another amount than its receipt says"),
   WRONG_BALANCE("the rows read at the commit are not what it should have left"),
+  DAMAGED_ROW("a stored row changed, and no commit changed it"),
+  UNDONE_COMMIT("a committed row later went back to what it held before the commit"),
+  WRONG_READ("a read gave an answer that the store itself contradicts"),
   DISPUTED_OUTCOME("the store told a worker one outcome, and the transfer's slot shows another");
 
   private final String meaning;

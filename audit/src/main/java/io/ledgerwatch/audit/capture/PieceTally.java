@@ -10,19 +10,28 @@ import io.ledgerwatch.audit.Tally;
  *     those that it replaced. So a snapshot plus the history after it equals the next snapshot
  * @param weight the same for the {@link Weights} of the balances
  * @param unreceipted the weight of each position's changes to balances, less what its receipts say
+ * @param surplus the changes to balances, less two for each receipt. It shows a write that moves
+ *     nothing
  * @param transfers the receipts, with no positions
- * @param placed the fingerprint of the receipts with their positions
+ * @param placed the fingerprint of the receipts, fences and markers, with their positions
  * @param malformed how many rows are no balance of a real account, or no receipt
  */
 public record PieceTally(
-    Tally rows, long weight, long unreceipted, Tally transfers, long placed, long malformed) {
-  public static final PieceTally ZERO = new PieceTally(Tally.ZERO, 0, 0, Tally.ZERO, 0, 0);
+    Tally rows,
+    long weight,
+    long unreceipted,
+    long surplus,
+    Tally transfers,
+    long placed,
+    long malformed) {
+  public static final PieceTally ZERO = new PieceTally(Tally.ZERO, 0, 0, 0, Tally.ZERO, 0, 0);
 
   public PieceTally plus(PieceTally other) {
     return new PieceTally(
         rows.plus(other.rows),
         Weights.plus(weight, other.weight),
         Weights.plus(unreceipted, other.unreceipted),
+        surplus + other.surplus,
         transfers.plus(other.transfers),
         placed + other.placed,
         malformed + other.malformed);
@@ -30,7 +39,7 @@ public record PieceTally(
 
   /** The commit check, for the whole history of one copy in a window. */
   public boolean commitsMatchReceipts() {
-    return malformed == 0 && unreceipted == 0;
+    return malformed == 0 && unreceipted == 0 && surplus <= 0;
   }
 
   /** The total check, for a whole snapshot of one copy. */

@@ -23,6 +23,7 @@ public final class Tallier {
   private final Tally.Builder transfers = new Tally.Builder();
   private long weight;
   private long unreceipted;
+  private long surplus;
   private long placed;
   private long malformed;
 
@@ -78,12 +79,15 @@ public final class Tallier {
         addChange(page, i);
       } else if (table == Keys.RECEIPTS) {
         addReceipt(page, i);
+      } else {
+        place(page, i);
       }
     }
   }
 
   public PieceTally result() {
-    return new PieceTally(rows.build(), weight, unreceipted, transfers.build(), placed, malformed);
+    return new PieceTally(
+        rows.build(), weight, unreceipted, surplus, transfers.build(), placed, malformed);
   }
 
   private static int part(long[] starts, long key) {
@@ -111,13 +115,17 @@ public final class Tallier {
     }
     weight = Weights.add(weight, account, is - was);
     move(account, page.versions().get(i), is - was);
+    surplus++;
   }
 
   private void addReceipt(Changes page, int i) {
     Receipt receipt = Receipt.read(page.after(), i);
     if (receipt == null) {
       malformed++;
-    } else if (!receipt.fences()) {
+    } else if (receipt.fences()) {
+      place(page, i);
+    } else {
+      surplus -= 2;
       long position = page.versions().get(i);
       long from = Hash.mix(hashKey, receipt.from());
       long to = Hash.mix(hashKey, receipt.to());
@@ -128,6 +136,14 @@ public final class Tallier {
       transfers.add(receipt.amount(), hash);
       placed += Hash.mix(hash, position);
     }
+  }
+
+  private void place(Changes page, int i) {
+    placed +=
+        Hash.mix(
+            Hash.mix(Hash.mix(hashKey, page.keys().get(i)), page.versions().get(i)),
+            page.after(),
+            i);
   }
 
   private void move(long account, long position, long amount) {

@@ -15,7 +15,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -58,7 +57,7 @@ record StoredCommit(long version, List<View> copies, List<Transfer> logged, List
     copies.forEach(view -> writes.put(view.copy, view.writes()));
     List<Exhibit> exhibits = new ArrayList<>();
     for (View view : copies) {
-      step(view, writes).ifPresent(exhibits::add);
+      exhibits.add(step(view, writes));
     }
     Map<TransferId, Map<String, List<Change>>> receipts = new LinkedHashMap<>();
     Map<TransferId, Transfer> records = new HashMap<>();
@@ -89,7 +88,7 @@ record StoredCommit(long version, List<View> copies, List<Transfer> logged, List
     }
   }
 
-  private Optional<Exhibit> step(View view, Map<String, List<Change>> writes) {
+  private Exhibit step(View view, Map<String, List<Change>> writes) {
     List<Change> changes = writes.getOrDefault(view.copy, List.of());
     Set<Long> keys = new TreeSet<>();
     for (Change change : changes) {
@@ -99,6 +98,9 @@ record StoredCommit(long version, List<View> copies, List<Transfer> logged, List
               ? List.of(change.key())
               : List.of(receipt.from(), receipt.to()));
     }
+    if (changes.isEmpty()) {
+      writes.values().forEach(its -> its.forEach(change -> keys.add(change.key())));
+    }
     List<Exhibit.Peer> peers = new ArrayList<>();
     writes.forEach(
         (copy, its) ->
@@ -107,11 +109,8 @@ record StoredCommit(long version, List<View> copies, List<Transfer> logged, List
                 .forEach(change -> peers.add(new Exhibit.Peer(copy, change))));
     Exhibit.Grain grain =
         view.listsAll || !view.history.isEmpty() ? Exhibit.Grain.POSITION : Exhibit.Grain.READS;
-    return changes.isEmpty()
-        ? Optional.empty()
-        : Optional.of(
-            new Exhibit.Step(
-                view.copy, grain, version, version, List.copyOf(keys), changes, peers, logged));
+    return new Exhibit.Step(
+        view.copy, grain, version, version, List.copyOf(keys), changes, peers, logged);
   }
 
   private Exhibit loss(Transfer record) {

@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Format 1's exhibit of one row at one version, on every copy. It becomes a row for each. */
@@ -59,34 +60,32 @@ record StoredRow(long key, long version, long verified, boolean opening, List<Vi
     List<Observation> seen =
         new ArrayList<>(
             List.of(new Observation(Source.CHECKED, model.copy, since, true, right.value)));
-    for (ClaimSource source :
-        List.of(
-            ClaimSource.EARLIER_READ,
-            ClaimSource.FIRST_ANSWER,
-            ClaimSource.OTHER_ANSWER,
-            ClaimSource.NEXT_CHANGE,
-            ClaimSource.READ)) {
-      // The last read was made once the version had aged, and is what told damage from a wrong
-      // read.
-      view.claim(source)
-          .ifPresent(
-              claim ->
-                  seen.add(
-                      new Observation(
-                          source == ClaimSource.READ && claim.value != null
-                              ? Source.LATER_READ
-                              : Source.READ,
-                          view.copy,
-                          version,
-                          true,
-                          claim.value)));
+    BiConsumer<ClaimSource, Source> add =
+        (from, to) ->
+            view.claim(from)
+                .ifPresent(
+                    claim -> seen.add(new Observation(to, view.copy, version, true, claim.value)));
+    add.accept(ClaimSource.FIRST_ANSWER, Source.READ);
+    // The last read was made once the version had aged. It told damage from a row that was left
+    // out.
+    boolean hasRow = view.claim(ClaimSource.READ).map(Claim::value).isPresent();
+    add.accept(ClaimSource.READ, hasRow ? Source.LATER_READ : Source.READ);
+    add.accept(ClaimSource.NEXT_CHANGE, Source.BEFORE);
+    if (seen.stream().map(Observation::value).distinct().count() == 1) {
+      add.accept(ClaimSource.OTHER_ANSWER, Source.READ);
+      add.accept(ClaimSource.EARLIER_READ, Source.READ);
     }
     return seen;
   }
 
   /** The copy that says what is right: this one if a commit wrote the row, else the soundest. */
   private View model(View view, Bank bank) {
-    if (view.claim(ClaimSource.LAST_CHANGE).isPresent()) {
+    boolean untouched =
+        version <= verified
+            || copies.stream().allMatch(one -> one.claim(ClaimSource.LAST_CHANGE).isEmpty());
+    boolean isSound =
+        view.agreesWithItself() && Text.plausible(bank, key, view.claims.get(0).value);
+    if (view.claim(ClaimSource.LAST_CHANGE).isPresent() || (isSound && !untouched)) {
       return view;
     }
     List<View> sound =

@@ -76,7 +76,7 @@ public sealed interface Exhibit {
       implements Exhibit {
     @Override
     public String subject() {
-      return "step " + changes.get(0).own() + " of " + copy;
+      return "step " + (changes.isEmpty() ? commit : changes.get(0).own()) + " of " + copy;
     }
 
     @Override

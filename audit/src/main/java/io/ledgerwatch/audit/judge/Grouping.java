@@ -58,7 +58,7 @@ public final class Grouping {
         effects.add(event);
         continue;
       }
-      if (sweeping != null && event.fault().badAt() > sweeping.fault().goodThrough()) {
+      if (sweeping != null && sweeps(sweeping, event)) {
         swept.add(event.equals(sweeping) ? 0 : swept.size(), event);
         continue;
       }
@@ -111,6 +111,15 @@ public final class Grouping {
 
   private static boolean isOfARow(Event event) {
     return event.filings().get(0).exhibit() instanceof Exhibit.Row;
+  }
+
+  /** The side of a fork that lost also gave replies, which the other side may contradict sooner. */
+  private static boolean sweeps(Event sweeping, Event other) {
+    boolean ofAReply =
+        other.fault().kind() == Kind.MISPLACED_COMMIT
+            || other.fault().kind() == Kind.ABORTED_COMMIT;
+    return other.fault().badAt() > sweeping.fault().goodThrough()
+        || (ofAReply && other.copies().equals(sweeping.copies()));
   }
 
   private static boolean explains(List<Event> group, Event later) {

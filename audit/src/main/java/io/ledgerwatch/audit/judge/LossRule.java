@@ -3,6 +3,7 @@ package io.ledgerwatch.audit.judge;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.audit.Explanation;
 import io.ledgerwatch.audit.Finding;
+import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Kind;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Receipt;
@@ -33,13 +34,12 @@ final class LossRule {
     long goodThrough = named && loss.lost().exact() ? loss.position() - 1 : loss.after();
     long badAt = named ? loss.position() : Math.max(loss.after() + 1, loss.through());
     StringBuilder remark = new StringBuilder();
-    if (forked) {
-      remark.append(
-          "History went back from version %d to %s%d. "
-              .formatted(
-                  loss.through(),
-                  named && loss.lost().exact() ? "" : "no earlier than ",
-                  goodThrough));
+    if (fork != null && forked) {
+      String to =
+          fork.builtOn().equals(Heartbeat.NONE)
+              ? "nothing"
+              : (named && loss.lost().exact() ? "" : "no earlier than ") + goodThrough;
+      remark.append("History went back from version %d to %s. ".formatted(loss.through(), to));
     }
     if (!keeping.isEmpty()) {
       remark.append(

@@ -57,7 +57,11 @@ final class StepRule {
                 key ->
                     new Net(
                         key, byKey.getOrDefault(key, List.of()), receipted.getOrDefault(key, 0L)))
-            .filter(net -> isMalformed(bank, net) || isOff(bank, net))
+            .filter(
+                net ->
+                    isMalformed(bank, net)
+                        || isOff(bank, net, receipted.containsKey(net.key))
+                        || isSkipped(step, net))
             .toList();
     if (wrong.isEmpty()) {
       return List.of();
@@ -70,7 +74,10 @@ final class StepRule {
             .filter(net -> Text.isAccount(net.key))
             .map(net -> account(step, net, peersOf.apply(net)))
             .toList();
-    Kind kind = kind(bank, wrong, receipted.keySet());
+    Kind kind =
+        step.changes().isEmpty()
+            ? Kind.MISSING_COMMIT
+            : kind(bank, wrong, receipted.keySet(), step.logged());
     boolean inherited = wrong.stream().allMatch(net -> isInherited(net, peersOf.apply(net)));
     if (step.grain() == Grain.WINDOW) {
       return List.of(
@@ -129,19 +136,38 @@ final class StepRule {
   }
 
   /** A row that was no balance before the step was damaged by something else. */
-  private static boolean isOff(Bank bank, Net net) {
+  private static boolean isOff(Bank bank, Net net, boolean named) {
     return Text.isAccount(net.key)
         && net.changes.stream().allMatch(change -> Text.plausible(bank, net.key, change.before()))
-        && net.moved() != net.receipted;
+        && (named ? net.moved() != net.receipted : !net.changes.isEmpty());
   }
 
-  private static Kind kind(Bank bank, List<Net> wrong, Set<Long> named) {
+  /** Whether other copies have a fence or a heartbeat here, and this one has nothing. */
+  private static boolean isSkipped(Step step, Net net) {
+    return step.changes().isEmpty()
+        && step.peers().stream()
+            .map(Peer::change)
+            .anyMatch(
+                other -> other.key() == net.key && Text.isBookkeeping(net.key, other.after()));
+  }
+
+  private static Kind kind(Bank bank, List<Net> wrong, Set<Long> named, List<Transfer> logged) {
     if (wrong.stream().anyMatch(net -> isMalformed(bank, net))) {
       return Kind.MALFORMED_ROW;
     }
     boolean stray = wrong.stream().anyMatch(net -> !named.contains(net.key));
     if (wrong.stream().anyMatch(net -> net.changes.isEmpty())) {
       return stray ? Kind.MISPLACED_LEG : Kind.MISSING_LEG;
+    }
+    // Both legs of a transfer with no receipt.
+    if (stray
+        && wrong.size() == 2
+        && logged.stream()
+            .anyMatch(
+                one ->
+                    wrong.stream()
+                        .allMatch(net -> net.moved() == one.move(net.key) && net.moved() != 0))) {
+      return Kind.MISSING_LEG;
     }
     return stray ? Kind.STRAY_WRITE : Kind.WRONG_AMOUNT;
   }

@@ -45,6 +45,12 @@ public final class Text {
     return isSlot(key) ? Receipt.read(column(text), 0) : null;
   }
 
+  /** Whether a row holds a marker or a fence. */
+  public static boolean isBookkeeping(long key, @Nullable String text) {
+    Receipt receipt = receipt(key, text);
+    return Keys.table(key) == Keys.MARKERS || (receipt != null && receipt.fences());
+  }
+
   public static boolean isAccount(long key) {
     return Keys.table(key) == Keys.ACCOUNTS;
   }

@@ -12,6 +12,7 @@ import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.judge.Exhibit.Change;
 import io.ledgerwatch.audit.judge.Text;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -20,6 +21,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.agrona.collections.Long2LongHashMap;
+import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /** One copy's captured changes between two heartbeats, indexed for a search. */
@@ -93,6 +95,17 @@ public final class History {
     return changes.after().same(i, other.changes.after(), j);
   }
 
+  /** The fences and markers, each with no position, under its position. */
+  Map<Change, Long> bookkeeping() {
+    Map<Change, Long> found = new LinkedHashMap<>();
+    for (int i = 0; i < size(); i++) {
+      if (!Text.isAccount(key(i)) && receipt(i) == null) {
+        found.put(new Change(0, key(i), null, change(i).after()), own(i));
+      }
+    }
+    return found;
+  }
+
   /** Every change to one row, in order. */
   public List<Change> of(long key) {
     return IntStream.range(0, size()).filter(i -> key(i) == key).mapToObj(this::change).toList();
@@ -101,15 +114,21 @@ public final class History {
   /** The earliest positions at which some rows are not what the receipts say, with those rows. */
   NavigableMap<Long, Set<Long>> wrongSteps(Bank bank, int most) {
     Long2LongHashMap errors = new Long2LongHashMap(Long.MIN_VALUE);
+    LongHashSet named = new LongHashSet();
     NavigableMap<Long, Set<Long>> wrong = new TreeMap<>();
     visitMoves(
         bank,
-        (own, key, amount) -> errors.merge(Hash.mix(own, key), amount, (long a, long b) -> a + b),
+        (own, key, amount, byReceipt) -> {
+          errors.merge(Hash.mix(own, key), amount, (long a, long b) -> a + b);
+          if (byReceipt) {
+            named.add(Hash.mix(own, key));
+          }
+        },
         wrong);
     visitMoves(
         bank,
-        (own, key, amount) -> {
-          if (errors.get(Hash.mix(own, key)) != 0) {
+        (own, key, amount, byReceipt) -> {
+          if (errors.get(Hash.mix(own, key)) != 0 || !named.contains(Hash.mix(own, key))) {
             wrong.computeIfAbsent(own, none -> new TreeSet<>()).add(key);
           }
         },
@@ -130,10 +149,10 @@ public final class History {
           || (Text.isSlot(key) && Receipt.read(changes.after(), i) == null)) {
         malformed.computeIfAbsent(own(i), none -> new TreeSet<>()).add(key);
       } else if (Text.isAccount(key)) {
-        visitor.visit(own(i), key, is - Decimal.read(changes.before(), i));
+        visitor.visit(own(i), key, is - Decimal.read(changes.before(), i), false);
       } else if (receipt != null) {
-        visitor.visit(own(i), receipt.from(), receipt.amount());
-        visitor.visit(own(i), receipt.to(), -receipt.amount());
+        visitor.visit(own(i), receipt.from(), receipt.amount(), true);
+        visitor.visit(own(i), receipt.to(), -receipt.amount(), true);
       }
     }
   }
@@ -143,6 +162,6 @@ public final class History {
   }
 
   private interface MoveVisitor {
-    void visit(long own, long key, long amount);
+    void visit(long own, long key, long amount, boolean byReceipt);
   }
 }

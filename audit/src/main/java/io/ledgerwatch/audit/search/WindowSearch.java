@@ -11,6 +11,7 @@ import io.ledgerwatch.audit.judge.Exhibit.Grain;
 import io.ledgerwatch.audit.judge.Exhibit.Peer;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -110,10 +111,10 @@ public final class WindowSearch {
   public List<Exhibit> exhibits(List<Transfer> records) {
     Map<TransferId, Transfer> logged = new HashMap<>();
     records.forEach(record -> logged.put(TransferId.of(record), record));
-    return Stream.<Exhibit>concat(
-            steps.stream().map(step -> exhibit(step, logged)),
-            transfers.stream().map(id -> exhibit(id, logged.get(id))))
-        .toList();
+    List<Exhibit> exhibits = new ArrayList<>(SkippedBookkeeping.in(sides, MAX_STEPS));
+    steps.forEach(step -> exhibits.add(exhibit(step, logged)));
+    transfers.forEach(id -> exhibits.add(exhibit(id, logged.get(id))));
+    return exhibits;
   }
 
   private void compare(Side side, Map<TransferId, Long> order) {
@@ -186,12 +187,32 @@ public final class WindowSearch {
     return new Exhibit.Step(
         side.copy,
         placeless ? Grain.WINDOW : side.grain,
-        position == 0 ? after : position,
+        position == 0 ? preceding(step, placeless) : position,
         position == 0 ? step.own : position,
         step.keys,
         step.changes.stream().map(side.history::change).toList(),
         peers,
-        ids.stream().map(logged::get).filter(Objects::nonNull).toList());
+        logged.values().stream()
+            .filter(
+                one ->
+                    ids.contains(TransferId.of(one))
+                        || step.keys.containsAll(List.of(one.from(), one.to())))
+            .toList());
+  }
+
+  /** The members' position of the last transfer that a copy shows before a step. */
+  private long preceding(Step step, boolean placeless) {
+    History history = step.side.history;
+    return IntStream.range(0, placeless ? 0 : history.size())
+        .filter(i -> history.own(i) < step.own && history.id(i) != null)
+        .boxed()
+        .max(Comparator.comparingLong(history::own))
+        .map(
+            i ->
+                position(step.side, history.own(i), List.of(Objects.requireNonNull(history.id(i))))
+                    + 1)
+        .filter(position -> position > after)
+        .orElse(after);
   }
 
   /** A commit with no receipt, such as an edit from outside, is known by the rows that it wrote. */

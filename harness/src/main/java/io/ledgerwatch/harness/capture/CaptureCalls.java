@@ -52,12 +52,17 @@ final class CaptureCalls {
   }
 
   static Out encode(PieceTally tally) {
-    Out out = write(new Out(), tally.rows()).fixed(tally.weight()).fixed(tally.unreceipted());
+    Out out =
+        write(new Out(), tally.rows())
+            .fixed(tally.weight())
+            .fixed(tally.unreceipted())
+            .signed(tally.surplus());
     return write(out, tally.transfers()).fixed(tally.placed()).unsigned(tally.malformed());
   }
 
   static PieceTally pieceTally(In in) {
-    return new PieceTally(tally(in), in.fixed(), in.fixed(), tally(in), in.fixed(), in.unsigned());
+    return new PieceTally(
+        tally(in), in.fixed(), in.fixed(), in.signed(), tally(in), in.fixed(), in.unsigned());
   }
 
   static Out write(Out out, Tally tally) {

@@ -25,7 +25,7 @@ public final class Windows {
     this.layout = layout;
     Window start = new Window(from.heartbeat(), now, 0, true);
     start.positions.putAll(from.positions());
-    PieceTally rows = new PieceTally(from.rows(), from.join().weight(), 0, Tally.ZERO, 0, 0);
+    PieceTally rows = new PieceTally(from.rows(), from.join().weight(), 0, 0, Tally.ZERO, 0, 0);
     from.positions()
         .forEach(
             (copy, own) ->

@@ -59,9 +59,9 @@ record Viewer(
     int unheard = log.census().awaitsReplies().size();
     if (closing && unheard > 0) {
       gaps.add(
-          "The workers of "
+          "In "
               + unheard
-              + " streams never handed in their last replies. Those transfers were settled from the store; a reply that only they had heard could not be compared.");
+              + " of the streams, the worker never handed in its last replies. Those transfers were settled from the store; a reply that only they had heard could not be compared.");
     }
     return gaps;
   }

@@ -1,0 +1,56 @@
+package io.ledgerwatch.audit.search;
+
+import io.ledgerwatch.audit.judge.Exhibit;
+import io.ledgerwatch.audit.judge.Exhibit.Change;
+import io.ledgerwatch.audit.search.WindowSearch.Side;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Finds the fences and heartbeats that a member lacks. They move no money, but they are commits.
+ */
+final class SkippedBookkeeping {
+  private SkippedBookkeeping() {}
+
+  /** A step with no changes for each, on the copies that promise the members' positions. */
+  static List<Exhibit.Step> in(List<Side> sides, int most) {
+    Map<String, Map<Change, Long>> byCopy = new LinkedHashMap<>();
+    sides.stream()
+        .filter(Side::numbered)
+        .forEach(side -> byCopy.put(side.copy(), side.history().bookkeeping()));
+    List<Exhibit.Step> steps = new ArrayList<>();
+    byCopy.forEach(
+        (copy, own) ->
+            byCopy.values().stream()
+                .flatMap(others -> others.keySet().stream())
+                .filter(write -> !own.containsKey(write))
+                .distinct()
+                .limit(most)
+                .forEach(write -> steps.add(step(copy, write, byCopy))));
+    return steps;
+  }
+
+  private static Exhibit.Step step(
+      String copy, Change write, Map<String, Map<Change, Long>> byCopy) {
+    List<Exhibit.Peer> peers = new ArrayList<>();
+    byCopy.forEach(
+        (other, its) -> {
+          Long own = its.get(write);
+          if (own != null) {
+            peers.add(new Exhibit.Peer(other, new Change(own, write.key(), null, write.after())));
+          }
+        });
+    long position = peers.get(0).change().own();
+    return new Exhibit.Step(
+        copy,
+        Exhibit.Grain.POSITION,
+        position,
+        position,
+        List.of(write.key()),
+        List.of(),
+        peers,
+        List.of());
+  }
+}
