@@ -62,7 +62,7 @@ final class PostgresStore implements Store {
               new Pool(name + "-snapshot", 8, Server.USUAL)));
     }
     writer = new PrimaryWriter(members, options, settings.style());
-    history = StreamedHistory.of("wal", new WalSource(members, !settings.owned()));
+    history = StreamedHistory.ofCostlyFeeds("wal", new WalSource(members, !settings.owned()));
     pins = new SlotPins(members, options.walBudgetBytes());
   }
 

@@ -27,6 +27,9 @@ public final class StreamedHistory implements AutoCloseable {
   /** With one feed, a read below the cache costs every other reader its place, so keep more. */
   static final int MAX_CHANGES_OF_ONE_FEED = 1_000_000;
 
+  /** About what a cached change costs in memory. */
+  private static final int CHANGE_BYTES = 80;
+
   private static final int MAX_FEEDS = 8;
   private static final int MAX_IDLE_FEEDS = 3;
   private static final Duration MAX_WAIT = Duration.ofSeconds(5);
@@ -34,6 +37,7 @@ public final class StreamedHistory implements AutoCloseable {
   private final String name;
   private final FeedSource source;
   private final boolean oneFeed;
+  private final int largestCache;
 
   /** The least recently used comes first. */
   private final List<Tail> tails = new ArrayList<>();
@@ -42,15 +46,25 @@ public final class StreamedHistory implements AutoCloseable {
   private String branch = "";
   private long highest;
 
-  private StreamedHistory(String name, FeedSource source, boolean oneFeed) {
+  private StreamedHistory(String name, FeedSource source, boolean oneFeed, int largestCache) {
     this.name = name;
     this.source = source;
     this.oneFeed = oneFeed;
+    this.largestCache = largestCache;
   }
 
   /** A read of an old window gets a feed of its own. */
   public static StreamedHistory of(String name, FeedSource source) {
-    return new StreamedHistory(name, source, false);
+    return new StreamedHistory(name, source, false, MAX_CHANGES);
+  }
+
+  /**
+   * For a source that takes seconds to open a feed. One feed keeps half a minute of changes, in up
+   * to a quarter of the heap, so that a copy which is read some seconds late needs no other.
+   */
+  public static StreamedHistory ofCostlyFeeds(String name, FeedSource source) {
+    long changes = Math.min(1 << 24, Runtime.getRuntime().maxMemory() / 4 / CHANGE_BYTES);
+    return new StreamedHistory(name, source, false, (int) Math.max(changes, MAX_CHANGES));
   }
 
   /**
@@ -58,7 +72,7 @@ public final class StreamedHistory implements AutoCloseable {
    * left the cache closes the feed and opens it again there.
    */
   public static StreamedHistory ofOneFeed(String name, FeedSource source) {
-    return new StreamedHistory(name, source, true);
+    return new StreamedHistory(name, source, true, MAX_CHANGES_OF_ONE_FEED);
   }
 
   /** Does what {@link io.ledgerwatch.api.RowHistory#changes} describes, and blocks meanwhile. */
@@ -158,10 +172,10 @@ public final class StreamedHistory implements AutoCloseable {
   }
 
   private Tail start(long after) {
+    boolean taken = tails.stream().anyMatch(open -> open.maxChanges() == largestCache);
     lastStarted =
-        oneFeed
-            ? Tail.start(name, source, after, MAX_CHANGES_OF_ONE_FEED, lastStarted)
-            : Tail.start(name, source, after, MAX_CHANGES, null);
+        Tail.start(
+            name, source, after, taken ? MAX_CHANGES : largestCache, oneFeed ? lastStarted : null);
     return lastStarted;
   }
 

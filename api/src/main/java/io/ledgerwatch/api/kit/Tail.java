@@ -5,7 +5,9 @@ import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.StoreException.Kind;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -24,11 +26,17 @@ final class Tail {
   private static final Duration MAX_IDLE = Duration.ofSeconds(10);
   private static final Duration IDLE_TURN = Duration.ofMillis(200);
 
+  /** A cache holds more than the usual number of changes only while they are this young. */
+  private static final Duration YOUNG = Duration.ofSeconds(30);
+
   /** Guarded by the {@link StreamedHistory} that owns this tail. */
   int readers;
 
   /** Pages under the version that each is complete through. Only the last one still grows. */
   private final NavigableMap<Long, Changes> pages = new TreeMap<>();
+
+  /** When each page was begun, oldest first. */
+  private final Deque<Long> begunAt = new ArrayDeque<>();
 
   private final int maxChanges;
   private final long startedAt = System.nanoTime();
@@ -63,6 +71,10 @@ final class Tail {
     CountDownLatch free = previous == null ? new CountDownLatch(0) : previous.feedClosed;
     Pool.daemon(name + "-history", () -> tail.pump(source, after, free)).start();
     return tail;
+  }
+
+  int maxChanges() {
+    return maxChanges;
   }
 
   boolean startedSince(long nanoTime) {
@@ -216,9 +228,13 @@ final class Tail {
         page.add(changes, i);
       }
       pages.put(through, page);
+      if (!room) {
+        begunAt.add(System.nanoTime());
+      }
       cached += changes.size();
     }
-    while (cached > maxChanges && pages.firstKey() <= readThrough) {
+    while (overfull() && pages.firstKey() <= readThrough) {
+      begunAt.remove();
       start = pages.firstKey();
       cached -= pages.pollFirstEntry().getValue().size();
     }
@@ -227,6 +243,12 @@ final class Tail {
       advancedAt = System.nanoTime();
       notifyAll();
     }
+  }
+
+  private boolean overfull() {
+    return cached > maxChanges
+        || (cached > StreamedHistory.MAX_CHANGES
+            && System.nanoTime() - begunAt.element() > YOUNG.toNanos());
   }
 
   private synchronized void stop(StoreException why) {

@@ -35,6 +35,15 @@ class StreamedHistoryTest {
   }
 
   @Test
+  void costlyFeedsKeepMoreThanTheUsualCache() throws Exception {
+    history = StreamedHistory.ofCostlyFeeds("test", server);
+    int far = 2 * StreamedHistory.MAX_CHANGES;
+    assertThat(values(KeyRange.ALL, 0, far)).hasSize(far);
+    assertThat(values(KeyRange.ALL, 0, 50)).hasSize(50);
+    assertThat(server.opened).hasValue(1);
+  }
+
+  @Test
   void aSourceThatAllowsOneFeedNeverHasTwo() throws Exception {
     history = StreamedHistory.ofOneFeed("test", server);
     for (long after : new long[] {5_000_000, 100, 3_000_000, 2_500_000, 200}) {

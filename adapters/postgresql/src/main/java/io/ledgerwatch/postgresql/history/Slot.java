@@ -77,6 +77,12 @@ public record Slot(String name) {
 
   /** Gives up the commits below an LSN. It never moves back, or past what the server has. */
   public void advance(Connection connection, long lsn) throws SQLException {
+    // A move takes the restart point only one step beyond where the slot stood before the move.
+    move(connection, lsn - 1);
+    move(connection, lsn);
+  }
+
+  private void move(Connection connection, long lsn) throws SQLException {
     Sql.text(
         connection,
         """

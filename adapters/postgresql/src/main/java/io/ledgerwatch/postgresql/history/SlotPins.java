@@ -13,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Moves the run's slot up to the lowest pin of this process. A slot cannot go back, so it follows
- * only a pin that is seen to move: the audit's, and not one that a command sets for a single read.
+ * only pins that are renewed: the audit's, and not one that a command sets for a single read.
  */
 public final class SlotPins implements Pins, AutoCloseable {
   /** Each move reads the WAL since the slot's restart point again. */
@@ -31,7 +31,6 @@ public final class SlotPins implements Pins, AutoCloseable {
   private final Pool questions = new Pool("pin", 2, Server.QUICK);
   private final Pool moves = new Pool("move-slot", 1, Duration.ofSeconds(1));
   private final Map<String, Pin> pins = new HashMap<>();
-  private long lowestAtLastMove = Long.MAX_VALUE;
   private long movedAt = System.nanoTime() - BETWEEN_MOVES.toNanos();
 
   private record Pin(long version, long untilNanos) {}
@@ -74,18 +73,16 @@ public final class SlotPins implements Pins, AutoCloseable {
   private synchronized OptionalLong note(String name, long version, Duration lease) {
     long now = System.nanoTime();
     pins.values().removeIf(pin -> pin.untilNanos - now < 0);
+    boolean renewed = pins.containsKey(name);
     pins.merge(
         name,
         new Pin(version, now + lease.toNanos()),
-        (old, renewed) -> new Pin(Math.max(old.version, version), renewed.untilNanos));
-    if (now - movedAt < BETWEEN_MOVES.toNanos()) {
+        (old, next) -> new Pin(Math.max(old.version, version), next.untilNanos));
+    if (!renewed || now - movedAt < BETWEEN_MOVES.toNanos()) {
       return OptionalLong.empty();
     }
-    long lowest = pins.values().stream().mapToLong(Pin::version).min().orElseThrow();
-    boolean rose = lowest > lowestAtLastMove;
-    lowestAtLastMove = lowest;
     movedAt = now;
-    return rose ? OptionalLong.of(lowest) : OptionalLong.empty();
+    return pins.values().stream().mapToLong(Pin::version).min();
   }
 
   private void move(long version) {
