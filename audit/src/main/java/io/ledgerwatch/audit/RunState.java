@@ -1,6 +1,7 @@
 package io.ledgerwatch.audit;
 
 import java.time.Instant;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,22 @@ public record RunState(
     Gauges gauges,
     @Nullable Ending ending) {
   public static final int MAX_PAUSES = 100;
+
+  /**
+   * A store can lose commits that every check had passed, and a worker that wakes can convict one.
+   * Earlier progress is not kept, so such a claim is withdrawn whole.
+   */
+  public RunState {
+    verifiedThrough = new LinkedHashMap<>(verifiedThrough);
+    for (Finding finding : findings) {
+      boolean convicts = finding.firstBadCommit() != null || finding.lost() != null;
+      verifiedThrough.replaceAll(
+          (copy, version) ->
+              convicts && version > finding.goodThrough() && finding.copies().contains(copy)
+                  ? 0
+                  : version);
+    }
+  }
 
   /** The same state with other findings. */
   public RunState with(List<Finding> others) {

@@ -14,7 +14,6 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /** The last verified heartbeat, and the windows after it. */
 public final class Windows {
@@ -65,11 +64,7 @@ public final class Windows {
    * A heartbeat's position on the members, or that of the last one before it that they have shown.
    */
   public long position(Window window) {
-    List<String> preferred =
-        Stream.concat(
-                layout.copies().stream().filter(layout::hasMembersPositions),
-                layout.members().stream())
-            .toList();
+    List<String> preferred = layout.copies().stream().filter(layout::hasMembersPositions).toList();
     return all.headMap(window.ordinal(), true).descendingMap().values().stream()
         .flatMap(one -> preferred.stream().map(one.positions::get).filter(Objects::nonNull))
         .findFirst()

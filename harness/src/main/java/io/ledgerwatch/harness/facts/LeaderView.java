@@ -8,7 +8,6 @@ import io.ledgerwatch.audit.ReadCounts;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.RunState.Gauges;
 import io.ledgerwatch.audit.RunState.Waits;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -47,7 +46,7 @@ public record LeaderView(
         facts.clock().loadMillis(),
         counts,
         unanswered,
-        stillVerified(findings),
+        verifiedThrough,
         checkedThrough,
         progress == null ? 0 : progress.join().transfers(),
         reads,
@@ -58,22 +57,5 @@ public record LeaderView(
             .toList(),
         gauges,
         facts.verdict(findings));
-  }
-
-  /**
-   * A store can lose commits that every check had passed, and a worker that wakes can convict one.
-   * Earlier progress is not kept, so such a claim is withdrawn whole.
-   */
-  private Map<String, Long> stillVerified(List<Finding> findings) {
-    Map<String, Long> standing = new LinkedHashMap<>(verifiedThrough);
-    for (Finding finding : findings) {
-      boolean convicts = finding.firstBadCommit() != null || finding.lost() != null;
-      standing.replaceAll(
-          (copy, version) ->
-              convicts && version > finding.goodThrough() && finding.copies().contains(copy)
-                  ? 0
-                  : version);
-    }
-    return standing;
   }
 }

@@ -213,7 +213,15 @@ final class LossExaminer {
                         looked = true;
                         if (found.isPresent()) {
                           return slots(found.get().first, looks)
-                              .thenApply(views -> file(found.get(), views, member, fork, since));
+                              .thenApply(
+                                  views ->
+                                      file(
+                                          found.get(),
+                                          views,
+                                          member,
+                                          upperBound(looks),
+                                          fork,
+                                          since));
                         }
                         completeFor = due.known.logClosed ? due.known : null;
                         if (fork != null) {
@@ -235,6 +243,13 @@ final class LossExaminer {
                         return CompletableFuture.completedFuture(true);
                       });
             });
+  }
+
+  /** A position on the members that no lost commit can have begun after. */
+  private long upperBound(List<Look> looks) {
+    LongStream newest =
+        looks.stream().filter(look -> layout.hasMembersPositions(look.copy)).mapToLong(Look::own);
+    return Math.max(audit.windows().latestPosition(), newest.max().orElse(0));
   }
 
   private Map<Long, long[]> reached(Capture capture) {
@@ -357,7 +372,12 @@ final class LossExaminer {
 
   /** Files a loss of the whole store. What one copy lacks is left to the checks on its history. */
   private boolean file(
-      Found found, List<Slot> views, Look member, Exhibit.@Nullable Fork fork, Instant since) {
+      Found found,
+      List<Slot> views,
+      Look member,
+      long bound,
+      Exhibit.@Nullable Fork fork,
+      Instant since) {
     Transfer first = found.first;
     long key = Streams.slotKey(first.stream(), first.sequence(), slots);
     Predicate<Slot> holds =
@@ -382,7 +402,9 @@ final class LossExaminer {
               ? audit.progress().position()
               : 0;
       long after = fork == null ? verified : fork.builtOn().floor();
-      long through = Math.max(totals.highest(), audit.windows().latestPosition());
+      long through =
+          Math.max(
+              totals.highest(), found.position == 0 ? bound : audit.windows().latestPosition());
       file(
           new Exhibit.Loss(
               fork,
@@ -425,8 +447,7 @@ final class LossExaminer {
     return slots(dispute.told(), looks)
         .thenApply(
             views -> {
-              Exhibit exhibit =
-                  new Exhibit.Disputed(dispute, position, audit.windows().latestPosition(), views);
+              Exhibit exhibit = new Exhibit.Disputed(dispute, position, upperBound(looks), views);
               keeper.file(
                   List.of(exhibit),
                   Check.LEDGER,
