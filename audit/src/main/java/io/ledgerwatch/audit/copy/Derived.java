@@ -34,7 +34,7 @@ final class Derived implements Copy {
   private final boolean loggedPositions;
 
   /** A window is asked for piece by piece. Its heartbeat tells it from one of another branch. */
-  private final Recent<Window, CompletableFuture<List<Step>>> windows = new Recent<>(8);
+  private final Recent<Window, CompletableFuture<List<Step>>> windows = new Recent<>(16);
 
   private record Window(long after, long through, String heartbeat) {}
 

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.Longs;
 import io.ledgerwatch.api.Snapshots.Snapshot;
+import io.ledgerwatch.audit.Hash;
 import io.ledgerwatch.audit.Ledger;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Streams;
@@ -26,6 +27,17 @@ record Receipts(Longs positions, Longs slots, Longs sequences, BitSet fences) {
   record Id(long slot, long sequence) {
     long stream() {
       return Streams.ofSlotKey(slot);
+    }
+
+    /** A slot's key and its sequence numbers rise together, so the usual sum would collide. */
+    @Override
+    public int hashCode() {
+      return Long.hashCode(Hash.mix(slot, sequence));
+    }
+
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Id that && slot == that.slot && sequence == that.sequence;
     }
 
     String name() {

@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.agrona.collections.Long2LongCounterMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What happened between two positions of a copy with old reads, taken as one commit at the second.
@@ -63,32 +64,44 @@ record Step(
           .thenCombine(
               copy.rows(through, slots), (was, is) -> Differences.between(was, is, slots.isScan()))
           .thenCompose(
-              turned ->
-                  Receipts.logged(ledger, inDoubt(turned), ring)
-                      .thenCompose(logged -> complete(after, through, turned, logged, suspects)));
+              turned -> {
+                List<Turn> turns =
+                    IntStream.range(0, turned.size()).mapToObj(i -> turn(turned, i)).toList();
+                List<Receipts.Id> between = new ArrayList<>();
+                turns.forEach(turn -> between.addAll(turn.between()));
+                return Receipts.logged(ledger, between, ring)
+                    .thenCompose(
+                        logged -> complete(after, through, turned, turns, logged, suspects));
+              });
     }
 
-    /** The numbers between a slot's two values. Each committed and was overwritten, or aborted. */
-    private List<Receipts.Id> inDoubt(Changes turned) {
-      return IntStream.range(0, turned.size())
-          .mapToObj(i -> between(turned, i))
-          .flatMap(List::stream)
-          .toList();
-    }
+    /**
+     * A slot that differs.
+     *
+     * @param reached what it had {@link Receipt#reached} at the first read
+     * @param between the numbers between its two values. Each was overwritten, or aborted
+     */
+    private record Turn(
+        long slot, long reached, @Nullable Receipt last, List<Receipts.Id> between) {}
 
-    private List<Receipts.Id> between(Changes turned, int i) {
-      long was = Receipt.reached(Receipt.read(turned.before(), i));
-      long last = Receipt.reached(Receipt.read(turned.after(), i)) - 1;
-      long turns = last < was ? 0 : (last - was) / ring;
-      return LongStream.iterate(turns > MAX_TURNS ? 0 : turns, back -> back > 0, back -> back - 1)
-          .mapToObj(back -> new Receipts.Id(turned.keys().get(i), last - back * ring))
-          .toList();
+    private Turn turn(Changes turned, int i) {
+      long slot = turned.keys().get(i);
+      long reached = Receipt.reached(Receipt.read(turned.before(), i));
+      Receipt last = Receipt.read(turned.after(), i);
+      long sequence = Receipt.reached(last) - 1;
+      long turns = (sequence - reached) / ring;
+      List<Receipts.Id> between = new ArrayList<>();
+      for (long back = turns > MAX_TURNS ? 0 : turns; back > 0; back--) {
+        between.add(new Receipts.Id(slot, sequence - back * ring));
+      }
+      return new Turn(slot, reached, last, between);
     }
 
     private CompletableFuture<Step> complete(
         long after,
         long through,
         Changes turned,
+        List<Turn> turns,
         Map<Receipts.Id, Transfer> logged,
         long[] suspects) {
       Changes changes = new Changes(turned.size() * 3);
@@ -97,14 +110,14 @@ record Step(
       for (int i = 0; i < turned.size(); i++) {
         long slot = turned.keys().get(i);
         byte[] value = turned.before().get(i);
-        for (Receipt hidden : overwritten(turned, i, logged)) {
+        for (Receipt hidden : overwritten(turns.get(i), logged)) {
           byte[] next = Arrays.copyOf(buffer, hidden.write(buffer));
           changes.add(through, slot, value, next);
           transfers.add(new Made(slot, hidden));
           value = next;
         }
         changes.add(through, slot, value, turned.after().get(i));
-        Receipt last = Receipt.read(turned.after(), i);
+        Receipt last = turns.get(i).last();
         if (last != null && !last.fences()) {
           transfers.add(new Made(slot, last));
         }
@@ -134,7 +147,10 @@ record Step(
                   // A balance that came back to its start is listed, to show that it has moved.
                   if (!was.values().same(i, is.values(), i)
                       || Arrays.binarySearch(suspects, key) < 0) {
-                    changes.add(through, key, was.values().get(i), is.values().get(i));
+                    changes.versions().add(through);
+                    changes.keys().add(key);
+                    changes.before().add(was.values(), i);
+                    changes.after().add(is.values(), i);
                   }
                 }
                 return new Step(
@@ -143,9 +159,9 @@ record Step(
     }
 
     /** The receipts that a slot held only between the two reads, oldest first. */
-    private List<Receipt> overwritten(Changes turned, int i, Map<Receipts.Id, Transfer> logged) {
+    private List<Receipt> overwritten(Turn turn, Map<Receipts.Id, Transfer> logged) {
       List<Receipt> receipts = new ArrayList<>();
-      for (Receipts.Id id : between(turned, i)) {
+      for (Receipts.Id id : turn.between()) {
         Transfer transfer = logged.get(id);
         if (transfer == null || transfer.outcome() == Outcome.UNKNOWN) {
           throw Waits.notYet("the log has no outcome of transfer " + id.name());
@@ -154,12 +170,9 @@ record Step(
           receipts.add(transfer.receipt());
         }
       }
-      Receipt last = Receipt.read(turned.after(), i);
-      long reached = Receipt.reached(last);
-      if (last != null
-          && last.fences()
-          && reached > Receipt.reached(Receipt.read(turned.before(), i))) {
-        receipts.add(intents.draw(Streams.ofSlotKey(turned.keys().get(i)), reached - 1));
+      Receipt last = turn.last();
+      if (last != null && last.fences() && Receipt.reached(last) > turn.reached()) {
+        receipts.add(intents.draw(Streams.ofSlotKey(turn.slot()), Receipt.reached(last) - 1));
       }
       return receipts;
     }

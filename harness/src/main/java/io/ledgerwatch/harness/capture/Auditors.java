@@ -178,7 +178,9 @@ public final class Auditors {
     String source = layout.source(piece.copy());
     boolean needsFeed = !layout.kind(piece.copy()).oldReads() || !source.equals(piece.copy());
     boolean toFeed = needsFeed || (layout.partitions() == 1 && !piece.snapshot());
-    long hash = Hash.mix(Hash.mix(piece.copy().hashCode(), piece.range().from()), piece.through());
+    // A history that is worked out from reads is worked out once for all pieces of a window.
+    long part = piece.snapshot() || layout.listsCommits(piece.copy()) ? piece.range().from() : 0;
+    long hash = Hash.mix(Hash.mix(piece.copy().hashCode(), part), piece.through());
     int spread = toFeed ? layout.copies().indexOf(source) : (int) (hash >>> 33);
     String kind = method.name() + piece.snapshot();
     return dispatcher.send(
