@@ -135,7 +135,19 @@ final class SnapshotExaminer {
             ranges ->
                 Futures.all(
                     ranges.stream().map(range -> rows(end, copy, base, snapshot, range)).toList()))
-        .thenApply(lists -> lists.stream().flatMap(List::stream).toList());
+        .thenApply(lists -> lists.stream().flatMap(List::stream).toList())
+        .thenCompose(rows -> acrossGap(end, copy, base, rows));
+  }
+
+  private CompletableFuture<List<Exhibit.Row>> acrossGap(
+      Window end, String copy, Base base, List<Exhibit.Row> rows) {
+    Window start = windows.lastSnapshot(end, copy);
+    if (!windows.between(start, end, copy).isGap()
+        || !auditors.layout().members().contains(base.copy)) {
+      return CompletableFuture.completedFuture(rows);
+    }
+    Bridge bridge = new Bridge(loop, auditors, windows, start, end, base.copy);
+    return Futures.all(rows.stream().map(bridge::explain).toList());
   }
 
   private CompletableFuture<List<KeyRange>> narrow(

@@ -23,7 +23,12 @@ rsync() {
 }
 sync() { :; }
 export -f rsync sync
-exec wsrep_sst_rsync "$@"
+set -o pipefail
+wsrep_sst_rsync "$@" | while read -r line; do
+  # A folder that is a disk of its own can lose power, so what has arrived is synced before it is used.
+  ! mountpoint -q "${0%/bin/*}" || command sync -f "$0"
+  echo "$line"
+done
 END
 chmod +x bin/wsrep_sst_rsync_local
 PATH=$dir/bin:$tools:$PATH

@@ -1,0 +1,80 @@
+package io.ledgerwatch.harness.search;
+
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.audit.capture.Piece;
+import io.ledgerwatch.audit.judge.Exhibit;
+import io.ledgerwatch.audit.judge.Exhibit.Change;
+import io.ledgerwatch.audit.judge.Exhibit.Observation;
+import io.ledgerwatch.audit.judge.Exhibit.Source;
+import io.ledgerwatch.audit.search.RowSearch;
+import io.ledgerwatch.harness.Futures;
+import io.ledgerwatch.harness.capture.Auditors;
+import io.ledgerwatch.harness.check.Window;
+import io.ledgerwatch.harness.check.Windows;
+import io.ledgerwatch.wire.Loop;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Explains a wrong row on a copy that has a gap in its history, from a sound copy's history of the
+ * same stretch. The row may have gone wrong anywhere in the gap, and if it holds what it held
+ * before its last commit, the copy came back without that commit.
+ *
+ * @param start the copy's last snapshot before the gap
+ * @param end the snapshot that has the wrong row
+ */
+record Bridge(
+    Loop loop, Auditors auditors, Windows windows, Window start, Window end, String sound) {
+  private static final Duration LIMIT = Duration.ofSeconds(3);
+
+  /** Replaces the row's first observation, which is the sound copy's value at the end. */
+  CompletableFuture<Exhibit.Row> explain(Exhibit.Row row) {
+    String right = row.observations().get(0).value();
+    return lastChange(row.key())
+        .thenApply(
+            last ->
+                last.filter(change -> Objects.equals(change.after(), right))
+                    .map(
+                        change ->
+                            Stream.of(
+                                observe(Source.BEFORE, change.own(), change.before()),
+                                observe(Source.AFTER, change.own(), right)))
+                    .orElseGet(
+                        () -> Stream.of(observe(Source.CHECKED, windows.position(start), right))))
+        .thenApply(
+            known ->
+                new Exhibit.Row(
+                    row.copy(),
+                    row.key(),
+                    Stream.concat(known, row.observations().stream().skip(1)).toList()));
+  }
+
+  /**
+   * A crash can take back commits from before the last snapshot, so it first tries from earlier.
+   */
+  private CompletableFuture<Optional<Change>> lastChange(long key) {
+    if (!start.readOn().contains(sound) && !start.snapshots().containsKey(sound)) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    long after = start.own(sound);
+    return changes(key, Math.max(0, after - (end.own(sound) - after)))
+        .thenCompose(
+            wide ->
+                wide.isPresent() ? CompletableFuture.completedFuture(wide) : changes(key, after))
+        .thenApply(found -> found.stream().flatMap(List::stream).reduce((one, later) -> later));
+  }
+
+  private CompletableFuture<Optional<List<Change>>> changes(long key, long after) {
+    Piece piece = Piece.history(sound, KeyRange.single(key), after, end.own(sound));
+    return Futures.within(loop, LIMIT, auditors.read(piece).thenApply(RowSearch::changes));
+  }
+
+  private Observation observe(Source source, long position, @Nullable String value) {
+    return new Observation(source, sound, position, true, value);
+  }
+}
