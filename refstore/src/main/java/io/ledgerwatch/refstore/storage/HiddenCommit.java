@@ -4,9 +4,11 @@ import io.ledgerwatch.api.Longs;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Values;
 import io.ledgerwatch.refstore.Arming;
+import io.ledgerwatch.refstore.Mode;
 import io.ledgerwatch.refstore.feed.Numbers;
 import io.ledgerwatch.refstore.storage.Commit.Value;
 import io.ledgerwatch.wire.Loop;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -15,19 +17,27 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * For a time, a copy reads as if the first transfer after the arming had not committed, while all
- * later ones had. Each of its accounts is off by its leg, and its slot lacks its receipt.
+ * later ones had. Each of its accounts is off by its leg, and its slot lacks its receipt. With no
+ * old reads, a snapshot that was opened in that time stays so.
  */
 final class HiddenCommit implements Fault {
+  private static final long SNAPSHOT_NANOS = Duration.ofSeconds(10).toNanos();
+
   private final Arming arming;
+  private final boolean snapshots;
   private final Shard shard;
   private final Loop loop;
   private final Map<Long, Write> hidden = new HashMap<>();
   private long version;
   private long endsAt;
 
+  /** The last version that was the newest during the strike. */
+  private long lastStruck;
+
   private record Write(Value before, Value after) {}
 
-  HiddenCommit(Arming arming, Shard shard, Loop loop) {
+  HiddenCommit(Arming arming, Shard shard, Loop loop, Mode mode) {
+    this.snapshots = !mode.oldReads();
     this.arming = arming;
     this.shard = shard;
     this.loop = loop;
@@ -43,18 +53,22 @@ final class HiddenCommit implements Fault {
         commit.afterwards.add(() -> shard.struck(arming, 1, version));
       }
     }
+    if (loop.nanoTime() - endsAt < 0) {
+      lastStruck = commit.version;
+    }
     next.accept(commit);
   }
 
   @Override
   public boolean isOver() {
-    return version != 0 && loop.nanoTime() - endsAt >= 0;
+    return version != 0 && loop.nanoTime() - endsAt >= (snapshots ? SNAPSHOT_NANOS : 0);
   }
 
   @Override
   public Rows show(Rows rows) {
     if (isOver()
         || rows.version() < version
+        || rows.version() > lastStruck
         || IntStream.range(0, rows.size()).noneMatch(i -> hidden.containsKey(rows.keys().get(i)))) {
       return rows;
     }

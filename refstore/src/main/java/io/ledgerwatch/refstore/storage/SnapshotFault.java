@@ -5,12 +5,16 @@ import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.mvstore.Table;
 import io.ledgerwatch.refstore.Arming;
 import io.ledgerwatch.refstore.Bug;
+import io.ledgerwatch.refstore.Mode;
 import io.ledgerwatch.wire.Loop;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The two bugs in which a copy stores the right rows, and reads them wrongly for a while. Both turn
@@ -20,6 +24,9 @@ import java.util.function.Consumer;
  *   <li>Premature: above it, half of the rows have not been written yet.
  *   <li>Collected: below it, a row's value is gone if a settled commit has replaced it.
  * </ul>
+ *
+ * <p>With no old reads, a version is read as a snapshot that was opened when it was the newest. A
+ * snapshot never changes, so a premature one stays so however late its rows are read.
  */
 final class SnapshotFault implements Fault {
   private static final long SETTLE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
@@ -30,6 +37,10 @@ final class SnapshotFault implements Fault {
   private final Table table;
   private final Loop loop;
   private final Deque<Applied> unsettled = new ArrayDeque<>();
+
+  /** With no old reads: from which version on each settled version held. */
+  private final @Nullable NavigableMap<Long, Long> settledAt;
+
   private long settled;
   private long startedAt;
   private int strikes;
@@ -39,9 +50,10 @@ final class SnapshotFault implements Fault {
 
   private record Applied(long version, long nanos) {}
 
-  SnapshotFault(Arming arming, Shard shard, Loop loop) {
+  SnapshotFault(Arming arming, Shard shard, Loop loop, Mode mode) {
     this.arming = arming;
     this.premature = arming.bug() == Bug.PREMATURE_SNAPSHOT;
+    this.settledAt = premature && !mode.oldReads() ? new TreeMap<>() : null;
     this.shard = shard;
     this.table = shard.table();
     this.loop = loop;
@@ -57,6 +69,10 @@ final class SnapshotFault implements Fault {
     }
     if (firstLeg >= 0) {
       settle(now);
+      if (settledAt != null
+          && (settledAt.isEmpty() || settledAt.lastEntry().getValue() != settled)) {
+        settledAt.put(commit.version, settled);
+      }
       unsettled.add(new Applied(commit.version, now));
       long number = strikeAt(now);
       if (number > strikes && number <= arming.count() && showsHere(commit)) {
@@ -75,7 +91,10 @@ final class SnapshotFault implements Fault {
   @Override
   public Rows show(Rows rows) {
     settle(loop.nanoTime());
-    long edge = Math.max(table.floor(), Math.min(settled, table.applied()));
+    Map.Entry<Long, Long> opened = settledAt == null ? null : settledAt.floorEntry(rows.version());
+    long edge =
+        Math.max(
+            table.floor(), Math.min(opened == null ? settled : opened.getValue(), table.applied()));
     if (firstLeg < 0 || isOver() || (premature ? rows.version() <= edge : rows.version() >= edge)) {
       return rows;
     }

@@ -125,7 +125,7 @@ public final class StorageNode implements AutoCloseable {
       }
       case PREMATURE_SNAPSHOT, COLLECTED_SNAPSHOT -> {
         if (caughtUp) {
-          applier.add(new SnapshotFault(arming, applier, loop));
+          applier.add(new SnapshotFault(arming, applier, loop, layout.mode()));
         }
       }
       case EMPTY_READS, OUTDATED_READS, STALE_READS -> {
@@ -136,7 +136,7 @@ public final class StorageNode implements AutoCloseable {
       }
       case HIDDEN_COMMIT -> {
         if (caughtUp) {
-          applier.add(new HiddenCommit(arming, applier, loop));
+          applier.add(new HiddenCommit(arming, applier, loop, layout.mode()));
         }
       }
       default -> {
