@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param visibleAt when that read first became possible, in ISO 8601
  * @param arming the {@link HostedStore.Order#id} behind it
  * @param number which of that order's strikes it is, from 1
- * @param near where a commit would have been, if it is to blame but nobody was ever given a
- *     position for it. The version is then null, and a report's bounds must hold this one.
+ * @param near the position of a lost commit whose reply carried none. A report may then name no
+ *     commit, if its bounds hold this one. It must name none if {@code version} is null
  * @param lost null unless the store went back
  */
 public record Strike(

@@ -67,6 +67,7 @@ public final class Planted implements AutoCloseable {
     if (arming.bug().kind() != Bug.Kind.CONTROL) {
       // A commit that reached no copy has only the position in its reply.
       boolean unnumbered = arming.bug() == Bug.LOST_ACKED_COMMIT && mode.ownPositions();
+      boolean bounded = unnumbered || (lost != null && mode.ownPositions());
       Strike strike =
           new Strike(
               arming.bug().label(),
@@ -75,7 +76,7 @@ public final class Planted implements AutoCloseable {
               TIME.format(Instant.now()),
               arming.id(),
               number,
-              unnumbered ? position : null,
+              bounded ? position : null,
               lost);
       loop.execute(
           () -> {

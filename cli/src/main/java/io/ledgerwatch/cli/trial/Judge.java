@@ -200,11 +200,13 @@ final class Judge {
   }
 
   private static boolean sameCommit(Violation entry, Strike strike) {
+    if (entry.firstBadCommit() != null) {
+      return entry.firstBadCommit().equals(Objects.toString(strike.version(), null));
+    }
     Long near = strike.near();
-    return Objects.equals(entry.firstBadCommit(), Objects.toString(strike.version(), null))
-        && (near == null
-            || (Long.parseLong(entry.goodThrough()) < near
-                && near <= Long.parseLong(entry.badAt())));
+    return near == null
+        ? strike.version() == null
+        : Long.parseLong(entry.goodThrough()) < near && near <= Long.parseLong(entry.badAt());
   }
 
   /** A struck copy may go unblamed only if a fault of the store kept it out of reach for good. */

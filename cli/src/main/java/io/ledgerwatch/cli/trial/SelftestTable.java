@@ -48,7 +48,7 @@ final class SelftestTable {
 
   private static String commit(Score.Catch caught) {
     if (!Objects.equals(caught.named(), caught.planted())) {
-      return "no";
+      return caught.named() == null ? "bounds only" : "no";
     }
     return caught.named() == null ? "none to blame" : "yes " + caught.named();
   }

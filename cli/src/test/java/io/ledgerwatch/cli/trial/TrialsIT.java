@@ -36,6 +36,22 @@ class TrialsIT {
   }
 
   @Test
+  void eachKindOfHarmIsNamedInAllModesAtOnce() throws Exception {
+    PlanFile plan = Subject.in(PlanFile.quick(), Subject.ADAPTER.modes().keySet());
+    List<String> rows =
+        List.of("clean", "restored-members", "late-leg", "outdated-reads", "untold-rollback");
+    List<Trial> trials =
+        rows.stream()
+            .limit(WHOLE ? rows.size() : 2)
+            .map(new Selftest(plan, null, 1)::trial)
+            .toList();
+
+    List<Score> scores = Bench.run(trials, dir, JOBS, (trial, score) -> {});
+
+    assertThat(scores).as("runs in %s", dir).hasSameSizeAs(trials).allMatch(Selftest::holds);
+  }
+
+  @Test
   void theFirstSeedsOfTheCampaignHold() throws Exception {
     List<Trial> trials = LongStream.rangeClosed(1, WHOLE ? 12 : 2).mapToObj(Draw::trial).toList();
 
