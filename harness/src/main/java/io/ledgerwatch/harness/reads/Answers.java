@@ -18,9 +18,6 @@ record Answers(Store store, String copy) {
   /** No copy is stopped and started again between one question and the next answer, this close. */
   static final long UNBROKEN_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
-  /** A copy that catches up lists far more in one step than is worth reading. */
-  private static final int MAX_CHANGES = 1 << 16;
-
   static boolean isBalance(Values values, int i) {
     return Decimal.read(values, i) != Decimal.MALFORMED;
   }
@@ -29,9 +26,8 @@ record Answers(Store store, String copy) {
     return StoreException.of(failure).kind() == StoreException.Kind.COLLECTED;
   }
 
-  /** Whether {@link #changes} may have left later pages out. */
-  static boolean isCut(List<Changes> pages) {
-    return pages.stream().mapToInt(Changes::size).sum() >= MAX_CHANGES;
+  static int count(List<Changes> pages) {
+    return pages.stream().mapToInt(Changes::size).sum();
   }
 
   boolean readsThePast() {
@@ -69,8 +65,8 @@ record Answers(Store store, String copy) {
             rows -> require(rows.size() == keys.length, new Rows(0, rows.keys(), rows.values())));
   }
 
-  /** Pages of changes, which end soon after {@link #MAX_CHANGES}. */
-  CompletableFuture<List<Changes>> changes(KeyRange range, long after, long through) {
+  /** Pages of changes, which end once there are {@code most}. */
+  CompletableFuture<List<Changes>> changes(KeyRange range, long after, long through, int most) {
     List<Changes> pages = new ArrayList<>();
     if (after >= through) {
       return CompletableFuture.completedFuture(pages);
@@ -85,7 +81,7 @@ record Answers(Store store, String copy) {
             after,
             through,
             page -> {
-              if (page.size() > 0 && count[0] < MAX_CHANGES) {
+              if (page.size() > 0 && count[0] < most) {
                 count[0] += page.size();
                 pages.add(page);
               }

@@ -47,7 +47,7 @@ final class HistoryQuestion implements Suspects.Question {
     if (newest < unchangedThrough) {
       throw new StoreException(StoreException.Kind.NOT_YET, copy.copy() + " has gone back");
     }
-    return copy.changes(KeyRange.single(read.key()), unchangedThrough, newest)
+    return copy.changes(KeyRange.single(read.key()), unchangedThrough, newest, 1)
         .thenCompose(
             pages -> {
               if (!pages.isEmpty()) {

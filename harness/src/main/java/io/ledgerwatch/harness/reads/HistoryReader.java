@@ -47,7 +47,7 @@ final class HistoryReader implements Reader {
     this.position = position;
     stepFrom = position;
     slices = new Slices(spec);
-    lists = new Lists(loop, suspects);
+    lists = new Lists(loop, suspects, slices.mostChanges());
     steppedAt = loop.nanoTime();
     for (KeyRange range : area.partitions()) {
       int number = partitions.size();
@@ -104,7 +104,8 @@ final class HistoryReader implements Reader {
   private CompletableFuture<List<List<Changes>>> list(long step, long after, long through) {
     List<CompletableFuture<List<Changes>>> calls =
         area.partitions().stream()
-            .map(range -> copy.changes(slices.of(range, step), after, through))
+            .map(
+                range -> copy.changes(slices.of(range, step), after, through, slices.mostChanges()))
             .toList();
     return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
         .thenApply(done -> calls.stream().map(CompletableFuture::join).toList());
@@ -117,6 +118,10 @@ final class HistoryReader implements Reader {
     for (int i = 0; i < partitions.size(); i++) {
       PartitionReader partition = partitions.get(i);
       boolean whole = slices.of(area.partitions().get(i), 0).equals(area.partitions().get(i));
+      if (Answers.count(listed.get(i)) >= slices.mostChanges()) {
+        partition.forget(); // A list that was cut does not say what any row holds at its end.
+        continue;
+      }
       partition.listed(listed.get(i), after, through, whole);
       if (partition.isEmpty()) {
         coverage.read(i, 0);

@@ -21,11 +21,13 @@ import java.util.function.Supplier;
 final class Lists {
   private final Loop loop;
   private final Suspects suspects;
+  private final int cutAt;
   private boolean asking;
 
-  Lists(Loop loop, Suspects suspects) {
+  Lists(Loop loop, Suspects suspects, int cutAt) {
     this.loop = loop;
     this.suspects = suspects;
+    this.cutAt = cutAt;
   }
 
   /** Takes the pages of every partition of a copy. */
@@ -49,8 +51,8 @@ final class Lists {
         });
   }
 
-  private static boolean isCut(List<List<Changes>> partitions) {
-    return partitions.stream().anyMatch(Answers::isCut);
+  private boolean isCut(List<List<Changes>> partitions) {
+    return partitions.stream().anyMatch(pages -> Answers.count(pages) >= cutAt);
   }
 
   private static boolean hasWholeTransfers(List<List<Changes>> partitions) {

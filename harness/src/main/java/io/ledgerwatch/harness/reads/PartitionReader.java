@@ -22,7 +22,11 @@ import org.jspecify.annotations.Nullable;
 final class PartitionReader {
   private static final int FEW_ROWS = 16;
 
-  private static final int MAX_IN_FLIGHT = 4;
+  private static final int MAX_IN_FLIGHT = 16;
+
+  /** Reads that only repeat earlier ones leave room for those of new rows. */
+  private static final int MAX_REPEATS = 4;
+
   private static final long IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(55);
   private static final long OLD_READ_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
@@ -75,14 +79,9 @@ final class PartitionReader {
         old.remove();
       }
     }
-    if (Answers.isCut(pages)) {
-      recent = null; // The list was cut, so it does not say what any row holds at its end.
-      readAgain(through);
-      return;
-    }
     Sample written = Sample.after(pages, through);
     recent = written.first(FEW_ROWS, through);
-    read(written);
+    read(written, MAX_IN_FLIGHT);
   }
 
   /** Goes on reading while history is slow to come. */
@@ -91,7 +90,7 @@ final class PartitionReader {
     if (now - readAt >= IDLE_NANOS) {
       readAgain(position);
     }
-    if (now - readOldAt >= OLD_READ_NANOS && !old.isEmpty() && inFlight < MAX_IN_FLIGHT) {
+    if (now - readOldAt >= OLD_READ_NANOS && !old.isEmpty() && inFlight < MAX_REPEATS) {
       readOldAt = now;
       send(old.element());
     }
@@ -105,9 +104,9 @@ final class PartitionReader {
 
   private void readAgain(long position) {
     if (recent != null) {
-      read(recent);
+      read(recent, MAX_REPEATS);
     } else if (someAccounts.length > 0) {
-      read(new Sample(position, someAccounts, null));
+      read(new Sample(position, someAccounts, null), MAX_REPEATS);
     } else {
       readAt = loop.nanoTime();
     }
@@ -118,8 +117,8 @@ final class PartitionReader {
     return recent == null && someAccounts.length == 0;
   }
 
-  private void read(Sample sample) {
-    if (inFlight < MAX_IN_FLIGHT) {
+  private void read(Sample sample, int mostInFlight) {
+    if (inFlight < mostInFlight) {
       readAt = loop.nanoTime();
       send(sample);
     }

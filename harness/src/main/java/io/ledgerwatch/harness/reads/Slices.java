@@ -14,13 +14,21 @@ final class Slices {
   /** A run that is not paced has no time to spare, however slow its store is. */
   private static final int AT_TOP_SPEED = 32;
 
+  /** A reader that takes over lists up to two seconds at once, and a transfer has three rows. */
+  private static final int CHANGES_PER_RATE = 8;
+
+  private static final int LEAST_CHANGES = 1 << 16;
+
   private final int count;
+  private final int mostChanges;
   private final KeyRange accounts;
   private final KeyRange slots;
 
   Slices(RunSpec spec) {
     long wanted = (spec.rate() - 1) / FULL_RATE + 1;
     count = spec.rate() == 0 ? AT_TOP_SPEED : (int) Math.min(wanted * wanted, AT_TOP_SPEED);
+    mostChanges =
+        count > 1 ? LEAST_CHANGES : (int) Math.max(LEAST_CHANGES, CHANGES_PER_RATE * spec.rate());
     accounts = spec.bank().keys();
     long end = Streams.slotKeys(Streams.id(spec.workers(), 0)).from();
     slots = new KeyRange(Keys.of(Keys.RECEIPTS, 0), end);
@@ -29,6 +37,11 @@ final class Slices {
   /** Whether the run can afford to read every row that it writes. */
   boolean areWhole() {
     return count == 1;
+  }
+
+  /** Where a list of changes is cut. A copy that catches up lists more than is worth reading. */
+  int mostChanges() {
+    return mostChanges;
   }
 
   /** The keys of a partition that a step looks at. */
