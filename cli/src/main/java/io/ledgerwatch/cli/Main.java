@@ -12,6 +12,7 @@ import io.ledgerwatch.cli.command.PlacementCommand;
 import io.ledgerwatch.cli.command.ReplayCommand;
 import io.ledgerwatch.cli.command.RunCommand;
 import io.ledgerwatch.cli.command.StatusCommand;
+import io.ledgerwatch.cli.hunt.ShrinkCommand;
 import io.ledgerwatch.cli.plan.UsageException;
 import io.ledgerwatch.cli.trial.CampaignCommand;
 import io.ledgerwatch.cli.trial.DemoCommand;
@@ -49,6 +50,7 @@ import picocli.CommandLine.ScopeType;
       StatusCommand.class,
       SelftestCommand.class,
       CampaignCommand.class,
+      ShrinkCommand.class,
       GenerateCompletion.class,
       ReplayCommand.class,
       HistoryCommand.class,

@@ -35,8 +35,12 @@ public record Page(Report report) {
   public record Event(String kind, long fromMillis, long toMillis, boolean open, String text) {}
 
   String html() {
+    return render("report.jte", this);
+  }
+
+  static String render(String template, Object model) {
     StringOutput html = new StringOutput();
-    TEMPLATES.render("report.jte", this, html);
+    TEMPLATES.render(template, model, html);
     return html.toString();
   }
 

@@ -22,6 +22,11 @@ public final class PlanArguments {
       description = "Overrides a key of the plan, as in load.rate=5000 or bugs.0.at=5s.")
   private List<String> settings = new ArrayList<>();
 
+  /** Whether the command line says anything of a plan. */
+  public boolean given() {
+    return path != null || !settings.isEmpty();
+  }
+
   public PlanFile file() {
     PlanFile file = path == null ? PlanFile.quick() : PlanFile.read(path);
     for (String setting : settings) {

@@ -58,4 +58,14 @@ public final class Units {
     }
     return OptionalLong.empty();
   }
+
+  /** The time that a command's option gives. */
+  public static Duration time(String option, String text) {
+    return Duration.ofMillis(
+        millis(text)
+            .orElseThrow(
+                () ->
+                    new UsageException(
+                        option + " " + text + ": expected a time such as 90s or 8h")));
+  }
 }

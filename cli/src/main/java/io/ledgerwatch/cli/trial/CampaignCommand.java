@@ -1,5 +1,10 @@
 package io.ledgerwatch.cli.trial;
 
+import io.ledgerwatch.cli.hunt.Hunt;
+import io.ledgerwatch.cli.hunt.Jobs;
+import io.ledgerwatch.cli.hunt.OutFolder;
+import io.ledgerwatch.cli.hunt.Results;
+import io.ledgerwatch.cli.hunt.Run;
 import io.ledgerwatch.cli.plan.UsageException;
 import io.ledgerwatch.report.ReportJson;
 import java.io.IOException;
@@ -13,21 +18,17 @@ import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
-import org.apache.commons.io.file.PathUtils;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import tools.jackson.core.JacksonException;
-import tools.jackson.databind.MappingIterator;
 
-/** Many seeded runs under random faults, each judged against what was planted. */
+/** Many seeded runs under drawn faults: on a plan's store, or judged against what was planted. */
 @Command(
     name = "campaign",
-    header = "Judges many seeded runs under random faults.",
+    header = "Runs many seeds under drawn faults.",
     description = {
-      "Runs one short run for each seed, with random sizes, skew and faults, and a bug in every"
-          + " other. Prints a JSON line for each run, and a summary on standard error.",
-      "Exits 0 if no verdict is wrong and 99%% of the runs whose faults all end are conclusive."
+      "With a PLAN: runs its store once for each seed, and leaves results.jsonl and index.html. Exits 1 if any run fails, else 3 if any is inconclusive, else 0.",
+      "With none: tests Ledgerwatch itself, on the reference store with random sizes and a bug in every other run. Exits 0 if no verdict is wrong and 99%% of the runs whose faults all end are conclusive."
     })
 public final class CampaignCommand implements Callable<Integer> {
   private static final Pattern RANGE = Pattern.compile("(\\d{1,18})(?:\\.\\.(\\d{1,18}))?");
@@ -41,11 +42,9 @@ public final class CampaignCommand implements Callable<Integer> {
       description = "The first and last seed, or one seed. Default: ${DEFAULT-VALUE}.")
   private String seeds = "1..200";
 
-  @Option(
-      names = "--jobs",
-      paramLabel = "N",
-      description = "Runs at once. Default: one for every 4 cores.")
-  private int jobs = Bench.roomForSmallRuns();
+  @Mixin private Jobs jobs = new Jobs();
+
+  @Mixin private Hunt hunt = new Hunt();
 
   @Option(names = "--keep", description = "Keeps the folders of the runs that came out right, too.")
   private boolean keep;
@@ -60,10 +59,15 @@ public final class CampaignCommand implements Callable<Integer> {
   @Override
   public Integer call() throws Exception {
     if (!results.isEmpty()) {
-      return summarize(results.stream().flatMap(file -> read(file).stream()).toList(), System.out);
+      return summarize(
+          results.stream().flatMap(file -> Results.read(file, Score.class).stream()).toList(),
+          System.out);
+    }
+    if (hunt.hasPlan()) {
+      return hunt.run(seeds(), jobs, out, keep);
     }
     List<Trial> trials = seeds().mapToObj(Draw::trial).toList();
-    int atOnce = Bench.checkedJobs(jobs);
+    int atOnce = jobs.count();
     Path parent = out.create();
     System.err.printf("%d runs, %d at a time, in %s%n", trials.size(), atOnce, parent);
     return summarize(
@@ -80,9 +84,7 @@ public final class CampaignCommand implements Callable<Integer> {
         StandardOpenOption.APPEND);
     System.out.print(line);
     if (!keep && score.judgement() == Judgement.RIGHT) {
-      for (Path path : trial.files(parent)) {
-        PathUtils.delete(path);
-      }
+      new Run(parent, trial.name(), trial.plan()).delete();
     }
   }
 
@@ -101,21 +103,6 @@ public final class CampaignCommand implements Callable<Integer> {
             + ": expected a range such as 1..200, of at most "
             + MAX_SEEDS
             + " seeds");
-  }
-
-  private static List<Score> read(Path file) {
-    List<Score> scores;
-    try (MappingIterator<Score> lines = ReportJson.MAPPER.readerFor(Score.class).readValues(file)) {
-      scores = lines.readAll();
-    } catch (JacksonException e) {
-      String line = e.getLocation() == null ? "" : ":" + e.getLocation().getLineNr();
-      throw new UsageException(
-          file + line + ": cannot be read as a campaign's results: " + e.getOriginalMessage(), e);
-    }
-    if (scores.isEmpty()) {
-      throw new UsageException(file + ": holds no results");
-    }
-    return scores;
   }
 
   private static int summarize(List<Score> scores, PrintStream to) {

@@ -1,5 +1,6 @@
 package io.ledgerwatch.cli.trial;
 
+import io.ledgerwatch.cli.hunt.OutFolder;
 import io.ledgerwatch.cli.plan.PlanFile;
 import io.ledgerwatch.report.Words;
 import java.lang.ProcessBuilder.Redirect;

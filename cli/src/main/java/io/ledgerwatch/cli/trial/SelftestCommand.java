@@ -1,7 +1,8 @@
 package io.ledgerwatch.cli.trial;
 
 import io.ledgerwatch.cli.command.PlanArguments;
-import io.ledgerwatch.cli.plan.Plan;
+import io.ledgerwatch.cli.hunt.Jobs;
+import io.ledgerwatch.cli.hunt.OutFolder;
 import io.ledgerwatch.cli.plan.UsageException;
 import io.ledgerwatch.report.Words;
 import java.nio.file.Path;
@@ -24,7 +25,6 @@ import picocli.CommandLine.Option;
       "Exits 0 only if every row holds."
     })
 public final class SelftestCommand implements Callable<Integer> {
-  private static final long SMALL_RATE = 5000;
 
   @Mixin private PlanArguments plan = new PlanArguments();
   @Mixin private OutFolder out = new OutFolder();
@@ -52,11 +52,7 @@ public final class SelftestCommand implements Callable<Integer> {
   @Option(names = "--count", paramLabel = "N", description = "Strikes of each bug. Default: 1.")
   private int count = 1;
 
-  @Option(
-      names = "--jobs",
-      paramLabel = "N",
-      description = "Runs at once. Default: one for every 4 cores, or 1 above 5,000 transfers/s.")
-  private @Nullable Integer jobs;
+  @Mixin private Jobs jobs = new Jobs();
 
   @Override
   public Integer call() throws Exception {
@@ -72,7 +68,7 @@ public final class SelftestCommand implements Callable<Integer> {
             ? selftest.rows().stream()
             : Stream.concat(Stream.of(Selftest.CLEAN), bugs.stream());
     List<Trial> trials = rows.distinct().map(selftest::trial).toList();
-    int atOnce = jobs == null ? defaultJobs(trials.get(0).plan()) : Bench.checkedJobs(jobs);
+    int atOnce = jobs.of(trials.get(0).plan());
     Path parent = out.create();
     System.err.printf("%d runs, %d at a time, in %s%n", trials.size(), atOnce, parent);
     System.out.println(SelftestTable.HEADING);
@@ -91,10 +87,5 @@ public final class SelftestCommand implements Callable<Integer> {
     }
     System.out.printf("%d of %d rows hold%n", scores.size() - wrong.size(), scores.size());
     return wrong.isEmpty() ? 0 : 1;
-  }
-
-  private static int defaultJobs(Plan plan) {
-    long rate = plan.load().rate();
-    return rate > 0 && rate <= SMALL_RATE ? Bench.roomForSmallRuns() : 1;
   }
 }

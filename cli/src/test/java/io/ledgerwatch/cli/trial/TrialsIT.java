@@ -2,6 +2,7 @@ package io.ledgerwatch.cli.trial;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ledgerwatch.cli.hunt.Jobs;
 import io.ledgerwatch.cli.plan.PlanFile;
 import java.nio.file.Path;
 import java.util.List;
@@ -12,7 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Whole runs on real processes. A machine with room for few at once runs a part of them. */
 class TrialsIT {
-  private static final int JOBS = Bench.roomForSmallRuns();
+  private static final int JOBS = new Jobs().count();
   private static final boolean WHOLE = JOBS >= 4;
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)

@@ -1,4 +1,4 @@
-package io.ledgerwatch.cli.trial;
+package io.ledgerwatch.cli.hunt;
 
 import io.ledgerwatch.cli.command.RunCommand;
 import io.ledgerwatch.cli.plan.UsageException;
@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The folder that holds the runs of one command. */
-final class OutFolder {
+public final class OutFolder {
   @Option(
       names = "--out",
       paramLabel = "DIR",
@@ -18,7 +18,7 @@ final class OutFolder {
   private @Nullable Path given;
 
   /** Makes it, never over earlier runs. */
-  Path create() {
+  public Path create() {
     Path dir = given == null ? RunCommand.newFolder() : given;
     try {
       if (!PathUtils.isEmptyDirectory(Files.createDirectories(dir))) {

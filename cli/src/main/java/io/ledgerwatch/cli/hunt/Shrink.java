@@ -1,0 +1,121 @@
+package io.ledgerwatch.cli.hunt;
+
+import io.ledgerwatch.cli.plan.Plan;
+import io.ledgerwatch.report.Report;
+import io.ledgerwatch.report.Violation;
+import io.ledgerwatch.report.Words;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Looks for the smallest plan that still fails in the same way as a run did. */
+final class Shrink {
+  private final Violation original;
+  private final Path out;
+  private final ExecutorService pool;
+  private final int jobs;
+  private final int tries;
+  private final long deadline;
+  private final Set<Plan> tried = new HashSet<>();
+  private int runs;
+  private @Nullable Run example;
+
+  /**
+   * A plan is given up after {@code tries} runs that do not fail, since races do not always happen.
+   */
+  Shrink(Violation original, Path out, ExecutorService pool, int jobs, int tries, Duration limit) {
+    this.original = original;
+    this.out = out;
+    this.pool = pool;
+    this.jobs = jobs;
+    this.tries = tries;
+    deadline = System.nanoTime() + limit.toNanos();
+  }
+
+  /** The smallest plan found, starting from the first of these that fails at all. */
+  Optional<Plan> smallest(List<Plan> starts)
+      throws IOException, InterruptedException, ExecutionException {
+    Optional<Plan> best = firstThatFails(starts);
+    for (Function<Plan, List<Plan>> way :
+        List.<Function<Plan, List<Plan>>>of(
+            Smaller::fewerFaults, Smaller::shorter, Smaller::fewerAccounts)) {
+      for (Optional<Plan> next = best;
+          next.isPresent();
+          next = firstThatFails(way.apply(next.get()))) {
+        best = next;
+      }
+    }
+    return best;
+  }
+
+  /** The last run that failed in the same way. Its folder is kept. */
+  Optional<Run> example() {
+    return Optional.ofNullable(example);
+  }
+
+  /** Runs a plan several times, and counts the runs that fail in the same way. */
+  int failures(Plan plan, int times) throws IOException, InterruptedException, ExecutionException {
+    List<Run> batch =
+        Stream.generate(() -> new Run(out, "try-" + ++runs, plan)).limit(times).toList();
+    for (Future<Integer> done :
+        pool.invokeAll(batch.stream().<Callable<Integer>>map(run -> run::execute).toList())) {
+      done.get();
+    }
+    int failures = 0;
+    for (Run run : batch) {
+      boolean fails = run.report().filter(this::failsAlike).isPresent();
+      Run spent = fails ? example : run;
+      if (spent != null) {
+        spent.delete();
+      }
+      example = fails ? run : example;
+      failures += fails ? 1 : 0;
+    }
+    return failures;
+  }
+
+  static String size(Plan plan) {
+    return "%d of the faults, %s of load, %s accounts"
+        .formatted(
+            plan.faults().size(),
+            Words.span(plan.duration().toMillis()),
+            Words.count(plan.bank().accounts()));
+  }
+
+  private Optional<Plan> firstThatFails(List<Plan> plans)
+      throws IOException, InterruptedException, ExecutionException {
+    for (Plan plan : plans) {
+      if ((example == null || System.nanoTime() - deadline < 0) && tried.add(plan)) {
+        boolean fails = false;
+        for (int done = 0; done < tries && !fails; done += jobs) {
+          fails = failures(plan, Math.min(jobs, tries - done)) > 0;
+        }
+        System.err.println(size(plan) + (fails ? ": fails" : ": does not fail"));
+        if (fails) {
+          return Optional.of(plan);
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** One lost transfer and a thousand are the same failure, though their kinds differ. */
+  private boolean failsAlike(Report report) {
+    return report.violations().stream()
+        .anyMatch(
+            one ->
+                one.kind().equals(original.kind())
+                    || (one.lost() != null && original.lost() != null));
+  }
+}

@@ -1,0 +1,140 @@
+package io.ledgerwatch.cli.hunt;
+
+import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.cli.plan.Plan;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/** The plans that are smaller than a given one, in each of the ways that a shrink tries. */
+final class Smaller {
+  /** Load goes on this long after the last fault or bug has begun. */
+  private static final Duration AFTER = Duration.ofSeconds(3);
+
+  private static final Duration BEFORE = Duration.ofSeconds(1);
+  private static final long MIN_ACCOUNTS = 10;
+
+  private Smaller() {}
+
+  /**
+   * The plan up to a moment of its run, with each recurrence as a fault of its own. Victims stay
+   * the same.
+   */
+  static Plan until(Plan plan, Duration moment) {
+    List<Plan.Fault> faults = new ArrayList<>();
+    for (Plan.Fault fault : plan.faults()) {
+      Duration every = Objects.requireNonNullElse(fault.every(), moment.plusSeconds(1));
+      for (Duration at = fault.at(); at.compareTo(moment) <= 0; at = at.plus(every)) {
+        faults.add(at(fault, at));
+      }
+    }
+    faults.sort(Comparator.comparing(Plan.Fault::at));
+    return with(
+        plan, Collections.min(List.of(plan.duration(), moment.plus(AFTER))), plan.bank(), faults);
+  }
+
+  /** Likeliest first: no fault, one or two of the last, then either half, then all but one. */
+  static List<Plan> fewerFaults(Plan plan) {
+    List<Plan.Fault> all = plan.faults();
+    int n = all.size();
+    Set<List<Plan.Fault>> subsets = new LinkedHashSet<>();
+    subsets.add(List.of());
+    for (int end = n; end > Math.max(0, n - 3); end--) {
+      subsets.add(all.subList(end - 1, end));
+      subsets.add(all.subList(Math.max(0, end - 2), end));
+    }
+    subsets.add(all.subList(n / 2, n));
+    subsets.add(all.subList(0, n / 2));
+    IntStream.range(0, n)
+        .forEach(
+            gone ->
+                subsets.add(
+                    IntStream.range(0, n).filter(i -> i != gone).mapToObj(all::get).toList()));
+    return subsets.stream()
+        .filter(some -> some.size() < n)
+        .map(some -> with(plan, plan.duration(), plan.bank(), some))
+        .toList();
+  }
+
+  /** The faults earlier and the end sooner; then only the end; then half the time. */
+  static List<Plan> shorter(Plan plan) {
+    Duration first =
+        plan.faults().stream().map(Plan.Fault::at).min(Comparator.naturalOrder()).orElse(BEFORE);
+    List<Plan> plans = new ArrayList<>();
+    for (Duration shift :
+        List.of(first.minus(BEFORE), first.minus(BEFORE).dividedBy(2), Duration.ZERO)) {
+      List<Plan.Fault> faults =
+          plan.faults().stream().map(fault -> at(fault, fault.at().minus(shift))).toList();
+      Duration last =
+          Stream.concat(
+                  faults.stream().map(Plan.Fault::at),
+                  plan.bugs().stream().map(Plan.PlannedBug::at))
+              .max(Comparator.naturalOrder())
+              .orElse(Duration.ZERO);
+      if (!shift.isNegative()) {
+        plans.add(with(plan, last.plus(AFTER), plan.bank(), faults));
+        plans.add(
+            with(
+                plan,
+                Collections.max(List.of(last.plus(AFTER), plan.duration().dividedBy(2))),
+                plan.bank(),
+                faults));
+      }
+    }
+    return plans.stream()
+        .filter(one -> one.duration().plusSeconds(1).compareTo(plan.duration()) <= 0)
+        .distinct()
+        .toList();
+  }
+
+  /** Each account keeps its opening balance. */
+  static List<Plan> fewerAccounts(Plan plan) {
+    Bank bank = plan.bank();
+    return LongStream.of(bank.accounts() / 100, bank.accounts() / 10)
+        .filter(accounts -> accounts >= MIN_ACCOUNTS)
+        .mapToObj(
+            accounts ->
+                new Bank(
+                    bank.seed(),
+                    accounts,
+                    Math.max(1, bank.total() / bank.accounts() * accounts),
+                    bank.skew(),
+                    bank.maxAmount()))
+        .map(fewer -> with(plan, plan.duration(), fewer, plan.faults()))
+        .toList();
+  }
+
+  private static Plan.Fault at(Plan.Fault fault, Duration at) {
+    return new Plan.Fault(
+        Duration.ofMillis(at.toMillis()),
+        fault.effect(),
+        fault.target(),
+        fault.share(),
+        fault.lasts(),
+        null);
+  }
+
+  private static Plan with(Plan plan, Duration duration, Bank bank, List<Plan.Fault> faults) {
+    return new Plan(
+        plan.seed(),
+        Duration.ofMillis(duration.toMillis()),
+        bank,
+        plan.load(),
+        plan.harness(),
+        plan.pass(),
+        plan.store(),
+        plan.followers(),
+        null,
+        plan.bugs(),
+        List.copyOf(faults),
+        new Plan.Hooks(null));
+  }
+}

@@ -1,0 +1,49 @@
+package io.ledgerwatch.report;
+
+import io.ledgerwatch.audit.Verdict;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One line of a campaign's {@code results.jsonl}.
+ *
+ * @param failure the first violation's kind, and on how many copies; null unless it failed
+ * @param text what happened, in a sentence
+ * @param faults how often each action was applied
+ * @param atMillis when it ended, from the start of the campaign
+ */
+public record RunResult(
+    String name,
+    Verdict verdict,
+    long seed,
+    @Nullable String failure,
+    String text,
+    Map<String, Long> faults,
+    long verified,
+    long atMillis) {
+  public static RunResult of(String name, long seed, Report report, long atMillis) {
+    Optional<Violation> first = report.violations().stream().findFirst();
+    return new RunResult(
+        name,
+        report.verdict(),
+        seed,
+        first
+            .map(
+                one ->
+                    one.kind() + (one.copies().size() == 1 ? " on one copy" : " on several copies"))
+            .orElse(null),
+        first.map(Violation::summary).orElse(Summary.headline(report)),
+        report.faults().stream()
+            .collect(Collectors.groupingBy(Fault::action, TreeMap::new, Collectors.counting())),
+        report.transfers().verified(),
+        atMillis);
+  }
+
+  /** A run that left no report. */
+  public static RunResult broken(String name, long seed, String why, long atMillis) {
+    return new RunResult(name, Verdict.INCONCLUSIVE, seed, null, why, Map.of(), 0, atMillis);
+  }
+}

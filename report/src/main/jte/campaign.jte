@@ -1,0 +1,88 @@
+@import io.ledgerwatch.audit.Verdict
+@import io.ledgerwatch.report.CampaignPage
+@import io.ledgerwatch.report.RunResult
+@import io.ledgerwatch.report.Words
+@param CampaignPage page
+<!doctype html>
+<html lang="en">
+<head>
+<meta charset="utf-8">
+<meta name="viewport" content="width=device-width, initial-scale=1">
+<meta http-equiv="Content-Security-Policy" content="default-src 'none'; style-src 'unsafe-inline'">
+<title>${page.headline()} - Ledgerwatch</title>
+@template.style()
+</head>
+<body>
+<header class="${Words.name(page.verdict())}">
+  <p class="about">Ledgerwatch &middot; a campaign on ${page.store()} &middot; ${Words.count(page.results().stream().mapToLong(RunResult::verified).sum())} transfers verified</p>
+  <h1><span id="verdict">${page.verdict().name()}</span> ${page.headline()}</h1>
+</header>
+<main>
+@for(var failure : page.failures().entrySet())
+  !{var first = failure.getValue().get(0);}
+  <section class="violation">
+    <h2>${failure.getKey()}, in ${Words.count(failure.getValue().size())} of the runs</h2>
+    <p>${first.text()}</p>
+    <p class="aside">First found after ${Words.span(first.atMillis())}. To cut it down, in this folder:</p>
+    <pre>ledgerwatch shrink ${first.name()} --out ${first.name()}-small</pre>
+    <p>
+    @for(var run : failure.getValue())
+      <a href="${run.name()}/report.html">${run.name()}</a>
+    @endfor
+    </p>
+  </section>
+@endfor
+@if(!page.earlier().isEmpty())
+  <section id="changes">
+    <h2>Since the earlier campaign</h2>
+    @if(page.changes().isEmpty())
+      <p>Nothing has changed.</p>
+    @endif
+    <ul>
+    @for(var change : page.changes())
+      <li>${change}</li>
+    @endfor
+    </ul>
+  </section>
+@endif
+<section id="faults">
+  <h2>Faults covered</h2>
+  <table>
+    <tr><th>action</th><th class="number">times</th><th class="number">runs</th><th class="number">that failed</th></tr>
+    @for(var action : page.byAction().entrySet())
+      <tr>
+        <td>${action.getKey()}</td>
+        <td class="number">${Words.count(action.getValue().stream().mapToLong(run -> run.faults().getOrDefault(action.getKey(), 0L)).sum())}</td>
+        <td class="number">${Words.count(action.getValue().size())}</td>
+        <td class="number">${Words.count(action.getValue().stream().filter(run -> run.verdict() == Verdict.FAIL).count())}</td>
+      </tr>
+    @endfor
+  </table>
+  @if(!page.leftOut().isEmpty())
+    <h3>Not drawn</h3>
+    <ul>
+    @for(var why : page.leftOut())
+      <li>${why}</li>
+    @endfor
+    </ul>
+  @endif
+</section>
+<section id="runs">
+  <h2>The runs</h2>
+  <table>
+    <tr><th>run</th><th>verdict</th><th>what happened</th></tr>
+    @for(var run : page.results())
+      <tr>
+        <td>@if(run.verdict() == Verdict.PASS && !page.keepsPasses())${run.name()}@else<a href="${run.name()}/report.html">${run.name()}</a>@endif</td>
+        <td>${Words.name(run.verdict())}</td>
+        <td>${run.text()}</td>
+      </tr>
+    @endfor
+  </table>
+</section>
+<section>
+  <details><summary>The plan, before faults were drawn</summary><pre>${page.plan()}</pre></details>
+</section>
+</main>
+</body>
+</html>
