@@ -24,8 +24,13 @@ final class Cut {
   private long wholeBelow;
   private long end;
 
-  /** Starts with the heartbeats from the snapshot's own on; it holds nothing above the last. */
-  Cut(List<Beat> beats) {
+  /**
+   * Starts with the heartbeats from the snapshot's own on; it holds nothing above the last.
+   *
+   * @param wholeBelow it is known to hold all below this position
+   */
+  Cut(List<Beat> beats, long wholeBelow) {
+    this.wholeBelow = wholeBelow;
     beats.forEach(beat -> note(beat.position(), beat.equals(beats.get(0))));
     end = beats.get(beats.size() - 1).position();
   }
@@ -35,7 +40,7 @@ final class Cut {
    * commit is not excused. A sample of the slots narrows the search first.
    */
   static CompletableFuture<Cut> ofPrefix(Copy history, Snapshot snapshot, List<Beat> beats) {
-    Cut cut = new Cut(beats.subList(0, 2));
+    Cut cut = new Cut(beats.subList(0, 2), 0);
     return Receipts.in(history, cut.lastHeld - 1, cut.end)
         .thenCompose(
             receipts -> {
@@ -53,6 +58,20 @@ final class Cut {
               cut.wholeBelow = cut.lastHeld;
               return cut;
             });
+  }
+
+  /**
+   * The cut of a prefix whose skipped commits are reported elsewhere, and so are not rolled back.
+   */
+  static CompletableFuture<Cut> ofEachCommit(
+      Copy history, Snapshot snapshot, List<Beat> beats, long after) {
+    Cut cut = new Cut(beats.subList(0, 2), 0);
+    return Receipts.in(history, after, cut.end)
+        .thenCompose(
+            receipts ->
+                receipts.ask(
+                    snapshot, i -> true, (i, held) -> cut.note(receipts.position(i), held)))
+        .thenApply(done -> cut);
   }
 
   void note(long position, boolean held) {

@@ -7,27 +7,32 @@ import io.ledgerwatch.audit.Ledger;
 import io.ledgerwatch.audit.Outcome;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 
 /**
- * Keeps a snapshot that is no prefix from being read while a commit at or below the position is
- * still on its way to being visible. Such a commit is waited for only while its outcome is open: if
- * a snapshot that is taken later still lacks it, the rows are shown as they are. Thread-safe.
+ * Finds the cut of a snapshot that is no prefix, and keeps it from being read while a commit at or
+ * below the position is still on its way to being visible. Such a commit is waited for only while
+ * its outcome is open: if a snapshot that is taken later still lacks it, the rows are shown as they
+ * are. Each commit is asked about only until some snapshot has held it. Thread-safe.
  */
 final class Latecomers {
   private final Ledger ledger;
   private final int slots;
 
-  /** No commit at or below this position is still on its way. */
-  private long settledThrough = Long.MAX_VALUE;
-
+  private Known known = new Known(new Beat(Long.MAX_VALUE, ""), Set.of());
   private boolean looked;
 
-  /** Transfers that a snapshot lacked although their outcome was known. */
-  private Set<Receipts.Id> overdue = Set.of();
+  /**
+   * What earlier snapshots showed.
+   *
+   * @param settled no commit up to here is still on its way. It has no text if it is no heartbeat
+   * @param overdue transfers that were lacked although their outcome was known
+   */
+  record Known(Beat settled, Set<Receipts.Id> overdue) {}
 
   Latecomers(Ledger ledger, int slots) {
     this.ledger = ledger;
@@ -36,77 +41,91 @@ final class Latecomers {
 
   /** The audit begins at a cleared position, where every outcome is known. */
   synchronized void auditFrom(long position) {
-    if (!looked) {
-      settledThrough = Math.min(settledThrough, position);
+    if (!looked && position < known.settled().position()) {
+      known = new Known(new Beat(position, ""), Set.of());
     }
   }
 
-  /** Must be called before the snapshot is opened. */
-  synchronized Check begin(long position) {
-    return new Check(position, Math.min(position, settledThrough), overdue);
+  /** Holds for a snapshot that is opened after this call. */
+  synchronized Known known() {
+    return known;
   }
 
-  private synchronized void settled(long position) {
-    settledThrough = looked ? Math.max(settledThrough, position) : position;
+  /**
+   * The cut of a snapshot that is to be read at a position.
+   *
+   * @param beats all heartbeats above that position
+   * @param later those from the snapshot's own on
+   */
+  CompletableFuture<Cut> cut(
+      Known before,
+      Copy history,
+      Snapshot snapshot,
+      long position,
+      List<Beat> beats,
+      List<Beat> later) {
+    long shown = later.get(0).position();
+    // A failover may have taken that heartbeat back, and given its position to another commit.
+    boolean holds = before.settled().position() <= position || beats.contains(before.settled());
+    long after = holds ? Math.min(before.settled().position(), shown - 1) : position;
+    Cut cut = new Cut(later.subList(0, 3), after + 1);
+    return Receipts.withFences(history, after, cut.end())
+        .exceptionallyCompose(
+            failure ->
+                // History is dropped only where the audit has passed, or has had to skip.
+                Waits.isCollected(failure) && after < position
+                    ? Receipts.withFences(history, position, cut.end())
+                    : CompletableFuture.failedFuture(failure))
+        .thenCompose(
+            receipts -> {
+              List<Receipts.Id> late = new ArrayList<>();
+              AtomicLong firstLacked = new AtomicLong(shown + 1);
+              Receipts.Answer note =
+                  (i, held) -> {
+                    long at = receipts.position(i);
+                    cut.note(at, held);
+                    if (!held && at <= position) {
+                      late.add(receipts.id(i));
+                    } else if (!held) {
+                      firstLacked.accumulateAndGet(at, Math::min);
+                    }
+                  };
+              return receipts
+                  .ask(snapshot, i -> true, note)
+                  .thenCompose(
+                      asked ->
+                          before.overdue().containsAll(late) ? completedFuture(null) : await(late))
+                  .thenRun(
+                      () ->
+                          settle(
+                              beats.stream()
+                                  .filter(beat -> beat.position() < firstLacked.get())
+                                  .reduce(new Beat(position, ""), (earlier, beat) -> beat),
+                              holds));
+            })
+        .thenApply(done -> cut);
+  }
+
+  private synchronized void settle(Beat through, boolean oldHolds) {
+    if (!looked || !oldHolds || through.position() > known.settled().position()) {
+      known = new Known(through, known.overdue());
+    }
     looked = true;
   }
 
-  private synchronized void overdue(Set<Receipts.Id> ids) {
-    overdue = ids;
-  }
-
-  /** The check of one snapshot. */
-  final class Check {
-    private final long position;
-    private final long after;
-    private final Set<Receipts.Id> overdueBefore;
-
-    private Check(long position, long after, Set<Receipts.Id> overdueBefore) {
-      this.position = position;
-      this.after = after;
-      this.overdueBefore = overdueBefore;
-    }
-
-    long position() {
-      return position;
-    }
-
-    CompletableFuture<Void> on(Copy history, Snapshot snapshot) {
-      List<Receipts.Id> lacked = new ArrayList<>();
-      return Receipts.withFences(history, after, position)
-          .exceptionallyCompose(
-              failure ->
-                  // History is dropped only where the audit has passed, or has had to skip.
-                  Waits.isCollected(failure)
-                      ? Receipts.in(history, position, position)
-                      : CompletableFuture.failedFuture(failure))
-          .thenCompose(
-              receipts ->
-                  receipts.ask(
-                      snapshot,
-                      i -> true,
-                      (i, held) -> {
-                        if (!held) {
-                          lacked.add(receipts.id(i));
-                        }
-                      }))
-          .thenCompose(
-              asked -> overdueBefore.containsAll(lacked) ? completedFuture(null) : await(lacked))
-          .thenRun(() -> settled(position));
-    }
-
-    private CompletableFuture<Void> await(List<Receipts.Id> lacked) {
-      return Receipts.logged(ledger, lacked, slots)
-          .thenAccept(
-              logged -> {
-                overdue(
-                    logged.keySet().stream()
-                        .filter(
-                            id ->
-                                Objects.requireNonNull(logged.get(id)).outcome() != Outcome.UNKNOWN)
-                        .collect(Collectors.toSet()));
-                throw Waits.notYet("it does not show transfer " + lacked.get(0).name() + " yet");
-              });
-    }
+  private CompletableFuture<Void> await(List<Receipts.Id> late) {
+    return Receipts.logged(ledger, late, slots)
+        .thenAccept(
+            logged -> {
+              Set<Receipts.Id> overdue =
+                  logged.entrySet().stream()
+                      .filter(one -> one.getValue().outcome() != Outcome.UNKNOWN)
+                      .map(Map.Entry::getKey)
+                      .collect(Collectors.toSet());
+              synchronized (this) {
+                known = new Known(known.settled(), overdue);
+              }
+              throw Waits.notYet("it does not show transfer " + late.get(0).name() + " yet");
+            });
   }
 }

@@ -10,8 +10,6 @@ import io.ledgerwatch.api.Snapshots.Snapshot;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
-import org.agrona.collections.LongHashSet;
 
 /**
  * A copy that has a history but cannot read the past. It is read now, and its rows are rolled back.
@@ -78,16 +76,20 @@ final class Rolled implements Copy {
 
   private CompletableFuture<Void> read(
       long position, Beat next, Wanted wanted, Consumer<Rows> pages) {
-    Latecomers.Check check = latecomers.begin(position);
+    Latecomers.Known known = latecomers.known();
     return present.look(
         (snapshot, shown) ->
             requireShown(next, shown)
                 .thenCompose(yes -> place(shown, position, isPrefix(snapshot) ? 1 : 2))
+                .thenCompose(later -> cut(snapshot, later, position, known))
                 .thenCompose(
-                    later ->
-                        snapshot.isPrefix() && source != CopyKind.History.NONE
-                            ? byCut(snapshot, later, position, wanted, pages)
-                            : byCommit(snapshot, later, check, wanted, pages)));
+                    cut ->
+                        history
+                            .changes(wanted, position, cut.end())
+                            .thenCompose(
+                                tail ->
+                                    new Tail(tail)
+                                        .rollBack(snapshot, cut, position, wanted, pages))));
   }
 
   /**
@@ -116,43 +118,15 @@ final class Rolled implements Copy {
     return snapshot.isPrefix() || source == CopyKind.History.NONE;
   }
 
-  private CompletableFuture<Void> byCut(
-      Snapshot snapshot, List<Beat> later, long position, Wanted wanted, Consumer<Rows> pages) {
-    return Cut.ofPrefix(history, snapshot, later)
-        .thenCompose(
-            cut ->
-                history
-                    .changes(wanted, position, cut.end())
-                    .thenCompose(
-                        tail -> new Tail(tail).rollBack(snapshot, cut, position, wanted, pages)));
-  }
-
-  /** Asks the snapshot about each commit that touched a wanted row. */
-  private CompletableFuture<Void> byCommit(
-      Snapshot snapshot,
-      List<Beat> later,
-      Latecomers.Check check,
-      Wanted wanted,
-      Consumer<Rows> pages) {
-    long position = check.position();
-    Cut cut = new Cut(isPrefix(snapshot) ? later.subList(0, 2) : later);
-    CompletableFuture<Void> whole =
-        source == CopyKind.History.NONE ? completedFuture(null) : check.on(history, snapshot);
-    return whole
-        .thenCompose(yes -> history.changes(wanted, position, cut.end()))
-        .thenCompose(
-            tail -> {
-              LongHashSet touched = new LongHashSet();
-              IntStream.range(0, tail.size()).forEach(i -> touched.add(tail.versions().get(i)));
-              return Receipts.in(history, position, cut.end())
-                  .thenCompose(
-                      receipts ->
-                          receipts.ask(
-                              snapshot,
-                              i -> touched.contains(receipts.position(i)),
-                              (i, held) -> cut.note(receipts.position(i), held)))
-                  .thenCompose(
-                      told -> new Tail(tail).rollBack(snapshot, cut, position, wanted, pages));
-            });
+  private CompletableFuture<Cut> cut(
+      Snapshot snapshot, List<Beat> later, long position, Latecomers.Known known) {
+    if (source == CopyKind.History.NONE) {
+      return Cut.ofEachCommit(history, snapshot, later, position);
+    }
+    return snapshot.isPrefix()
+        ? Cut.ofPrefix(history, snapshot, later)
+        : beats
+            .above(position)
+            .thenCompose(all -> latecomers.cut(known, history, snapshot, position, all, later));
   }
 }
