@@ -10,7 +10,7 @@ The first release could audit only a copy with old reads and the members' positi
 Decorators of `Store` make every copy look like a plain member, and the audit has one path. The alternative, a check for each kind inside the audit,
 was not built: each would have needed its own search and its own rules of blame. The price is two small cases in the judge, both for borrowed history (below).
 
-No option here was chosen by speed. They were weighed by counter-example, and then in a seeded model with real reordering, replay and merging.
+Most options were weighed by counter-example, and then in a seeded model with real reordering, replay and merging.
 
 ## Reading the past from a snapshot
 
@@ -29,6 +29,18 @@ would, but only against a second copy of all slots. Instead the copy must show a
 
 The model found two mistakes. A late fence on a primary left a stale slot, as only transfers were waited for. And for a borrower that shows commits
 out of order nothing bounds what it holds, so "atomic" now also means "in order" for a downstream copy.
+
+## Speed
+
+Single runs of `examples/full.toml` (2,000,000 accounts) on 32 cores that were shared with other work (load average 85 to 200), so only large differences count.
+
+| mode | form | result |
+|---|---|---|
+| `old_reads = false`, 60,000 a second, 30 s | each read of the primary asks about every commit since its position | the audit fell behind for good: 5, 10, 17 s |
+| | each commit is asked about until one snapshot has held it | it caught up: 5, 10, 6 s |
+| `history = false`, 30,000 a second, 25 s | the pieces of a window go to any auditor, and each works the window out | load paused several times; 139 auditor CPU-seconds, under a profiler |
+| | one auditor for each window | no pause; 101 |
+| | the first release's point reads, with no profiler | no pause; 44 |
 
 ## Copies that are not atomic
 
