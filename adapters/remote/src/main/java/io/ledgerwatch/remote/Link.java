@@ -45,14 +45,21 @@ final class Link implements AutoCloseable {
   }
 
   Link(RemoteOptions options) {
+    this(
+        options,
+        options.command() == null
+            ? System.getenv().getOrDefault(Message.TOKEN, "none")
+            : UUID.randomUUID().toString());
+  }
+
+  Link(RemoteOptions options, String token) {
     this.options = options;
+    this.token = token;
     String command = options.command();
     if (command == null) {
-      token = System.getenv().getOrDefault(Message.TOKEN, "none");
       program = null;
       address = () -> CompletableFuture.completedFuture(options.url());
     } else {
-      token = UUID.randomUUID().toString();
       program = new Program(command, token);
       address = program::address;
     }

@@ -36,7 +36,8 @@ import org.junit.jupiter.api.Test;
 
 /** What a Java adapter offers beyond reads and writes comes through the protocol unchanged. */
 class RoundTripTest {
-  private static final CopyKind KIND = new CopyKind(CopyKind.History.NONE, false, false, true);
+  private static final CopyKind KIND =
+      new CopyKind(CopyKind.History.NONE, false, false, true, false);
   private static final long FAR = Keys.of(Keys.RECEIPTS, Keys.FIRST_STRAY - 1);
   private static final byte[] BYTES = {0, '7', (byte) 0xff};
   private static final MemberInfo MEMBER = new MemberInfo("a", "c", "i", "r", Map.of("k", "v"));

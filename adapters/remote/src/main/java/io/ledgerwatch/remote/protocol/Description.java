@@ -40,7 +40,8 @@ public record Description(
               Message.constant(CopyKind.History.class, copy.text("history")),
               copy.flag("old_reads"),
               copy.flag("atomic", true),
-              copy.flag("downstream", false));
+              copy.flag("downstream", false),
+              copy.flag("ordered", true));
       String name = copy.text("name");
       if (!name.matches("[\\w-]{1,40}") || copies.put(name, kind) != null) {
         throw Message.garbled("each copy needs a name of its own, of letters, digits and hyphens");
@@ -72,7 +73,8 @@ public record Description(
                     .with("history", Message.word(kind.history()))
                     .with("old_reads", kind.oldReads())
                     .with("atomic", kind.atomic())
-                    .with("downstream", kind.downstream())));
+                    .with("downstream", kind.downstream())
+                    .with("ordered", kind.ordered())));
     return new Message()
         .with("copies", kinds)
         .with("promises", promises.stream().map(Message::word).toList())
