@@ -37,9 +37,18 @@ public record Footprint(long maxHeapBytes, long youngBytes, long liveBytes, long
     return rate <= 10_000 && plan.bank().accounts() <= 500_000 ? Effort.LIGHT : Effort.HEAVY;
   }
 
+  /**
+   * The same for one node. A real store has one feed for all its copies, so a single auditor may do
+   * the work that the auditors of a sharded store share.
+   */
+  public static Effort effort(Plan plan, Node node) {
+    boolean alone = node.role() == Node.Role.AUDITOR && !plan.store().hosted();
+    return alone && rate(plan) > RATE_PER_CORE ? Effort.FLAT_OUT : effort(plan);
+  }
+
   public static Footprint of(Plan plan, Node node) {
     long young =
-        switch (effort(plan)) {
+        switch (effort(plan, node)) {
           case LIGHT -> 24 * MB;
           case HEAVY -> 96 * MB;
           case FLAT_OUT -> 256 * MB;

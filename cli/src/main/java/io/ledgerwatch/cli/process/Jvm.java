@@ -41,7 +41,7 @@ public final class Jvm {
     flags.add("-XX:+ExitOnOutOfMemoryError");
     flags.add("-XX:ErrorFile=" + folder.logs().resolve(node.name() + ".jvm-crash.log"));
     flags.add("-Dio.netty.leakDetection.level=disabled");
-    Footprint.Effort effort = Footprint.effort(plan);
+    Footprint.Effort effort = Footprint.effort(plan, node);
     if (effort == Footprint.Effort.FLAT_OUT && cores(plan) >= 8) {
       flags.addAll(List.of("-XX:+UseParallelGC", "-XX:ParallelGCThreads=3"));
     } else {
