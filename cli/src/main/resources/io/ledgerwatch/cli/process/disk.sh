@@ -9,12 +9,18 @@ mount_disk() {
   mount -t ext4 -o loop,noinit_itable,discard "$image" "$folder"
 }
 
-# A killed process may hold its files for a moment longer.
+is_released() {
+  umount "$folder" 2>/dev/null || true
+  [ -z "$(losetup --associated "$image")" ]
+}
+
+# A killed process may hold its files for a moment longer. The file system can also outlive its
+# mount, and a new mount of the same loop device would then get it back, still shut down.
 unmount_disk() {
   tries=0
-  until umount "$folder" 2>/dev/null; do
+  until is_released; do
     tries=$((tries + 1))
-    [ $tries -lt 100 ] || return 1
+    [ $tries -lt 300 ] || return 1
     sleep 0.05
   done
 }
