@@ -55,7 +55,7 @@ class ModuleRulesTest {
     "mvstore,  mvstore api wire",
     "hosted,   hosted api wire",
     "refstore, refstore hosted mvstore api wire",
-    "report,   report audit",
+    "report,   report audit api",
     "etcd,     etcd api",
     "mongodb,  mongodb api",
     "mariadb,  mariadb sql api",

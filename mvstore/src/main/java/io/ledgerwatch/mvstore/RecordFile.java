@@ -1,10 +1,10 @@
 package io.ledgerwatch.mvstore;
 
 import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.ledgerwatch.api.kit.AtomicFile;
 import io.ledgerwatch.wire.In;
 import io.ledgerwatch.wire.Network;
 import io.ledgerwatch.wire.Out;
@@ -14,7 +14,6 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.function.Predicate;
 import java.util.zip.CRC32C;
 
@@ -69,11 +68,7 @@ final class RecordFile implements AutoCloseable {
 
   /** Makes the draft the file, durably. */
   void commit() throws IOException {
-    channel.force(false);
-    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
-    try (FileChannel folder = FileChannel.open(file.toAbsolutePath().getParent(), READ)) {
-      folder.force(true);
-    }
+    AtomicFile.commit(draft, file, true);
   }
 
   /** Removes a draft that was not committed, which gives a full disk its space back. */

@@ -1,11 +1,9 @@
 package io.ledgerwatch.report;
 
+import io.ledgerwatch.api.kit.AtomicFile;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import org.slf4j.Logger;
@@ -65,14 +63,6 @@ public final class ReportFiles implements View {
   }
 
   private void replace(String name, String text, boolean durably) throws IOException {
-    Path draft = dir.resolve("." + name + ".draft");
-    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
-    Files.write(
-        draft,
-        bytes,
-        StandardOpenOption.CREATE,
-        StandardOpenOption.TRUNCATE_EXISTING,
-        durably ? StandardOpenOption.SYNC : StandardOpenOption.WRITE);
-    Files.move(draft, dir.resolve(name), StandardCopyOption.ATOMIC_MOVE);
+    AtomicFile.replace(dir.resolve(name), text.getBytes(StandardCharsets.UTF_8), durably);
   }
 }

@@ -2,12 +2,12 @@ package io.ledgerwatch.audit.evidence;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.ledgerwatch.api.kit.AtomicFile;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
@@ -38,7 +38,7 @@ public final class EvidenceFile {
         out.write(file.getValue().getBytes(UTF_8));
       }
     }
-    Files.move(draft, zip, StandardCopyOption.ATOMIC_MOVE);
+    AtomicFile.commit(draft, zip, true);
   }
 
   /** Reads the evidence, once every file in the zip has matched its checksum. */

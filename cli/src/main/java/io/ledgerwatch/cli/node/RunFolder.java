@@ -1,12 +1,12 @@
 package io.ledgerwatch.cli.node;
 
+import io.ledgerwatch.api.kit.AtomicFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Optional;
 
@@ -128,19 +128,12 @@ public record RunFolder(Path root) {
 
   /** Replaces a file so that no reader sees it half written. */
   public static void replace(Path file, String text) throws IOException {
-    replace(file, text, StandardOpenOption.WRITE);
+    AtomicFile.replace(file, text.getBytes(StandardCharsets.UTF_8), false);
   }
 
   /** The same for a file that must also survive a loss of power. */
   public static void replaceDurably(Path file, String text) throws IOException {
-    replace(file, text, StandardOpenOption.SYNC);
-  }
-
-  private static void replace(Path file, String text, StandardOpenOption mode) throws IOException {
-    Path draft = file.resolveSibling("." + file.getFileName() + ".draft");
-    Files.writeString(
-        draft, text, StandardOpenOption.CREATE, StandardOpenOption.TRUNCATE_EXISTING, mode);
-    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    AtomicFile.replace(file, text.getBytes(StandardCharsets.UTF_8), true);
   }
 
   /** The text of a file, if it exists. */

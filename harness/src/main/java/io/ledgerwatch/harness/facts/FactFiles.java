@@ -2,14 +2,12 @@ package io.ledgerwatch.harness.facts;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.ledgerwatch.api.kit.AtomicFile;
 import io.ledgerwatch.wire.Json;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -78,23 +76,14 @@ public final class FactFiles implements FactKeeper.Shelf {
   }
 
   private boolean write(byte[] bytes) {
-    Path next = file.resolveSibling("facts.next");
+
     try {
       Files.createDirectories(file.getParent());
-      Files.write(next, bytes);
-      force(next);
-      Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
-      force(file.resolveSibling("."));
+      AtomicFile.replace(file, bytes, true);
       return true;
     } catch (IOException e) {
       LOG.warn("Cannot save {}: {}", file, e.getMessage());
       return false;
-    }
-  }
-
-  private static void force(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
-      channel.force(true);
     }
   }
 }

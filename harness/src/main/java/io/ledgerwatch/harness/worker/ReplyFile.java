@@ -1,11 +1,11 @@
 package io.ledgerwatch.harness.worker;
 
+import io.ledgerwatch.api.kit.AtomicFile;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 
 /** The file {@code replies} in a node's data folder. It is never synced. */
 public final class ReplyFile implements ReplyDisk, AutoCloseable {
@@ -43,7 +43,7 @@ public final class ReplyFile implements ReplyDisk, AutoCloseable {
     Path next = Files.createDirectories(dataDir).resolve("replies.new");
     out = new FileOutputStream(next.toFile());
     out.write(bytes);
-    Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
+    AtomicFile.commit(next, file, false);
   }
 
   @Override

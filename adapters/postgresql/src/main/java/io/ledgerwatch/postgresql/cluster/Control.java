@@ -1,11 +1,11 @@
 package io.ledgerwatch.postgresql.cluster;
 
+import io.ledgerwatch.api.kit.AtomicFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 
 /** The folder through which the launcher and the servers' scripts talk. Faults leave it alone. */
@@ -30,7 +30,7 @@ record Control(Path folder) {
     try {
       Path draft = Files.createTempFile(folder, name, ".new");
       Files.writeString(draft, text + "\n");
-      Files.move(draft, folder.resolve(name), StandardCopyOption.ATOMIC_MOVE);
+      AtomicFile.commit(draft, folder.resolve(name), false);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
