@@ -16,6 +16,7 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -111,12 +112,24 @@ public final class FactKeeper {
     return saved.verifiedWindow();
   }
 
+  /** Takes a leader's view, unless the run has ended. */
   public void see(LeaderView latest) {
-    view = latest;
+    view = facts.ending() == null ? latest : view;
   }
 
   public void learn(Facts more) {
-    facts = facts.merge(judge, more);
+    learn(more, null);
+  }
+
+  /**
+   * Learns from another node. An ending is reported with the view of the leader that reached it.
+   */
+  public void learn(Facts more, @Nullable LeaderView theirs) {
+    Facts both = facts.merge(judge, more);
+    if (theirs != null && !Objects.equals(both.ending(), facts.ending())) {
+      view = theirs;
+    }
+    facts = both;
     save();
   }
 

@@ -96,6 +96,10 @@ public record Facts(
 
   /** These facts, less the large parts that another node has. */
   public Facts beyond(Digest theirs) {
+    // The other node may have been wiped since, and must not report an ending with no findings.
+    if (ending != null) {
+      return this;
+    }
     Digest mine = digest();
     return new Facts(
         phase,

@@ -9,6 +9,7 @@ import io.ledgerwatch.wire.Method;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a leader sends every member a few times a second.
@@ -32,9 +33,14 @@ record Beat(
    * A member's answer.
    *
    * @param facts its own, less the large parts that the leader has
+   * @param lastView null until the run has ended
    * @param savedWindow the progress on its disk
    * @param workers the worker nodes that have checked in with it since the last beat
    */
   record Reply(
-      Facts facts, Facts.Digest digest, long savedWindow, Map<String, Load.Status> workers) {}
+      Facts facts,
+      Facts.Digest digest,
+      @Nullable LeaderView lastView,
+      long savedWindow,
+      Map<String, Load.Status> workers) {}
 }

@@ -155,7 +155,7 @@ public final class Member {
 
   private Beat.Reply hear(String from, Beat beat) {
     boolean own = from.equals(network.self());
-    keeper.learn(beat.facts());
+    keeper.learn(beat.facts(), beat.view());
     Map<String, Load.Status> workers = Map.of();
     if (own
         ? term != null
@@ -171,7 +171,12 @@ public final class Member {
       checkedIn.clear();
     }
     Facts mine = keeper.facts();
-    return new Beat.Reply(mine.beyond(beat.digest()), mine.digest(), keeper.savedWindow(), workers);
+    return new Beat.Reply(
+        mine.beyond(beat.digest()),
+        mine.digest(),
+        mine.ending() == null ? null : keeper.view(),
+        keeper.savedWindow(),
+        workers);
   }
 
   /** A stand-in has other work, so an auditor relieves it, unless that would delay a verdict. */
@@ -267,7 +272,7 @@ public final class Member {
                 marks,
                 released),
         reply -> {
-          keeper.learn(reply.facts());
+          keeper.learn(reply.facts(), reply.lastView());
           leader.hear(reply.workers(), current.members.savedTwice());
         });
   }
