@@ -67,7 +67,7 @@ final class Dispatcher {
       boolean slow =
           now - job.issuedAt > SLOW_NANOS + 4 * usualNanos.getOrDefault(job.call.kind, SLOW_NANOS);
       if (job.holders.stream().noneMatch(up::contains)
-          || (slow && !job.call.alone && job.holders.size() < MAX_HOLDERS)) {
+          || (slow && job.holders.size() < MAX_HOLDERS)) {
         issue(job);
       }
     }
@@ -113,7 +113,12 @@ final class Dispatcher {
     }
   }
 
+  /** If no other may have it, a slow call goes to the same node again: it may have been lost. */
   private @Nullable String choose(Job job) {
+    String same = job.holders.stream().filter(up::contains).findFirst().orElse(null);
+    if (same != null && job.call.alone) {
+      return same;
+    }
     Stream<String> holder = Stream.ofNullable(job.call.holder).filter(up::contains);
     Stream<String> own =
         Stream.of(auditors.get(Math.floorMod(job.call.spread, auditors.size())))
@@ -131,7 +136,7 @@ final class Dispatcher {
                 !job.holders.contains(node)
                     && (job.call.alone || readers.size() == 1 || !node.equals(job.failedOn)))
         .findFirst()
-        .orElse(null);
+        .orElse(same);
   }
 
   private static final class Job {
