@@ -49,9 +49,12 @@ public final class Layout {
 
   /** Whether a copy's history must put each transfer at the position that the members do. */
   public boolean isNumbered(String copy) {
-    return store.promises().contains(Promise.SAME_POSITIONS)
-        && hasMembersPositions(copy)
-        && listsCommits(copy);
+    return promisesPositions(copy) && listsCommits(copy);
+  }
+
+  /** Whether a copy must have each heartbeat at the position that the members do. */
+  public boolean promisesPositions(String copy) {
+    return store.promises().contains(Promise.SAME_POSITIONS) && hasMembersPositions(copy);
   }
 
   /** Whether its history is the store's own record, and not worked out from reads. */

@@ -120,7 +120,12 @@ record Receipts(Longs positions, Longs slots, Longs sequences, BitSet fences) {
   private void add(Changes page, boolean withFences) {
     for (int i = 0; i < page.size(); i++) {
       Receipt receipt = Receipt.read(page.after(), i);
-      if (receipt != null && (withFences || !receipt.fences())) {
+      // A receipt that is written again says nothing of whether a snapshot holds that second write.
+      boolean repeated =
+          receipt != null
+              && !receipt.fences()
+              && Receipt.reached(Receipt.read(page.before(), i)) > receipt.sequence();
+      if (receipt != null && !repeated && (withFences || !receipt.fences())) {
         fences.set(size(), receipt.fences());
         positions.add(page.versions().get(i));
         slots.add(page.keys().get(i));

@@ -1,5 +1,6 @@
 package io.ledgerwatch.audit.judge;
 
+import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Kind;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
@@ -39,6 +40,19 @@ record Event(
         entry ->
             entry.getKey().blame() == Fault.Blame.BY_READS
                 && misreading.containsAll(entry.getKey().copies()));
+    all.removeIf(
+        entry ->
+            filings.stream()
+                .anyMatch(
+                    other ->
+                        ReadRule.takesBack(
+                            other.exhibit(), entry.getValue().exhibit(), entry.getKey())));
+    List<Fault> misplaced =
+        all.stream()
+            .map(Map.Entry::getKey)
+            .filter(fault -> fault.kind() == Kind.MISPLACED_COMMIT)
+            .toList();
+    all.removeIf(entry -> misplaced.stream().anyMatch(cause -> cameEarly(entry, cause)));
     all.sort(
         Map.Entry.<Fault, Filing>comparingByKey(Grouping.EARLIEST)
             .thenComparing(entry -> entry.getKey().transfers().toString())
@@ -63,9 +77,38 @@ record Event(
     return List.copyOf(events.values());
   }
 
+  /** Whether a step has no place on the members only because its transfer is misplaced. */
+  private static boolean cameEarly(Map.Entry<Fault, Filing> entry, Fault misplaced) {
+    return entry.getValue().exhibit() instanceof Exhibit.Step step
+        && step.position() != step.commit()
+        && misplaced.copies().contains(step.copy())
+        && entry.getKey().transfers().stream()
+            .map(TransferId::of)
+            .anyMatch(TransferId.of(misplaced.transfers().get(0))::equals);
+  }
+
   /** The fault that speaks for the others. */
   Fault fault() {
     return faults.get(0);
+  }
+
+  /** Whether no copy that was examined for both is blamed by only one. */
+  boolean blamesAlike(Event other) {
+    return examined().stream()
+        .filter(other.examined()::contains)
+        .allMatch(copy -> copies.contains(copy) == other.copies.contains(copy));
+  }
+
+  /** The accounts that are shown to be wrong, which its transfers' other accounts are not. */
+  Set<Long> wrongAccounts() {
+    return faults.stream()
+        .flatMap(fault -> fault.accounts().stream())
+        .map(Finding.Account::account)
+        .collect(Collectors.toSet());
+  }
+
+  Set<String> examined() {
+    return faults.stream().flatMap(fault -> fault.examined().stream()).collect(Collectors.toSet());
   }
 
   private void add(Fault fault, Filing filing) {

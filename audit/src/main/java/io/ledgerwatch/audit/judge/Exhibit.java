@@ -10,6 +10,7 @@ import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.WrongReads;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Exhibit.Placement.class, name = "transfer"),
   @JsonSubTypes.Type(value = Exhibit.Row.class, name = "row"),
   @JsonSubTypes.Type(value = Exhibit.Listing.class, name = "listing"),
+  @JsonSubTypes.Type(value = Exhibit.Numbering.class, name = "numbering"),
   @JsonSubTypes.Type(value = Exhibit.Reads.class, name = "reads"),
   @JsonSubTypes.Type(value = Exhibit.Loss.class, name = "loss"),
   @JsonSubTypes.Type(value = Exhibit.Disputed.class, name = "dispute")
@@ -81,12 +83,14 @@ public sealed interface Exhibit {
 
     @Override
     public long fullness() {
-      return peers.size() + logged.stream().filter(t -> t.outcome() != Outcome.UNKNOWN).count();
+      long known = logged.stream().filter(t -> t.outcome() != Outcome.UNKNOWN).count();
+      return (position == commit ? 1L << 32 : 0) + peers.size() + known;
     }
   }
 
   /**
-   * Where the copies show one transfer, between two heartbeats that each of them shows.
+   * Where the copies show one transfer, between two heartbeats that each of them shows, or else
+   * later.
    *
    * @param logged null if the log has no record within reach
    */
@@ -99,7 +103,10 @@ public sealed interface Exhibit {
 
     @Override
     public long fullness() {
-      return 2L * copies.size() + (logged != null && logged.outcome() != Outcome.UNKNOWN ? 1 : 0);
+      long showing = copies.stream().filter(shown -> !shown.receipts().isEmpty()).count();
+      return 256L * copies.size()
+          + 2 * showing
+          + (logged != null && logged.outcome() != Outcome.UNKNOWN ? 1 : 0);
     }
   }
 
@@ -111,7 +118,12 @@ public sealed interface Exhibit {
    * @param rows the transfer's accounts on this copy at that commit, where they are known
    */
   record Shown(
-      String copy, boolean numbered, long heartbeatAt, List<Write> receipts, List<Change> rows) {}
+      String copy, boolean numbered, long heartbeatAt, List<Write> receipts, List<Change> rows) {
+    /** The same, with what the copy shows only after the heartbeat. */
+    public Shown with(Shown later) {
+      return new Shown(copy, numbered, heartbeatAt, later.receipts, later.rows);
+    }
+  }
 
   /** A write of a receipt, with the {@code position} and {@code commit} of its {@link Step}. */
   record Write(long position, long commit, Change slot) {}
@@ -138,7 +150,9 @@ public sealed interface Exhibit {
                           && observations.get(i - 1).source() != Source.READ
                           && !Objects.equals(
                               observations.get(i).value(), observations.get(i - 1).value()));
+      boolean waited = observations.stream().anyMatch(one -> one.source() == Source.LATER_READ);
       return (replaced ? 1000 : 0)
+          + (waited ? 100 : 0)
           + observations.stream().dropWhile(one -> one.source() != Source.READ).count();
     }
   }
@@ -180,6 +194,24 @@ public sealed interface Exhibit {
     @Override
     public long fullness() {
       return 0;
+    }
+  }
+
+  /**
+   * Where copies that promise the same positions have one heartbeat.
+   *
+   * @param after the position of the heartbeat before it
+   */
+  record Numbering(Heartbeat heartbeat, long after, Map<String, Long> positions)
+      implements Exhibit {
+    @Override
+    public String subject() {
+      return "heartbeat " + heartbeat.ordinal();
+    }
+
+    @Override
+    public long fullness() {
+      return positions.size();
     }
   }
 

@@ -34,6 +34,7 @@ public final class Grouping {
           Kind.WRONG_AMOUNT,
           Kind.WRONG_BALANCE,
           Kind.STRAY_WRITE,
+          Kind.MISPLACED_LEG,
           Kind.DAMAGED_ROW,
           Kind.UNDONE_COMMIT,
           Kind.WRONG_READ);
@@ -66,8 +67,8 @@ public final class Grouping {
           groups.stream()
               .filter(
                   earlier ->
-                      explains(earlier, event)
-                          || ofOneBorrower(judge.setting(), earlier.get(0), event))
+                      explains(judge.setting(), coverage, earlier, event)
+                          || ofOneUnlistedCopy(judge.setting(), earlier.get(0), event))
               .findFirst()
               .orElse(null);
       if (group != null) {
@@ -92,21 +93,24 @@ public final class Grouping {
   }
 
   /**
-   * Once a copy has departed from the history that it borrows, that history no longer tells what
-   * its rows should be.
+   * Once a copy has departed from a history that is borrowed or worked out from reads, that history
+   * no longer tells what its rows should be.
    */
   private static boolean unsettles(Setting setting, Event departure, Event rows) {
     return !isOfARow(departure)
         && isOfARow(rows)
-        && ofOneBorrower(setting, departure, rows)
+        && ofOneUnlistedCopy(setting, departure, rows)
         && rows.fault().badAt() > departure.fault().goodThrough();
   }
 
   /**
-   * A pipeline that breaks in the middle of a commit leaves both wrong rows and missing commits.
+   * Where a copy lists no changes of its own, its faults cannot be told apart: one bad commit
+   * leaves both wrong rows and wrong commits.
    */
-  private static boolean ofOneBorrower(Setting setting, Event one, Event other) {
-    return one.copies().equals(other.copies()) && setting.borrowers().containsAll(one.copies());
+  private static boolean ofOneUnlistedCopy(Setting setting, Event one, Event other) {
+    return setting.listsCommits()
+        ? one.copies().equals(other.copies()) && setting.borrowers().containsAll(one.copies())
+        : !Collections.disjoint(one.copies(), other.copies()) && one.blamesAlike(other);
   }
 
   private static boolean isOfARow(Event event) {
@@ -122,9 +126,24 @@ public final class Grouping {
         || (ofAReply && other.copies().equals(sweeping.copies()));
   }
 
-  private static boolean explains(List<Event> group, Event later) {
-    return later.fault().blame() == Fault.Blame.INHERITED
-        || group.stream().anyMatch(earlier -> sameCommit(earlier, later) || spreads(earlier, later))
+  private static boolean explains(
+      Setting setting, Coverage coverage, List<Event> group, Event later) {
+    boolean leftCopiesUnequal =
+        group.stream().anyMatch(earlier -> !earlier.copies().containsAll(setting.copies()));
+    // A search keeps only some strikes of a fault that repeats, so any account may be involved.
+    boolean recurs =
+        group.stream()
+            .skip(1)
+            .anyMatch(
+                one -> one.fault().blame() != Fault.Blame.INHERITED && repeats(group.get(0), one));
+    return (later.fault().blame() == Fault.Blame.INHERITED && leftCopiesUnequal)
+        || (recurs && spreads(coverage, group.get(0), later))
+        || group.stream()
+            .anyMatch(
+                earlier ->
+                    sameCommit(earlier, later)
+                        || (spreads(coverage, earlier, later)
+                            && !Collections.disjoint(earlier.accounts(), later.wrongAccounts())))
         || repeats(group.get(0), later);
   }
 
@@ -133,12 +152,18 @@ public final class Grouping {
         one.fault().commit() != null
             && one.fault().commit().equals(other.fault().commit())
             && !Collections.disjoint(one.copies(), other.copies());
-    return sameStep || !Collections.disjoint(one.transfers(), other.transfers());
+    return (sameStep || !Collections.disjoint(one.transfers(), other.transfers()))
+        && one.blamesAlike(other);
   }
 
-  private static boolean spreads(Event earlier, Event later) {
-    return OF_A_BALANCE.contains(later.fault().kind())
-        && !Collections.disjoint(earlier.accounts(), later.accounts());
+  private static boolean spreads(Coverage coverage, Event earlier, Event later) {
+    // A wrong balance stays on its copies, unless a transfer reads it there.
+    boolean wasRead =
+        coverage.readForWriting().isEmpty()
+            || !Collections.disjoint(earlier.copies(), coverage.readForWriting());
+    boolean reaches =
+        earlier.blamesAlike(later) || (wasRead && !earlier.copies().containsAll(later.copies()));
+    return reaches && OF_A_BALANCE.contains(later.fault().kind());
   }
 
   /**

@@ -27,6 +27,8 @@ public final class Judge {
       return RowRule.faults(setting.bank(), row);
     } else if (exhibit instanceof Exhibit.Listing listing) {
       return RowRule.faults(listing);
+    } else if (exhibit instanceof Exhibit.Numbering numbering) {
+      return NumberingRule.faults(setting, numbering);
     } else if (exhibit instanceof Exhibit.Reads reads) {
       return ReadRule.faults(reads);
     } else if (exhibit instanceof Exhibit.Loss loss) {

@@ -52,7 +52,9 @@ final class PlacementRule {
           objection = Kind.REPEATED_COMMIT;
         }
         if (objection != null) {
-          blame(objection, shown, write.position(), write.commit(), "");
+          String remark =
+              isPlaced(write) ? "" : "That version is %s's own.".formatted(shown.copy());
+          blame(objection, shown, write.position(), write.commit(), remark);
         }
       }
     }
@@ -63,9 +65,20 @@ final class PlacementRule {
     Write place = right.getValue();
     for (Shown shown : exhibit.copies()) {
       if (shown.receipts().isEmpty()) {
-        blame(Kind.MISSING_COMMIT, shown, place.position(), place.commit(), "");
+        String remark =
+            isPlaced(place) ? "" : "That version is %s's own.".formatted(right.getKey().copy());
+        blame(Kind.MISSING_COMMIT, shown, place.position(), place.commit(), remark);
       }
     }
+    sound.forEach(
+        (shown, write) -> {
+          boolean byNumber = shown.numbered() && right.getKey().numbered();
+          if (!byNumber && isLate(shown, write) != isLate(right.getKey(), place)) {
+            Write first = isPlaced(write) && write.position() < place.position() ? write : place;
+            String remark = "The other copies have it on the other side of a heartbeat.";
+            blame(Kind.MISPLACED_COMMIT, shown, first.position(), first.commit(), remark);
+          }
+        });
     judgeNumbers(sound, right.getKey(), place.slot().own());
     return faults;
   }
@@ -84,7 +97,8 @@ final class PlacementRule {
 
   /**
    * The position that most members give. The reply only breaks a tie: it came from one member,
-   * which may be the odd one. A stream-fed follower repeats one member, and has no say.
+   * which may be the odd one. Without positions, it is the window that most copies give. A
+   * stream-fed follower repeats one member, and has no say.
    */
   private Map.Entry<Shown, Write> believed(Map<Shown, Write> sound) {
     Map<Long, Long> votes = new HashMap<>();
@@ -94,9 +108,31 @@ final class PlacementRule {
     return sound.entrySet().stream()
         .max(
             Comparator.<Map.Entry<Shown, Write>, Boolean>comparing(entry -> votes(entry.getKey()))
-                .thenComparingLong(entry -> votes.getOrDefault(entry.getValue().slot().own(), 0L))
+                .thenComparingLong(
+                    entry ->
+                        votes(entry.getKey())
+                            ? votes.getOrDefault(entry.getValue().slot().own(), 0L)
+                            : 0)
+                .thenComparingLong(
+                    entry ->
+                        sound.entrySet().stream()
+                            .filter(
+                                other ->
+                                    isLate(other.getKey(), other.getValue())
+                                        == isLate(entry.getKey(), entry.getValue()))
+                            .count())
+                .thenComparing(entry -> isPlaced(entry.getValue()))
                 .thenComparingLong(entry -> -entry.getValue().position()))
         .orElseThrow();
+  }
+
+  private static boolean isLate(Shown shown, Write write) {
+    return write.slot().own() > shown.heartbeatAt();
+  }
+
+  /** Whether a member shows that commit too, so that its version is the members'. */
+  private static boolean isPlaced(Write write) {
+    return write.position() == write.commit();
   }
 
   private boolean votes(Shown shown) {

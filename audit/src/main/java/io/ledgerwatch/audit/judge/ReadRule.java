@@ -54,6 +54,21 @@ final class ReadRule {
         .toList();
   }
 
+  /** Whether one exhibit shows that a copy took back the list of changes on which a fault rests. */
+  static boolean takesBack(Exhibit second, Exhibit exhibit, Fault fault) {
+    if (!(second instanceof Exhibit.Listing listing)
+        || !fault.copies().equals(List.of(listing.copy()))) {
+      return false;
+    }
+    if (exhibit instanceof Exhibit.Row row) {
+      return Stream.concat(listing.first().stream(), listing.second().stream())
+          .anyMatch(change -> change.key() == row.key());
+    }
+    return (exhibit instanceof Exhibit.Step || exhibit instanceof Exhibit.Placement)
+        && fault.badAt() > listing.after()
+        && fault.badAt() <= listing.through();
+  }
+
   /** Sentences on the longest run of wrong reads in an entry; empty if it has none. */
   static String longest(List<Event> group) {
     return wrongReads(group.stream().flatMap(event -> event.filings().stream()))

@@ -7,7 +7,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -28,9 +27,15 @@ final class Writeup {
   static Finding finding(Setting setting, Coverage coverage, List<Event> group) {
     Event cause = group.get(0);
     Fault fault = cause.fault();
-    List<String> copies = setting.copies().stream().filter(cause.copies()::contains).toList();
-    Set<String> examined = new HashSet<>();
-    cause.faults().forEach(one -> examined.addAll(one.examined()));
+    List<String> copies =
+        setting.copies().stream()
+            .filter(
+                copy ->
+                    group.stream()
+                        .anyMatch(event -> isSame(cause, event) && event.copies().contains(copy)))
+            .toList();
+    // Where the copies differed already, the cause is one that this exhibit says nothing of.
+    Set<String> examined = fault.blame() == Fault.Blame.INHERITED ? Set.of() : cause.examined();
     // The slots speak for a loss. Any other fault may have a cause that only a snapshot shows.
     boolean bySlots = fault.lost() != null;
     List<String> uncovered =
@@ -94,6 +99,14 @@ final class Writeup {
             .filter(Objects::nonNull)
             .max(Comparator.comparingLong(Finding.Lost::transfers))
             .orElse(null));
+  }
+
+  /** Copies take their snapshots at different times, so they can show one wrong row apart. */
+  private static boolean isSame(Event cause, Event other) {
+    return other.equals(cause)
+        || (cause.fault().kind() == Kind.DAMAGED_ROW
+            && other.fault().kind() == Kind.DAMAGED_ROW
+            && !Collections.disjoint(cause.wrongAccounts(), other.wrongAccounts()));
   }
 
   private static String summary(Setting setting, Fault fault, List<String> copies, String remark) {

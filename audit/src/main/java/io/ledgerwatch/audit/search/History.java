@@ -106,9 +106,12 @@ public final class History {
     return found;
   }
 
-  /** Every change to one row, in order. */
-  public List<Change> of(long key) {
-    return IntStream.range(0, size()).filter(i -> key(i) == key).mapToObj(this::change).toList();
+  /** Every change to some rows above one position and up to another, in order. */
+  public List<Change> within(KeyRange range, long after, long through) {
+    return IntStream.range(0, size())
+        .filter(i -> range.contains(key(i)) && own(i) > after && own(i) <= through)
+        .mapToObj(this::change)
+        .toList();
   }
 
   /** The earliest positions at which some rows are not what the receipts say, with those rows. */

@@ -59,7 +59,7 @@ public final class WindowSearch {
   private final Set<TransferId> differing = new HashSet<>();
 
   /**
-   * Searches. Where no copy has the members' positions, the first side's are used.
+   * Searches. What no copy with the members' positions shows is put at the start of the window.
    *
    * @param after the members' position of the heartbeat before the window
    * @param suspects the transfers whose receipts the log contradicts
@@ -115,6 +115,28 @@ public final class WindowSearch {
     steps.forEach(step -> exhibits.add(exhibit(step, logged)));
     transfers.forEach(id -> exhibits.add(exhibit(id, logged.get(id))));
     return exhibits;
+  }
+
+  /**
+   * Adds this window's receipts to an exhibit of an earlier one. A copy that seemed to lack the
+   * transfer may only have it on the other side of a heartbeat.
+   */
+  public Exhibit.Placement extend(Exhibit.Placement earlier) {
+    List<Exhibit.Shown> here = exhibit(earlier.id(), earlier.logged()).copies();
+    return new Exhibit.Placement(
+        earlier.id(),
+        earlier.logged(),
+        earlier.copies().stream()
+            .map(
+                shown ->
+                    here.stream()
+                        .filter(
+                            later ->
+                                later.copy().equals(shown.copy()) && shown.receipts().isEmpty())
+                        .findFirst()
+                        .map(shown::with)
+                        .orElse(shown))
+            .toList());
   }
 
   private void compare(Side side, Map<TransferId, Long> order) {
@@ -212,7 +234,7 @@ public final class WindowSearch {
                 position(step.side, history.own(i), List.of(Objects.requireNonNull(history.id(i))))
                     + 1)
         .filter(position -> position > after)
-        .orElse(after);
+        .orElse(placeless ? after : after + 1);
   }
 
   /** A commit with no receipt, such as an edit from outside, is known by the rows that it wrote. */
@@ -255,7 +277,7 @@ public final class WindowSearch {
         }
         writes.add(
             new Exhibit.Write(
-                position == 0 ? after : position,
+                position == 0 ? after + 1 : position,
                 position == 0 ? own : position,
                 side.history.change(i)));
         Receipt receipt = Objects.requireNonNull(side.history.receipt(i));
@@ -291,17 +313,14 @@ public final class WindowSearch {
    * The members' position of a copy's step: that of the latest of its transfers. 0 if it has none.
    */
   private long position(Side side, long own, List<TransferId> ids) {
-    Side members = sides.stream().filter(Side::labels).findFirst().orElse(sides.get(0));
-    if (side.labels || side.equals(members)) {
-      return own;
+    Side members = sides.stream().filter(Side::labels).findFirst().orElse(null);
+    if (side.labels || members == null) {
+      return side.labels ? own : 0;
     }
-    int nth =
-        side.history.writes(ids.isEmpty() ? new TransferId(-1, -1) : ids.get(0)).stream()
-            .map(side.history::own)
-            .toList()
-            .indexOf(own);
+
     long position = 0;
     for (TransferId id : ids) {
+      int nth = side.history.writes(id).stream().map(side.history::own).toList().indexOf(own);
       List<Integer> writes = members.history.writes(id);
       if (!writes.isEmpty()) {
         position =

@@ -114,7 +114,9 @@ final class Checks {
       return false;
     }
     boolean numbered = layout.isNumbered(copy) && layout.isNumbered(other);
-    return !mine.total().transfers().equals(theirs.total().transfers())
+    boolean alike = layout.promisesPositions(copy) && layout.promisesPositions(other);
+    return (alike && end.own(copy) != end.own(other))
+        || !mine.total().transfers().equals(theirs.total().transfers())
         || !mine.total().rows().equals(theirs.total().rows())
         || (numbered && mine.total().placed() != theirs.total().placed());
   }

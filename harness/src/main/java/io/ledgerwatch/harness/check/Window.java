@@ -49,6 +49,10 @@ public final class Window {
     this.snapshot = snapshot;
   }
 
+  public Heartbeat heartbeat() {
+    return heartbeat;
+  }
+
   public long ordinal() {
     return heartbeat.ordinal();
   }

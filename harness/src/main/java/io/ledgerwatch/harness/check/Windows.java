@@ -102,7 +102,8 @@ public final class Windows {
     all.values().stream()
         .filter(window -> window.positions.containsKey(copy))
         .forEach(window -> heartbeats.put(window.own(copy), position(window)));
-    return new RowSearch.Scale(copy, layout.hasMembersPositions(copy), heartbeats);
+    return new RowSearch.Scale(
+        copy, layout.hasMembersPositions(copy) && layout.listsCommits(copy), heartbeats);
   }
 
   /** The last window up to which every window is as asked. */

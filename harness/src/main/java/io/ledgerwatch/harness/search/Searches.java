@@ -140,10 +140,7 @@ public final class Searches {
       Map<String, Long> examined = new TreeMap<>();
       layout
           .copies()
-          .forEach(
-              copy ->
-                  examined.put(
-                      copy, audit.windows().position(audit.standing().lastSnapshot(copy))));
+          .forEach(copy -> examined.put(copy, audit.windows().position(examinedThrough(copy))));
       keeper.learn(Facts.of(Heartbeat.NONE, new Coverage(examined, List.of())));
     }
     if (contradictedSince != null
@@ -156,6 +153,20 @@ public final class Searches {
               "The log and the store's history differ after version %d, and no rows show that the store is wrong."
                   .formatted(audit.progress().position())));
     }
+  }
+
+  /** A copy's last snapshot, unless one before it failed and the search could not say why. */
+  private Window examinedThrough(String copy) {
+    return audit.windows().unverified().stream()
+        .filter(end -> end.failedSnapshots().containsKey(copy))
+        .limit(1)
+        .filter(
+            end ->
+                Stream.ofNullable(done.get(new Subject(end, copy)))
+                    .anyMatch(last -> !last.complete))
+        .map(end -> audit.windows().lastSnapshot(end, copy))
+        .findFirst()
+        .orElseGet(() -> audit.standing().lastSnapshot(copy));
   }
 
   private boolean logClosed() {
@@ -238,6 +249,12 @@ public final class Searches {
           running.remove(subject);
           finished++;
           Done last = done.get(subject);
+          // The search of a window builds on what those of earlier windows found.
+          if (copy == null && last != null && !last.inputs.copies.equals(inputs.copies)) {
+            done.keySet()
+                .removeIf(
+                    other -> other.snapshotOf == null && other.window.ordinal() > window.ordinal());
+          }
           done.put(
               subject,
               new Done(

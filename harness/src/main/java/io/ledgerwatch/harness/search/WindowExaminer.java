@@ -11,6 +11,7 @@ import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.capture.PieceTally;
 import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.audit.judge.Exhibit.Change;
+import io.ledgerwatch.audit.judge.Filing;
 import io.ledgerwatch.audit.judge.Judge;
 import io.ledgerwatch.audit.search.History;
 import io.ledgerwatch.audit.search.RowSearch;
@@ -50,7 +51,8 @@ final class WindowExaminer {
   private static final Duration SECOND_ANSWER_LIMIT = Duration.ofMillis(1500);
   private static final int MAX_KNOWN = 200_000;
 
-  private record Question(String copy, long key) {}
+  /** A part of one copy's history, in its own positions. */
+  private record Question(String copy, KeyRange range, long after, long through) {}
 
   private final Loop loop;
   private final Auditors auditors;
@@ -173,7 +175,7 @@ final class WindowExaminer {
                         all -> {
                           differing.put(end.ordinal(), search.differing());
                           List<Exhibit> faulty =
-                              all.stream()
+                              Stream.concat(all.stream(), extended(search, known))
                                   .filter(exhibit -> !judge.faults(exhibit).isEmpty())
                                   .toList();
                           return askAgain(start, end, sides, faulty)
@@ -181,6 +183,16 @@ final class WindowExaminer {
                                   listings -> file(start, end, sides, failure, faulty, listings));
                         },
                         loop));
+  }
+
+  /** The exhibits of earlier windows whose transfers this one shows too. */
+  private Stream<Exhibit> extended(WindowSearch search, Set<TransferId> known) {
+    return keeper.facts().filings().stream()
+        .map(Filing::exhibit)
+        .filter(Exhibit.Placement.class::isInstance)
+        .map(Exhibit.Placement.class::cast)
+        .filter(one -> known.contains(one.id()) && search.differing().contains(one.id()))
+        .map(search::extend);
   }
 
   private boolean file(
@@ -203,7 +215,21 @@ final class WindowExaminer {
                 ? "Asked the blamed copies again, and none took its answer back."
                 : "Asked again, a copy gave another answer.");
     listings.forEach(listing -> withdrawn(listing.copy()).add(end.ordinal()));
-    keeper.file(listings.isEmpty() ? faulty : listings, failure.check(), failure.at(), steps);
+    // A copy that lists its commits names the first that is misnumbered. Of others, only this is
+    // known.
+    Map<String, Long> positions = new TreeMap<>();
+    end.readOn().stream()
+        .filter(copy -> layout.promisesPositions(copy) && !layout.listsCommits(copy))
+        .forEach(copy -> positions.put(copy, end.own(copy)));
+    Exhibit numbering =
+        new Exhibit.Numbering(end.heartbeat(), audit.windows().position(start), positions);
+    keeper.file(
+        listings.isEmpty()
+            ? Stream.concat(faulty.stream(), Stream.of(numbering)).toList()
+            : listings,
+        failure.check(),
+        failure.at(),
+        steps);
     return listings.isEmpty() && faulty.stream().noneMatch(WindowExaminer::lacksOutcome);
   }
 
@@ -220,7 +246,10 @@ final class WindowExaminer {
       keeper.judge().faults(exhibit).stream()
           .flatMap(fault -> fault.copies().stream())
           .filter(layout::listsCommits)
-          .forEach(copy -> keys(exhibit).forEach(key -> questions.add(new Question(copy, key))));
+          .filter(copy -> sides.stream().anyMatch(side -> side.copy().equals(copy)))
+          .forEach(
+              copy ->
+                  questions(exhibit, copy, start.own(copy), end.own(copy)).forEach(questions::add));
     }
     return Futures.some(
             loop,
@@ -228,11 +257,7 @@ final class WindowExaminer {
             List.copyOf(questions),
             question ->
                 auditors.read(
-                    Piece.history(
-                        question.copy,
-                        KeyRange.single(question.key),
-                        start.own(question.copy),
-                        end.own(question.copy))))
+                    Piece.history(question.copy, question.range, question.after, question.through)))
         .thenApply(
             answers ->
                 sides.stream()
@@ -247,7 +272,7 @@ final class WindowExaminer {
     answers.forEach(
         (question, answer) -> {
           if (question.copy.equals(side.copy())) {
-            first.addAll(side.history().of(question.key));
+            first.addAll(side.history().within(question.range, question.after, question.through));
             second.addAll(RowSearch.changes(answer));
           }
         });
@@ -267,13 +292,19 @@ final class WindowExaminer {
                 onlySecond));
   }
 
-  private static Stream<Long> keys(Exhibit exhibit) {
+  /** A step is asked for whole, since the row that a listing left out is in no exhibit. */
+  private static Stream<Question> questions(
+      Exhibit exhibit, String copy, long after, long through) {
     if (exhibit instanceof Exhibit.Placement placement) {
       return placement.copies().stream()
           .flatMap(shown -> shown.receipts().stream())
-          .map(write -> write.slot().key());
+          .map(write -> new Question(copy, KeyRange.single(write.slot().key()), after, through));
     }
-    return ((Exhibit.Step) exhibit).keys().stream();
+    Exhibit.Step step = (Exhibit.Step) exhibit;
+    return step.changes().isEmpty()
+        ? step.keys().stream().map(key -> new Question(copy, KeyRange.single(key), after, through))
+        : Stream.of(step.changes().get(0).own())
+            .map(own -> new Question(copy, KeyRange.ALL, own - 1, own));
   }
 
   private NavigableSet<Long> withdrawn(String copy) {
