@@ -18,6 +18,10 @@ final class Broken extends AssertionError {
     NO_FALSE_ALARM,
     /** A pass covers every commit, and is never given to a store that lost one. */
     PASS_EARNED,
+    /** A bug that struck is one entry, with its kind, its first commit and its copies. */
+    RIGHT_FINDING,
+    /** A finding's evidence gives the same finding again. */
+    REPLAYS,
     /** Once the faults have ended, everything is settled, counted and verified. */
     SETTLES
   }

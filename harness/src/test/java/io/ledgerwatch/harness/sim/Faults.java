@@ -94,7 +94,7 @@ final class Faults {
     }
   }
 
-  private void kill(String node, long lasts) {
+  void kill(String node, long lasts) {
     tell("kill " + node, lasts);
     world.node(node).kill();
     if (world.chance(0.2)) {
@@ -182,7 +182,7 @@ final class Faults {
     return choices.get(world.random().nextInt(choices.size()));
   }
 
-  private void tell(String fault, long lasts) {
+  void tell(String fault, long lasts) {
     story.add(
         "at %d ms for %d ms: %s"
             .formatted(world.nowNanos() / World.MILLISECOND, lasts / World.MILLISECOND, fault));

@@ -1,5 +1,6 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.Ledger;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.harness.log.LedgerKeeper;
@@ -20,6 +21,7 @@ class LogSchedule extends Schedule {
   private static final Duration ROUND = Duration.ofMillis(400);
   private static final Duration TIME_TO_SETTLE = Duration.ofSeconds(30);
 
+  private final SimStore store;
   private final LedgerCheck ledger = new LedgerCheck(world, spec, truth);
   private Load.Mode mode = Load.Mode.PAUSE;
   private LedgerKeeper newestKeeper;
@@ -30,6 +32,20 @@ class LogSchedule extends Schedule {
 
   LogSchedule(long seed) {
     super(seed, false);
+    store = new SimStore(world);
+    store.setStaleShare(world.chance(0.5) ? 0 : 0.2);
+    if (world.chance(0.2)) {
+      store.beVague();
+    }
+    if (seed % 2 == 0) {
+      store.takeChains();
+    }
+    store.watch(truth);
+  }
+
+  @Override
+  Store connect(SimNode node) {
+    return store.connect(node);
   }
 
   @Override

@@ -16,7 +16,6 @@ import java.util.SplittableRandom;
 abstract class Schedule implements Faults.Machines {
   final World world;
   final RunSpec spec;
-  final SimStore store;
   final Truth truth;
   final Faults faults;
   private final Map<String, SimDisk> disks = new HashMap<>();
@@ -35,16 +34,7 @@ abstract class Schedule implements Faults.Machines {
             workerNodes,
             world.chance(0.25) ? 2 : 1,
             2);
-    store = new SimStore(world);
-    store.setStaleShare(world.chance(0.5) ? 0 : 0.2);
-    if (world.chance(0.2)) {
-      store.beVague();
-    }
-    if (seed % 2 == 0) {
-      store.takeChains();
-    }
     truth = new Truth(world, spec);
-    store.watch(truth);
     spec.logGroups().forEach(group -> group.forEach(node -> disks.put(node, new SimDisk(world))));
     disks.values().forEach(truth::watch);
     faults = new Faults(world, spec, this, beyondTolerance);
@@ -56,8 +46,16 @@ abstract class Schedule implements Faults.Machines {
   /** Starts what leads or follows a leader on a node. {@code load} is null if it has no workers. */
   abstract void bootLeadership(SimNode node, Load load);
 
-  Store connect(SimNode node) {
-    return store.connect(node);
+  abstract Store connect(SimNode node);
+
+  /** What a worker has to say against the store's reads, which only a sound store must not hear. */
+  void accused(Object reads) {
+    world.fail(new Broken(Broken.Invariant.NO_FALSE_ALARM, reads.toString()));
+  }
+
+  /** What has happened so far, for the message of a failure. */
+  String story() {
+    return faults.story();
   }
 
   @Override
@@ -92,9 +90,5 @@ abstract class Schedule implements Faults.Machines {
   @Override
   public SimDisk disk(String logNode) {
     return disks.get(logNode);
-  }
-
-  private void accused(Object reads) {
-    world.fail(new Broken(Broken.Invariant.NO_FALSE_ALARM, reads.toString()));
   }
 }

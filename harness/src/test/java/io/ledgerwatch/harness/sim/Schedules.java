@@ -63,8 +63,7 @@ final class Schedules {
     } catch (AssertionError | RuntimeException failure) {
       long millis = schedule.world.nowNanos() / World.MILLISECOND;
       String report =
-          "seed %d, at %d ms: %s\n%s"
-              .formatted(seed, millis, failure, schedule.faults.story().indent(4));
+          "seed %d, at %d ms: %s\n%s".formatted(seed, millis, failure, schedule.story().indent(4));
       return Optional.of(new Failure(seed, failure, report));
     } finally {
       thread.setUncaughtExceptionHandler(null);

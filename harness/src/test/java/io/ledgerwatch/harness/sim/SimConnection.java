@@ -7,7 +7,6 @@ import io.ledgerwatch.api.Pins;
 import io.ledgerwatch.api.RowHistory;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Store;
-import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.Transactions;
 import java.time.Duration;
 import java.util.List;
@@ -18,14 +17,10 @@ import java.util.function.Supplier;
 
 /** One node's calls to the simulated store. A request may arrive long after its time is up. */
 final class SimConnection implements Store, Pins {
-  private static final Duration TIMEOUT = Duration.ofSeconds(1);
-
-  private final World world;
   private final SimStore store;
   private final SimNode node;
 
-  SimConnection(World world, SimStore store, SimNode node) {
-    this.world = world;
+  SimConnection(SimStore store, SimNode node) {
     this.store = store;
     this.node = node;
   }
@@ -106,29 +101,6 @@ final class SimConnection implements Store, Pins {
   public void close() {}
 
   private <T> CompletableFuture<T> call(Supplier<T> work) {
-    CompletableFuture<T> reply = new CompletableFuture<>();
-    node.schedule(TIMEOUT, () -> timeOut(reply));
-    node.send(
-        SimStore.NAME,
-        () -> {
-          Runnable answer = answer(work, reply);
-          world.send(SimStore.NAME, node.self(), () -> node.runNow(answer));
-        });
-    return reply;
-  }
-
-  private static <T> Runnable answer(Supplier<T> work, CompletableFuture<T> reply) {
-    try {
-      T result = work.get();
-      return () -> reply.complete(result);
-    } catch (StoreException refusal) {
-      return () -> reply.completeExceptionally(refusal);
-    }
-  }
-
-  private static void timeOut(CompletableFuture<?> reply) {
-    if (!reply.isDone()) {
-      reply.completeExceptionally(new StoreException(StoreException.Kind.UNAVAILABLE, "timed out"));
-    }
+    return node.askStore(() -> CompletableFuture.completedFuture(work.get()));
   }
 }

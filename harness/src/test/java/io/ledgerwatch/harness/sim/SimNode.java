@@ -1,5 +1,6 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.wire.CallException;
 import io.ledgerwatch.wire.In;
 import io.ledgerwatch.wire.Loop;
@@ -12,9 +13,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** One process: its loop and its network. It can be paused, and once killed it stays dead. */
 public final class SimNode implements Loop, Network {
+  private static final Duration STORE_TIMEOUT = Duration.ofSeconds(1);
+
   private final World world;
   private final String name;
 
@@ -87,6 +92,29 @@ public final class SimNode implements Loop, Network {
     schedule(timeout, () -> fail(reply, CallException.Kind.NO_REPLY));
     send(peer, () -> deliver(peer, method, request, reply));
     return reply;
+  }
+
+  /** Has the store do some work. The request may arrive long after its time is up. */
+  public <T> CompletableFuture<T> askStore(Supplier<CompletableFuture<T>> work) {
+    CompletableFuture<T> reply = new CompletableFuture<>();
+    schedule(STORE_TIMEOUT, () -> timeOut(reply));
+    Consumer<Runnable> back = answer -> world.send(SimStore.NAME, name, () -> runNow(answer));
+    send(
+        SimStore.NAME,
+        () -> {
+          try {
+            work.get().thenAccept(result -> back.accept(() -> reply.complete(result)));
+          } catch (StoreException refusal) {
+            back.accept(() -> reply.completeExceptionally(refusal));
+          }
+        });
+    return reply;
+  }
+
+  private static void timeOut(CompletableFuture<?> reply) {
+    if (!reply.isDone()) {
+      reply.completeExceptionally(new StoreException(StoreException.Kind.UNAVAILABLE, "timed out"));
+    }
   }
 
   void send(String peer, Runnable arrival) {

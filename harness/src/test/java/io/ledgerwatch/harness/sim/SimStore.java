@@ -57,7 +57,7 @@ public final class SimStore {
 
   /** A node's connection. Its calls travel the simulated network, and time out. */
   public Store connect(SimNode node) {
-    return new SimConnection(world, this, node);
+    return new SimConnection(this, node);
   }
 
   public void watch(Witness newWitness) {

@@ -38,11 +38,17 @@ final class Truth implements SimStore.Witness {
   private final Map<Long, Long> sentBelow = new TreeMap<>();
   private final Map<Long, Long> closedAt = new HashMap<>();
   private final Intents intents;
+  private boolean sound = true;
 
   Truth(World world, RunSpec spec) {
     this.world = world;
     this.spec = spec;
     intents = new Intents(spec.bank());
+  }
+
+  /** Stops holding outcomes against a store that is going to lie about them. */
+  void distrustStore() {
+    sound = false;
   }
 
   void watch(SimDisk disk) {
@@ -140,7 +146,7 @@ final class Truth implements SimStore.Witness {
               Outcome.COMMITTED,
               version,
               false));
-      if (versions.put(id, version) != null || loggedAborted.contains(id)) {
+      if ((versions.put(id, version) != null || loggedAborted.contains(id)) && sound) {
         world.fail(new Broken(Invariant.OUTCOMES_TRUE, commit + " committed after its outcome"));
       }
     } else if (fenced.contains(id)) {
@@ -185,7 +191,7 @@ final class Truth implements SimStore.Witness {
     if (transfer.outcome() == Outcome.ABORTED) {
       loggedAborted.add(id);
     }
-    if (!right) {
+    if (!right && sound) {
       world.fail(new Broken(Invariant.OUTCOMES_TRUE, transfer + ", really at " + versions.get(id)));
     }
   }

@@ -12,7 +12,7 @@ import java.util.function.BooleanSupplier;
 
 /** The clock, the nodes and the paths between them. All chance comes from the seed. */
 public final class World {
-  static final long MILLISECOND = 1_000_000;
+  public static final long MILLISECOND = 1_000_000;
 
   private final SplittableRandom random;
   private final PriorityQueue<Event> events = new PriorityQueue<>();
@@ -109,7 +109,7 @@ public final class World {
   }
 
   /** Ends the run with a failure, from a place where a future might swallow an exception. */
-  void fail(AssertionError failure) {
+  public void fail(AssertionError failure) {
     after(
         0,
         () -> {

@@ -1,0 +1,167 @@
+package io.ledgerwatch.harness.sim;
+
+import io.ledgerwatch.audit.Finding;
+import io.ledgerwatch.audit.RunState;
+import io.ledgerwatch.audit.Verdict;
+import io.ledgerwatch.harness.sim.Broken.Invariant;
+import io.ledgerwatch.harness.sim.store.Bug;
+import io.ledgerwatch.harness.sim.store.Cluster;
+import io.ledgerwatch.harness.sim.store.Commit;
+import io.ledgerwatch.harness.sim.store.Mode;
+import io.ledgerwatch.harness.sim.store.Plant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** A store with a bug that gets rows wrong. Each bug that struck must be one exact entry. */
+class BugSchedule extends RunSchedule {
+  final List<Plant> plants = new ArrayList<>();
+
+  BugSchedule(long seed) {
+    super(seed, false);
+    truth.distrustStore();
+  }
+
+  @Override
+  void plan() {
+    Plant plant = draw(List.of(Bug.values()), Cluster.COPIES, world.chance(0.25) ? 50 : 1);
+    underLoad(300, Specs.LOAD.toMillis(), () -> arm(plant));
+  }
+
+  /** One of some bugs, on one of some copies where it has a copy. */
+  final Plant draw(List<Bug> bugs, List<String> copies, int strikes) {
+    Bug bug = oneOf(bugs);
+    String copy = oneOf(copies);
+    return bug.fits(cluster, copy)
+        ? new Plant(
+            bug,
+            bug.place() == Bug.Place.STORE ? null : copy,
+            bug.place() == Bug.Place.READ ? 1 : strikes)
+        : draw(bugs, copies, strikes);
+  }
+
+  final void arm(Plant plant) {
+    faults.tell("arm " + plant.bug(), 0);
+    plants.add(plant);
+    cluster.arm(plant);
+  }
+
+  @Override
+  void judge(RunState report) {
+    List<Plant> struck = plants.stream().filter(Plant::hasStruck).toList();
+    if (struck.isEmpty()) {
+      requirePass(report);
+      return;
+    }
+    boolean passed = report.ending().verdict() == Verdict.PASS;
+    require(!passed || !isSuspected(), Invariant.PASS_EARNED, "a check had failed", report);
+    List<Finding> left = new ArrayList<>(report.findings());
+    for (Plant plant : struck) {
+      Optional<Finding> entry = left.stream().filter(one -> describes(one, plant)).findFirst();
+      entry.ifPresent(left::remove);
+      world.mark((entry.isPresent() ? "named " : "not to be known: ") + plant.bug());
+      require(
+          entry.isPresent() || mayGoUnseen(plant),
+          passed ? Invariant.PASS_EARNED : Invariant.RIGHT_FINDING,
+          "no entry for " + plant.bug(),
+          report);
+      entry.ifPresent(one -> note(one));
+    }
+    require(
+        left.isEmpty(),
+        Invariant.RIGHT_FINDING,
+        "an entry for no bug, " + plants.get(0).bug(),
+        report);
+    require(
+        report.findings().isEmpty() || report.ending().verdict() == Verdict.FAIL,
+        Invariant.RIGHT_FINDING,
+        "a finding is no fail",
+        report);
+  }
+
+  /** Whether all that shows the bug may be gone, through no fault of the audit's. */
+  boolean mayGoUnseen(Plant plant) {
+    Bug bug = plant.bug();
+    if (bug.isInTheReply()) {
+      return plant.struck().stream().noneMatch(this::isRemembered);
+    }
+    // A wrong answer can be lost on its way, or go to a reader that has no use for that row.
+    if (bug.place() == Bug.Place.READ) {
+      return troubled
+          || reading
+          || modes.contains(Mode.NO_HISTORY)
+          || modes.contains(Mode.NO_OLD_READS);
+    }
+    // Without row history, a wrong row that heals between two reads leaves no trace.
+    return modes.contains(Mode.NO_HISTORY)
+        && bug.place() == Bug.Place.COPY
+        && bug != Bug.SLIPPED_NUMBERS;
+  }
+
+  @Override
+  String story() {
+    return plants + "\n" + super.story();
+  }
+
+  private boolean describes(Finding entry, Plant plant) {
+    if (!entry.copies().equals(plant.copies())) {
+      return false;
+    } else if (modes.contains(Mode.NO_HISTORY)) {
+      return !entry.firstProven() || isFirst(entry, plant);
+    }
+    return (plant.bug().isCalled(entry.kind()) || mayLookOtherwise(plant)) && isFirst(entry, plant);
+  }
+
+  /** Other commits of a shared position may write the same rows, and so change the shape. */
+  private boolean mayLookOtherwise(Plant plant) {
+    return (modes.contains(Mode.SHARED_POSITIONS) && plant.bug().place() != Bug.Place.READ)
+        || (plant.bug() == Bug.LOST_ACKED_COMMIT && plant.struck().size() > 1);
+  }
+
+  private boolean isFirst(Finding entry, Plant plant) {
+    List<Commit> struck = plant.struck();
+    if (struck.isEmpty()) {
+      return entry.firstBadCommit() == null;
+    }
+    // A lie that nobody remembers is no fault that can be named.
+    long first = struck.stream().mapToLong(Commit::version).min().orElseThrow();
+    long latest =
+        !plant.bug().isInTheReply()
+            ? first
+            : struck.stream()
+                .filter(this::isRemembered)
+                .mapToLong(Commit::version)
+                .min()
+                .orElse(Long.MAX_VALUE);
+    Stream<Long> right = struck.stream().map(Commit::version).filter(version -> version <= latest);
+    if (entry.firstBadCommit() == null) {
+      return hasNoPosition(plant)
+          && right.anyMatch(version -> entry.goodThrough() < version && version <= entry.badAt());
+    }
+    if (entry.summary().contains("'s own.")
+        && !plant.copies().stream()
+            .allMatch(copy -> cluster.isNumbered("replica-1") && cluster.isNumbered(copy))) {
+      // The first member lacks that commit, or has it elsewhere, so it goes by another's position.
+      world.mark("named by a copy's own position");
+      return entry.goodThrough() < first;
+    }
+    return right.anyMatch(entry.firstBadCommit()::equals);
+  }
+
+  /** Whether only bounds can be given, as the commit is in no reply and not on the first member. */
+  private boolean hasNoPosition(Plant plant) {
+    return modes.contains(Mode.OWN_POSITIONS)
+        && (plant.bug() == Bug.LOST_ACKED_COMMIT
+            || (plant.bug() == Bug.SKIPPED_ENTRY && plant.copies().contains("primary")));
+  }
+
+  private void note(Finding entry) {
+    if (entry.firstProven()) {
+      world.mark("proven first");
+    }
+    if (entry.count() > 1) {
+      world.mark("counted");
+    }
+  }
+}

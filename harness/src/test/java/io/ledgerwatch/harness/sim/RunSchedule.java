@@ -1,0 +1,314 @@
+package io.ledgerwatch.harness.sim;
+
+import io.ledgerwatch.api.Store;
+import io.ledgerwatch.audit.Finding;
+import io.ledgerwatch.audit.Reason;
+import io.ledgerwatch.audit.RunState;
+import io.ledgerwatch.audit.Verdict;
+import io.ledgerwatch.audit.evidence.Evidence;
+import io.ledgerwatch.audit.evidence.Replay;
+import io.ledgerwatch.audit.evidence.UnreadableEvidenceException;
+import io.ledgerwatch.harness.Roster;
+import io.ledgerwatch.harness.facts.FactKeeper;
+import io.ledgerwatch.harness.log.reader.LogKeeper;
+import io.ledgerwatch.harness.member.Member;
+import io.ledgerwatch.harness.member.RunObserver;
+import io.ledgerwatch.harness.member.WorkerLink;
+import io.ledgerwatch.harness.sim.Broken.Invariant;
+import io.ledgerwatch.harness.sim.store.Cluster;
+import io.ledgerwatch.harness.sim.store.Commit;
+import io.ledgerwatch.harness.sim.store.Mode;
+import io.ledgerwatch.harness.worker.Fencer;
+import io.ledgerwatch.harness.worker.Load;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * A whole run, from the opening to the verdict, with the real members on a store of four copies. A
+ * subclass says what befalls it, and judges the report.
+ */
+abstract class RunSchedule extends Schedule {
+  private static final Duration LOOK = Duration.ofMillis(50);
+  private static final Duration TIME_TO_END = Duration.ofMinutes(4);
+
+  /** The first election, the opening and the closing take about this long around the load. */
+  private static final Duration AROUND_LOAD = Duration.ofSeconds(4);
+
+  private record Cue(long loadMillis, Runnable action) {}
+
+  final Set<Mode> modes;
+  final Cluster cluster;
+
+  /** Whether harness faults strike, besides what the subclass does. */
+  boolean troubled = world.chance(0.6);
+
+  /** Whether the members also read all the time, which finds some faults before the audit does. */
+  boolean reading = world.chance(0.3);
+
+  private final Map<String, Member> members = new TreeMap<>();
+  private final Map<String, FactKeeper.Saved> shelves = new HashMap<>();
+  private final Set<String> forgotten = new HashSet<>();
+  private final List<Cue> cues = new ArrayList<>();
+  private final InstantSource time = () -> Instant.EPOCH.plusNanos(world.nowNanos());
+  private String firstLeader;
+
+  RunSchedule(long seed, boolean beyondTolerance) {
+    super(seed, beyondTolerance);
+    modes = Mode.draw(world);
+    cluster = new Cluster(world, spec.bank(), modes);
+    cluster.watch(truth);
+    keepSegments(Integer.MAX_VALUE);
+  }
+
+  /** Plans what befalls the run, before any node has started. */
+  abstract void plan();
+
+  /** Throws {@link Broken} unless this is a right report of a run that has ended. */
+  abstract void judge(RunState report);
+
+  @Override
+  final void play() {
+    plan();
+    modes.forEach(mode -> world.mark("mode " + mode));
+    Specs.nodes(spec).forEach(this::boot);
+    if (troubled) {
+      faults.plan(Specs.LOAD.plus(AROUND_LOAD).toMillis());
+    }
+    RunObserver launcher = new RunObserver(spec, world.start("launcher"));
+    List<RunState> states = states();
+    while (states.stream().allMatch(state -> state.ending() == null)) {
+      if (world.nowNanos() > faults.endsAt() + TIME_TO_END.toNanos()) {
+        throw new Broken(Invariant.SETTLES, "the run never ended: " + describe(states.get(0)));
+      }
+      follow(states);
+      world.run(cues.isEmpty() ? LOOK.multipliedBy(10) : LOOK);
+      states = states();
+    }
+    cues.clear();
+    // A launcher takes the first ending that it sees, from any node.
+    List<RunState> ended = states.stream().filter(state -> state.ending() != null).toList();
+    // Requests that are still on their way must change nothing.
+    world.run(Duration.ofNanos(Math.max(0, faults.endsAt() - world.nowNanos())).plus(LOOK));
+    ended.forEach(this::judge);
+    await(launcher.poll()).ifPresent(last -> last.findings().forEach(one -> replay(launcher, one)));
+  }
+
+  /** Runs an action once load has run for some time, unless the closing has begun by then. */
+  final void underLoad(long fromMillis, long toMillis, Runnable action) {
+    cues.add(new Cue(world.random().nextLong(fromMillis, toMillis), action));
+  }
+
+  /** Sets how far the log reaches back beyond what is verified. */
+  final void keepSegments(int segments) {
+    spec.logGroups().forEach(group -> group.forEach(node -> disk(node).keep(segments)));
+  }
+
+  /** Whether a commit's reply reached a worker, which has kept its disk. */
+  final boolean isRemembered(Commit commit) {
+    return commit.heardBy() != null && !forgotten.contains(commit.heardBy());
+  }
+
+  /** Whether two nodes have it on disk that a check has failed. */
+  final boolean isSuspected() {
+    return shelves.values().stream().filter(one -> one.facts().suspicion() != null).count() >= 2;
+  }
+
+  final Optional<String> leader() {
+    return states().stream().filter(RunState::reachesStore).map(RunState::leader).findFirst();
+  }
+
+  final <T> T oneOf(List<T> choices) {
+    return choices.get(world.random().nextInt(choices.size()));
+  }
+
+  /** A sound store passes, unless a worker's disk went with replies that nobody else had. */
+  final void requirePass(RunState report) {
+    require(report.findings().isEmpty(), Invariant.NO_FALSE_ALARM, "accused", report);
+    if (lacksOnlyReplies(report)) {
+      world.mark("inconclusive: replies lost");
+      return;
+    }
+    require(report.ending().verdict() == Verdict.PASS, Invariant.SETTLES, "no pass", report);
+    requireEarned(report);
+  }
+
+  final boolean lacksOnlyReplies(RunState report) {
+    return spec.workerNodes().stream().anyMatch(forgotten::contains)
+        && report.ending().reasons().stream()
+            .map(Reason::code)
+            .toList()
+            .equals(List.of("replies-lost"));
+  }
+
+  final void requireEarned(RunState pass) {
+    long commits = cluster.transfers();
+    require(
+        pass.verifiedTransfers() == commits
+            && pass.counts().committed() == commits
+            && pass.counts().unknown() == 0,
+        Invariant.PASS_EARNED,
+        commits + " commits",
+        pass);
+  }
+
+  static void require(boolean holds, Invariant invariant, String otherwise, RunState report) {
+    if (!holds) {
+      throw new Broken(invariant, otherwise + "\n" + describe(report).indent(4).stripTrailing());
+    }
+  }
+
+  @Override
+  Store connect(SimNode node) {
+    return cluster.connect(node);
+  }
+
+  @Override
+  final void bootLeadership(SimNode node, Load load) {
+    if (load != null) {
+      new WorkerLink(spec, node, node, load);
+    }
+    if (Roster.of(spec).members().contains(node.self())) {
+      Store store = connect(node);
+      LogKeeper log = new LogKeeper(spec, node, node, new Fencer(spec, store, node));
+      Member.Tools tools =
+          new Member.Tools(
+              store, log, new Shelf(node), node, time.withZone(ZoneOffset.UTC), world.random());
+      Member member = new Member(spec, node, node, tools);
+      members.put(node.self(), member);
+      if (reading) {
+        member.startReading(node);
+      }
+    }
+  }
+
+  @Override
+  public final void forget(String node) {
+    super.forget(node);
+    shelves.remove(node);
+    forgotten.add(node);
+  }
+
+  /** Workers pass it on themselves, and it becomes a finding. */
+  @Override
+  final void accused(Object reads) {}
+
+  @Override
+  String story() {
+    return "%d accounts, %s%s\n%s"
+        .formatted(spec.bank().accounts(), modes, reading ? ", reading" : "", super.story());
+  }
+
+  final List<RunState> states() {
+    return members.entrySet().stream()
+        .filter(member -> world.node(member.getKey()).isAlive())
+        .map(member -> member.getValue().state())
+        .toList();
+  }
+
+  private void follow(List<RunState> states) {
+    for (RunState state : states) {
+      if (state.reachesStore()) {
+        firstLeader = firstLeader == null ? state.leader() : firstLeader;
+        if (!state.leader().equals(firstLeader)) {
+          world.mark(spec.auditors().contains(state.leader()) ? "new leader" : "a stand-in led");
+        }
+      }
+      state.pauses().forEach(pause -> world.mark("paused: " + pause.reason().code()));
+    }
+    long loaded = states.stream().mapToLong(RunState::loadMillis).max().orElse(0);
+    if (states.stream().anyMatch(state -> state.phase() == RunState.Phase.CLOSING)) {
+      cues.clear();
+    }
+    for (Cue cue : List.copyOf(cues)) {
+      if (cue.loadMillis <= loaded) {
+        cues.remove(cue);
+        cue.action.run();
+      }
+    }
+  }
+
+  private void replay(RunObserver launcher, Finding finding) {
+    await(launcher.evidence(finding.id()))
+        .ifPresent(
+            json -> {
+              try {
+                Replay replay = Replay.of(Evidence.parse(json));
+                if (!replay.findings().equals(List.of(replay.reported()))) {
+                  throw new Broken(Invariant.REPLAYS, replay.toString());
+                }
+                world.mark("replayed");
+              } catch (UnreadableEvidenceException e) {
+                throw new Broken(Invariant.REPLAYS, e + ", from " + e.getCause());
+              }
+            });
+  }
+
+  private <T> T await(CompletableFuture<T> answer) {
+    world.runUntil(answer::isDone, TIME_TO_END);
+    return answer.getNow(null);
+  }
+
+  private static String describe(RunState state) {
+    Stream<String> findings =
+        state.findings().stream()
+            .map(
+                one ->
+                    "%s: commit %s%s, (%d, %d], x%d, unexamined %s, %s, %s"
+                        .formatted(
+                            one.id(),
+                            one.firstBadCommit(),
+                            one.firstProven() ? " proven" : "",
+                            one.goodThrough(),
+                            one.badAt(),
+                            one.count(),
+                            one.unexamined(),
+                            one.lost(),
+                            one.summary()));
+    Object ending =
+        state.findings().isEmpty() || state.ending() == null
+            ? state.ending()
+            : state.ending().verdict();
+    String head =
+        "%s under %s, %s, %s".formatted(state.phase(), state.leader(), state.counts(), ending);
+    return Stream.concat(Stream.of(head), findings).collect(Collectors.joining("\n"));
+  }
+
+  /** A save takes a moment, and is lost if the node dies first. */
+  private final class Shelf implements FactKeeper.Shelf {
+    private final SimNode node;
+
+    Shelf(SimNode node) {
+      this.node = node;
+    }
+
+    @Override
+    public Optional<FactKeeper.Saved> load() {
+      return Optional.ofNullable(shelves.get(node.self()));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> save(FactKeeper.Saved saved) {
+      CompletableFuture<Boolean> done = new CompletableFuture<>();
+      node.schedule(
+          Duration.ofNanos(world.nanosBetween(1, 30)),
+          () -> {
+            shelves.put(node.self(), saved);
+            done.complete(true);
+          });
+      return done;
+    }
+  }
+}

@@ -1,0 +1,97 @@
+package io.ledgerwatch.harness.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ledgerwatch.harness.sim.store.Bug;
+import io.ledgerwatch.harness.sim.store.Mode;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class RunSimulationTest {
+  @Test
+  void aSoundStorePassesInEveryModeWhateverFails() {
+    assertThat(Schedules.requireAllHold(100, SoundSchedule::new))
+        .containsKeys(Stream.of(Mode.values()).map(mode -> "mode " + mode).toArray(String[]::new))
+        .containsKeys(
+            "transfers taken back",
+            "copy re-seeded",
+            "gap on every copy",
+            "checked by snapshot only",
+            "new leader",
+            "a stand-in led",
+            "paused: audit-behind",
+            "paused: load-lost",
+            "paused: quorum-lost",
+            "paused: store-unavailable",
+            "late transfer stopped by its fence",
+            "empty disk",
+            "replies lost");
+  }
+
+  @Test
+  void eachBugIsOneExactEntryThatReplays() {
+    assertThat(Schedules.requireAllHold(200, BugSchedule::new))
+        .containsKeys(Stream.of(Bug.values()).map(bug -> "named " + bug).toArray(String[]::new))
+        .containsKeys("proven first", "counted", "replayed");
+  }
+
+  @Test
+  void aStoreThatGoesBackFailsWithWhatItLost() {
+    assertThat(Schedules.requireAllHold(80, LossSchedule::new))
+        .containsKeys(
+            "back by a little",
+            "back by a lot",
+            "back in the last second",
+            "back to nothing",
+            "back but for the follower",
+            "forked",
+            "loss named",
+            "loss counted exactly",
+            "replayed");
+  }
+
+  @Test
+  void noCrashOfLogWorkersAndStoreHidesALostCommit() {
+    assertThat(Schedules.requireAllHold(100, CrashSchedule::new))
+        .containsKeys("tail lost", "tail kept", "loss counted exactly");
+  }
+
+  @Test
+  void twoBugsAreTwoEntries() {
+    assertThat(Schedules.requireAllHold(50, TwoBugsSchedule::new)).containsKey("proven first");
+  }
+
+  @Test
+  void aCopyIsExaminedOnItsReturnAndNotWaitedForForEver() {
+    assertThat(Schedules.requireAllHold(60, AbsentCopySchedule::new))
+        .containsKeys("copy examined on its return", "copy not examined");
+  }
+
+  @Test
+  void killingEachLeaderHidesNoBug() {
+    assertThat(Schedules.requireAllHold(40, LeaderChurnSchedule::new))
+        .containsKeys("new leader", "proven first");
+  }
+
+  @Test
+  void rivalsThatLeadForAMomentReadNothing() {
+    assertThat(Schedules.requireAllHold(20, RivalLeadersSchedule::new)).containsKey("a rival led");
+  }
+
+  @Test
+  void lostDisksEndTheRunAndNeverEarnAFalsePass() {
+    assertThat(Schedules.requireAllHold(40, LostDisksSchedule::new))
+        .containsKeys("old disk", "empty disk");
+  }
+
+  @Test
+  void aSeedGivesTheSameRunEveryTime() {
+    for (long seed = 1; seed <= 5; seed++) {
+      Schedule first = new BugSchedule(seed);
+      Schedule again = new BugSchedule(seed);
+      first.play();
+      again.play();
+      assertThat(again.world.random().nextLong()).isEqualTo(first.world.random().nextLong());
+    }
+  }
+}

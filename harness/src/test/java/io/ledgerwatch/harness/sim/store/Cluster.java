@@ -1,0 +1,260 @@
+package io.ledgerwatch.harness.sim.store;
+
+import io.ledgerwatch.api.Commits;
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.LatestRows;
+import io.ledgerwatch.api.Store;
+import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.api.Transactions;
+import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.judge.Text;
+import io.ledgerwatch.harness.sim.SimNode;
+import io.ledgerwatch.harness.sim.SimStore;
+import io.ledgerwatch.harness.sim.World;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+
+/**
+ * A store of four copies behind one order of commits. Transfers read from the first copy that is
+ * up, and conflicts are decided by that order alone, so damage to that copy spreads.
+ */
+public final class Cluster {
+  public static final List<String> COPIES =
+      List.of("primary", "replica-1", "replica-2", "follower");
+
+  /** A stamp is the store's life above these bits, and the version that was read below them. */
+  private static final int LIFE_SHIFT = 40;
+
+  /** What the store says to a batch, and the commits behind it. */
+  record Reply(Commits answers, List<Commit> commits) {}
+
+  private record Request(Transactions batch, CompletableFuture<Reply> reply) {}
+
+  final World world;
+  final Set<Mode> modes;
+  final Bank bank;
+  final List<Commit> log = new ArrayList<>();
+  final List<Plant> plants = new ArrayList<>();
+  private final Map<String, SimCopy> copies = new LinkedHashMap<>();
+  private final Map<Long, Long> writtenAt = new HashMap<>();
+  private final List<Request> waiting = new ArrayList<>();
+  private final List<Commit> step = new ArrayList<>();
+  private SimStore.Witness witness = new SimStore.Witness() {};
+  private long version;
+  private long life;
+  private boolean forked;
+  private boolean silent;
+
+  public Cluster(World world, Bank bank, Set<Mode> modes) {
+    this.world = world;
+    this.bank = bank;
+    this.modes = modes;
+    COPIES.forEach(name -> copies.put(name, new SimCopy(world, name, !isNumbered(name))));
+  }
+
+  public Store connect(SimNode node) {
+    return new Connection(this, node);
+  }
+
+  /** The witness hears only of commits that will stay. */
+  public void watch(SimStore.Witness newWitness) {
+    witness = newWitness;
+  }
+
+  public SimCopy copy(String name) {
+    return copies.get(name);
+  }
+
+  /** Whether a copy's positions are the versions of the log. */
+  public boolean isNumbered(String copy) {
+    return copy.equals(COPIES.get(0))
+        || !(modes.contains(Mode.OWN_POSITIONS) || isDownstream(copy));
+  }
+
+  public long version() {
+    return version;
+  }
+
+  /** The version that the store had so many commits ago. */
+  public long versionBefore(int commits) {
+    return log.get(log.size() - commits).version - 1;
+  }
+
+  public long transfers() {
+    return log.stream().filter(Commit::isTransfer).count();
+  }
+
+  public void arm(Plant plant) {
+    plants.add(plant);
+    plant.bug.armed(this, plant);
+  }
+
+  /** From now on only the primary gets the commits. Unless {@code told}, nobody hears of them. */
+  public void fork(boolean told) {
+    forked = true;
+    silent = !told;
+  }
+
+  /** Forgets every commit above a version, and returns them. One copy may stay as it is. */
+  public List<Commit> goBackTo(long last, String staying) {
+    List<Commit> lost = log.stream().filter(commit -> commit.version > last).toList();
+    log.removeIf(commit -> commit.version > last);
+    writtenAt.replaceAll((key, at) -> Math.min(at, last));
+    for (SimCopy copy : copies.values()) {
+      if (copy.name().equals(staying)) {
+        copy.stall(Long.MAX_VALUE / 2);
+      } else {
+        copy.goBackTo(last);
+        copy.goDown(!forked || copy.name().equals(COPIES.get(0)) ? 600 * World.MILLISECOND : 0);
+      }
+    }
+    version = modes.contains(Mode.TIMESTAMPS) ? version : last;
+    life++;
+    forked = false;
+    silent = false;
+    return lost;
+  }
+
+  boolean isDownstream(String copy) {
+    return modes.contains(Mode.DOWNSTREAM) && copy.equals("follower");
+  }
+
+  SimStore.Witness witness() {
+    return witness;
+  }
+
+  LatestRows readLatest(long[] keys) {
+    SimCopy source = source();
+    long read = source.version();
+    if (modes.contains(Mode.STALE_READS) && world.chance(0.2)) {
+      read = Math.max(Math.min(read, openedAt()), read - world.random().nextInt(20));
+    }
+    long position = source.positionOf(read);
+    boolean labelled = !modes.contains(Mode.OWN_POSITIONS);
+    LatestRows rows = new LatestRows(keys.length);
+    for (long key : keys) {
+      rows.add(
+          SimCopy.bytes(source.value(key, position)),
+          life << LIFE_SHIFT | read,
+          labelled ? source.writtenAt(key, position) : 0);
+      rows.sources().add(COPIES.indexOf(source.name()));
+      rows.readAt().add(position);
+    }
+    return rows;
+  }
+
+  void fill(KeyRange range, byte[] value) {
+    source();
+    String text = new String(value, StandardCharsets.US_ASCII);
+    List<Commit.Write> writes =
+        LongStream.range(range.from(), range.to())
+            .filter(key -> !writtenAt.containsKey(key))
+            .mapToObj(key -> new Commit.Write(key, text))
+            .toList();
+    if (!writes.isEmpty()) {
+      take(writes);
+      endStep();
+    }
+  }
+
+  CompletableFuture<Reply> commit(Transactions batch) {
+    source();
+    Request request = new Request(batch, new CompletableFuture<>());
+    waiting.add(request);
+    if (!modes.contains(Mode.SHARED_POSITIONS)) {
+      decide();
+    } else if (waiting.size() == 1) {
+      world.after(world.nanosBetween(10, 70), this::decide);
+    }
+    return request.reply;
+  }
+
+  /** Adds a commit to the open version. */
+  Commit take(List<Commit.Write> writes) {
+    if (step.isEmpty()) {
+      version += modes.contains(Mode.TIMESTAMPS) ? world.random().nextInt(1, 1000) : 1;
+    }
+    Commit commit = new Commit(writes, version);
+    writes.forEach(write -> writtenAt.put(write.key(), version));
+    step.add(commit);
+    log.add(commit);
+    return commit;
+  }
+
+  /** Sends the open version to the copies. */
+  void endStep() {
+    for (SimCopy copy : copies.values()) {
+      boolean primary = copy.name().equals(COPIES.get(0));
+      if (!step.isEmpty() && (primary || !forked)) {
+        copy.receive(version, List.copyOf(step), primary ? 0 : world.nanosBetween(0, 30));
+      }
+    }
+    step.clear();
+  }
+
+  private long openedAt() {
+    return log.stream()
+        .filter(Commit::isTransfer)
+        .mapToLong(Commit::version)
+        .findFirst()
+        .orElse(version);
+  }
+
+  private SimCopy source() {
+    return copies.values().stream()
+        .limit(forked ? 1 : 2)
+        .filter(SimCopy::isUp)
+        .findFirst()
+        .orElseThrow(() -> new StoreException(StoreException.Kind.UNAVAILABLE, "no member is up"));
+  }
+
+  private void decide() {
+    for (Request request : waiting) {
+      Reply reply = new Reply(new Commits(request.batch.size()), new ArrayList<>());
+      for (int t = 0; t < request.batch.size(); t++) {
+        decide(request.batch, t, reply);
+      }
+      request.reply.complete(reply);
+    }
+    waiting.clear();
+    endStep();
+  }
+
+  private void decide(Transactions batch, int t, Reply reply) {
+    List<Commit.Write> writes = new ArrayList<>();
+    for (int i = batch.firstWrite(t); i < batch.endWrite(t); i++) {
+      long key = batch.keys().get(i);
+      if ((life << LIFE_SHIFT | writtenAt.getOrDefault(key, 0L)) > batch.stamps().get(i)) {
+        reply.answers.set(t, Commits.Status.REFUSED, 0);
+        witness.decided(batch, t, 0);
+        return;
+      }
+      writes.add(new Commit.Write(key, Text.of(batch.values(), i)));
+    }
+    Commit commit = take(writes);
+    reply.commits.add(commit);
+    if (silent) {
+      commit.answer = Commits.Status.UNKNOWN;
+    } else {
+      witness.decided(batch, t, commit.version);
+    }
+    // Two bugs in one commit would hide each other.
+    for (Plant plant : plants) {
+      if (plant.meet(this, commit)) {
+        break;
+      }
+    }
+    boolean placed = commit.isAcknowledged() && !modes.contains(Mode.OWN_POSITIONS);
+    reply.answers.set(t, commit.answer, placed ? commit.version + copy("primary").slipped() : 0);
+    if (!modes.contains(Mode.SHARED_POSITIONS)) {
+      endStep();
+    }
+  }
+}

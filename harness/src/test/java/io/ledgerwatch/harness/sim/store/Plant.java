@@ -1,0 +1,134 @@
+package io.ledgerwatch.harness.sim.store;
+
+import io.ledgerwatch.audit.Kind;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** A bug in a cluster, and where it has struck. */
+public final class Plant {
+  /** So many commits are left alone between two strikes. */
+  private static final int REST = 4;
+
+  final Bug bug;
+  final String copy;
+  final List<Commit> struck = new ArrayList<>();
+
+  /** The accounts that it has got wrong, or that its commits name. */
+  final Set<Long> accounts = new HashSet<>();
+
+  /** A leg that the copy has held back. */
+  Commit.Write late;
+
+  /** The version of the store when the bug was armed. */
+  long armedAt;
+
+  private long lateAt;
+  private int left;
+  private int sinceStrike = REST;
+  private boolean hasStruck;
+
+  /** {@code copy} is null for a bug of the whole store. */
+  public Plant(Bug bug, String copy, int strikes) {
+    this.bug = bug;
+    this.copy = copy;
+    left = strikes;
+  }
+
+  public Bug bug() {
+    return bug;
+  }
+
+  public List<String> copies() {
+    return copy == null ? Cluster.COPIES : List.of(copy);
+  }
+
+  /** Whether both leave the same shape on the same copies, so that they are one entry. */
+  public boolean resembles(Plant other) {
+    return Objects.equals(copy, other.copy)
+        && Stream.of(Kind.values())
+            .map(Kind::label)
+            .anyMatch(kind -> bug.isCalled(kind) && other.bug.isCalled(kind));
+  }
+
+  public boolean hasStruck() {
+    return hasStruck;
+  }
+
+  /** The bad commits, in order; none if the bug leaves no commit to blame. */
+  public List<Commit> struck() {
+    return struck;
+  }
+
+  @Override
+  public String toString() {
+    return "%s on %s, armed at %d, %s"
+        .formatted(
+            bug,
+            copy == null ? "all" : copy,
+            armedAt,
+            hasStruck
+                ? "struck " + struck.stream().limit(8).map(Commit::version).toList()
+                : "idle");
+  }
+
+  /** Shows the bug a commit before any copy has it, and says whether it struck. */
+  boolean meet(Cluster cluster, Commit commit) {
+    sinceStrike++;
+    if (late != null && (commit.touches(late.key()) || isThreeVersionsOn(commit))) {
+      if (!commit.touches(late.key())) {
+        commit.on(copy).add(0, late);
+      }
+      late = null;
+      lateAt = commit.version;
+    }
+    Commit bad =
+        left > 0
+                && late == null
+                && sinceStrike > REST
+                && commit.isTransfer()
+                && cluster.plants.stream().noneMatch(other -> isMaskedBy(other, commit))
+            ? bug.strike(cluster, this, commit)
+            : null;
+    if (bad != null) {
+      struck.add(bad);
+      accounts.addAll(
+          List.of(
+              commit.receipt.from(), commit.receipt.to(), bad.receipt.from(), bad.receipt.to()));
+      note();
+    }
+    return bad != null;
+  }
+
+  boolean strikesRead(Bug ofReads, String onCopy) {
+    boolean strikes = bug == ofReads && onCopy.equals(copy) && left > 0;
+    if (strikes) {
+      note();
+    }
+    return strikes;
+  }
+
+  /** Two bugs in one account, or in one version of one copy, cannot be told apart. */
+  private boolean isMaskedBy(Plant other, Commit commit) {
+    return other != this
+        && (other.late != null
+            || other.lateAt == commit.version
+            || other.accounts.stream().anyMatch(commit::touches)
+            || (!Collections.disjoint(copies(), other.copies())
+                && other.struck.stream().anyMatch(one -> one.version == commit.version)));
+  }
+
+  private boolean isThreeVersionsOn(Commit commit) {
+    return sinceStrike >= 3 && commit.version > struck.get(struck.size() - 1).version;
+  }
+
+  void note() {
+    hasStruck = true;
+    sinceStrike = 0;
+    left--;
+  }
+}

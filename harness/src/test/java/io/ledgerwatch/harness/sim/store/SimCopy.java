@@ -1,0 +1,224 @@
+package io.ledgerwatch.harness.sim.store;
+
+import io.ledgerwatch.api.Changes;
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.Rows;
+import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.harness.sim.World;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** One copy: every version of every row, in its own positions, and the commits yet to apply. */
+public final class SimCopy {
+  private static final class Cell {
+    final long position;
+    final long key;
+    final String replaced;
+    final String written;
+    final Cell previous;
+
+    /** What reads give, which rot can change. */
+    String stored;
+
+    Cell(long position, Commit.Write write, Cell previous) {
+      this.position = position;
+      this.previous = previous;
+      key = write.key();
+      replaced = previous == null ? null : previous.stored;
+      written = write.value();
+      stored = written;
+    }
+  }
+
+  /** The commits of one version, and when this copy may apply them. */
+  private record Due(long at, long version, long slip, List<Commit> commits) {}
+
+  private final World world;
+  private final String name;
+  private final boolean ownPositions;
+  private final NavigableMap<Long, Cell> rows = new TreeMap<>();
+  private final NavigableMap<Long, List<Cell>> history = new TreeMap<>();
+
+  /** Its own position for each version that it has applied. */
+  private final NavigableMap<Long, Long> positions = new TreeMap<>(Map.of(0L, 0L));
+
+  private final Deque<Due> pending = new ArrayDeque<>();
+  private long slip;
+  private long collectedBelow;
+  private long downUntil;
+  private long stalledUntil;
+  private int life;
+
+  SimCopy(World world, String name, boolean ownPositions) {
+    this.world = world;
+    this.name = name;
+    this.ownPositions = ownPositions;
+  }
+
+  /** Answers nothing for a time, and closes its snapshots. */
+  public void goDown(long nanos) {
+    downUntil = Math.max(downUntil, world.nowNanos() + nanos);
+    life++;
+  }
+
+  /** Applies nothing for a time. */
+  public void stall(long nanos) {
+    catchUp();
+    stalledUntil = world.nowNanos() + nanos;
+  }
+
+  /** Goes down, and comes back with the rows of that moment and no history. */
+  public void reseed(long nanos) {
+    goDown(nanos);
+    world.after(nanos, () -> collectBelow(newest()));
+  }
+
+  String name() {
+    return name;
+  }
+
+  boolean isUp() {
+    return world.nowNanos() >= downUntil;
+  }
+
+  int life() {
+    return life;
+  }
+
+  void slip() {
+    slip++;
+  }
+
+  long slipped() {
+    return slip;
+  }
+
+  void receive(long version, List<Commit> commits, long lagNanos) {
+    pending.add(new Due(world.nowNanos() + lagNanos, version, slip, commits));
+  }
+
+  /** The last of the members' versions that it has applied. */
+  long version() {
+    catchUp();
+    return positions.lastKey();
+  }
+
+  long newest() {
+    return positionOf(version());
+  }
+
+  long positionOf(long version) {
+    return positions.floorEntry(version).getValue();
+  }
+
+  void collectBelow(long position) {
+    collectedBelow = position > newest() ? collectedBelow : Math.max(collectedBelow, position);
+  }
+
+  /** Forgets every commit above one of the members' versions. */
+  void goBackTo(long version) {
+    pending.removeIf(due -> due.version > version);
+    positions.tailMap(version, false).clear();
+    long last = positionOf(version);
+    history.tailMap(last, false).clear();
+    rows.replaceAll((key, cell) -> cellAt(key, last));
+    rows.values().removeIf(Objects::isNull);
+    collectedBelow = Math.min(collectedBelow, last);
+  }
+
+  /** Changes a stored row in place. */
+  void rot(long key, String value) {
+    catchUp();
+    rows.get(key).stored = value;
+  }
+
+  String value(long key) {
+    return value(key, newest());
+  }
+
+  String value(long key, long position) {
+    Cell cell = cellAt(key, position);
+    return cell == null ? null : cell.stored;
+  }
+
+  long writtenAt(long key, long position) {
+    Cell cell = cellAt(key, position);
+    return cell == null ? 0 : cell.position;
+  }
+
+  Rows read(long position, long[] keys) {
+    Rows page = new Rows(position, keys.length);
+    for (long key : keys) {
+      page.add(key, bytes(value(key, position)));
+    }
+    return page;
+  }
+
+  long[] keys(long position, KeyRange range) {
+    return rows.subMap(range.from(), range.to()).keySet().stream()
+        .filter(key -> value(key, position) != null)
+        .mapToLong(key -> key)
+        .toArray();
+  }
+
+  Changes changes(KeyRange range, long after, long through) {
+    Changes page = new Changes(16);
+    for (List<Cell> cells :
+        history.subMap(Math.min(after, through), false, through, true).values()) {
+      for (Cell cell : cells) {
+        if (range.contains(cell.key)) {
+          page.add(cell.position, cell.key, bytes(cell.replaced), bytes(cell.written));
+        }
+      }
+    }
+    return page;
+  }
+
+  void requireHeld(long oldest, long latest) {
+    if (!isUp()) {
+      throw new StoreException(StoreException.Kind.UNAVAILABLE, name + " is down");
+    } else if (latest > newest()) {
+      throw new StoreException(StoreException.Kind.NOT_YET, "no position " + latest + " yet");
+    } else if (oldest < collectedBelow) {
+      throw new StoreException(StoreException.Kind.COLLECTED, "position " + oldest + " is gone");
+    }
+  }
+
+  static byte[] bytes(String text) {
+    return text == null ? null : text.getBytes(StandardCharsets.US_ASCII);
+  }
+
+  private void catchUp() {
+    long now = world.nowNanos();
+    while (now >= stalledUntil && !pending.isEmpty() && pending.element().at <= now) {
+      Due due = pending.remove();
+      long position =
+          ownPositions
+              ? positions.lastEntry().getValue() + world.random().nextInt(1, 9)
+              : due.version + due.slip;
+      positions.put(due.version, position);
+      List<Cell> cells = history.computeIfAbsent(position, none -> new ArrayList<>());
+      for (Commit commit : due.commits) {
+        for (Commit.Write write : commit.onCopy.getOrDefault(name, commit.writes)) {
+          cells.add(
+              rows.compute(write.key(), (key, previous) -> new Cell(position, write, previous)));
+        }
+      }
+    }
+  }
+
+  private Cell cellAt(long key, long position) {
+    Cell cell = rows.get(key);
+    while (cell != null && cell.position > position) {
+      cell = cell.previous;
+    }
+    return cell;
+  }
+}
