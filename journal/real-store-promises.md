@@ -15,6 +15,15 @@ the heartbeats included: it had not been verified beyond the opening, and there 
 | the key's `version` | Reasoned only. It survives a slip, but after a restore a stale read soon matches again. |
 | the value | Chosen. A balance that changed and changed back is as good as unchanged, and receipts and heartbeats never repeat. |
 
+## A member that skips a heartbeat
+
+Values do not help a member that skips Raft entries, as early releases of 3.5 could. We made one skip two. It missed a heartbeat, so its
+condition failed for every later one, and the audit waited for it through 6,000 transfers and ended as inconclusive.
+
+No adapter can mend that, since a member cannot know what the others decided. So the audit now ends a window without the heartbeat: on a copy that promises the
+members' positions, once it has been past the heartbeat's position for 3 s and is still rising. It takes the latest such heartbeat, so that the
+first commits on which the copies differ are real ones, and not those that a slip moved across the window's end.
+
 ## Fresh reads on MongoDB
 
 We meant to promise fresh reads for majority reads on the primary. That is not true of them: a primary that has been deposed

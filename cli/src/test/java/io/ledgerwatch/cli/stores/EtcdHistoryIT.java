@@ -3,15 +3,18 @@ package io.ledgerwatch.cli.stores;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.ledgerwatch.cli.process.Disks;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -48,12 +51,51 @@ class EtcdHistoryIT {
   }
 
   @Test
+  void namesTheFirstTransferThatAPowerLossTookWithNoFsync() throws Exception {
+    assumeTrue(
+        System.getenv("CI") != null || Disks.lack().isEmpty(), "needs to mount a disk image");
+    try (Run run =
+        Run.light(
+            dir,
+            "etcd.toml",
+            "--keep-store",
+            "store.settings.unsafe-no-fsync=true",
+            "faults=[{at='5s',target='member',action='power-loss'}]")) {
+      run.awaitLoad();
+      // As the kernel would in time. A member that has never reached its disk does not serve again.
+      for (int member = 1; member <= 3; member++) {
+        Program.start(dir, "sync", "-f", run.member(member).get("data_dir").asString()).expect(0);
+      }
+      try (EtcdWatch before = new EtcdWatch(dir, run.address(1))) {
+        Loss.expectNamed(
+            run.awaitOnlyViolation(),
+            before.transfers(),
+            EtcdWatch.transfersOn(dir, run.address(2)));
+      }
+    }
+  }
+
+  @Test
   void blamesTheMemberWhoseRevisionsSlipThoughItAnswersTheClients() throws Exception {
+    assertThat(blameFirstMemberAfter(this::addARevision)).isEqualTo("renumbered");
+  }
+
+  /** It skips a heartbeat too, and so refuses every later one. */
+  @Test
+  void blamesTheMemberThatSkipsRaftEntries() throws Exception {
+    assertThat(
+            blameFirstMemberAfter(
+                database -> setApplied(database, database, applied(database) + 60)))
+        .isIn("missing-commit", "renumbered");
+  }
+
+  /** Edits the first member's database, has it answer the clients, and gives the finding's kind. */
+  private String blameFirstMemberAfter(ThrowingConsumer<Path> edit) throws Exception {
     try (Run run = Run.light(dir, "etcd.toml", "--keep-store")) {
       run.awaitLoad();
       run.kill(1);
-      addARevision(Path.of(run.member(1).get("data_dir").asString(), "data/member/snap/db"));
-      try (Program slipped = run.restart(1)) {
+      edit.accept(Path.of(run.member(1).get("data_dir").asString(), "data/member/snap/db"));
+      try (Program edited = run.restart(1)) {
         await()
             .atMost(Duration.ofMinutes(1))
             .ignoreExceptions()
@@ -66,14 +108,12 @@ class EtcdHistoryIT {
         try (Program sound = run.restart(2)) {
           JsonNode violation = run.awaitOnlyViolation();
           NavigableMap<Long, String> right = EtcdWatch.transfersOn(dir, run.address(3));
-          Map<Long, String> wrong = EtcdWatch.transfersOn(dir, run.address(1));
-          right.entrySet().removeAll(wrong.entrySet());
-          assertThat(wrong.get(right.firstKey() + 1)).isEqualTo(right.firstEntry().getValue());
-          assertThat(violation.get("kind").asString()).isEqualTo("renumbered");
+          right.entrySet().removeAll(EtcdWatch.transfersOn(dir, run.address(1)).entrySet());
           assertThat(Run.texts(violation.get("copies"))).containsExactly("primary");
           assertThat(violation.get("first_bad_commit").asString())
               .isEqualTo(right.firstKey().toString());
-          assertThat(slipped.alive() && sound.alive()).isTrue();
+          assertThat(edited.alive() && sound.alive()).isTrue();
+          return violation.get("kind").asString();
         }
       }
     }
@@ -81,13 +121,6 @@ class EtcdHistoryIT {
 
   /** Writes a foreign key into a copy of the database, which then still seems as far in the log. */
   private void addARevision(Path database) throws Exception {
-    long applied =
-        APPLIED
-            .matcher(Files.readString(database, ISO_8859_1))
-            .results()
-            .mapToLong(found -> ByteBuffer.wrap(found.group(1).getBytes(ISO_8859_1)).getLong())
-            .max()
-            .orElseThrow();
     Program.start(
             dir,
             "etcdctl",
@@ -100,11 +133,24 @@ class EtcdHistoryIT {
     try (OwnEtcd alone = new OwnEtcd(dir, "http")) {
       alone.ask("put stray 1");
     }
-    String index = new String(ByteBuffer.allocate(Long.BYTES).putLong(applied).array(), ISO_8859_1);
+    setApplied(dir.resolve("etcd/member/snap/db"), database, applied(database));
+  }
+
+  private static long applied(Path database) throws IOException {
+    return APPLIED
+        .matcher(Files.readString(database, ISO_8859_1))
+        .results()
+        .mapToLong(found -> ByteBuffer.wrap(found.group(1).getBytes(ISO_8859_1)).getLong())
+        .max()
+        .orElseThrow();
+  }
+
+  private static void setApplied(Path from, Path to, long entry) throws IOException {
+    String index = new String(ByteBuffer.allocate(Long.BYTES).putLong(entry).array(), ISO_8859_1);
     String edited =
         APPLIED
-            .matcher(Files.readString(dir.resolve("etcd/member/snap/db"), ISO_8859_1))
+            .matcher(Files.readString(from, ISO_8859_1))
             .replaceAll(Matcher.quoteReplacement("consistent_index" + index));
-    Files.writeString(database, edited, ISO_8859_1);
+    Files.writeString(to, edited, ISO_8859_1);
   }
 }

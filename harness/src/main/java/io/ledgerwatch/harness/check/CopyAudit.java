@@ -122,7 +122,8 @@ final class CopyAudit {
     }
     if (!finding && windows.last().ordinal() > found) {
       finding = true;
-      reader.heartbeats(position, this::isAwaited, this::take);
+      Outrunning outrunning = new Outrunning(windows, copy, found, loop::nanoTime);
+      reader.heartbeats(position, this::isAwaited, outrunning::standIn, this::take);
     }
   }
 

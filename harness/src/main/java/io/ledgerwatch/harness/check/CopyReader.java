@@ -21,6 +21,7 @@ import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -82,14 +83,32 @@ public final class CopyReader {
   /** Waits until the copy shows some heartbeat above a position, and gives the position of each. */
   public void heartbeats(
       long after, Predicate<Heartbeat> wanted, Consumer<Map<Heartbeat, Long>> done) {
+    heartbeats(after, wanted, newest -> Map.of(), done);
+  }
+
+  /**
+   * The same; {@code standIn} may end the wait when the copy shows none up to its newest position.
+   */
+  void heartbeats(
+      long after,
+      Predicate<Heartbeat> wanted,
+      LongFunction<Map<Heartbeat, Long>> standIn,
+      Consumer<Map<Heartbeat, Long>> done) {
     persist(
-        () -> auditors.newest(copy).thenCompose(newest -> heartbeats(after, newest)),
-        shown -> {
+        () ->
+            auditors
+                .newest(copy)
+                .thenCompose(
+                    newest ->
+                        heartbeats(after, newest).thenApply(shown -> Map.entry(newest, shown))),
+        answer -> {
+          Map<Heartbeat, Long> shown = answer.getValue();
           shown.keySet().removeIf(wanted.negate());
+          shown = shown.isEmpty() ? standIn.apply(answer.getKey()) : shown;
           if (shown.isEmpty()) {
             trouble = "it has not shown the next heartbeat";
             answers--;
-            scope.schedule(LOOK_AGAIN, () -> heartbeats(after, wanted, done));
+            scope.schedule(LOOK_AGAIN, () -> heartbeats(after, wanted, standIn, done));
           } else {
             done.accept(shown);
           }

@@ -2,6 +2,7 @@ package io.ledgerwatch.harness.check;
 
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Tally;
 import io.ledgerwatch.audit.capture.Layout;
 import io.ledgerwatch.audit.capture.Piece;
@@ -10,6 +11,7 @@ import io.ledgerwatch.audit.search.RowSearch;
 import io.ledgerwatch.harness.facts.Progress;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -69,6 +71,25 @@ public final class Windows {
         .flatMap(one -> preferred.stream().map(one.positions::get).filter(Objects::nonNull))
         .findFirst()
         .orElse(0L);
+  }
+
+  /**
+   * The last heartbeat above an ordinal that a copy should have shown by its newest position, going
+   * by another copy that promises the same positions; and where that one has it.
+   */
+  Map<Heartbeat, Long> lastPassedBy(String copy, long ordinal, long newest) {
+    for (Window window : all.tailMap(ordinal, false).descendingMap().values()) {
+      for (String other : layout.copies()) {
+        Long position = window.positions.get(other);
+        if (layout.isNumbered(copy)
+            && layout.isNumbered(other)
+            && position != null
+            && position <= newest) {
+          return Map.of(window.heartbeat, position);
+        }
+      }
+    }
+    return Map.of();
   }
 
   public long latestPosition() {
