@@ -24,6 +24,9 @@ No adapter can mend that, since a member cannot know what the others decided. So
 members' positions, once it has been past the heartbeat's position for 3 s and is still rising. It takes the latest such heartbeat, so that the
 first commits on which the copies differ are real ones, and not those that a slip moved across the window's end.
 
+A skip of 60 entries then gave the right copy and commit, but three entries. Where versions count commits, a copy that skips one misnumbers all that
+follow, so the renumbering and all that comes of it now belong to the skipped commit's entry.
+
 ## Fresh reads on MongoDB
 
 We meant to promise fresh reads for majority reads on the primary. That is not true of them: a primary that has been deposed

@@ -114,7 +114,7 @@ public sealed interface Exhibit {
    * One copy's part of a {@link Placement}.
    *
    * @param numbered whether it promises the members' positions
-   * @param heartbeatAt its own position for the later heartbeat
+   * @param heartbeatAt its own position for the later heartbeat; 0 if it went on without it
    * @param rows the transfer's accounts on this copy at that commit, where they are known
    */
   record Shown(

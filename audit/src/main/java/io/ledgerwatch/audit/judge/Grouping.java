@@ -50,6 +50,7 @@ public final class Grouping {
         events.stream()
             .filter(event -> SWEEPING.contains(event.fault().kind()))
             .findFirst()
+            .map(first -> origin(first, events))
             .orElse(null);
     List<List<Event>> groups = new ArrayList<>();
     List<Event> swept = new ArrayList<>();
@@ -115,6 +116,18 @@ public final class Grouping {
 
   private static boolean isOfARow(Event event) {
     return event.filings().get(0).exhibit() instanceof Exhibit.Row;
+  }
+
+  /** Where versions count commits, a copy that skips one misnumbers all that follow. */
+  private static Event origin(Event sweeping, List<Event> events) {
+    return events.subList(0, events.indexOf(sweeping)).stream()
+        .filter(earlier -> sweeping.fault().kind() == Kind.RENUMBERED)
+        .filter(
+            earlier ->
+                earlier.fault().kind() == Kind.MISSING_COMMIT
+                    && earlier.copies().equals(sweeping.copies()))
+        .findFirst()
+        .orElse(sweeping);
   }
 
   /** The side of a fork that lost also gave replies, which the other side may contradict sooner. */

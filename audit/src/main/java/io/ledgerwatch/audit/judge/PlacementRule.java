@@ -153,7 +153,9 @@ final class PlacementRule {
             return;
           }
           if (own != right) {
-            boolean slipped = own - right == shown.heartbeatAt() - model.heartbeatAt();
+            boolean slipped =
+                shown.heartbeatAt() == 0
+                    || own - right == shown.heartbeatAt() - model.heartbeatAt();
             long first = slipped ? right : Math.min(own, right);
             String remark = "It has version %d there, and %d on the others.".formatted(own, right);
             blame(slipped ? Kind.RENUMBERED : Kind.MISPLACED_COMMIT, shown, first, first, remark);

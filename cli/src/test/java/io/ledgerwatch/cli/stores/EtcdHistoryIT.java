@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.assertj.core.api.ThrowingConsumer;
@@ -86,7 +87,7 @@ class EtcdHistoryIT {
     assertThat(
             blameFirstMemberAfter(
                 database -> setApplied(database, database, applied(database) + 60)))
-        .isIn("missing-commit", "renumbered");
+        .isEqualTo("missing-commit");
   }
 
   /** Edits the first member's database, has it answer the clients, and gives the finding's kind. */
@@ -108,12 +109,17 @@ class EtcdHistoryIT {
         try (Program sound = run.restart(2)) {
           JsonNode violation = run.awaitOnlyViolation();
           NavigableMap<Long, String> right = EtcdWatch.transfersOn(dir, run.address(3));
-          right.entrySet().removeAll(EtcdWatch.transfersOn(dir, run.address(1)).entrySet());
+          NavigableMap<Long, String> differing = new TreeMap<>(right);
+          differing.entrySet().removeAll(EtcdWatch.transfersOn(dir, run.address(1)).entrySet());
+          long first = differing.firstKey();
+          String kind = violation.get("kind").asString();
+          // The first commit that was skipped may be a heartbeat, just before that transfer.
+          long earliest = kind.equals("renumbered") ? first : right.lowerKey(first) + 1;
           assertThat(Run.texts(violation.get("copies"))).containsExactly("primary");
-          assertThat(violation.get("first_bad_commit").asString())
-              .isEqualTo(right.firstKey().toString());
+          assertThat(Long.parseLong(violation.get("first_bad_commit").asString()))
+              .isBetween(earliest, first);
           assertThat(edited.alive() && sound.alive()).isTrue();
-          return violation.get("kind").asString();
+          return kind;
         }
       }
     }

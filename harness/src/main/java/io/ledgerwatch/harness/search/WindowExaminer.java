@@ -2,6 +2,7 @@ package io.ledgerwatch.harness.search;
 
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.audit.Explanation;
+import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Ledger;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.TransferId;
@@ -145,6 +146,10 @@ final class WindowExaminer {
 
   private Side side(String copy, History history, Window end) {
     Exhibit.Grain grain = layout.listsCommits(copy) ? Exhibit.Grain.POSITION : Exhibit.Grain.READS;
+    boolean outran =
+        layout.isNumbered(copy)
+            && history.of(Heartbeat.KEY).stream()
+                .noneMatch(change -> change.own() == end.own(copy));
     return new Side(
         copy,
         history,
@@ -152,7 +157,7 @@ final class WindowExaminer {
         layout.hasMembersPositions(copy),
         layout.isNumbered(copy),
         keeper.judge().setting().borrowers().contains(copy),
-        end.own(copy));
+        outran ? 0 : end.own(copy));
   }
 
   private CompletableFuture<Boolean> search(
