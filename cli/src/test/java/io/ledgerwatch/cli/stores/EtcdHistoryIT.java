@@ -94,7 +94,7 @@ class EtcdHistoryIT {
   private String blameFirstMemberAfter(ThrowingConsumer<Path> edit) throws Exception {
     try (Run run = Run.light(dir, "etcd.toml", "--keep-store")) {
       run.awaitLoad();
-      run.kill(1);
+      run.stop(1); // A kill could leave pages of an unfinished commit, with a later entry's number.
       edit.accept(Path.of(run.member(1).get("data_dir").asString(), "data/member/snap/db"));
       try (Program edited = run.restart(1)) {
         await()

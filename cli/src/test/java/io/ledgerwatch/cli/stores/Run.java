@@ -12,6 +12,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import tools.jackson.databind.JsonNode;
 
 /** A run of an example plan, as an outside script sees it. */
@@ -111,13 +112,22 @@ final class Run implements AutoCloseable {
 
   /** Kills a member as an outside script would. */
   void kill(int member) {
-    ProcessHandle process = ProcessHandle.of(member(member).get("pid").asLong()).orElseThrow();
-    process.destroyForcibly();
-    process.onExit().join();
+    end(member, ProcessHandle::destroyForcibly);
+  }
+
+  /** Lets it close its files. */
+  void stop(int member) {
+    end(member, ProcessHandle::destroy);
   }
 
   Program restart(int member) throws IOException {
     return new Program(dir, Map.of(), texts(member(member).get("command")));
+  }
+
+  private void end(int member, Consumer<ProcessHandle> signal) {
+    ProcessHandle process = ProcessHandle.of(member(member).get("pid").asLong()).orElseThrow();
+    signal.accept(process);
+    process.onExit().join();
   }
 
   private JsonNode replayed() throws Exception {
