@@ -81,13 +81,16 @@ class EtcdHistoryIT {
     assertThat(blameFirstMemberAfter(this::addARevision)).isEqualTo("renumbered");
   }
 
-  /** It skips a heartbeat too, and so refuses every later one. */
+  /**
+   * It skips a heartbeat too, and so refuses every later one. If the clients reach it before the
+   * audit has named the skip, it accepts a heartbeat on top of an old one, which is lost history.
+   */
   @Test
   void blamesTheMemberThatSkipsRaftEntries() throws Exception {
     assertThat(
             blameFirstMemberAfter(
                 database -> setApplied(database, database, applied(database) + 60)))
-        .isEqualTo("missing-commit");
+        .isIn("missing-commit", "lost-history");
   }
 
   /** Edits the first member's database, has it answer the clients, and gives the finding's kind. */
@@ -114,7 +117,7 @@ class EtcdHistoryIT {
           long first = differing.firstKey();
           String kind = violation.get("kind").asString();
           // The first commit that was skipped may be a heartbeat, just before that transfer.
-          long earliest = kind.equals("renumbered") ? first : right.lowerKey(first) + 1;
+          long earliest = kind.equals("missing-commit") ? right.lowerKey(first) + 1 : first;
           assertThat(Run.texts(violation.get("copies"))).containsExactly("primary");
           assertThat(Long.parseLong(violation.get("first_bad_commit").asString()))
               .isBetween(earliest, first);

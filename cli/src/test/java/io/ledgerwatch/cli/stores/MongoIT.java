@@ -167,7 +167,7 @@ class MongoIT {
                 .formatted(Secured.USER, Secured.PASSWORD));
         Secured secured = new Secured(dir, "mongodb", address);
         secured.examineAndRun();
-        if (Program.isInstalled("mongosh")) {
+        if (System.getenv("CI") != null || Program.isInstalled("mongosh")) {
           long now = command(root, "admin", "{ping: 1}").getTimestamp("operationTime").getValue();
           assertThat(secured.lookUp(now, 7)).containsPattern("account/0000000007', value: Long");
         }
