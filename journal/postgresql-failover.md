@@ -1,0 +1,28 @@
+# A throwaway PostgreSQL cluster that survives faults
+
+With safe settings a run must pass whatever is killed, so any loss has to be PostgreSQL's and not its operator's. Patroni would need Python and an etcd of its own.
+
+**Every member starts as a standby.** The obvious design lets a primary that restarts carry on. But one that comes back on an old or empty disk would then
+take writes on top of a loss. With an election after every restart there is one rule for kill, wipe, restore and partition: cut two members off from the old
+primary, promote the one with more WAL, and clone whoever did not vote. Cloning is slower than `pg_rewind`, but it leaves all current data on one history, so plain LSNs can be compared.
+
+**Slots are copied as files.** Release 15 cannot make a slot on a standby, so the clone takes each slot's state file, as Patroni does, and the same way serves every release. It also takes
+the WAL from the slot's restart point and `pg_logical/snapshots`. Without the decoder's saved snapshot at that point, a slot has to become consistent anew, and passes over the commits until then.
+
+**The subscriber is behind a relay.** It is sent commits that still wait for a standby. With nothing in between, killing both standbys and then the primary left it with aborted transfers
+in every try (`examples/postgresql-subscriber-ahead.toml`). `synchronized_standby_slots` needs release 17 and stalls while any listed standby is down; subscribing from a standby needs 16. The relay holds each
+message until one standby has flushed its LSN, and also follows the primary. It runs in the subscriber's process tree, so a pause or a partition reaches it.
+
+**The subscriber's first rows are copied under a table lock**, and not by `copy_data`, which reads through a slot's snapshot: that is the bug in `examples/postgresql-slot-snapshot.toml`.
+Each new subscriber starts its WAL far above the last one's, so the audit sees a gap and never a position that is used twice.
+
+**As root.** A user namespace would need no change of owner, but containers usually forbid one, and they are where runs start as root. So the servers run as `nobody`, with the one capability
+that lets them reach a folder under `/root`. A superuser can run programs, so the role that anyone may use on loopback is none. That also makes every run a test of the documented privileges.
+
+## What the first runs showed
+
+An edit on the primary was blamed on the subscriber alone. The audit knew a commit only by its receipt, and an edit has none, so the subscriber's copy of it looked like a commit that no member had.
+Such a commit is now known by the rows that it wrote.
+
+The first plan for the standby's snapshot bug passed on a release that has it. The bug needs a transfer that is still open when the imported snapshot reads its row, and transfers last under a millisecond.
+The plan now holds some of them on a row lock.
