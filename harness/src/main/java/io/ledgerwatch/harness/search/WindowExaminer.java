@@ -148,7 +148,7 @@ final class WindowExaminer {
     Exhibit.Grain grain = layout.listsCommits(copy) ? Exhibit.Grain.POSITION : Exhibit.Grain.READS;
     boolean outran =
         layout.isNumbered(copy)
-            && history.of(Heartbeat.KEY).stream()
+            && history.within(KeyRange.single(Heartbeat.KEY), 0, Long.MAX_VALUE).stream()
                 .noneMatch(change -> change.own() == end.own(copy));
     return new Side(
         copy,
