@@ -141,23 +141,32 @@ public final class Grouping {
 
   private static boolean explains(
       Setting setting, Coverage coverage, List<Event> group, Event later) {
+    Event first = group.get(0);
     boolean leftCopiesUnequal =
         group.stream().anyMatch(earlier -> !earlier.copies().containsAll(setting.copies()));
     // A search keeps only some strikes of a fault that repeats, so any account may be involved.
     boolean recurs =
         group.stream()
             .skip(1)
-            .anyMatch(
-                one -> one.fault().blame() != Fault.Blame.INHERITED && repeats(group.get(0), one));
-    return (later.fault().blame() == Fault.Blame.INHERITED && leftCopiesUnequal)
-        || (recurs && spreads(coverage, group.get(0), later))
+            .anyMatch(one -> isInherited(one) == isInherited(first) && repeats(first, one));
+    // Commits that change places leave wrong amounts, and some seem missing.
+    boolean shuffled =
+        first.blamesAlike(later)
+            && (first.fault().kind() == Kind.MISPLACED_COMMIT
+                || later.fault().kind() == Kind.MISPLACED_COMMIT);
+    return (isInherited(later) && leftCopiesUnequal)
+        || (recurs && (shuffled || spreads(coverage, first, later)))
         || group.stream()
             .anyMatch(
                 earlier ->
                     sameCommit(earlier, later)
                         || (spreads(coverage, earlier, later)
                             && !Collections.disjoint(earlier.accounts(), later.wrongAccounts())))
-        || repeats(group.get(0), later);
+        || repeats(first, later);
+  }
+
+  private static boolean isInherited(Event event) {
+    return event.fault().blame() == Fault.Blame.INHERITED;
   }
 
   private static boolean sameCommit(Event one, Event other) {

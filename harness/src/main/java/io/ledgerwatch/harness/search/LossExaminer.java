@@ -223,7 +223,11 @@ final class LossExaminer {
                                           fork,
                                           since));
                         }
-                        completeFor = due.known.logClosed ? due.known : null;
+                        boolean everyCopy =
+                            looks.stream().filter(look -> look.due != null).count()
+                                == layout.copies().size();
+                        completeFor =
+                            due.known.logClosed && (fork == null || everyCopy) ? due.known : null;
                         if (fork != null) {
                           List<Slot> views =
                               looks.stream()
@@ -401,6 +405,9 @@ final class LossExaminer {
           Objects.requireNonNull(member.due).known.disputes.isEmpty()
               ? audit.progress().position()
               : 0;
+      // Only transfers whose outcomes were known are counted, and until the log closes more can
+      // come.
+      boolean exact = totals.exact() && member.due.known.logClosed;
       long after = fork == null ? verified : fork.builtOn().floor();
       long through =
           Math.max(
@@ -412,7 +419,7 @@ final class LossExaminer {
               found.position,
               after,
               through,
-              new Finding.Lost(totals.transfers(), totals.amount(), totals.exact()),
+              new Finding.Lost(totals.transfers(), totals.amount(), exact),
               views),
           since);
       boolean everyCopy =

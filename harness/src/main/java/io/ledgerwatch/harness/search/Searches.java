@@ -96,7 +96,7 @@ public final class Searches {
 
   /** Whether nothing is left to examine, for now. */
   public boolean idle() {
-    return running.isEmpty() && (forked || owed().isEmpty());
+    return running.isEmpty() && (forked ? losses.hasLooked() : owed().isEmpty());
   }
 
   /** Whether the slots have been held against a closed log. */

@@ -55,6 +55,9 @@ final class WindowExaminer {
   /** A part of one copy's history, in its own positions. */
   private record Question(String copy, KeyRange range, long after, long through) {}
 
+  /** Where the second answers differ from the first, and whether all of them came. */
+  private record Again(List<Exhibit.Listing> listings, boolean answered) {}
+
   private final Loop loop;
   private final Auditors auditors;
   private final Layout layout;
@@ -184,8 +187,7 @@ final class WindowExaminer {
                                   .filter(exhibit -> !judge.faults(exhibit).isEmpty())
                                   .toList();
                           return askAgain(start, end, sides, faulty)
-                              .thenApply(
-                                  listings -> file(start, end, sides, failure, faulty, listings));
+                              .thenApply(again -> file(start, end, sides, failure, faulty, again));
                         },
                         loop));
   }
@@ -206,7 +208,8 @@ final class WindowExaminer {
       List<Side> sides,
       Window.Failure failure,
       List<Exhibit> faulty,
-      List<Exhibit.Listing> listings) {
+      Again again) {
+    List<Exhibit.Listing> listings = again.listings;
     List<String> steps =
         List.of(
             "The %s check failed between versions %d and %d."
@@ -216,9 +219,11 @@ final class WindowExaminer {
                     audit.windows().position(end)),
             "Compared the captured changes of %s, commit by commit."
                 .formatted(Explanation.names(sides.stream().map(Side::copy).toList())),
-            listings.isEmpty()
-                ? "Asked the blamed copies again, and none took its answer back."
-                : "Asked again, a copy gave another answer.");
+            !listings.isEmpty()
+                ? "Asked again, a copy gave another answer."
+                : again.answered
+                    ? "Asked the blamed copies again, and none took its answer back."
+                    : "Asked the blamed copies again, and not all of them answered.");
     listings.forEach(listing -> withdrawn(listing.copy()).add(end.ordinal()));
     // A copy that lists its commits names the first that is misnumbered. Of others, only this is
     // known.
@@ -235,7 +240,9 @@ final class WindowExaminer {
         failure.check(),
         failure.at(),
         steps);
-    return listings.isEmpty() && faulty.stream().noneMatch(WindowExaminer::lacksOutcome);
+    return listings.isEmpty()
+        && again.answered
+        && faulty.stream().noneMatch(WindowExaminer::lacksOutcome);
   }
 
   private static boolean lacksOutcome(Exhibit exhibit) {
@@ -244,7 +251,7 @@ final class WindowExaminer {
   }
 
   /** A listing that was wrong only once is a wrong read, and no commit is to blame for it. */
-  private CompletableFuture<List<Exhibit.Listing>> askAgain(
+  private CompletableFuture<Again> askAgain(
       Window start, Window end, List<Side> sides, List<Exhibit> faulty) {
     Set<Question> questions = new LinkedHashSet<>();
     for (Exhibit exhibit : faulty) {
@@ -265,9 +272,11 @@ final class WindowExaminer {
                     Piece.history(question.copy, question.range, question.after, question.through)))
         .thenApply(
             answers ->
-                sides.stream()
-                    .flatMap(side -> listing(start, end, side, answers).stream())
-                    .toList());
+                new Again(
+                    sides.stream()
+                        .flatMap(side -> listing(start, end, side, answers).stream())
+                        .toList(),
+                    answers.size() == questions.size()));
   }
 
   private Optional<Exhibit.Listing> listing(

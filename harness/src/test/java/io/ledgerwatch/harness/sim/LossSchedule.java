@@ -14,7 +14,7 @@ import java.util.List;
 class LossSchedule extends RunSchedule {
   private List<Commit> lost = List.of();
   private String staying;
-  private final boolean shortLog = world.chance(0.2);
+  private final boolean shortLog = world.chance(0.2) && !modes.contains(Mode.NO_HISTORY);
 
   LossSchedule(long seed) {
     super(seed, false);
@@ -88,7 +88,10 @@ class LossSchedule extends RunSchedule {
         "wrong kind" + truly,
         report);
     List<String> losers = Cluster.COPIES.stream().filter(copy -> !copy.equals(staying)).toList();
-    require(entry.copies().equals(losers), broken, "wrong copies" + truly, report);
+    // Lost messages can keep a copy out of reach until the run gives up on it.
+    List<String> examined =
+        losers.stream().filter(copy -> !troubled || !entry.unexamined().contains(copy)).toList();
+    require(entry.copies().equals(examined), broken, "wrong copies" + truly, report);
     if (!remembered.isEmpty()) {
       require(names(entry, remembered.get(0)), broken, "wrong commit" + truly, report);
       require(counts(entry.lost(), remembered, told), broken, "wrong count" + truly, report);
