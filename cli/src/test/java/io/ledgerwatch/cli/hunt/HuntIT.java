@@ -1,0 +1,56 @@
+package io.ledgerwatch.cli.hunt;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ledgerwatch.audit.Verdict;
+import io.ledgerwatch.cli.Program;
+import io.ledgerwatch.cli.plan.Plan;
+import io.ledgerwatch.cli.plan.PlanFile;
+import io.ledgerwatch.report.RunResult;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class HuntIT {
+  @TempDir Path dir;
+
+  @Test
+  void aCampaignFindsABugAndShrinkDropsTheFaultsThatItDoesNotNeed() throws Exception {
+    Files.writeString(
+        dir.resolve("plan.toml"),
+        """
+        duration = "4s"
+        bank = {accounts = 90, total = 90_000}
+        load = {workers = 4, rate = 300}
+        bugs = [{name = "torn-commit", at = "1s"}]
+        faults = [{at = "200ms", action = "pause", target = "log-1", for = "1s"}]
+        """);
+
+    Program campaign =
+        Program.run(dir, "campaign plan.toml --seeds 1..9 --until-failure --jobs 1 --out night");
+    assertThat(campaign.status()).as(campaign.errors()).isEqualTo(1);
+    assertThat(Results.read(dir.resolve("night/results.jsonl"), RunResult.class))
+        .singleElement()
+        .extracting(RunResult::name, RunResult::verdict, RunResult::failure)
+        .containsExactly("seed-1", Verdict.FAIL, "missing-leg on several copies");
+    assertThat(dir.resolve("night/index.html"))
+        .content()
+        .contains("seed-1/report.html", "only part of a transfer");
+
+    Program shrink = Program.run(dir, "shrink night/seed-1 --tries 1 --repeats 1 --out small");
+    assertThat(shrink.status()).as(shrink.errors()).isZero();
+    assertThat(shrink.output()).contains("missing-leg in 1 of 1");
+    Plan small = PlanFile.read(dir.resolve("small/plan.toml")).plan();
+    assertThat(small.faults()).isEmpty();
+    assertThat(small.bugs()).hasSize(1);
+  }
+
+  @Test
+  void aFolderThatIsNoRunIsRefused() throws Exception {
+    Program shrink = Program.run(dir, "shrink . --out small");
+    assertThat(shrink.status()).isEqualTo(2);
+    assertThat(shrink.errors()).contains("report.json");
+    assertThat(dir.resolve("small")).doesNotExist();
+  }
+}
