@@ -8,7 +8,6 @@ import sys
 import time
 import traceback
 from concurrent.futures import ProcessPoolExecutor
-from datetime import datetime
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple
@@ -16,7 +15,7 @@ from typing import NamedTuple
 from checks import CHECKS
 from driver import build_recorder, drive
 from run import Run
-from scenarios import ALL, SHORT, Scenario, drawn
+from scenarios import ALL, QUICK, SHORT, Scenario, crash, drawn
 
 ROOT = Path(__file__).resolve().parents[2]
 CORES_FOR_A_RUN = 5
@@ -37,8 +36,9 @@ def _summary(run: Run) -> str:
     if run.scenario.needs_chains:
         text += f", {sum(sent.chained for sent in transfers):,} chained"
     if run.strikes and seen.named_at:
-        visible = datetime.fromisoformat(run.strikes[0]["visible_at"]).timestamp()
-        text += f"; named in {max(seen.named_at.values()) - visible:.1f} s"
+        text += f"; named in {max(seen.named_at.values()) - run.strikes[0].visible_at:.1f} s"
+    if seen.went_back_at:
+        text += f"; lost {run.loss.commits:,} commits, {len(run.lost):,} transfers"
     if run.report["verdict"] == "inconclusive":
         text += "; " + ", ".join(reason["code"] for reason in run.report["reasons"])
     return f"{text}; {seen.seconds:.0f} s, load average {seen.load_average:.0f}"
@@ -56,7 +56,9 @@ def _try(options: argparse.Namespace, scenario: Scenario) -> Result:
     except Exception:
         trace = {"tried": [traceback.format_exc()]}
         return Result(scenario.name, trace, ["?"] * len(CHECKS), "it could not be checked")
-    idle = () if run.strikes or run.report["violations"] else ("3", "4")
+    idle = [] if run.report["violations"] else ["3", "4"]
+    idle += [] if run.loss.commits else ["lost"]
+    idle += [] if run.passed and scenario.reads_the_past else ["reads"]
     cells = ["NO" if broken[column] else "-" if column in idle else "ok" for column in broken]
     return Result(scenario.name, broken, cells, _summary(run))
 
@@ -69,11 +71,15 @@ def _row(name: str, cells: list[str], summary: str) -> None:
 def _options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python3 tools/promises", description=__doc__)
     which = parser.add_mutually_exclusive_group()
-    which.add_argument("--short", action="store_true", help="only the two of the test suite")
+    which.add_argument("--short", action="store_true", help="only those of the test suite")
+    which.add_argument("--quick", action="store_true", help="a few that cover every promise")
     names = [scenario.name for scenario in ALL]
     which.add_argument("--only", nargs="+", choices=names, metavar="NAME", help=", ".join(names))
     which.add_argument(
         "--drawn", nargs="+", type=int, metavar="SEED", help="random faults from outside instead"
+    )
+    which.add_argument(
+        "--crashes", nargs="+", type=int, metavar="SEED", help="correlated crashes instead"
     )
     parser.add_argument(
         "--out",
@@ -98,9 +104,11 @@ def _options() -> argparse.Namespace:
 def _chosen(options: argparse.Namespace) -> list[Scenario]:
     if options.drawn:
         return [drawn(seed) for seed in dict.fromkeys(options.drawn)]
+    if options.crashes:
+        return [crash(seed) for seed in dict.fromkeys(options.crashes)]
     if options.only:
         return [scenario for scenario in ALL if scenario.name in options.only]
-    return SHORT if options.short else ALL
+    return SHORT if options.short else QUICK if options.quick else ALL
 
 
 def main() -> int:

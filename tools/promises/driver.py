@@ -12,58 +12,23 @@ import time
 import zipfile
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from datetime import datetime
 from pathlib import Path
-from typing import Any, Callable
+from typing import Any
 
+import own_tools
 import small_disks
+from moments import MOMENTS
+from observed import Observed
 from outside import Outside, processes_of
-from record import last_sent_at
-from run import COPIES, Observed
-from scenarios import ALL, BASE, Scenario
+from replays import replay
+from scenarios import ALL, BASE, Scenario, steps
 
 RUN_SECONDS = 300
 COMMAND_SECONDS = 120
 BALANCES_SECONDS = 30
 ORPHAN_SECONDS = 10  # for nodes to notice that their launcher was killed
 POLL_SECONDS = 0.1
-JUST_NOW_SECONDS = 0.5
-
-
-def _has_lines(file: Path) -> bool:
-    return file.exists() and file.stat().st_size > 0
-
-
-def _launched(folder: Path) -> bool:
-    file = folder / "nodes.json"
-    return file.exists() and all(node["alive"] for node in json.loads(file.read_text()))
-
-
-def _millis_left(report: Any) -> int:
-    return int(report["progress"]["planned_millis"] - report["progress"]["load_millis"])
-
-
-def _seconds_since_load_began(report: Any) -> float:
-    return time.time() - datetime.fromisoformat(report["load_started_at"]).timestamp()
-
-
-def _just_sent(folder: Path) -> bool:
-    files = folder.glob("record/worker-*.calls")
-    return any(time.time() - last_sent_at(file) < JUST_NOW_SECONDS for file in files)
-
-
-# What a step can wait for, told from report.json and the run's folder.
-MOMENTS: dict[str, Callable[[Any, Path], Any]] = {
-    "launch": lambda _, folder: _launched(folder),
-    "leader": lambda report, _: report["progress"]["leader"],
-    "load": lambda report, _: report["transfers"]["committed"],
-    "seventh-second": lambda report, _: _seconds_since_load_began(report) >= 7,
-    "request": lambda _, folder: _just_sent(folder),
-    "strike": lambda _, folder: _has_lines(folder / "planted.jsonl"),
-    "alarm": lambda report, _: report["violations"],
-    "last-seconds": lambda report, _: _millis_left(report) <= 2500,
-    "closing": lambda report, _: report["progress"]["phase"] == "closing",
-}
+QUIET_SECONDS = 2  # for the last commits to reach every member
 
 
 def build_recorder(api: Path, jar: Path) -> None:
@@ -98,12 +63,13 @@ class Driver:
         self.ended = threading.Event()
 
     def drive(self) -> None:
-        (self.folder / "record").mkdir(parents=True)
+        (self.folder / "record").mkdir(parents=True, exist_ok=True)
         plan = BASE | self.scenario.plan
         plan |= {"duration": f"{plan['duration']}s", "store.jars": [str(self.jar)]}
         file = self.folder / "plan.toml"
         file.write_text("".join(f"{key} = {_toml(value)}\n" for key, value in plan.items()))
         self._run(file)
+        (self.folder / "ballast").unlink(missing_ok=True)
         for node in self.scenario.small_disks:
             small_disks.keep(self.folder, node)
             if small_disks.was_full(self.folder, node):
@@ -111,7 +77,9 @@ class Driver:
         with (self.folder / "record/history.jsonl").open("w") as out:
             self.observed.history_status = self._call("history", self.folder, out=out).returncode
         report = json.loads((self.folder / "report.json").read_text())
-        self.observed.replays = [self._replay(one["evidence"]) for one in report["violations"]]
+        self.observed.replays = [
+            replay(self._call, self.folder, one["evidence"]) for one in report["violations"]
+        ]
         self.observed.save(self.folder)
 
     def _run(self, plan: Path) -> None:
@@ -166,7 +134,7 @@ class Driver:
                 seen.named_at.setdefault(str(violation["first_bad_commit"]), time.time())
 
     def _meddle(self, launcher: int) -> None:
-        outside = Outside(self.folder, launcher, self.environment)
+        outside = Outside(self.folder, launcher, self.environment, self.observed)
         if not self._await(self.scenario.steps_from):
             return
         # A node that is gone ends the steps, and the checks say which of them were left.
@@ -180,18 +148,36 @@ class Driver:
                     return
                 self.observed.steps_done += 1
             if self.scenario.verdict == "pass" and self._await("last-seconds"):
-                # The launcher would stop the store as soon as there is a verdict.
-                outside.stop("launcher")
-                with ThreadPoolExecutor() as pool:
-                    list(pool.map(self._read_balances, COPIES))
-                outside.resume("launcher")
+                if self.scenario.store == "reference":
+                    self._read_copies(outside)
+                else:
+                    self._read_members(outside)
+
+    def _read_copies(self, outside: Outside) -> None:
+        # The launcher would stop the store as soon as there is a verdict.
+        outside.stop("launcher")
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(self._read_balances, self.scenario.read_at_the_end))
+        outside.resume("launcher")
+
+    def _read_members(self, outside: Outside) -> None:
+        """A paused follower holds the closing open. The launcher has to run a real cluster."""
+        stop, resume = steps("0 stop follower-1; 0 resume follower-1")
+        outside.take(stop)
+        if self._await("closing") and not self.ended.wait(QUIET_SECONDS):
+            for member in self.scenario.read_at_the_end:
+                lines = own_tools.balances(self.scenario.store, outside.nodes[member]["address"])
+                if lines:
+                    (self.folder / f"record/{member}.csv").write_text("\n".join(lines))
+                    self.observed.final_balances.append(member)
+        outside.take(resume)
 
     def _await(self, moment: str) -> bool:
         file = self.folder / "report.json"
         while not self.ended.is_set():
             if file.exists() and MOMENTS[moment](json.loads(file.read_text()), self.folder):
                 return True
-            time.sleep(POLL_SECONDS)
+            time.sleep(POLL_SECONDS / 5 if moment == "strike" else POLL_SECONDS)
         return False
 
     def _read_balances(self, copy: str) -> None:
@@ -203,26 +189,6 @@ class Driver:
             if result.returncode == 0 and version:
                 self.observed.balances[copy] = int(version[1])
                 return
-
-    def _replay(self, evidence: str | None) -> dict[str, Any]:
-        """Replays a copy far from the run, and then the same with its raw data taken out."""
-        if evidence is None:
-            return {"status": None, "output": "", "status_without_exhibits": None}
-        with tempfile.TemporaryDirectory() as elsewhere:
-            whole, hollow = Path(elsewhere, "whole.zip"), Path(elsewhere, "hollow.zip")
-            whole.write_bytes((self.folder / evidence).read_bytes())
-            with zipfile.ZipFile(whole) as source, zipfile.ZipFile(hollow, "w") as target:
-                for name in source.namelist():
-                    content = source.read(name)
-                    if name == "evidence.json":
-                        content = json.dumps(json.loads(content) | {"exhibits": []}).encode()
-                    target.writestr(name, content)
-            result = self._call("replay", whole)
-            return {
-                "status": result.returncode,
-                "output": result.stdout,
-                "status_without_exhibits": self._call("replay", hollow).returncode,
-            }
 
     def _call(
         self, *words: str | Path, out: Any = subprocess.PIPE
@@ -248,4 +214,5 @@ def drive(scenario: Scenario, folder: Path, command: list[str], jar: Path) -> No
 
 if __name__ == "__main__":
     named = next(scenario for scenario in ALL if scenario.name == sys.argv[1])
-    Driver(named, Path(sys.argv[2]), sys.argv[4:], Path(sys.argv[3])).drive()
+    with small_disks.run_folder(Path(sys.argv[2]), named.small_folder) as place:
+        Driver(named, place, sys.argv[4:], Path(sys.argv[3])).drive()

@@ -40,6 +40,9 @@ class Bank:
                 self.balances[account] += change
                 self._sums[bisect_left(self._cuts, account + 1) - 1] += weight(account) * change
 
+    def lines(self) -> list[str]:
+        return [f"{account},{held}" for account, held in enumerate(self.balances)]
+
     def weighted_sum(self, start: int, end: int) -> tuple[int, int]:
         """How many accounts a range of keys has, and the sum of their weighted balances."""
         start, end = min(start, len(self.balances)), min(end, len(self.balances))

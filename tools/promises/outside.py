@@ -11,12 +11,14 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any, Callable
 
+import commit_log
 import small_disks
+from observed import Observed
 from scenarios import Step
 
 TORN_BYTES = 5
 LEAST_MAIN_BYTES = 32
-PROGRESS = b'"progress":{"version":'
+PROGRESS = b'},"position":'
 
 
 def belongs_to(pid: int, folder: Path) -> bool:
@@ -33,28 +35,76 @@ def processes_of(folder: Path) -> list[int]:
     return [pid for pid in pids if belongs_to(pid, folder)]
 
 
+def _family(pid: int) -> list[int]:
+    """A PostgreSQL member is a tree of processes."""
+    children = []
+    for file in Path(f"/proc/{pid}/task").glob("*/children"):
+        with suppress(OSError):
+            children += map(int, file.read_text().split())
+    return [pid, *(member for child in children for member in _family(child))]
+
+
 class Outside:
-    def __init__(self, folder: Path, launcher: int, environment: dict[str, str]) -> None:
+    def __init__(
+        self, folder: Path, launcher: int, environment: dict[str, str], observed: Observed
+    ) -> None:
         self.folder = folder
+        self.observed = observed
         self.environment = environment
         self.pids = {"launcher": launcher}  # of nodes started here, ahead of nodes.json
+        self.nodes: dict[str, Any] = {}
         self.leader = ""  # the lead auditor when a step last stopped or killed it
 
     def take(self, step: Step) -> None:
-        for word in step.nodes.split():
-            if word == "leader" and step.action in ("kill", "stop"):
-                report = json.loads((self.folder / "report.json").read_text())
-                self.leader = report["progress"]["leader"]
-            side = [name for name, node in self._nodes().items() if node["side"] == word]
-            for name in side or [self.leader if word == "leader" else word]:
+        if step.action == "lie":
+            (self.folder / "record/lie").mkdir(exist_ok=True)
+            (self.folder / "record/lie" / step.nodes).touch()
+            return
+        self.nodes = self._read_nodes()
+        if "leader" in step.nodes.split() and step.action in ("kill", "stop"):
+            report = json.loads((self.folder / "report.json").read_text())
+            self.leader = report["progress"]["leader"]
+        names = [name for word in step.nodes.split() for name in self.names(word)]
+        if step.action in ("kill", "drop_tail", "survey"):
+            getattr(self, step.action)(names)
+        else:
+            for name in names:
                 getattr(self, step.action)(name)
 
-    def kill(self, name: str) -> None:
-        pid = self._signal(name, signal.SIGKILL)
-        # Its folder may be touched only when its last thread is gone.
+    def names(self, word: str) -> list[str]:
+        group = [name for name, node in self.nodes.items() if word in (node["side"], node["role"])]
+        return group or [self.leader if word == "leader" else word]
+
+    def kill(self, names: list[str]) -> None:
+        for name in names:
+            self.crash(name)
+        for name in names:
+            self.bury(name)
+
+    def crash(self, name: str) -> None:
+        """Kills without waiting."""
+        self._signal(name, signal.SIGKILL)
+
+    def bury(self, name: str) -> None:
+        """A node's folder may be touched only when its last thread is gone."""
+        pid = self._pid(name)
         with suppress(OSError):
             while len(os.listdir(f"/proc/{pid}/task")) > 1 or belongs_to(pid, self.folder):
                 time.sleep(0.01)
+
+    def back_up(self, name: str) -> None:
+        """Copies the folder of a node that is stopped or down, for `restore`."""
+        self._copy(name)
+        self.observed.backup_at = time.time()
+
+    def drop_tail(self, names: list[str]) -> None:
+        commit_log.drop_tail([self._data(name) for name in names])
+
+    def survey(self, names: list[str]) -> None:
+        """Notes what a store that is down has left. It must come just before the store starts."""
+        if commit_nodes := [name for name in names if self.nodes[name]["role"] == "commit"]:
+            self.observed.kept_version = commit_log.last_version([*map(self._data, commit_nodes)])
+        self.observed.went_back_at = time.time()
 
     def stop(self, name: str) -> None:
         self._signal(name, signal.SIGSTOP)
@@ -63,7 +113,7 @@ class Outside:
         self._signal(name, signal.SIGCONT)
 
     def start(self, name: str) -> None:
-        command = self._nodes()[name]["command"]
+        command = self.nodes[name]["command"]
         process = subprocess.Popen(command, env=self.environment, stdin=subprocess.DEVNULL)
         self.pids[name] = process.pid
         threading.Thread(target=process.wait, daemon=True).start()
@@ -136,18 +186,23 @@ class Outside:
     def _copy(self, name: str) -> None:
         shutil.copytree(self._data(name), self._saved(name))
 
-    def _signal(self, name: str, number: signal.Signals) -> int:
-        pid: int = self.pids.get(name) or self._nodes()[name]["pid"]
+    def _signal(self, name: str, number: signal.Signals) -> None:
+        pid = self._pid(name)
         if not belongs_to(pid, self.folder):
             raise ProcessLookupError(f"{name} is not running")
-        os.kill(pid, number)
-        return pid
+        is_server = name != "launcher" and self.nodes[name]["role"] in ("member", "follower")
+        for member in _family(pid) if is_server else [pid]:
+            with suppress(ProcessLookupError):
+                os.kill(member, number)
 
-    def _nodes(self) -> dict[str, Any]:
+    def _pid(self, name: str) -> int:
+        return int(self.pids.get(name) or self.nodes[name]["pid"])
+
+    def _read_nodes(self) -> dict[str, Any]:
         return {node["name"]: node for node in json.loads((self.folder / "nodes.json").read_text())}
 
     def _data(self, name: str) -> Path:
-        return Path(self._nodes()[name]["data_dir"])
+        return Path(self.nodes[name]["data_dir"])
 
     def _saved(self, name: str) -> Path:
         return self.folder / "record" / f"{name}.saved"

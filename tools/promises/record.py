@@ -6,7 +6,11 @@ Each line is the time in milliseconds, then one of:
     sent BATCH WRITES...    for each transaction: key,expected,value,key,... with %XX escapes,
                             and + before the key of a chained write
     told BATCH STATUS:VERSION...
-    scan|read|changes COPY RESULT AFTER VERSION FROM TO ODD_PAGES ACCOUNTS WEIGHTED_SUM
+    CALL COPY RESULT AFTER VERSION FROM TO ODD_PAGES ACCOUNTS WEIGHTED_SUM
+    applied primary POSITION,KEY,RECEIPT...     receipts that the audit was shown in a history
+
+CALL is scan, read or changes; "probe" for any call of the constant reading; or "present" for a scan
+of a snapshot taken now, whose VERSION is then the time at which it was asked for.
 """
 
 from bisect import bisect_right
@@ -28,18 +32,33 @@ class Sent:
     """A transfer or a fence, as it left for the store, and the answer."""
 
     id: str
-    intent: tuple[int, ...]  # from, to, amount; all 0 in a fence
+    intent: tuple[int, ...]  # from, to, amount; in a fence: what its slot had reached, a turn, 0
     rows: tuple[int, ...]  # key, expected and new balance of the debit, then of the credit
     logged: tuple[int, ...] | None  # the intent of that id on the log's disks
     disks: int  # how many log nodes had written it before it left
     floor: int  # the highest version that its process had been told by then
     slot: tuple[int, str, str]  # key, expected and new text of the receipt
     chained: bool  # one of its writes expects what an earlier transaction of its batch writes
+    sent_at: float
     status: str = "UNKNOWN"
     version: int = 0
+    told_at: float = 0
+
+    @property
+    def sequence(self) -> int:
+        return int(self.id.rpartition("-")[2])
+
+
+class Acknowledgement(NamedTuple):
+    """Of any commit: a transfer, a fence or a marker."""
+
+    version: int
+    told_at: float
+    heartbeat: str  # the text that it wrote, if it is one
 
 
 class Read(NamedTuple):
+    at: float
     node: str
     call: str
     copy: str
@@ -65,7 +84,8 @@ class LateAnswer(NamedTuple):
 class Record:
     transfers: list[Sent] = field(default_factory=list)
     fences: list[Sent] = field(default_factory=list)
-    acknowledged: list[int] = field(default_factory=list)  # versions, the heartbeats' too
+    acknowledged: list[Acknowledgement] = field(default_factory=list)
+    applied: list[str] = field(default_factory=list)  # unread, as few runs need them
     reads: list[Read] = field(default_factory=list)
     loose_links: list[str] = field(default_factory=list)  # chained writes that follow no other
     late_answers: list[LateAnswer] = field(default_factory=list)
@@ -101,17 +121,24 @@ class Disks:
         return count
 
 
-def _transaction(text: str, disks: Disks, floor: int) -> Sent | None:
-    """The last write is the receipt, "SEQUENCE FROM TO AMOUNT", in a slot of its stream."""
+def transfer_id(stream: int, sequence: int) -> str:
+    return f"w{stream >> EPOCH_BITS}-{stream % (1 << EPOCH_BITS)}-{sequence}"
+
+
+def _transaction(text: str, disks: Disks, floor: int, at: float) -> Sent | str:
+    """The last write is the receipt, "SEQUENCE FROM TO AMOUNT", in a slot of its stream.
+
+    Of a marker only its text is kept, and only if it is a heartbeat.
+    """
     *rows, key, before, receipt = text.split(",")
     if int(key) >= MARKERS and not rows:
-        return None
+        return receipt if int(key) == MARKERS else ""
     stream = (int(key) - RECEIPTS) >> SLOT_BITS
     sequence, *intent = map(int, receipt.split("%20"))
     intents = disks.log.intents.get(stream, [])
     logged = intents[sequence] if sequence < len(intents) else None
     return Sent(
-        f"w{stream >> EPOCH_BITS}-{stream % (1 << EPOCH_BITS)}-{sequence}",
+        transfer_id(stream, sequence),
         tuple(intent),
         tuple(map(int, rows)),
         logged[:3] if logged else None,
@@ -119,6 +146,7 @@ def _transaction(text: str, disks: Disks, floor: int) -> Sent | None:
         floor,
         (int(key), before, receipt),
         "+" in text,
+        at,
     )
 
 
@@ -134,9 +162,13 @@ def _loose_links(batch: list[str]) -> Iterator[str]:
             last_two[int(key)] = (*earlier[-1:], value)
 
 
+def _transfers_and_fences(batch: list[Sent | str]) -> list[Sent]:
+    return [sent for sent in batch if isinstance(sent, Sent)]
+
+
 def _read_life(file: Path, log: Log, record: Record) -> None:
     disks = Disks(log)
-    waiting: dict[str, list[Sent | None]] = {}
+    waiting: dict[str, list[Sent | str]] = {}
     sent_at: dict[str, float] = {}
     floor = 0
     # What follows the last line end was cut short by a kill, before the call went on.
@@ -145,32 +177,37 @@ def _read_life(file: Path, log: Log, record: Record) -> None:
         if event == "disk":
             disks.grew(name, int(words[0]))
         elif event == "sent":
-            waiting[name] = [_transaction(word, disks, floor) for word in words]
             sent_at[name] = int(millis) / 1000
+            waiting[name] = [_transaction(word, disks, floor, sent_at[name]) for word in words]
             if "+" in line:
                 record.loose_links += _loose_links(words)
-            for sent in filter(None, waiting[name]):
+            for sent in _transfers_and_fences(waiting[name]):
                 (record.transfers if sent.rows else record.fences).append(sent)
         elif event == "told":
             left, now = sent_at.pop(name), int(millis) / 1000
             if now - left > LATE_SECONDS:
-                record.late_answers.append(LateAnswer(left, now, [*filter(None, waiting[name])]))
+                late = _transfers_and_fences(waiting[name])
+                record.late_answers.append(LateAnswer(left, now, late))
             for asked, answer in zip(waiting.pop(name), words, strict=True):
                 status, version = answer.split(":")
-                if asked:
-                    asked.status, asked.version = status, int(version)
+                if isinstance(asked, Sent):
+                    asked.status, asked.version, asked.told_at = status, int(version), now
                 if status == "COMMITTED":
-                    record.acknowledged.append(int(version))
+                    heartbeat = asked if isinstance(asked, str) else ""
+                    record.acknowledged.append(Acknowledgement(int(version), now, heartbeat))
                     floor = max(floor, int(version))
+        elif event == "applied":
+            record.applied += words
         else:
             node = file.name.split(".")[0]
-            record.reads.append(Read(node, event, name, words[0], *map(int, words[1:])))
+            numbers = map(int, words[1:])
+            record.reads.append(Read(int(millis) / 1000, node, event, name, words[0], *numbers))
 
 
-def last_sent_at(file: Path) -> float:
-    """When a process that may still be running last sent a batch; 0 if it never has."""
-    before, found, _ = file.read_bytes().rpartition(b" sent ")
-    return int(before.rpartition(b"\n")[2]) / 1000 if found else 0
+def last_line_at(file: Path, words: bytes) -> float:
+    """When a process that may still be running last wrote these words; 0 if it never has."""
+    before, found, _ = file.read_bytes().rpartition(words)
+    return int(before.rpartition(b"\n")[2].partition(b" ")[0]) / 1000 if found else 0
 
 
 def read_record(folder: Path, log: Log) -> Record:

@@ -1,40 +1,20 @@
 """All that is known of one finished run, read from its folder."""
 
 import json
-from dataclasses import asdict, dataclass, field
 from functools import cached_property
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any, Iterable, NamedTuple
 
+import truth
 from model import Bank
-from record import Read, Sent, read_record
+from observed import Observed
+from record import RECEIPTS, SLOT_BITS, Read, Sent, read_record, transfer_id
 from scenarios import Scenario
 from segments import read_log
+from truth import Strike
 
 COPIES = ("primary", "replica-1", "replica-2", "follower")
 FOREVER = 1 << 63
-
-
-@dataclass
-class Observed:
-    """What the driver saw from outside. Times are seconds since the epoch, on its own clock."""
-
-    exit_status: int | None = None  # None if the run had to be ended for it
-    seconds: float = 0
-    load_average: float = 0
-    steps_done: int = 0
-    early_pass: bool = False  # the report said "pass" before the run had ended
-    left_behind: list[int] = field(default_factory=list)
-    verified: dict[str, list[int]] = field(default_factory=dict)  # every claim, for each copy
-    reported_at: float | None = None
-    named_at: dict[str, float] = field(default_factory=dict)  # by commit
-    balances: dict[str, int] = field(default_factory=dict)  # the version read, for each copy
-    met_full_disk: list[str] = field(default_factory=list)  # nodes whose log says so
-    history_status: int = 0
-    replays: list[dict[str, Any]] = field(default_factory=list)  # one for each violation
-
-    def save(self, folder: Path) -> None:
-        (folder / "record/observed.json").write_text(json.dumps(asdict(self), indent=1))
 
 
 class Listed(NamedTuple):
@@ -43,10 +23,6 @@ class Listed(NamedTuple):
     intent: tuple[int, ...]
     outcome: str
     version: int
-
-
-def _json_lines(file: Path) -> list[Any]:
-    return [json.loads(line) for line in file.read_text().splitlines()] if file.exists() else []
 
 
 def listed(line: dict[str, Any]) -> Listed:
@@ -58,32 +34,77 @@ class Run:
     def __init__(self, scenario: Scenario, folder: Path) -> None:
         self.scenario = scenario
         self.folder = folder
-        self.observed = Observed(**json.loads((folder / "record/observed.json").read_text()))
+        self.observed = Observed.read(folder)
         self.report = json.loads((folder / "report.json").read_text())
         self.passed: bool = self.report["verdict"] == "pass"
         self.accounts: int = scenario.setting("bank.accounts")
-        self.strikes = _json_lines(folder / "planted.jsonl")
         self.log = read_log(folder / "record")
         self.record = read_record(folder / "record", self.log)
-        lines = _json_lines(folder / "record/history.jsonl")
+        lines = truth.json_lines(folder / "record/history.jsonl")
         self.history_lines = len(lines)
         self.history = {line["id"]: listed(line) for line in lines}
         nodes = {node["name"] for node in json.loads((folder / "nodes.json").read_text())}
         self.audit_reads: list[Read] = [read for read in self.record.reads if read.node in nodes]
+        self.loss = truth.loss(self.record, self.observed)
+        self.lost = {sent.id for sent in self.loss.transfers}
+        self.strikes = truth.planted(folder, COPIES) + truth.lies(folder) + self._went_back()
+
+    def _went_back(self) -> list[Strike]:
+        if not self.loss.commits:
+            return []
+        losers = tuple(copy for copy in COPIES if copy not in self.scenario.kept_on)
+        first = min(filter(None, map(self.position, self.loss.transfers)), default=None)
+        return [Strike("went-back", losers, first, self.observed.went_back_at, True)]
+
+    @property
+    def due(self) -> tuple[str, ...]:
+        """The verdicts that are right, given what really happened."""
+        if self.scenario.verdict == "fail-if-lost":
+            return ("fail",) if self.loss.commits else ("pass",)
+        return (self.scenario.verdict, "inconclusive") if self.unseen else (self.scenario.verdict,)
+
+    @cached_property
+    def unseen(self) -> bool:
+        """Whether the struck copy was lost for good before the audit was shown the bad commit."""
+        return self.scenario.loses_struck_copy and not any(
+            (read.call, read.result, read.start) == ("changes", "OK", 0)
+            and read.copy in strike.copies
+            and read.after < (strike.commit or 0) <= read.version
+            for strike in self.strikes
+            for read in self.audit_reads
+        )
 
     def outcome(self, sent: Sent) -> str:
         return self.history[sent.id].outcome if sent.id in self.history else "missing"
 
+    def position(self, sent: Sent) -> int:
+        """Where a committed transfer is, or 0 if nobody has said."""
+        in_log = self.history[sent.id].version if sent.id in self.history else 0
+        return sent.version or in_log or self._applied.get(sent.id, 0)
+
+    @cached_property
+    def _applied(self) -> dict[str, int]:
+        receipts = (text.replace("%20", ",").split(",") for text in self.record.applied)
+        return {
+            transfer_id((int(words[1]) - RECEIPTS) >> SLOT_BITS, int(words[2])): int(words[0])
+            for words in receipts
+            if len(words) == 6 and words[5] != "0"
+        }
+
     @cached_property
     def commits(self) -> list[tuple[int, Sent]]:
         """The store's own word where a client got it; elsewhere the harness's, to be tested."""
-        commits = []
-        for sent in self.record.transfers:
-            if sent.status == "COMMITTED":
-                commits.append((sent.version, sent))
-            elif sent.status != "REFUSED" and self.outcome(sent) == "committed":
-                commits.append((self.history[sent.id].version, sent))
-        return commits
+        return [
+            (self.position(sent), sent)
+            for sent in self.record.transfers
+            if sent.status == "COMMITTED"
+            or (sent.status != "REFUSED" and self.outcome(sent) == "committed")
+        ]
+
+    @cached_property
+    def fenced(self) -> set[str]:
+        """Transfers on whose slot a fence was acknowledged."""
+        return {fence.id for fence in self.record.fences if fence.status == "COMMITTED"}
 
     @cached_property
     def disputed(self) -> set[str]:
@@ -99,29 +120,46 @@ class Run:
             for answer in self.record.late_answers
             for sent in answer.transfers
             if sent.status in outcomes
-            and outcomes[sent.status] != self.outcome(sent)
             and (sent.id, Listed(sent.intent, outcomes[sent.status], sent.version)) in shown
-            and (sent.id, self.history.get(sent.id)) in shown
         }
 
     @cached_property
     def known_through(self) -> int:
-        """The version up to which no transfer that is still in doubt can have committed."""
-        floors = (
+        """The version up to which every commit is known, and is still in the store."""
+        floors = [
             sent.floor
             for sent in self.record.transfers
             if sent.status == "UNKNOWN" and self.outcome(sent) in ("unknown", "missing")
-        )
+        ]
+        floors += [sent.floor for version, sent in self.commits if not version]
+        if self.loss.commits:
+            seen = self.observed
+            kept = (one.version for one in self.record.acknowledged if one.told_at < seen.backup_at)
+            floors.append(max([seen.kept_version, *kept]))
         return min(floors, default=FOREVER)
 
     def honest_through(self, copy: str | None) -> int:
         """The version up to which the model holds for a copy; for None, for the commits."""
         struck = (
-            int(strike["version"] or 0) - 1
+            (strike.commit or 0) - 1
             for strike in self.strikes
-            if strike["copy"] in (None, "primary", copy)
+            if strike.spoils_commits or copy in strike.copies
         )
         return min([self.known_through, *struck])
 
-    def bank(self, cuts: tuple[int, ...] = ()) -> Bank:
-        return Bank(self.accounts, self.scenario.setting("bank.total"), self.commits, cuts)
+    def before_the_loss(self, at: float) -> bool:
+        return not self.loss.commits or at < self.observed.went_back_at
+
+    @cached_property
+    def placed_commits(self) -> list[tuple[int, Sent]]:
+        """Those with a position, less any that took one which the store had used before."""
+        return [(at, one) for at, one in self.commits if at and self.before_the_loss(one.sent_at)]
+
+    def bank(self, cuts: Iterable[int] = ()) -> Bank:
+        return Bank(self.accounts, self.scenario.setting("bank.total"), self.placed_commits, cuts)
+
+    def final_bank(self, cuts: Iterable[int] = ()) -> Bank:
+        """After every commit, in whatever order."""
+        bank = Bank(self.accounts, self.scenario.setting("bank.total"), self.commits, cuts)
+        bank.advance(FOREVER)
+        return bank

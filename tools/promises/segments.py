@@ -6,10 +6,11 @@ from functools import lru_cache
 from pathlib import Path
 from typing import Iterator, NamedTuple
 
-PIECE, SEAL, CLOSURE, RETIRED, BLANK, HOLLOW = range(6)
-NUMBERS_AFTER_TAG = {SEAL: 1, RETIRED: 6, BLANK: 1, HOLLOW: 2}
-NUMBERS_IN_CURSOR = 8
-NUMBERS_IN_SETTLEMENT = 9
+FORMAT = 2
+PIECE, SEAL, CLOSURE, WIPED, COPY_LOST = 0, 1, 2, 4, 5
+NUMBERS_AFTER_TAG = {SEAL: 1, WIPED: 1, COPY_LOST: 2}
+NUMBERS_IN_TRANSFER = 9
+NUMBERS_IN_INTENT = 4
 
 
 class Piece(NamedTuple):
@@ -61,6 +62,10 @@ class Numbers:
         for _ in range(count):
             self.next()
 
+    def take(self, length: int) -> bytes:
+        self.at += length
+        return self.data[self.at - length : self.at]
+
 
 def _crc_of_byte(crc: int) -> int:
     for _ in range(8):
@@ -91,27 +96,44 @@ def _frames(data: bytes) -> Iterator[tuple[int, bytes]]:
         yield at, body
 
 
+def _skip_cursor(numbers: Numbers) -> None:
+    numbers.skip(6)  # offset, origin and four counts
+    if numbers.next():  # the acknowledged total
+        numbers.take(numbers.next())
+        numbers.skip(1 + NUMBERS_IN_TRANSFER)
+        numbers.skip(numbers.next())
+    numbers.skip(NUMBERS_IN_INTENT * numbers.next() + 1)
+
+
+def _skip_closure(numbers: Numbers) -> None:
+    numbers.skip(2)
+    for _ in "settlements", "replies":
+        numbers.skip(NUMBERS_IN_TRANSFER * numbers.next())
+    numbers.skip(2)
+    if numbers.next():
+        _skip_cursor(numbers)
+
+
 def _pieces(data: bytes) -> Iterator[tuple[Piece, bytes]]:
     for index, (file_length, body) in enumerate(_frames(data)):
         numbers = Numbers(body)
         if index == 0:
-            if numbers.next() != 1:
-                raise ValueError("a segment is not of format 1")
+            if numbers.next() != FORMAT:
+                raise ValueError(f"a segment is not of format {FORMAT}")
             numbers.skip(1)
         while numbers.more():
             tag = numbers.next()
             if tag == PIECE:
                 stream = numbers.next()
                 numbers.skip(1)
-                numbers.skip(NUMBERS_IN_CURSOR if numbers.next() else 0)
+                if numbers.next():
+                    _skip_cursor(numbers)
                 start, length = numbers.next(), numbers.next()
-                records = body[numbers.at : numbers.at + length]
-                numbers.at += length
+                records = numbers.take(length)
                 if length:
                     yield Piece(file_length, stream, start, start + length), records
             elif tag == CLOSURE:
-                numbers.skip(2)
-                numbers.skip(NUMBERS_IN_SETTLEMENT * numbers.next())
+                _skip_closure(numbers)
             else:
                 numbers.skip(NUMBERS_AFTER_TAG[tag])
 

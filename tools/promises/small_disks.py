@@ -3,22 +3,41 @@
 import errno
 import shutil
 import subprocess
+from contextlib import contextmanager
 from pathlib import Path
+from typing import Iterator
 
 NAMESPACE = ["unshare", "--user", "--map-root-user", "--mount"]
 DISK_MEGABYTES = 64
 
 
 def _disk(folder: Path, node: str) -> Path:
-    return folder / "record/disks" / node
+    return folder if node == "launcher" else folder / "record/disks" / node
+
+
+def _mount(disk: Path) -> None:
+    disk.mkdir(parents=True)
+    options = f"size={DISK_MEGABYTES}m"
+    subprocess.run(["mount", "-t", "tmpfs", "-o", options, "tmpfs", disk], check=True)
+
+
+@contextmanager
+def run_folder(folder: Path, small: bool) -> Iterator[Path]:
+    """Where to run. A small folder has its record on another disk, and is copied out at the end."""
+    if not small:
+        yield folder
+        return
+    place = folder.with_suffix(".small")
+    _mount(place)
+    _mount(place / "record")
+    yield place
+    shutil.copytree(place, folder, symlinks=True)
 
 
 def move(folder: Path, node: str) -> None:
     """Moves the folder of a node that is down."""
     disk = _disk(folder, node)
-    disk.mkdir(parents=True)
-    options = f"size={DISK_MEGABYTES}m"
-    subprocess.run(["mount", "-t", "tmpfs", "-o", options, "tmpfs", disk], check=True)
+    _mount(disk)
     data = folder / "data" / node
     data.mkdir(parents=True, exist_ok=True)
     shutil.move(data, disk / "data")

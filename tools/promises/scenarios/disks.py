@@ -95,4 +95,15 @@ DISKS = [
     _on_small_disks(
         _AUDITORS, caught("torn-commit", "auditors-full", script=f"1 fill {_AUDITORS}")
     ),
+    # The log nodes move only so that the record can link to their segments.
+    _on_small_disks(
+        "log-1 log-2 log-3",
+        Scenario(
+            "torn-commit-run-folder-full",
+            "fail",
+            {"duration": 20, "harness.audit_delay": "3s", "bugs": [bug("torn-commit", 2)]},
+            steps("0 await strike; 0 fill launcher"),
+            small_folder=True,
+        ),
+    ),
 ]

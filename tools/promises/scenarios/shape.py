@@ -7,6 +7,7 @@ from typing import Any, NamedTuple, Sequence
 BASE: dict[str, Any] = {
     "seed": 1,
     "duration": 12,
+    "store.kind": "reference",
     "bank.accounts": 5_000,
     "bank.total": 100_003,
     "load.workers": 12,
@@ -20,7 +21,7 @@ BASE: dict[str, Any] = {
 class Step(NamedTuple):
     """An action of `outside.Outside` on some nodes, this long after the step before.
 
-    The action "await" names one of `driver.MOMENTS` in place of nodes.
+    A node may also be a role or a side. The action "await" names one of `moments.MOMENTS` instead.
     """
 
     after_seconds: float
@@ -31,7 +32,7 @@ class Step(NamedTuple):
 @dataclass(frozen=True)
 class Scenario:
     name: str
-    verdict: str
+    verdict: str  # or "fail-if-lost", where the record decides between a fail and a pass
     plan: dict[str, Any] = field(default_factory=dict)  # over BASE; `duration` is in seconds
     steps: tuple[Step, ...] = ()
     steps_from: str = "load"  # the moment from which the first step counts
@@ -43,10 +44,34 @@ class Scenario:
     needs_late_answer: bool = False  # the reply that the bug struck, or else an acknowledgement
     needs_pause: str = ""  # the reason for which load must have paused
     loses_records: bool = False  # more log disks are lost than the log is built to bear
+    kind: str = ""  # of the finding
+    kept_on: tuple[str, ...] = ()  # copies that keep what the others lose
+    replaced: tuple[str, ...] = ()  # copies that may lack a stretch of history, if the report says
+    loses_struck_copy: bool = False
+    small_folder: bool = False  # the run's own folder is on a disk that the steps fill
     alone: bool = False  # it needs the machine to itself
 
     def setting(self, key: str) -> Any:
         return (BASE | self.plan)[key]
+
+    @property
+    def store(self) -> str:
+        return str(self.setting("store.kind"))
+
+    @property
+    def reads_the_past(self) -> bool:
+        return self.store != "postgresql"
+
+    @property
+    def orders_commits(self) -> bool:
+        """Whether each reply has a position of its own."""
+        return self.store != "postgresql" and "store.options.shared_versions" not in self.plan
+
+    @property
+    def read_at_the_end(self) -> tuple[str, ...]:
+        if self.store == "reference":
+            return "primary", "replica-1", "replica-2", "follower"
+        return "member-1", "member-2", "member-3"
 
     @property
     def least_commits(self) -> int:

@@ -1,0 +1,68 @@
+"""How the run ended, and whether the scenario took place at all."""
+
+from typing import Iterator
+
+from record import LATE_SECONDS
+from run import COPIES, Run
+
+EXIT_STATUS = {"pass": 0, "fail": 1, "inconclusive": 3}
+
+
+def right_verdict(run: Run) -> Iterator[str]:
+    verdict, status = run.report["verdict"], run.observed.exit_status
+    reasons = run.report["reasons"]
+    if verdict not in run.due:
+        yield f"{verdict}, where {' or '.join(run.due)} is due: {reasons}"
+    elif any(reason["code"] == "internal-error" for reason in reasons):
+        yield f"Ledgerwatch crashed: {reasons}"
+    elif (due := run.scenario.reasons) and not any(reason["code"] in due for reason in reasons):
+        yield f"the verdict does not say {' or '.join(due)}: {reasons}"
+    if run.report["transfers"]["committed"] and not run.report["load_started_at"]:
+        yield "the report counts commits, and says that load never started"
+    if status is not None and status != EXIT_STATUS[verdict] and not run.scenario.kills_launcher:
+        yield f"exit status {status} for the verdict {verdict}"
+
+
+def ends_cleanly(run: Run) -> Iterator[str]:
+    if run.observed.exit_status is None:
+        yield f"the run had not ended after {run.observed.seconds:.0f} s"
+    if run.observed.left_behind:
+        yield f"processes were left behind: {run.observed.left_behind}"
+
+
+def _answered_late(run: Run) -> bool:
+    late = run.record.late_answers
+    if not run.strikes:
+        return any(sent.status == "COMMITTED" for answer in late for sent in answer.transfers)
+    struck = run.strikes[0].visible_at
+    return any(answer.sent_at <= struck <= answer.told_at - LATE_SECONDS for answer in late)
+
+
+def exercised(run: Run) -> Iterator[str]:
+    """Not a promise: a scenario in which nothing happened must not count as proof."""
+    scenario = run.scenario
+    if not run.commits and "opening-incomplete" not in scenario.reasons:
+        yield "no transfer committed"
+    if run.observed.steps_done < len(scenario.steps):
+        yield f"the run ended before {scenario.steps[run.observed.steps_done]}"
+    if run.report["faults_applied"] < len(scenario.plan.get("faults", [])):
+        yield f"only {run.report['faults_applied']} of the plan's faults were applied"
+    if scenario.verdict == "fail" and not run.strikes:
+        yield "the bug never struck"
+    if scenario.needs_unknowns and all(one.status != "UNKNOWN" for one in run.record.transfers):
+        yield "no outcome was unknown"
+    if scenario.needs_chains and not any(sent.chained for _, sent in run.commits):
+        yield "no chained transfer committed"
+    if scenario.needs_late_answer and not _answered_late(run):
+        yield "the reply did not wait for a paused worker"
+    for node in () if scenario.small_folder else scenario.small_disks:
+        if node not in run.observed.met_full_disk:
+            yield f"{node} never said that its disk was full"
+    paused_for = {pause["reason"]["code"] for pause in run.report["pauses"]}
+    if scenario.needs_pause and scenario.needs_pause not in paused_for:
+        yield f"load never paused for {scenario.needs_pause}"
+    answered = {*run.observed.balances, *run.observed.final_balances}
+    if run.passed and scenario.verdict == "pass" and answered != set(scenario.read_at_the_end):
+        yield f"balances answered only for {sorted(answered)}"
+    if run.passed and set(run.observed.verified) != set(COPIES):
+        yield "not every copy was called verified"

@@ -1,0 +1,93 @@
+"""The finding against the fault that there really was."""
+
+from typing import Any, Iterator
+
+from run import FOREVER, Run, listed
+from truth import Strike, instant
+
+REPORT_SECONDS = 30
+NAME_SECONDS = 300
+
+
+def named_in_time(run: Run) -> Iterator[str]:
+    violations = run.report["violations"]
+    if not run.strikes or (not violations and "inconclusive" in run.due):
+        return
+    if len(violations) != 1:
+        yield f"there was one fault, and {len(violations)} violations are reported"
+        return
+    strike, violation = run.strikes[0], violations[0]
+    if run.scenario.kind and violation["kind"] != run.scenario.kind:
+        yield f"it is called {violation['kind']}, and is a {run.scenario.kind}"
+    if run.unseen and not violation["first_bad_commit"]:
+        yield from _bounded(strike, violation)
+        return
+    commit = strike.commit and str(strike.commit)
+    if violation["first_bad_commit"] != commit:
+        yield f"commit {violation['first_bad_commit']} is named, and {commit} was struck"
+    if set(violation["copies"]) != set(strike.copies):
+        yield f"{violation['copies']} are blamed, and {strike.copies} were struck"
+    for what, seen, limit in (
+        ("reported", run.observed.reported_at, REPORT_SECONDS + run.scenario.blind_seconds),
+        ("named", run.observed.named_at.get(str(commit)), NAME_SECONDS),
+    ):
+        if seen is None or seen - strike.visible_at > limit:
+            yield f"report.json did not show it {what} within {limit} s"
+        claimed = violation[f"{what}_at"]
+        if not claimed or not 0 <= instant(claimed) - strike.visible_at <= limit:
+            yield f"it was visible at {strike.visible_at:.3f}, and {what} at {claimed}"
+    if strike.commit:
+        yield from _not_called_verified(run, strike.commit, violation["copies"])
+    if strike.bug == "lost-update" and strike.commit and run.known_through >= strike.commit:
+        bank = run.bank()
+        bank.advance(strike.commit)
+        if [version for version, _ in bank.stale] != [strike.commit]:
+            yield f"the record does not show {commit} as the first lost update"
+
+
+def _bounded(strike: Strike, violation: Any) -> Iterator[str]:
+    good, bad = int(violation["good_through"] or 0), int(violation["bad_at"] or FOREVER)
+    if not good < (strike.commit or 0) <= bad or violation["first_proven"]:
+        yield f"the fault is put after {good} and by {bad}, and {strike.commit} was struck"
+
+
+def _not_called_verified(run: Run, commit: int, copies: list[str]) -> Iterator[str]:
+    for copy in copies:
+        # Before a loss, or while the only witness is paused, nobody can know better.
+        if run.disputed or run.loss.commits:
+            if int(run.report["verified_through"].get(copy, 0)) >= commit:
+                yield f"the last report calls {copy} verified beyond the bad commit {commit}"
+        elif max(run.observed.verified.get(copy, [0])) >= commit:
+            yield f"{copy} was called verified beyond the bad commit {commit}"
+
+
+def loss_counted(run: Run) -> Iterator[str]:
+    transfers = run.loss.transfers
+    if not run.loss.commits:
+        return
+    if run.passed:
+        yield f"a pass, with {run.loss.commits} commits lost, {len(transfers)} of them transfers"
+    amount = sum(sent.intent[2] for sent in transfers)
+    due = {"transfers": len(transfers), "amount": amount, "exact": True}
+    for violation in run.report["violations"][:1]:
+        if violation["lost"] != due and (transfers or violation["lost"]):
+            yield f"the finding has {violation['lost']}, and the record {due}"
+        if strays := {line["id"] for line in violation["transfers"]} - run.lost:
+            yield f"the finding shows {strays}, which the store had not acknowledged and lost"
+
+
+def reproducible(run: Run) -> Iterator[str]:
+    sent = {one.id: one for one in run.record.transfers} if run.report["violations"] else {}
+    for violation, replay in zip(run.report["violations"], run.observed.replays, strict=True):
+        commit = violation["first_bad_commit"]
+        if replay["status"] != 1:
+            yield f"replay of {violation['evidence']} exits {replay['status']}"
+        elif commit and commit not in replay["output"]:
+            yield f"replay of {violation['evidence']} does not name commit {commit}"
+        if replay["status_without_exhibits"] == 1:
+            yield f"replay of {violation['evidence']} finds a violation without any raw data"
+        if replay["status"] == 1 and not replay["same_when_rearranged"]:
+            yield f"replay of {violation['evidence']} depends on order, or on a copy's name"
+        for shown in violation["transfers"]:
+            if shown["id"] not in sent or sent[shown["id"]].intent != listed(shown).intent:
+                yield f"the violation shows {shown}, which no client sent"

@@ -1,0 +1,127 @@
+"""What became of each transfer: recorded first, settled rightly, and never lost."""
+
+from collections import Counter
+from typing import Iterator
+
+from record import Sent
+from run import Run
+
+
+def recorded_first(run: Run) -> Iterator[str]:
+    yield from run.log.forks
+    yield from run.record.loose_links
+    seen = set()
+    for sent in run.record.transfers:
+        if sent.disks < 2:
+            yield f"{sent.id} left for the store when {sent.disks} log nodes had written it"
+        elif sent.logged != sent.intent:
+            yield f"{sent.id} was logged as {sent.logged} and sent as {sent.intent}"
+        source, target, amount = sent.intent
+        debited, credited = sent.rows[1], sent.rows[4]
+        if sent.rows != (source, debited, debited - amount, target, credited, credited + amount):
+            yield f"{sent.id} is {sent.intent}, but wrote {sent.rows}"
+        if debited < amount:
+            yield f"{sent.id} overdraws its account"
+        if sent.id in seen:
+            yield f"{sent.id} was sent twice"
+        seen.add(sent.id)
+        if sent.id not in run.history:
+            if not run.scenario.loses_records:
+                yield f"{sent.id} was sent, and is not in history"
+        elif run.history[sent.id].intent != sent.intent:
+            yield f"{sent.id} was sent as {sent.intent}; history has {run.history[sent.id]}"
+    for name, line in run.history.items():
+        if line.outcome == "committed" and name not in seen:
+            yield f"{name} is committed in history, and was never sent"
+    if run.observed.history_status or run.history_lines != len(run.history):
+        yield "history failed, or lists a transfer twice"
+
+
+def nothing_lost(run: Run) -> Iterator[str]:
+    for sent in run.record.transfers:
+        outcome = run.outcome(sent)
+        if (outcome in ("unknown", "missing") and not run.passed) or sent.id in run.disputed:
+            continue
+        if sent.status == "COMMITTED":
+            # A worker that died with the reply leaves a settlement, which may have no version.
+            if outcome != "committed" or not _same_version(run, sent):
+                has = run.history.get(sent.id)
+                yield f"{sent.id} was acknowledged at {sent.version}; history has {has}"
+        elif sent.status == "REFUSED" and outcome != "aborted":
+            yield f"{sent.id} was refused; history has it as {outcome}"
+    if run.scenario.orders_commits:
+        yield from _each_commit_follows_the_last(run)
+
+
+def _same_version(run: Run, sent: Sent) -> bool:
+    logged = run.history[sent.id].version
+    return logged == sent.version or not sent.version or (not logged and sent.id in run.fenced)
+
+
+def _each_commit_follows_the_last(run: Run) -> Iterator[str]:
+    versions = (one.version for one in run.record.acknowledged if run.before_the_loss(one.told_at))
+    for version, count in Counter(versions).items():
+        if count > 1:
+            yield f"version {version} was acknowledged {count} times"
+    bank = run.bank()
+    bank.advance(run.honest_through(None))
+    for version, sent in bank.stale:
+        yield f"{sent.id} committed at {version} on balances that earlier commits do not give"
+    yield from _slots_replaced_as_expected(run)
+
+
+def _slots_replaced_as_expected(run: Run) -> Iterator[str]:
+    """A fence that got no answer may have won, so what it would have left is allowed too."""
+    fences = run.record.fences
+    unanswered = {fence.slot for fence in fences if fence.status == "UNKNOWN"}
+    won = [(fence.version, fence) for fence in fences if fence.status == "COMMITTED"]
+    won = [(version, fence) for version, fence in won if run.before_the_loss(fence.told_at)]
+    through = run.honest_through(None)
+    held: dict[int, str] = {}
+    may_follow: dict[tuple[int, str], set[str]] = {}
+    for key, expected, value in unanswered:
+        may_follow.setdefault((key, expected), set()).add(value)
+    for version, sent in sorted(run.placed_commits + won, key=lambda commit: commit[0]):
+        key, expected, value = sent.slot
+        possible = [held.get(key, "")]
+        for text in possible:
+            possible += may_follow.get((key, text), set()).difference(possible)
+        if version <= through and expected not in possible:
+            yield f"{sent.id} committed at {version} on a slot that earlier commits do not give"
+        held[key] = value
+
+
+def unknowns_settled(run: Run) -> Iterator[str]:
+    if run.report["violations"] and not run.strikes:
+        yield f"a false alarm: {run.report['violations'][0]['summary']}"
+    committed = {sent.id for _, sent in run.commits}
+    excused = run.disputed | run.lost
+    for fence in run.record.fences:
+        if fence.status == "COMMITTED" and fence.id not in excused:
+            was_there = fence.intent[0] > fence.sequence
+            if fence.id in committed and not was_there and run.before_the_loss(fence.told_at):
+                yield f"{fence.id} counts as committed, though its fence won"
+            elif was_there and fence.id not in committed and run.outcome(fence) == "aborted":
+                yield f"{fence.id} counts as aborted, though its fence found it committed"
+    doubtful = [sent for sent in run.record.transfers if sent.status == "UNKNOWN"]
+    for sent in doubtful:
+        if run.outcome(sent) in ("aborted", "committed") and sent.id not in run.fenced:
+            yield f"{sent.id} had no answer, and is settled without a fence that was acknowledged"
+    counts = run.report["transfers"]
+    if counts["recorded"] != counts["committed"] + counts["aborted"] + counts["unknown"]:
+        yield f"the counts do not add up: {counts}"
+    if run.passed:
+        outcomes = Counter(line.outcome for line in run.history.values())
+        for name, expected in (
+            ("committed", len(run.commits)),
+            ("verified", len(run.commits)),
+            ("aborted", outcomes["aborted"]),
+            ("unknown", 0),
+        ):
+            if counts[name] != expected:
+                yield f"the report counts {counts[name]} {name}, and not {expected}"
+        if outcomes["unknown"]:
+            yield f"a pass, with {outcomes['unknown']} unknown in history"
+        for name in "were_unknown", "unanswered":
+            if counts[name] < len(doubtful):
+                yield f"{len(doubtful)} had no answer, but {name} is {counts[name]}"

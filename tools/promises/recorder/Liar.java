@@ -1,0 +1,89 @@
+package io.ledgerwatch.promises;
+
+import io.ledgerwatch.api.Changes;
+import io.ledgerwatch.api.ForwardingStore;
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.api.Longs;
+import io.ledgerwatch.api.RowHistory;
+import io.ledgerwatch.api.Rows;
+import io.ledgerwatch.api.Store;
+import java.io.File;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * Leaves one row out of one page that the audit reads, once in the whole run. A scenario asks for
+ * it with an empty file {@code lie/WHAT.COPY}, where WHAT is {@code scan}, {@code leg} or {@code
+ * receipt}. The process that can rename that file to {@code lie/WHAT.COPY.MILLIS} tells the lie.
+ */
+final class Liar extends ForwardingStore {
+  private final File lies;
+
+  Liar(Store store, Path record) {
+    super(store);
+    this.lies = record.resolve("lie").toFile();
+  }
+
+  @Override
+  public CompletableFuture<Void> scan(
+      String copy, long version, KeyRange range, Consumer<Rows> pages) {
+    return super.scan(copy, version, range, page -> pages.accept(shortened(page, copy)));
+  }
+
+  @Override
+  public Optional<RowHistory> history() {
+    return super.history().map(this::lying);
+  }
+
+  private RowHistory lying(RowHistory history) {
+    return (copy, range, after, through, pages) ->
+        history.changes(
+            copy,
+            range,
+            after,
+            through,
+            Recorder.isProbe() ? pages : page -> pages.accept(shortened(page, copy)));
+  }
+
+  private Rows shortened(Rows page, String copy) {
+    int dropped = claim("scan." + copy, page.keys(), Keys.ACCOUNTS);
+    if (dropped < 0) {
+      return page;
+    }
+    Rows rest = new Rows(page.version(), page.size());
+    for (int i = 0; i < page.size(); i++) {
+      if (i != dropped) {
+        rest.keys().add(page.keys().get(i));
+        rest.values().add(page.values(), i);
+      }
+    }
+    return rest;
+  }
+
+  private Changes shortened(Changes page, String copy) {
+    int leg = claim("leg." + copy, page.keys(), Keys.ACCOUNTS);
+    int dropped = leg >= 0 ? leg : claim("receipt." + copy, page.keys(), Keys.RECEIPTS);
+    if (dropped < 0) {
+      return page;
+    }
+    Changes rest = new Changes(page.size());
+    IntStream.range(0, page.size()).filter(i -> i != dropped).forEach(i -> rest.add(page, i));
+    return rest;
+  }
+
+  /** The index of the row to leave out, or -1 if that lie is not due or this page cannot hold it. */
+  private int claim(String lie, Longs keys, int table) {
+    File asked = new File(lies, lie);
+    if (!asked.exists()) {
+      return -1;
+    }
+    int[] rows =
+        IntStream.range(0, keys.size()).filter(i -> Keys.table(keys.get(i)) == table).toArray();
+    File told = new File(lies, lie + "." + System.currentTimeMillis());
+    return rows.length > 0 && asked.renameTo(told) ? rows[rows.length / 2] : -1;
+  }
+}

@@ -1,0 +1,90 @@
+"""The scenarios that need no planted bug, on throwaway clusters of etcd and PostgreSQL."""
+
+from dataclasses import replace
+
+from .failures import went_back
+from .shape import Scenario, fault, lost, steps
+
+_MEMBERS = ("primary", "replica-1", "replica-2")
+
+
+def _on(store: str, scenario: Scenario) -> Scenario:
+    plan = scenario.plan | {"store.kind": store, "load.rate": 200, "load.skew": 0.6}
+    return replace(scenario, name=f"{store}-{scenario.name}", plan=plan)
+
+
+_ON_BOTH = [
+    Scenario(
+        "leaders-fail",
+        "pass",
+        {
+            "duration": 24,
+            "faults": [
+                fault(1, "kill", "store-leader", 3),
+                fault(8, "pause", "store-leader", 5),
+                fault(16, "partition", "store-leader", 5),
+            ],
+        },
+        needs_unknowns=True,
+        replaced=_MEMBERS,
+    ),
+    Scenario(
+        "harness-fails",
+        "pass",
+        {"duration": 14, "faults": [fault(5, "partition", "harness", 3, share="1/3")]},
+        steps(
+            "1 stop member; 0.5 kill worker-1 log-2 leader; 0 resume member; 0 empty log-2 leader;"
+            "1 start worker-1 log-2 leader; 5 stop worker-2; 4 resume worker-2"
+        ),
+        needs_unknowns=True,
+    ),
+    Scenario(
+        "member-disks",
+        "pass",
+        {
+            "duration": 20,
+            "faults": [
+                fault(1, "wipe", "member-2", 1),
+                {**fault(12, "restore", "member-3", 1), "back": "3s"},
+            ],
+        },
+        replaced=_MEMBERS,
+    ),
+    Scenario(
+        "all-crash",
+        "pass",
+        {"duration": 10},
+        steps("2 crash log; 0.05 kill worker member; 0 bury log; 0 start log worker member"),
+        replaced=_MEMBERS,
+    ),
+    lost("quorum-lost", "store-unavailable no-leader", "3 kill member-1 member-2 member-3"),
+]
+
+_ON_ETCD = [
+    went_back(
+        "wiped",
+        "2 kill member; 0 empty member; 0 survey member; 0 start member",
+        {},
+        kept_on=("follower",),
+    ),
+    # Only a backup of members that are down tells us, with no help, which commits it has.
+    went_back(
+        "restored",
+        "2 kill member; 0.5 back_up member; 0 start member; 0 await commit; 3 kill member;"
+        "0 restore member; 0.5 survey member; 0 start member",
+        {},
+        kept_on=("follower",),
+    ),
+    Scenario(
+        "one-scan-row-dropped",
+        "fail",
+        {"duration": 20, "harness.auditors": 1},
+        steps("1 lie scan.replica-1"),
+        kind="wrong-read",
+    ),
+]
+
+REAL = [
+    *(_on("etcd", scenario) for scenario in _ON_BOTH + _ON_ETCD),
+    *(_on("postgresql", scenario) for scenario in _ON_BOTH),
+]

@@ -1,0 +1,64 @@
+"""What really went wrong in a run, from the store's record of its strikes and from ours."""
+
+import json
+from datetime import datetime
+from pathlib import Path
+from typing import Any, NamedTuple
+
+from observed import Observed
+from record import Record, Sent
+
+
+class Strike(NamedTuple):
+    bug: str
+    copies: tuple[str, ...]
+    commit: int | None  # the first bad one
+    visible_at: float
+    spoils_commits: bool  # the balances that later transfers read may be wrong
+
+
+class Loss(NamedTuple):
+    """What clients were told of, and the store no longer had when it came back."""
+
+    commits: int  # heartbeats and fences too
+    transfers: list[Sent]
+
+
+def json_lines(file: Path) -> list[Any]:
+    return [json.loads(line) for line in file.read_text().splitlines()] if file.exists() else []
+
+
+def instant(text: str) -> float:
+    return datetime.fromisoformat(text).timestamp()
+
+
+def planted(folder: Path, copies: tuple[str, ...]) -> list[Strike]:
+    return [
+        Strike(
+            line["bug"],
+            (line["copy"],) if line["copy"] else copies,
+            int(line["version"]) if line["version"] else None,
+            instant(line["visible_at"]),
+            line["copy"] in (None, "primary"),
+        )
+        for line in json_lines(folder / "planted.jsonl")
+    ]
+
+
+def lies(folder: Path) -> list[Strike]:
+    """Those that Liar.java has told."""
+    told = (file.name.split(".") for file in folder.glob("record/lie/*.*.*"))
+    return [
+        Strike(f"dropped-{what}", (copy,), None, int(millis) / 1000, False)
+        for what, copy, millis in told
+    ]
+
+
+def loss(record: Record, seen: Observed) -> Loss:
+    def gone(version: int, told_at: float) -> bool:
+        return version > seen.kept_version and seen.backup_at < told_at < seen.went_back_at
+
+    return Loss(
+        sum(gone(commit.version, commit.told_at) for commit in record.acknowledged),
+        [t for t in record.transfers if t.status == "COMMITTED" and gone(t.version, t.told_at)],
+    )
