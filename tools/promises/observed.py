@@ -24,6 +24,7 @@ class Observed:
     met_full_disk: list[str] = field(default_factory=list)  # nodes whose log says so
     history_status: int = 0
     replays: list[dict[str, Any]] = field(default_factory=list)  # one for each violation
+    killed_at: dict[str, float] = field(default_factory=dict)  # when each node was last killed
     backup_at: float = 0  # when the store's folders were copied
     went_back_at: float = 0  # when the store was about to start on what was left of them
     kept_version: int = -1  # where its commit log then ended, if it is the reference store

@@ -84,6 +84,7 @@ class Outside:
     def crash(self, name: str) -> None:
         """Kills without waiting."""
         self._signal(name, signal.SIGKILL)
+        self.observed.killed_at[name] = time.time()
 
     def bury(self, name: str) -> None:
         """A node's folder may be touched only when its last thread is gone."""

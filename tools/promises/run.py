@@ -102,6 +102,13 @@ class Run:
         ]
 
     @cached_property
+    def told_off_the_log(self) -> list[Sent]:
+        """Acknowledged transfers that were on their way when the last log node was killed."""
+        dead_at = max(self.observed.killed_at.get(f"log-{n}", FOREVER) for n in (1, 2, 3))
+        acknowledged = (sent for sent in self.record.transfers if sent.status == "COMMITTED")
+        return [sent for sent in acknowledged if sent.sent_at < dead_at < sent.told_at]
+
+    @cached_property
     def fenced(self) -> set[str]:
         """Transfers on whose slot a fence was acknowledged."""
         return {fence.id for fence in self.record.fences if fence.status == "COMMITTED"}

@@ -15,8 +15,8 @@ from pathlib import Path
 from typing import Any
 
 from checks import CHECKS
-from record import Sent
-from run import Run
+from record import MARKERS, Sent
+from run import COPIES, Run
 from scenarios import SHORT, Scenario, steps
 
 CALLS = "record/*.calls"
@@ -132,14 +132,16 @@ class Pass(Doctored):
         self.relist(self.transfer("UNKNOWN", "committed"), "aborted")
         self.breaks("copies", "not the model's balances")
         self.breaks("6", "committed, and not")
+        self.breaks("6", "though its fence found it committed")
 
     def test_fenced_transfer_counted(self) -> None:
         won = {fence.id for fence in self.honest.record.fences if fence.status == "COMMITTED"}
-        self.relist(next(t for t in self.honest.record.transfers if t.id in won), "committed", 1)
+        fenced = (t for t in self.honest.record.transfers if t.id in won)
+        self.relist(next(t for t in fenced if self.honest.outcome(t) == "aborted"), "committed", 1)
         self.breaks("6", "though its fence won")
 
     def test_aborted_without_a_fence(self) -> None:
-        self.edit(CALLS, r"(\d+)(%200%200%200)", r"99999\1\2")
+        self.edit(CALLS, r",(\d+%20\d+%20\d+%200)\b", r",99999\1")
         self.breaks("6", "without a fence")
 
     def test_unknown_in_a_pass(self) -> None:
@@ -172,6 +174,19 @@ class Pass(Doctored):
         self.edit("record/replica-2.csv", r"^7,", "7,1")
         self.breaks("copies", "balances shows replica-2")
 
+    def test_heartbeat_that_came_twice(self) -> None:
+        self.edit(CALLS, rf"(\b{MARKERS},[^, ]*,)\S+", r"\1same")
+        self.breaks("2", "was committed twice")
+
+    def test_settlements_that_are_not_counted(self) -> None:
+        self.put(REPORT, "transfers.unanswered", 0)
+        self.breaks("6", "but unanswered is 0")
+
+    def test_copy_that_nobody_probed(self) -> None:
+        self.put(REPORT, "reads.longest_unread_millis", 100)
+        self.edit(CALLS, "probe follower OK", "probe follower UNAVAILABLE")
+        self.breaks("reads", "follower went unread")
+
     def test_hang_and_orphan(self) -> None:
         self.put(OBSERVED, "exit_status", None)
         self.put(OBSERVED, "left_behind", [12345])
@@ -203,7 +218,7 @@ class Fail(Doctored):
         self.breaks("3", "0 violations")
 
     def test_store_and_harness_agree_on_an_innocent_commit(self) -> None:
-        struck = int(self.honest.strikes[0]["version"])
+        struck = self.honest.strikes[0].commit or 0
         self.edit("planted.jsonl", f'"{struck}"', f'"{struck - 1}"')
         self.put(REPORT, "violations.0.first_bad_commit", str(struck - 1))
         self.breaks("3", "as the first lost update")
@@ -225,6 +240,39 @@ class Fail(Doctored):
         self.put(REPORT, "violations.0.transfers.0.amount", 77)
         self.breaks("4", "which no client sent")
 
+    def test_blame_that_goes_by_a_name(self) -> None:
+        self.put(OBSERVED, "replays.0.same_when_rearranged", False)
+        self.breaks("4", "depends on order")
+
+
+class Loss(Doctored):
+    scenario = SHORT[2]
+
+    def test_one_transfer_too_few(self) -> None:
+        self.put(REPORT, "violations.0.lost.transfers", len(self.honest.lost) - 1)
+        self.breaks("lost", "and the record")
+
+    def test_wrong_amount(self) -> None:
+        self.put(REPORT, "violations.0.lost.amount", 0)
+        self.breaks("lost", "and the record")
+
+    def test_late_commit_named(self) -> None:
+        last = max(sent.version for sent in self.honest.loss.transfers)
+        self.put(REPORT, "violations.0.first_bad_commit", str(last))
+        self.breaks("3", f"commit {last} is named")
+
+    def test_copy_that_kept_the_money_blamed(self) -> None:
+        self.put(REPORT, "violations.0.copies", list(COPIES))
+        self.breaks("3", "are blamed")
+
+    def test_claim_that_is_not_withdrawn(self) -> None:
+        self.put(REPORT, "verified_through.primary", str(self.honest.strikes[0].commit))
+        self.breaks("3", "verified beyond the bad commit")
+
+    def test_pass(self) -> None:
+        self.put(REPORT, "verdict", "pass")
+        self.breaks("lost", "a pass, with")
+
 
 if __name__ == "__main__":
-    unittest.main(argv=[sys.argv[0], "Pass", "Fail"])
+    unittest.main(argv=[sys.argv[0], "Pass", "Fail", "Loss"])

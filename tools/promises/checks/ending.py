@@ -55,6 +55,8 @@ def exercised(run: Run) -> Iterator[str]:
         yield "no chained transfer committed"
     if scenario.needs_late_answer and not _answered_late(run):
         yield "the reply did not wait for a paused worker"
+    if scenario.needs_replies_off_the_log and not run.told_off_the_log:
+        yield "no acknowledgement came while the log was dead"
     for node in () if scenario.small_folder else scenario.small_disks:
         if node not in run.observed.met_full_disk:
             yield f"{node} never said that its disk was full"

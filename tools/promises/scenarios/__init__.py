@@ -1,6 +1,6 @@
 """The runs that are made."""
 
-from .basic import BUGS, CLEAN, FULL_LOAD, LOSSES, SHORT
+from .basic import BUGS, CLEAN, FULL_LOAD, LOSSES, PLAIN
 from .combined import COMBINED
 from .disks import DISKS
 from .drawing import drawn
@@ -13,17 +13,26 @@ from .waking import WAKING
 
 __all__ = ["ALL", "BASE", "QUICK", "SHORT", "Scenario", "Step", "crash", "drawn", "steps"]
 
-ALL = [*HOT, *MOMENTS, *WAKING, *DISKS, *COMBINED, *CLEAN, *LOSSES, *BUGS, *SHORT]
+ALL = [*HOT, *MOMENTS, *WAKING, *DISKS, *COMBINED, *CLEAN, *LOSSES, *BUGS, *PLAIN]
 ALL += [*FAILURES, *REAL, FULL_LOAD]
 
-_QUICK = """
-    mixed-faults lost-update-leader-killed thirds failovers log-disk-old commit-disk-empty
+
+def _named(names: str) -> list[Scenario]:
+    by_name = {scenario.name: scenario for scenario in ALL}
+    return [by_name[name] for name in names.split()]
+
+
+SHORT = _named("mixed-faults lost-update-leader-killed members-restored")
+
+QUICK = SHORT + _named(
+    """
+    thirds failovers log-disk-old commit-disk-empty
     copy-disks whole-harness-restarts torn-replication-no-auditors lost-acked-commit-workers-wake
-    load-lost log-quorum-lost history-lost store-wiped members-restored last-second-lost
+    load-lost log-quorum-lost history-lost store-wiped last-second-lost
     tail-lost-with-log-and-workers crash-12-log-worker-store-sound primary-slips
     replies-lost-with-log-and-workers torn-replication-shared-versions one-scan-row-dropped
     one-leg-row-dropped torn-replication-primary-lost-300ms torn-commit-run-folder-full
     premature-snapshot-leader-keeps-dying etcd-leaders-fail etcd-member-disks etcd-restored
     postgresql-leaders-fail postgresql-harness-fails postgresql-member-disks
-""".split()
-QUICK = [{scenario.name: scenario for scenario in ALL}[name] for name in _QUICK]
+    """
+)

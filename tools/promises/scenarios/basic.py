@@ -2,7 +2,7 @@
 
 from .shape import Scenario, bug, caught, fault, lost, steps
 
-SHORT = [
+PLAIN = [
     Scenario(
         "mixed-faults",
         "pass",

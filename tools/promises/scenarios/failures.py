@@ -10,6 +10,8 @@ from .shape import Scenario, bug, caught, fault, steps
 _BACK_UP = "stop store; 0.1 back_up store; 0 resume store"
 _RESTORE = "kill store; 0 restore store; 0 survey store; 0 start store"
 _MEMBERS = "commit primary-1 replica-1-1 replica-2-1"
+# Requests gather at the paused commit nodes, so that their replies come when the log is dead.
+_REPLIES_MISS_THE_LOG = "stop commit; 0.3 crash log; 0 resume commit"
 _ORDERS = list(permutations(("log", "worker", "store")))
 
 
@@ -26,8 +28,10 @@ def crash(seed: int) -> Scenario:
     sound = seed // len(_ORDERS) % 3 == 2
     # A heartbeat in the lost tail gives the loss away, so in half the runs no auditor can send one.
     hush, wake = ("0 stop auditor;", "0 resume auditor;") if random.random() < 0.5 else ("", "")
+    # Light load comes in bursts, which the first kill would mostly miss.
+    aimed = f"0 stop commit; 0.3 resume commit; {random.choice([0, 0.002, 0.005, 0.02])} crash"
     script = (
-        f"{random.uniform(0.2, 1):.2f} await request; {hush} 0.05 crash {first};"
+        f"{random.uniform(0.2, 1):.2f} await request; {hush} {aimed} {first};"
         f"{gaps[0]} crash {second}; {gaps[1]} crash {third}; {wake} 0 bury log worker store;"
         f"{'' if sound else '0 drop_tail commit;'} 0 survey store; 0 start log worker store"
     )
@@ -54,22 +58,9 @@ def _primary_lost(name: str, millis: int) -> Scenario:
     return Scenario(f"{name}-primary-lost-{millis}ms", "fail", plan, script, loses_struck_copy=True)
 
 
-WIPED = went_back("store-wiped", "2 kill store; 0 empty store; 0 survey store; 0 start store", {})
-RESTORED = went_back("store-restored", f"1 {_BACK_UP}; 3 {_RESTORE}", {})
-LOST_TAIL = replace(
-    went_back(
-        "tail-lost-with-log-and-workers",
-        "1 await request; 0 stop auditor; 0.05 crash log; 0.3 kill worker store; 0 resume auditor;"
-        "0 bury log; 0 drop_tail commit; 0 survey store; 0 start log worker store",
-        {"duration": 6, "load.rate": 1_000},
-    ),
-    verdict="fail-if-lost",
-)
-DROPPED_SCAN_ROW = _one_row_dropped("scan")
-
 FAILURES = [
-    WIPED,
-    RESTORED,
+    went_back("store-wiped", "2 kill store; 0 empty store; 0 survey store; 0 start store", {}),
+    went_back("store-restored", f"1 {_BACK_UP}; 3 {_RESTORE}", {}),
     went_back(
         "members-restored",
         f"1 {_BACK_UP}; 3 kill {_MEMBERS}; 0 restore {_MEMBERS}; 0 survey store;"
@@ -88,16 +79,24 @@ FAILURES = [
         f"0 await last-second; 0 {_BACK_UP}; 0.3 stop follower-1; 0 await closing; 0 {_RESTORE}",
         {"duration": 5},
     ),
-    LOST_TAIL,
+    went_back(
+        "tail-lost-with-log-and-workers",
+        f"1 await request; 0 stop auditor; 0 {_REPLIES_MISS_THE_LOG}; 0.5 kill worker store;"
+        "0 resume auditor; 0 bury log; 0 drop_tail commit; 0 survey store;"
+        "0 start log worker store",
+        {"duration": 6, "load.rate": 1_000},
+        needs_replies_off_the_log=True,
+    ),
     *(crash(seed) for seed in range(18)),
     Scenario(
         "replies-lost-with-log-and-workers",
         "inconclusive",
         {"duration": 6},
         steps(
-            "1 await request; 0 crash log; 0.3 kill worker; 0 empty worker; 0 bury log;"
-            "0 start log worker"
+            f"1 await request; 0 {_REPLIES_MISS_THE_LOG}; 0.5 kill worker; 0 empty worker;"
+            "0 bury log; 0 start log worker"
         ),
+        needs_replies_off_the_log=True,
         reasons=("replies-lost",),
     ),
     *(
@@ -113,9 +112,7 @@ FAILURES = [
     _with_shared_versions("torn-replication", "replica-1"),
     _with_shared_versions("skipped-replica-entry", "primary"),
     _with_shared_versions("silent-corruption", "replica-2"),
-    DROPPED_SCAN_ROW,
-    _one_row_dropped("leg"),
-    _one_row_dropped("receipt"),
+    *map(_one_row_dropped, ("scan", "leg", "receipt")),
     _primary_lost("torn-replication", 0),
     _primary_lost("torn-replication", 300),
     _primary_lost("silent-corruption", 150),

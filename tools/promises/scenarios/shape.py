@@ -42,6 +42,7 @@ class Scenario:
     needs_chains: bool = False
     needs_unknowns: bool = False
     needs_late_answer: bool = False  # the reply that the bug struck, or else an acknowledgement
+    needs_replies_off_the_log: bool = False  # acknowledgements came while every log node was dead
     needs_pause: str = ""  # the reason for which load must have paused
     loses_records: bool = False  # more log disks are lost than the log is built to bear
     kind: str = ""  # of the finding
