@@ -1,6 +1,7 @@
 package io.ledgerwatch.promises;
 
 import io.ledgerwatch.api.Changes;
+import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.ForwardingStore;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
@@ -8,10 +9,12 @@ import io.ledgerwatch.api.Longs;
 import io.ledgerwatch.api.RowHistory;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Store;
+import io.ledgerwatch.api.Transactions;
 import java.io.File;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -19,13 +22,27 @@ import java.util.stream.IntStream;
  * Leaves one row out of one page that the audit reads, once in the whole run. A scenario asks for
  * it with an empty file {@code lie/WHAT.COPY}, where WHAT is {@code scan}, {@code leg} or {@code
  * receipt}. The process that can rename that file to {@code lie/WHAT.COPY.MILLIS} tells the lie.
+ *
+ * <p>While there is a file {@code lie/replies}, every fifth answer to a commit is lost on its way.
+ * That is legal, and gives unknown outcomes on a store that has no switch for them.
  */
 final class Liar extends ForwardingStore {
+  private static final int ANSWERS_FOR_EACH_LOST = 5;
+
   private final File lies;
+  private final AtomicLong batches = new AtomicLong();
 
   Liar(Store store, Path record) {
     super(store);
     this.lies = record.resolve("lie").toFile();
+  }
+
+  @Override
+  public CompletableFuture<Commits> commit(Transactions batch) {
+    boolean lost =
+        batches.incrementAndGet() % ANSWERS_FOR_EACH_LOST == 0
+            && new File(lies, "replies").exists();
+    return super.commit(batch).thenApply(commits -> lost ? new Commits(commits.size()) : commits);
   }
 
   @Override

@@ -25,6 +25,7 @@ _ON_BOTH = [
                 fault(16, "partition", "store-leader", 5),
             ],
         },
+        steps("0 lie replies"),
         needs_unknowns=True,
         replaced=_MEMBERS,
     ),
@@ -33,7 +34,7 @@ _ON_BOTH = [
         "pass",
         {"duration": 14, "faults": [fault(5, "partition", "harness", 3, share="1/3")]},
         steps(
-            "1 stop member; 0.5 kill worker-1 log-2 leader; 0 resume member; 0 empty log-2 leader;"
+            "0 lie replies; 1 kill worker-1 log-2 leader; 0 empty log-2 leader;"
             "1 start worker-1 log-2 leader; 5 stop worker-2; 4 resume worker-2"
         ),
         needs_unknowns=True,
