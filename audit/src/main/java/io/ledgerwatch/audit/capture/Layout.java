@@ -26,6 +26,15 @@ public final class Layout {
     return store.copies();
   }
 
+  /**
+   * Whether a member's history is a log beside its rows, which a crash can break, repeat or
+   * renumber, as MariaDB's binlog is.
+   */
+  public boolean hasSeparateLog(String copy) {
+    CopyKind kind = kind(copy);
+    return kind.history() == CopyKind.History.OWN && !kind.oldReads() && !kind.downstream();
+  }
+
   public CopyKind kind(String copy) {
     return store.kind(copy);
   }

@@ -50,6 +50,7 @@ final class CopyAudit {
   private long found;
 
   private long position;
+  private @Nullable Heartbeat anchor;
   private boolean finding;
   private boolean inGap;
   private int startsLost;
@@ -123,7 +124,7 @@ final class CopyAudit {
     if (!finding && windows.last().ordinal() > found) {
       finding = true;
       Outrunning outrunning = new Outrunning(windows, copy, found, loop::nanoTime);
-      reader.heartbeats(position, this::isAwaited, outrunning::standIn, this::take);
+      reader.heartbeats(position, anchor, this::isAwaited, outrunning::standIn, this::take);
     }
   }
 
@@ -151,6 +152,7 @@ final class CopyAudit {
         inGap = false;
         found = window.ordinal();
         position = own;
+        anchor = window.heartbeat;
       }
     }
     finding = false;
@@ -191,7 +193,7 @@ final class CopyAudit {
     return false;
   }
 
-  /** The copy no longer has what the audit needs, so its audit goes on from where it is now. */
+  /** The copy no longer has what the audit needs, so its audit goes on from its new start. */
   private void startOver() {
     long neededSince =
         unsnapped.isEmpty()
@@ -211,9 +213,11 @@ final class CopyAudit {
     inGap = true;
     finding = true;
     found = checked.ordinal();
-    reader.newest(
-        newest -> {
-          position = newest;
+    anchor = null;
+    reader.newStart(
+        position,
+        start -> {
+          position = start;
           finding = false;
           moved.run();
         });

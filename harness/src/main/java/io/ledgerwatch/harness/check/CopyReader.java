@@ -4,6 +4,7 @@ import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.audit.Heartbeat;
+import io.ledgerwatch.audit.capture.Layout;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.capture.PieceTally;
 import io.ledgerwatch.harness.Scope;
@@ -80,17 +81,45 @@ public final class CopyReader {
     persist(() -> auditors.newest(copy), done);
   }
 
+  /**
+   * Where to go on after a gap. A separate log is read from just after its break, since what a node
+   * logs while it catches up shows the rows that it came back with. Others go on from their newest.
+   */
+  void newStart(long lost, Consumer<Long> done) {
+    newest(
+        newest -> {
+          boolean searched = auditors.layout().hasSeparateLog(copy);
+          earliestServed(searched ? Math.min(lost, newest) : newest, newest, newest, done);
+        });
+  }
+
+  private void earliestServed(long bad, long good, long newest, Consumer<Long> done) {
+    if (good - bad <= 1) {
+      done.accept(good);
+      return;
+    }
+    long middle = bad + (good - bad) / 2;
+    scope.when(
+        heartbeats(middle, newest),
+        (shown, failure) ->
+            earliestServed(
+                failure == null ? bad : middle, failure == null ? middle : good, newest, done));
+  }
+
   /** Waits until the copy shows some heartbeat above a position, and gives the position of each. */
   public void heartbeats(
       long after, Predicate<Heartbeat> wanted, Consumer<Map<Heartbeat, Long>> done) {
-    heartbeats(after, wanted, newest -> Map.of(), done);
+    heartbeats(after, null, wanted, newest -> Map.of(), done);
   }
 
   /**
    * The same; {@code standIn} may end the wait when the copy shows none up to its newest position.
+   *
+   * @param anchor the heartbeat that was found at {@code after}, if one was
    */
   void heartbeats(
       long after,
+      @Nullable Heartbeat anchor,
       Predicate<Heartbeat> wanted,
       LongFunction<Map<Heartbeat, Long>> standIn,
       Consumer<Map<Heartbeat, Long>> done) {
@@ -100,7 +129,8 @@ public final class CopyReader {
                 .newest(copy)
                 .thenCompose(
                     newest ->
-                        heartbeats(after, newest).thenApply(shown -> Map.entry(newest, shown))),
+                        anchored(after, anchor, newest)
+                            .thenApply(shown -> Map.entry(newest, shown))),
         answer -> {
           Map<Heartbeat, Long> shown = answer.getValue();
           shown.keySet().removeIf(wanted.negate());
@@ -108,7 +138,7 @@ public final class CopyReader {
           if (shown.isEmpty()) {
             trouble = "it has not shown the next heartbeat";
             answers--;
-            scope.schedule(LOOK_AGAIN, () -> heartbeats(after, wanted, standIn, done));
+            scope.schedule(LOOK_AGAIN, () -> heartbeats(after, anchor, wanted, standIn, done));
           } else {
             done.accept(shown);
           }
@@ -140,6 +170,30 @@ public final class CopyReader {
     if (piece != null) {
       persist(() -> auditors.tally(piece), add.andThen(tally -> readNext(unread, add)));
     }
+  }
+
+  /**
+   * A separate log that was replaced by another member's may use an old position for another
+   * commit.
+   */
+  private CompletableFuture<Map<Heartbeat, Long>> anchored(
+      long after, @Nullable Heartbeat anchor, long newest) {
+    Layout layout = auditors.layout();
+    if (anchor == null
+        || newest <= after
+        || layout.isNumbered(copy)
+        || !layout.hasSeparateLog(copy)) {
+      return heartbeats(after, newest);
+    }
+    return heartbeats(after - 1, newest)
+        .thenApply(
+            shown -> {
+              if (!Objects.equals(shown.get(anchor), after)) {
+                throw new StoreException(
+                    StoreException.Kind.COLLECTED, "its history was replaced at " + after);
+              }
+              return shown;
+            });
   }
 
   private CompletableFuture<Map<Heartbeat, Long>> heartbeats(long after, long newest) {

@@ -1,7 +1,6 @@
 package io.ledgerwatch.harness.search;
 
 import io.ledgerwatch.api.Changes;
-import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.audit.Heartbeat;
@@ -32,7 +31,6 @@ import java.util.function.Predicate;
  */
 record LastCommits(Loop loop, Auditors auditors, Ledger ledger) {
   private static final Duration LIMIT = Duration.ofSeconds(2);
-  private static final CopyKind LOGGED = new CopyKind(CopyKind.History.OWN, false, true, false);
   private static final Comparator<Placed> EARLIEST = Comparator.comparingLong(Placed::position);
 
   /** A committed transfer, and its position on the copy. */
@@ -44,8 +42,7 @@ record LastCommits(Loop loop, Auditors auditors, Ledger ledger) {
     Layout layout = auditors.layout();
     return Futures.all(
             newest.entrySet().stream()
-                .filter(copy -> layout.members().contains(copy.getKey()))
-                .filter(copy -> layout.kind(copy.getKey()).equals(LOGGED))
+                .filter(copy -> layout.hasSeparateLog(copy.getKey()))
                 .map(c -> first(c.getKey(), verified.own(c.getKey()), c.getValue(), isLost))
                 .toList())
         .thenApply(all -> all.stream().flatMap(Optional::stream).min(EARLIEST));

@@ -58,6 +58,7 @@ public final class Binlog implements FeedSource, AutoCloseable {
   /** Does what {@link RowHistory#changes} describes, and blocks meanwhile. */
   public void changes(KeyRange range, long after, long through, Consumer<Changes> pages)
       throws InterruptedException {
+    landmarks.requireNoGap(after, through);
     history.changes(
         range,
         after,
