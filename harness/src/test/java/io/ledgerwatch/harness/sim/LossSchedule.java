@@ -130,7 +130,7 @@ class LossSchedule extends RunSchedule {
     world.mark(said.exact() ? "loss counted exactly" : "loss counted in part");
     return said.exact()
         ? said.transfers() >= least.size() && said.amount() >= amount(least)
-        : troubled || shortLog;
+        : troubled || shortLog || hasLostReplies();
   }
 
   private static long amount(List<Commit> commits) {

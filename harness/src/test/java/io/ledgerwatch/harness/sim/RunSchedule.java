@@ -33,8 +33,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * A whole run, from the opening to the verdict, with the real members on a store of four copies. A
@@ -91,7 +89,8 @@ abstract class RunSchedule extends Schedule {
     List<RunState> states = states();
     while (states.stream().allMatch(state -> state.ending() == null)) {
       if (world.nowNanos() > faults.endsAt() + TIME_TO_END.toNanos()) {
-        throw new Broken(Invariant.SETTLES, "the run never ended: " + describe(states.get(0)));
+        throw new Broken(
+            Invariant.SETTLES, "the run never ended: " + Reports.describe(states.get(0)));
       }
       follow(states);
       world.run(cues.isEmpty() ? LOOK.multipliedBy(10) : LOOK);
@@ -145,8 +144,12 @@ abstract class RunSchedule extends Schedule {
     requireEarned(report);
   }
 
-  final boolean lacksOnlyReplies(RunState report) {
-    return spec.workerNodes().stream().anyMatch(forgotten::contains)
+  final boolean hasLostReplies() {
+    return spec.workerNodes().stream().anyMatch(forgotten::contains);
+  }
+
+  private boolean lacksOnlyReplies(RunState report) {
+    return hasLostReplies()
         && report.ending().reasons().stream()
             .map(Reason::code)
             .toList()
@@ -166,7 +169,8 @@ abstract class RunSchedule extends Schedule {
 
   static void require(boolean holds, Invariant invariant, String otherwise, RunState report) {
     if (!holds) {
-      throw new Broken(invariant, otherwise + "\n" + describe(report).indent(4).stripTrailing());
+      throw new Broken(
+          invariant, otherwise + "\n" + Reports.describe(report).indent(4).stripTrailing());
     }
   }
 
@@ -259,31 +263,6 @@ abstract class RunSchedule extends Schedule {
   private <T> T await(CompletableFuture<T> answer) {
     world.runUntil(answer::isDone, TIME_TO_END);
     return answer.getNow(null);
-  }
-
-  private static String describe(RunState state) {
-    Stream<String> findings =
-        state.findings().stream()
-            .map(
-                one ->
-                    "%s: commit %s%s, (%d, %d], x%d, unexamined %s, %s, %s"
-                        .formatted(
-                            one.id(),
-                            one.firstBadCommit(),
-                            one.firstProven() ? " proven" : "",
-                            one.goodThrough(),
-                            one.badAt(),
-                            one.count(),
-                            one.unexamined(),
-                            one.lost(),
-                            one.summary()));
-    Object ending =
-        state.findings().isEmpty() || state.ending() == null
-            ? state.ending()
-            : state.ending().verdict();
-    String head =
-        "%s under %s, %s, %s".formatted(state.phase(), state.leader(), state.counts(), ending);
-    return Stream.concat(Stream.of(head), findings).collect(Collectors.joining("\n"));
   }
 
   /** A save takes a moment, and is lost if the node dies first. */
