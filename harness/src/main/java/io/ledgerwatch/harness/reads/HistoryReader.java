@@ -4,7 +4,9 @@ import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.wire.Loop;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -18,6 +20,15 @@ final class HistoryReader implements Reader {
   /** After this long without a step, the history in between is skipped. */
   private static final long MAX_LAG_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /**
+   * A successor reads the rows of the last steps again, however long ago the load has stopped.
+   * Their answers may have died with this node, and it needs rows that were written lately.
+   */
+  private static final long READ_AGAIN_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+  /** A step that had more than a heartbeat. */
+  private record Step(long after, long at) {}
+
   private final Area area;
   private final Answers copy;
   private final Loop loop;
@@ -25,11 +36,12 @@ final class HistoryReader implements Reader {
   private final Coverage coverage;
   private final Lists lists;
   private final List<PartitionReader> partitions = new ArrayList<>();
+  private final Deque<Step> lastSteps = new ArrayDeque<>();
   private long position;
-  private long stepFrom;
   private long steppedAt;
   private long steps;
   private boolean stepping;
+  private boolean overdue;
 
   /** Goes on from a position, or from the newest if that is 0. */
   HistoryReader(
@@ -45,7 +57,6 @@ final class HistoryReader implements Reader {
     this.loop = loop;
     this.coverage = coverage;
     this.position = position;
-    stepFrom = position;
     slices = new Slices(spec);
     lists = new Lists(loop, suspects, slices.mostChanges());
     steppedAt = loop.nanoTime();
@@ -59,7 +70,7 @@ final class HistoryReader implements Reader {
 
   @Override
   public long position() {
-    return stepFrom;
+    return lastSteps.isEmpty() ? position : lastSteps.element().after();
   }
 
   @Override
@@ -67,17 +78,23 @@ final class HistoryReader implements Reader {
     if (position > 0) {
       partitions.forEach(partition -> partition.tick(position));
     }
+    overdue = stepping;
     if (!stepping) {
-      stepping = true;
-      loop.when(
-          copy.newest(),
-          (newest, failure) -> {
-            stepping = failure == null;
-            if (stepping) {
-              stepTo(newest);
-            }
-          });
+      step();
     }
+  }
+
+  private void step() {
+    stepping = true;
+    overdue = false;
+    loop.when(
+        copy.newest(),
+        (newest, failure) -> {
+          stepping = failure == null;
+          if (stepping) {
+            stepTo(newest);
+          }
+        });
   }
 
   private void stepTo(long newest) {
@@ -94,6 +111,9 @@ final class HistoryReader implements Reader {
             take(listed, after, newest);
             if (area.wholeCopy() && slices.areWhole()) {
               lists.check(listed, () -> list(step, after, newest));
+            }
+            if (overdue) {
+              step();
             }
           } else if (Answers.isCollected(failure)) {
             skipTo(newest);
@@ -112,7 +132,11 @@ final class HistoryReader implements Reader {
   }
 
   private void take(List<List<Changes>> listed, long after, long through) {
-    stepFrom = after;
+    if (listed.stream().mapToInt(Answers::count).sum() > 1) {
+      long now = loop.nanoTime();
+      lastSteps.removeIf(step -> now - step.at() > READ_AGAIN_NANOS);
+      lastSteps.add(new Step(after, now));
+    }
     position = through;
     steppedAt = loop.nanoTime();
     for (int i = 0; i < partitions.size(); i++) {
@@ -132,6 +156,7 @@ final class HistoryReader implements Reader {
   private void skipTo(long newest) {
     position = newest;
     steppedAt = loop.nanoTime();
+    lastSteps.clear();
     partitions.forEach(PartitionReader::forget);
   }
 }

@@ -5,6 +5,6 @@ interface Reader {
   /** Starts the reads that are due. */
   void tick();
 
-  /** The position through which the area's changes have been read; 0 if there is none. */
+  /** The position from which a successor should list the area's changes; 0 if there is none. */
   long position();
 }

@@ -55,7 +55,7 @@ final class Turn {
     rank = order.indexOf(self);
     coverage = new Coverage(area.copy(), area.partitions().size(), loop);
     suspects = new Suspects(area.copy(), loop, sink, coverage::notJudged);
-    waitingSince = loop.nanoTime() - SILENCE_NANOS;
+    waitingSince = loop.nanoTime();
   }
 
   void tick() {

@@ -153,6 +153,21 @@ class ReadersTest {
   }
 
   @Test
+  void aSuccessorKnowsWhichRowsToReadThoughTheLoadHasStopped() {
+    start(1, CopyKind.MEMBER, false);
+    long old = store.newest() - 100;
+    world.node("load").kill();
+    run(1000);
+    spec.auditors().forEach(auditor -> world.node(auditor).kill());
+    run(1000);
+    store.misread = (copy, key, asked) -> copy.equals("primary") ? asked : Math.min(asked, old);
+    run(200);
+    store.misread = MisreadStore.NONE;
+    run(500);
+    assertThat(longest().reads()).isPositive();
+  }
+
+  @Test
   void aRunAtTopSpeedReadsASampleAndStillCatchesAPartition() {
     spec = Specs.of(BANK, 1, 0, 1, 1, 3);
     start(1, CopyKind.MEMBER, false);
