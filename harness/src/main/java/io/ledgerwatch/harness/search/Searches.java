@@ -147,11 +147,14 @@ public final class Searches {
         && keeper.facts().filings().isEmpty()
         && idle()
         && contradictedSince.plus(UNEXPLAINED).isBefore(keeper.now())) {
-      keeper.ruleOutPass(
-          new Reason(
-              "records-lost",
-              "The log and the store's history differ after version %d, and no rows show that the store is wrong."
-                  .formatted(audit.progress().position())));
+      histories.fileNumberings(contradictedSince);
+      if (keeper.facts().filings().isEmpty()) {
+        keeper.ruleOutPass(
+            new Reason(
+                "records-lost",
+                "The log and the store's history differ after version %d, and no rows show that the store is wrong."
+                    .formatted(audit.progress().position())));
+      }
     }
   }
 

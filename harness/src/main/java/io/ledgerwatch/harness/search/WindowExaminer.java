@@ -1,6 +1,7 @@
 package io.ledgerwatch.harness.search;
 
 import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Explanation;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Ledger;
@@ -27,6 +28,7 @@ import io.ledgerwatch.harness.check.Windows;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -43,6 +45,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -71,6 +74,9 @@ final class WindowExaminer {
 
   /** For each copy, the windows about which it has given two answers. Neither is built on. */
   private final Map<String, NavigableSet<Long>> withdrawn = new HashMap<>();
+
+  /** For each window that was examined, where every copy has its heartbeat. */
+  private final Map<Long, Exhibit> numberings = new TreeMap<>();
 
   WindowExaminer(
       Auditors auditors, Ledger ledger, Audit audit, FactKeeper keeper, Executor slowWork) {
@@ -227,12 +233,10 @@ final class WindowExaminer {
     listings.forEach(listing -> withdrawn(listing.copy()).add(end.ordinal()));
     // A copy that lists its commits names the first that is misnumbered. Of others, only this is
     // known.
-    Map<String, Long> positions = new TreeMap<>();
-    end.readOn().stream()
-        .filter(copy -> layout.promisesPositions(copy) && !layout.listsCommits(copy))
-        .forEach(copy -> positions.put(copy, end.own(copy)));
-    Exhibit numbering =
-        new Exhibit.Numbering(end.heartbeat(), audit.windows().position(start), positions);
+    Exhibit numbering = numbering(start, end, copy -> !layout.listsCommits(copy));
+    if (listings.isEmpty()) {
+      numberings.put(end.ordinal(), numbering(start, end, copy -> true));
+    }
     keeper.file(
         listings.isEmpty()
             ? Stream.concat(faulty.stream(), Stream.of(numbering)).toList()
@@ -243,6 +247,19 @@ final class WindowExaminer {
     return listings.isEmpty()
         && again.answered
         && faulty.stream().noneMatch(WindowExaminer::lacksOutcome);
+  }
+
+  /** For when no transfer shows the cause: numbers that slip in an idle run show in heartbeats. */
+  void fileNumberings(Instant reportedAt) {
+    keeper.file(List.copyOf(numberings.values()), Check.AGREEMENT, reportedAt, List.of());
+  }
+
+  private Exhibit numbering(Window start, Window end, Predicate<String> wanted) {
+    Map<String, Long> positions = new TreeMap<>();
+    end.readOn().stream()
+        .filter(copy -> layout.promisesPositions(copy) && wanted.test(copy))
+        .forEach(copy -> positions.put(copy, end.own(copy)));
+    return new Exhibit.Numbering(end.heartbeat(), audit.windows().position(start), positions);
   }
 
   private static boolean lacksOutcome(Exhibit exhibit) {
