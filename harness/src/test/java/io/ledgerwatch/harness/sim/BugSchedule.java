@@ -51,7 +51,9 @@ class BugSchedule extends RunSchedule {
   void judge(RunState report) {
     List<Plant> struck = plants.stream().filter(Plant::hasStruck).toList();
     if (struck.isEmpty()) {
-      requirePass(report);
+      if (!namesSlipOfHeartbeats(report)) {
+        requirePass(report);
+      }
       return;
     }
     boolean passed = report.ending().verdict() == Verdict.PASS;
@@ -78,6 +80,14 @@ class BugSchedule extends RunSchedule {
         Invariant.RIGHT_FINDING,
         "a finding is no fail",
         report);
+  }
+
+  /** A copy's numbers slip from the arming on, also if no transfer commits after it. */
+  private boolean namesSlipOfHeartbeats(RunState report) {
+    return plants.size() == 1
+        && plants.get(0).bug() == Bug.SLIPPED_NUMBERS
+        && report.findings().size() == 1
+        && describes(report.findings().get(0), plants.get(0));
   }
 
   /** Whether all that shows the bug may be gone, through no fault of the audit's. */
