@@ -1,5 +1,6 @@
 package io.ledgerwatch.harness.check;
 
+import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Reason;
@@ -104,6 +105,14 @@ final class Checks {
               "%s no longer has versions that the audit needs, after %d: %s"
                   .formatted(copy, windows.position(last), trouble)));
     }
+  }
+
+  /**
+   * A shared history is read from whichever member is the primary. After a switchover it starts
+   * anew, and that can be too quick for any copy to be seen as down.
+   */
+  boolean historyCanMove(String copy) {
+    return layout.kind(layout.source(copy)).history() == CopyKind.History.SHARED;
   }
 
   private boolean disagree(Window end, String copy, String other) {

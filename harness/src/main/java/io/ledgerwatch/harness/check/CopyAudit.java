@@ -200,7 +200,9 @@ final class CopyAudit {
             ? checked.markedAt
             : Math.min(checked.markedAt, unsnapped.element().markedAt);
     // A copy that stays up and loses each new start as well keeps too little; it was not replaced.
-    boolean unwatched = (inGap || checked.histories.isEmpty()) && ++startsLost <= STARTS_FORGIVEN;
+    boolean unwatched =
+        (inGap || checked.histories.isEmpty() || checks.historyCanMove(copy))
+            && ++startsLost <= STARTS_FORGIVEN;
     boolean wasAway = unwatched || reader.wasUnavailableSince(neededSince) || storeWasSilent();
     checks.lostHistory(copy, checked, wasAway, reader.trouble());
     reader.close();
