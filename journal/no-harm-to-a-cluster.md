@@ -15,7 +15,8 @@ The leader's pause alone would depend on the leader. So each node also measures,
 The right to compact is tried before the run, by asking for a revision that no cluster reaches; that changes nothing.
 
 Two more ways to fill it turned up in the code. A compaction waited for 25,000 revisions, which is more than an 8 MiB
-database holds. And a deletion takes space, so `clean` itself could raise the alarm; it now deletes only as much as fits.
+database holds. And a deletion takes space, so `clean` itself could raise the alarm; it now deletes only as much as fits below 90%. A first
+limit of 97% let it take an 8 MiB database from 74% to just that, which leaves its other users no room.
 
 No etcd 3.5 could be installed from Debian 12 or conda-forge. Denied compaction, a quota in the status and the releases below are
 therefore tested against a mock server only.

@@ -12,9 +12,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The keys that start with the run's prefix. */
 final class EtcdPrefix extends Prefix {
-  /** Deletions may go on above the limit for other writes, since they are the way back down. */
-  private static final double LIMIT = 0.97;
-
   /** As many as the bookkeeping of a run, which must go however full the database is. */
   private static final int FEW_ROWS = 16;
 
@@ -90,7 +87,7 @@ final class EtcdPrefix extends Prefix {
   private static long room(Usage usage) {
     return usage.noSpace()
         ? Long.MAX_VALUE
-        : (long) (LIMIT * usage.quotaBytes() - usage.usedBytes()) / 2;
+        : (long) (Space.LIMIT * usage.quotaBytes() - usage.usedBytes()) / 2;
   }
 
   private Usage measure() {

@@ -115,10 +115,15 @@ public abstract class Prefix implements Names.Pages {
       return;
     }
     requireQuiet();
-    if (foreignRow().isEmpty()) {
-      deleteAll();
-    } else {
-      deleteOurs();
+    try {
+      if (foreignRow().isEmpty()) {
+        deleteAll();
+      } else {
+        deleteOurs();
+      }
+    } catch (IllegalArgumentException refusal) {
+      release(); // The rows that stay are a finished run's, and hold nobody up.
+      throw refusal;
     }
   }
 

@@ -92,6 +92,15 @@ class PrefixTest {
   }
 
   @Test
+  void aRemovalThatIsRefusedStillFreesThePrefix() {
+    prefix.claim();
+    memory.put(Keys.name(1));
+    deniesAccounts = true;
+    assertThatThrownBy(forNewRun()::remove).hasMessage("denied");
+    assertThat(memory.rows).containsOnlyKeys(Keys.name(1), "owner");
+  }
+
+  @Test
   void whatARunWroteAfterTheStoreLostEverythingCanBeRemoved() {
     prefix.claim();
     memory.rows.clear();
