@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.audit.Hash;
 import io.ledgerwatch.audit.Receipt;
@@ -17,7 +18,8 @@ import java.util.stream.IntStream;
 /**
  * A copy with old reads and no history. Its changes are worked out from reads: heartbeats at their
  * own positions, and all else as one {@link Step} at the end of the stretch that is asked for. A
- * step that does not add up is halved until its first bad commits stand alone. Thread-safe.
+ * step that does not add up is halved until its first bad commits stand alone. A slot that is asked
+ * for by itself has each change at its own position. Thread-safe.
  */
 final class Derived implements Copy {
   /** How many commits of a window are also read just before and at their position. */
@@ -65,6 +67,12 @@ final class Derived implements Copy {
     if (after >= through) {
       return completedFuture(null);
     }
+    if (range.to() - range.from() == 1 && Keys.table(range.from()) != Keys.ACCOUNTS) {
+      Wanted row = Wanted.keys(range.from());
+      return copy.rows(through, row)
+          .thenCompose(end -> changesOf(row, after, end))
+          .thenAccept(pages);
+    }
     Changes out = new Changes(16);
     return copy.rows(through, Wanted.HEARTBEAT)
         .thenCompose(
@@ -76,7 +84,7 @@ final class Derived implements Copy {
                         .thenAccept(all -> all.forEach(step -> copy(step.changes(), range, out)));
               }
               return range.contains(HEARTBEAT)
-                  ? done.thenCompose(rest -> heartbeats(after, end))
+                  ? done.thenCompose(rest -> changesOf(Wanted.HEARTBEAT, after, end))
                       .thenAccept(beats -> copy(beats, range, out))
                   : done;
             })
@@ -90,9 +98,9 @@ final class Derived implements Copy {
   }
 
   /** Most stretches end at a heartbeat, so the position before the end is tried first. */
-  private CompletableFuture<Changes> heartbeats(long after, Rows end) {
-    return copy.rows(after, Wanted.HEARTBEAT)
-        .thenCompose(start -> changesOf(Wanted.HEARTBEAT, start, end, end.version() - 1));
+  private CompletableFuture<Changes> changesOf(Wanted row, long after, Rows end) {
+    return copy.rows(after, row)
+        .thenCompose(start -> changesOf(row, start, end, end.version() - 1));
   }
 
   /** Finds each change of one row, which never has the same value twice. */
@@ -199,11 +207,8 @@ final class Derived implements Copy {
   /** A position at which the transfer's slot took its receipt, or 0. */
   private CompletableFuture<Long> find(Step step, Step.Made made) {
     Wanted slot = Wanted.keys(made.slot());
-    return copy.rows(step.after(), slot)
-        .thenCompose(
-            start ->
-                copy.rows(step.through(), slot)
-                    .thenCompose(end -> changesOf(slot, start, end, step.through() - 1)))
+    return copy.rows(step.through(), slot)
+        .thenCompose(end -> changesOf(slot, step.after(), end))
         .thenApply(
             turns ->
                 IntStream.range(0, turns.size())

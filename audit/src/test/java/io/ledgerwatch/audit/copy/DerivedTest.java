@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class DerivedTest {
@@ -91,6 +92,12 @@ class DerivedTest {
             .isEqualTo(Model.text(changes.before(), i));
       }
       assertThat(rows).isEqualTo(model.source.at(through));
+      KeyRange slot = KeyRange.single(changes.keys().get(0));
+      assertThat(model.listed(store, slot, after, through).orElseThrow().versions().toArray())
+          .containsExactly(
+              LongStream.of(real(model, slot, after, through).versions().toArray())
+                  .distinct()
+                  .toArray());
       KeyRange marker = KeyRange.single(Source.HEARTBEAT);
       assertThat(model.listed(store, marker, after, through).orElseThrow().versions().toArray())
           .hasSize(3)

@@ -186,6 +186,8 @@ final class WindowExaminer {
                     .transfers(TransferId.byStream(search.involved()))
                     .thenApplyAsync(search::exhibits, slowWork)
                     .thenComposeAsync(
+                        new ReceiptPositions(loop, auditors, start, end)::refine, loop)
+                    .thenComposeAsync(
                         all -> {
                           differing.put(end.ordinal(), search.differing());
                           List<Exhibit> faulty =

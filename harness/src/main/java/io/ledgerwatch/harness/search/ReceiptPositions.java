@@ -1,0 +1,86 @@
+package io.ledgerwatch.harness.search;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.audit.capture.Capture;
+import io.ledgerwatch.audit.capture.Layout;
+import io.ledgerwatch.audit.capture.Piece;
+import io.ledgerwatch.audit.judge.Exhibit;
+import io.ledgerwatch.audit.judge.Exhibit.Placement;
+import io.ledgerwatch.audit.judge.Exhibit.Shown;
+import io.ledgerwatch.audit.judge.Exhibit.Write;
+import io.ledgerwatch.audit.search.RowSearch;
+import io.ledgerwatch.harness.Futures;
+import io.ledgerwatch.harness.capture.Auditors;
+import io.ledgerwatch.harness.check.Window;
+import io.ledgerwatch.wire.Loop;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/**
+ * A history that is worked out from reads has a sound commit at the end of its window. Before such
+ * a commit is named, its slot is asked for alone, which gives its true position.
+ */
+record ReceiptPositions(Loop loop, Auditors auditors, Window start, Window end) {
+  private static final Duration LIMIT = Duration.ofSeconds(5);
+
+  CompletableFuture<List<Exhibit>> refine(List<Exhibit> exhibits) {
+    return Futures.all(
+        exhibits.stream()
+            .map(
+                one ->
+                    one instanceof Placement placement ? refine(placement) : completedFuture(one))
+            .toList());
+  }
+
+  private CompletableFuture<Exhibit> refine(Placement placement) {
+    Layout layout = auditors.layout();
+    List<Shown> inexact =
+        placement.copies().stream()
+            .filter(
+                shown ->
+                    !layout.listsCommits(shown.copy()) && layout.hasMembersPositions(shown.copy()))
+            .filter(shown -> !shown.receipts().isEmpty() && end.readOn().contains(shown.copy()))
+            .toList();
+    return Futures.some(loop, LIMIT, inexact, this::slotHistory)
+        .thenApply(
+            answers ->
+                new Placement(
+                    placement.id(),
+                    placement.logged(),
+                    placement.copies().stream().map(shown -> refine(shown, answers)).toList()));
+  }
+
+  private CompletableFuture<Capture> slotHistory(Shown shown) {
+    KeyRange slot = KeyRange.single(shown.receipts().get(0).slot().key());
+    return auditors.read(
+        Piece.history(shown.copy(), slot, start.own(shown.copy()), end.own(shown.copy())));
+  }
+
+  /** A copy with positions of its own takes those of a member. */
+  private Shown refine(Shown shown, Map<Shown, Capture> answers) {
+    if (auditors.layout().listsCommits(shown.copy())) {
+      return shown;
+    }
+    List<Exhibit.Change> exact =
+        Stream.concat(Stream.ofNullable(answers.get(shown)), answers.values().stream())
+            .flatMap(answer -> RowSearch.changes(answer).stream())
+            .toList();
+    List<Write> writes =
+        shown.receipts().stream()
+            .map(
+                write ->
+                    exact.stream()
+                        .filter(change -> Objects.equals(change.after(), write.slot().after()))
+                        .findFirst()
+                        .map(change -> new Write(change.own(), change.own(), write.slot()))
+                        .orElse(write))
+            .toList();
+    return new Shown(shown.copy(), shown.numbered(), shown.heartbeatAt(), writes, shown.rows());
+  }
+}
