@@ -86,8 +86,8 @@ public final class Binlog implements FeedSource, AutoCloseable {
           }
           return Sql.list(
                   connection,
-                  row -> position(row.getString(1), row.getLong(2)),
-                  "SELECT @@gtid_binlog_pos, @@wsrep_gtid_domain_id")
+                  row -> position(row.getString(1), row.getLong(2), row.getString(3)),
+                  "SELECT @@gtid_binlog_pos, @@wsrep_gtid_domain_id, wsrep_last_seen_gtid()")
               .get(0);
         });
   }
@@ -118,7 +118,14 @@ public final class Binlog implements FeedSource, AutoCloseable {
   }
 
   /** The cluster's entry in a list of GTIDs such as {@code 1-1-4711,101-1-2}. */
-  private static long position(String gtids, long domain) {
+  private static long position(String gtids, long domain, String lastSeen) {
+    if (!lastSeen.startsWith(domain + "-")) {
+      throw new StoreException(
+          StoreException.Kind.UNAVAILABLE,
+          "it has left the cluster's GTID domain, and is at "
+              + lastSeen
+              + "; give it a state transfer");
+    }
     return Stream.of(gtids.split(",", -1))
         .filter(gtid -> gtid.startsWith(domain + "-"))
         .mapToLong(gtid -> Long.parseLong(gtid.substring(gtid.lastIndexOf('-') + 1)))

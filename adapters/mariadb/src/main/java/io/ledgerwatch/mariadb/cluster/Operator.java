@@ -70,6 +70,15 @@ final class Operator {
         .reduce((best, next) -> isAhead(states.get(next), states.get(best)) ? next : best);
   }
 
+  /**
+   * A node learns the cluster's GTID domain from its state transfer, and one that needs none may go
+   * on in domain 0. So it waits until the cluster has moved, which dropping that node makes it do.
+   */
+  static boolean mayJoin(State node, List<State> states) {
+    return node.phase() == Phase.WAITING
+        && states.stream().anyMatch(s -> s.phase() == Phase.PRIMARY && s.seqno() != node.seqno());
+  }
+
   /** Brings the first cluster up. */
   void form(List<Server> servers) {
     Retry.within(
@@ -100,8 +109,10 @@ final class Operator {
             .mapToObj(
                 i -> waiting.get(i).map(Operator::state).orElseGet(() -> state(servers.get(i))))
             .toList();
-    if (states.stream().anyMatch(state -> state.phase() == Phase.PRIMARY)) {
-      waiting.forEach(file -> file.ifPresent(found -> order(found, "join")));
+    for (int i = 0; i < states.size(); i++) {
+      if (mayJoin(states.get(i), states)) {
+        waiting.get(i).ifPresent(file -> order(file, "join"));
+      }
     }
     OptionalInt founder = founder(states);
     if (founder.isEmpty()) {

@@ -27,6 +27,13 @@ class OperatorTest {
     assertThat(founder(stranded(5, 1), stranded(5, 1), stranded(5, 1))).isEmpty();
   }
 
+  @Test
+  void aNodeJoinsOnlyAClusterThatHasMovedOn() {
+    assertThat(Operator.mayJoin(waiting(5), List.of(new State(Phase.PRIMARY, 5, 2)))).isFalse();
+    assertThat(Operator.mayJoin(waiting(5), List.of(new State(Phase.PRIMARY, 6, 2)))).isTrue();
+    assertThat(Operator.mayJoin(waiting(5), List.of(stranded(6, 1)))).isFalse();
+  }
+
   private static OptionalInt founder(State... states) {
     return Operator.founder(List.of(states));
   }
