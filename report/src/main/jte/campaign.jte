@@ -73,7 +73,7 @@
     <tr><th>run</th><th>verdict</th><th>what happened</th></tr>
     @for(var run : page.results())
       <tr>
-        <td>@if(run.verdict() == Verdict.PASS && !page.keepsPasses())${run.name()}@else<a href="${run.name()}/report.html">${run.name()}</a>@endif</td>
+        <td style="white-space: nowrap">@if(run.verdict() == Verdict.PASS && !page.keepsPasses())${run.name()}@else<a href="${run.name()}/report.html">${run.name()}</a>@endif</td>
         <td>${Words.name(run.verdict())}</td>
         <td>${run.text()}</td>
       </tr>
