@@ -144,7 +144,7 @@ public final class Deployment implements AutoCloseable {
             site.loopback(),
             fleet == null ? null : fleet.tls(),
             Jvm.networkThreads(plan));
-    RunFolder.replace(folder.wiring(), Json.MAPPER.writeValueAsString(wiring));
+    RunFolder.replaceDurably(folder.wiring(), Json.MAPPER.writeValueAsString(wiring));
     if (fleet == null) {
       Secret.create(folder);
     }

@@ -30,7 +30,7 @@ record Survivors(List<RunFolder> folders) {
   }
 
   static void keepEvidence(RunFolder folder, String id, String json) throws IOException {
-    RunFolder.replace(evidenceFile(folder, id), json);
+    RunFolder.replaceDurably(evidenceFile(folder, id), json);
   }
 
   /** The furthest state of all, with the findings of all. */
