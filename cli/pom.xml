@@ -208,6 +208,10 @@
       </plugin>
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
+        <configuration>
+          <!-- Each test starts a cluster of its own, which wants about eight cores. -->
+          <forkCount>0.125C</forkCount>
+        </configuration>
         <executions>
           <execution>
             <goals>
