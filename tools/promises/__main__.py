@@ -39,6 +39,7 @@ def _summary(run: Run) -> str:
         text += f"; named in {max(seen.named_at.values()) - run.strikes[0].visible_at:.1f} s"
     if seen.went_back_at:
         text += f"; lost {run.loss.commits:,} commits, {len(run.lost):,} transfers"
+        text += f", {len(run.loss.pings)} pings" if run.loss.pings else ""
     if run.told_off_the_log:
         text += f"; {len(run.told_off_the_log):,} told with the log dead"
     if run.report["verdict"] == "inconclusive":

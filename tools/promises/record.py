@@ -55,6 +55,7 @@ class Acknowledgement(NamedTuple):
     version: int
     told_at: float
     heartbeat: str  # the text that it wrote, if it is one
+    is_ping: bool  # a marker that a node wrote only to see whether the store answers
 
 
 class Read(NamedTuple):
@@ -194,7 +195,8 @@ def _read_life(file: Path, log: Log, record: Record) -> None:
                     asked.status, asked.version, asked.told_at = status, int(version), now
                 if status == "COMMITTED":
                     heartbeat = asked if isinstance(asked, str) else ""
-                    record.acknowledged.append(Acknowledgement(int(version), now, heartbeat))
+                    commit = Acknowledgement(int(version), now, heartbeat, asked == "")
+                    record.acknowledged.append(commit)
                     floor = max(floor, int(version))
         elif event == "applied":
             record.applied += words

@@ -6,7 +6,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from observed import Observed
-from record import Record, Sent
+from record import Acknowledgement, Record, Sent
 
 
 class Strike(NamedTuple):
@@ -22,6 +22,7 @@ class Loss(NamedTuple):
 
     commits: int  # heartbeats and fences too
     transfers: list[Sent]
+    pings: set[Acknowledgement]  # not among the commits: they hold nothing that is audited
 
 
 def json_lines(file: Path) -> list[Any]:
@@ -58,7 +59,10 @@ def loss(record: Record, seen: Observed) -> Loss:
     def gone(version: int, told_at: float) -> bool:
         return version > seen.kept_version and seen.backup_at < told_at < seen.went_back_at
 
+    commits = [commit for commit in record.acknowledged if gone(commit.version, commit.told_at)]
+    pings = {commit for commit in commits if commit.is_ping}
     return Loss(
-        sum(gone(commit.version, commit.told_at) for commit in record.acknowledged),
+        len(commits) - len(pings),
         [t for t in record.transfers if t.status == "COMMITTED" and gone(t.version, t.told_at)],
+        pings,
     )

@@ -59,7 +59,8 @@ def _same_version(run: Run, sent: Sent) -> bool:
 
 
 def _each_commit_follows_the_last(run: Run) -> Iterator[str]:
-    versions = (one.version for one in run.record.acknowledged if run.before_the_loss(one.told_at))
+    kept = (one for one in run.record.acknowledged if one not in run.loss.pings)
+    versions = (one.version for one in kept if run.before_the_loss(one.told_at))
     for version, count in Counter(versions).items():
         if count > 1:
             yield f"version {version} was acknowledged {count} times"

@@ -144,6 +144,8 @@ final class ProcessVictim implements Victim {
         }
         process.wipe();
         copy(backup, process.dataDir());
+        // etcd stops when its leader knows that it once had more.
+        process.damaged(true);
       }
       default -> process.wipe();
     }
