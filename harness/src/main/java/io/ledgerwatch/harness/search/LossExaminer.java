@@ -206,7 +206,8 @@ final class LossExaminer {
                 return CompletableFuture.completedFuture(false);
               }
               Map<Long, long[]> reached = reached(capture.get());
-              return find(reached, due)
+              CompletableFuture<Ledger.Loss> counted = ledger.lost(reached, due.decided);
+              return find(counted, reached, due)
                   .thenCompose(found -> placed(found, isLost(reached), looks))
                   .thenCompose(
                       found -> {
@@ -240,7 +241,8 @@ final class LossExaminer {
                                   0,
                                   fork.builtOn().floor(),
                                   audit.windows().latestPosition(),
-                                  new Finding.Lost(0, 0, false),
+                                  new Finding.Lost(
+                                      0, 0, counted.join().exact() && due.known.logClosed),
                                   views),
                               since);
                         }
@@ -294,7 +296,8 @@ final class LossExaminer {
                     .or(() -> found));
   }
 
-  private CompletableFuture<Optional<Found>> find(Map<Long, long[]> reached, Due due) {
+  private CompletableFuture<Optional<Found>> find(
+      CompletableFuture<Ledger.Loss> counted, Map<Long, long[]> reached, Due due) {
     Predicate<TransferId> isLost = isLost(reached);
     // The past may reach beyond the position at which the slots were read.
     Optional<Past.Place> seen =
@@ -309,42 +312,39 @@ final class LossExaminer {
         Stream.concat(seen.stream().map(Past.Place::id), due.overdue.stream().filter(isLost))
             .limit(MAX_CANDIDATES)
             .toList();
-    return ledger
-        .lost(reached, due.decided)
-        .thenCombineAsync(
-            ledger.transfers(TransferId.byStream(wanted)),
-            (loss, records) -> {
-              // With the log down, the workers' own records and late replies still show a part.
-              Map<TransferId, Transfer> lost = new LinkedHashMap<>();
-              Stream.of(
-                      loss.first().stream(),
-                      records.stream(),
-                      due.known.disputes.stream().map(Dispute::told))
-                  .flatMap(some -> some)
-                  .filter(
-                      one -> one.outcome() == Outcome.COMMITTED && isLost.test(TransferId.of(one)))
-                  .forEach(one -> lost.putIfAbsent(TransferId.of(one), one));
-              ToLongFunction<Transfer> position =
-                  one ->
-                      seen.filter(place -> place.id().equals(TransferId.of(one)))
-                          .map(Past.Place::position)
-                          .orElse(one.version());
-              List<Transfer> told = lost.values().stream().filter(one -> !one.settled()).toList();
-              long amount = told.stream().mapToLong(Transfer::amount).sum();
-              Ledger.Loss totals =
-                  told.size() > loss.transfers()
-                      ? new Ledger.Loss(told.size(), amount, told, loss.highest(), false)
-                      : loss;
-              return lost.values().stream()
-                  .min(
-                      Comparator.comparingLong(
-                          one ->
-                              position.applyAsLong(one) == 0
-                                  ? Long.MAX_VALUE
-                                  : position.applyAsLong(one)))
-                  .map(first -> new Found(first, position.applyAsLong(first), totals));
-            },
-            loop);
+    return counted.thenCombineAsync(
+        ledger.transfers(TransferId.byStream(wanted)),
+        (loss, records) -> {
+          // With the log down, the workers' own records and late replies still show a part.
+          Map<TransferId, Transfer> lost = new LinkedHashMap<>();
+          Stream.of(
+                  loss.first().stream(),
+                  records.stream(),
+                  due.known.disputes.stream().map(Dispute::told))
+              .flatMap(some -> some)
+              .filter(one -> one.outcome() == Outcome.COMMITTED && isLost.test(TransferId.of(one)))
+              .forEach(one -> lost.putIfAbsent(TransferId.of(one), one));
+          ToLongFunction<Transfer> position =
+              one ->
+                  seen.filter(place -> place.id().equals(TransferId.of(one)))
+                      .map(Past.Place::position)
+                      .orElse(one.version());
+          List<Transfer> told = lost.values().stream().filter(one -> !one.settled()).toList();
+          long amount = told.stream().mapToLong(Transfer::amount).sum();
+          Ledger.Loss totals =
+              told.size() > loss.transfers()
+                  ? new Ledger.Loss(told.size(), amount, told, loss.highest(), false)
+                  : loss;
+          return lost.values().stream()
+              .min(
+                  Comparator.comparingLong(
+                      one ->
+                          position.applyAsLong(one) == 0
+                              ? Long.MAX_VALUE
+                              : position.applyAsLong(one)))
+              .map(first -> new Found(first, position.applyAsLong(first), totals));
+        },
+        loop);
   }
 
   private CompletableFuture<List<Slot>> slots(Transfer transfer, List<Look> looks) {
