@@ -54,3 +54,9 @@ copy at the next snapshot, and grouping puts the two together. The name `primary
   "damage" was the first one's wrong read. A base must have passed.
 - A wrong read of 10 s looks like damage for 2.5 s. Damage that only reads vouch for is now void on a copy that has any wrong read.
 - A snapshot that is rolled back to a heartbeat shows damage that came after it, so a row's history is judged before its reads.
+- Replaying 1,033 pieces of the first release's evidence through the new judge showed three things that the new checks no longer saw: a write that moves nothing, a
+  skipped fence or heartbeat, and a commit that lacks only its receipt. The linear sum is blind to the first, so changes are also counted against receipts.
+- An etcd member tests conditions by itself, so one that skipped a heartbeat refused all later ones, and the run was inconclusive. That is the price of the single row. A
+  member that promises the others' positions and runs past them is now compared at theirs.
+- On real machines, a host that lost power came back to an empty `wiring.json` and could not rejoin. No test on one machine drops the launcher's own unsynced writes.
+- The hope was that grouping would stay at four rules. The simulation added exceptions for shuffled commits, for faults that recur past the bound on exhibits, and for copies with no history of their own.
