@@ -76,7 +76,7 @@ Limits of this measurement: the model's bugs follow the reference store's but ar
 skew, so rows heal somewhat sooner than at full size. The model takes its snapshots only at settled versions, so sums and snapshots
 could not catch `premature-snapshot` by luck, as the snapshots of real runs sometimes did. Cost is rows, not time.
 
-To repeat it, after `./ledgerwatch bugs` and `mvn -pl audit -am test-compile`:
+That program went with the audit that it measured. To repeat it, check out `bce624a`, and after `./ledgerwatch bugs` and `mvn -pl audit -am test-compile`:
 
 ```
 java -cp 'audit/target/test-classes:cli/target/lib/*' io.ledgerwatch.audit.search.DesignComparison 20

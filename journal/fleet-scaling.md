@@ -3,7 +3,7 @@
 All runs were on separate virtual machines with one core and 4 GB, whose network goes through tunnels that use that same core.
 Round trips are 2 to 4 ms, and processors differ by up to a factor of two. Each figure is one run of 30 or 40 s, warm-up included.
 
-## What was asked
+## The questions
 
 The fewest machines that hold 60,000 transfers a second, how the top rate grows to 100, and one run on 1,000.
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-The design says that a worker that wakes hands in what the store had told it. The simulation showed that it does, and so did the
+A worker that wakes is meant to hand in what the store had told it. The simulation showed that it does, and so did the
 unit tests. Then 240 full-load runs, with every bug under every kind of fault, missed one `aborted-but-applied`. Two worker nodes had been
 paused 57 ms before the strike. On a real store that run would have been a pass.
 

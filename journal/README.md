@@ -1,0 +1,90 @@
+# Journal
+
+One entry for each decision: the problem, the options, and what failed. An entry tells how things stood when it was written, and its
+figures are of that code. [The manual](../README.md#manual) describes today's product. **Replaced** marks a design that is no longer in use.
+
+## The audit
+
+| entry | decision | since then |
+|---|---|---|
+| [One audit](one-audit.md) | A commit is known by its receipt, heartbeats are the clock, and rows are captured before they are judged. | |
+| [Kinds of copy](kinds-of-copy.md) | Decorators make every copy look like a member with history and old reads. | |
+| [Reads as evidence](reads-as-evidence.md) | Every partition is read all the time, whoever leads. | |
+| [Leadership](audit-leadership.md) | No consensus: a leader stays until it is silent, and facts merge in any order. | Its probes on the leader are **replaced** by [reads as evidence](reads-as-evidence.md), and its search by [one audit](one-audit.md). |
+| [Bank workloads and bisection](bank-workloads-and-bisection.md) | Tally every commit; bisecting on the sum blames the wrong one. | The search by version is **replaced** by [one audit](one-audit.md), and point reads by [kinds of copy](kinds-of-copy.md). |
+| [Blame](blame.md) | One judge over all copies' rows at one version, with the log. | **Replaced** by [one audit](one-audit.md#blame). |
+| [The ledger check under partitions](ledger-check-under-partitions.md) | Compare tallies of the log, and set aside the windows that cannot clear. | **Replaced** by the join of [one audit](one-audit.md#the-ledger-check). |
+
+## Workers and the intent log
+
+| entry | decision | since then |
+|---|---|---|
+| [Streams as byte prefixes](log-streams-as-byte-prefixes.md) | Every copy of a stream is a prefix of the same bytes. | Its watermarks and tallies are **replaced** by [the log by sequence number](log-by-sequence-number.md). |
+| [The log by sequence number](log-by-sequence-number.md) | Read the log by stream and sequence, and count a loss from running totals. | |
+| [Lost log disks](log-lost-disks.md) | An empty node counts as wiped until told otherwise, and no stream id comes twice. | |
+| [The log's speed](log-speed.md) | Send fewer messages; they cost more than records. | Measured before [the log by sequence number](log-by-sequence-number.md). |
+| [Late replies](late-replies.md) | A call reads its socket once more before it times out. | Extended by [replies on disk](replies-on-disk.md). The miss that it leaves open led to [reads as evidence](reads-as-evidence.md). |
+| [Replies on disk](replies-on-disk.md) | A reply goes to the worker's own disk first. | |
+| [Rounds and pacing](worker-rounds.md) | Transfers go in rounds, sized to the rate and the bank. | |
+| [Chained transfers](chained-transfers.md) | An account may commit many times for one read. | |
+| [100,000 workers](many-workers.md) | Beyond 2,048, workers share streams. | |
+
+## Stores and adapters
+
+| entry | decision | since then |
+|---|---|---|
+| [The adapter interface](adapter-interface.md) | Conditional writes on numbered keys, in columns. | Extended by [kinds of copy](kinds-of-copy.md). |
+| [The remote protocol](remote-protocol.md) | HTTP and JSON, with one program for each node. | |
+| [History from etcd and MongoDB](real-store-history.md) | Feeds stay open, each with a cache. | Extended by [abandoned branches](abandoned-branches.md). |
+| [Abandoned branches](abandoned-branches.md) | A cache is dropped whenever the store may have gone back. | |
+| [What etcd and MongoDB are held to](real-store-promises.md) | Conditions compare values, not revisions. | |
+| [No harm to a cluster](no-harm-to-a-cluster.md) | Measure etcd's quota before writing, and leave nothing behind in MongoDB. | |
+| [PostgreSQL's history](postgresql-history.md) | One slot marks the pin, and readers stream from temporary copies of it. | |
+| [PostgreSQL's failover](postgresql-failover.md) | Every member starts as a standby, and the launcher holds the elections. | |
+| [Galera's binlog](galera-binlog.md) | A position is a GTID, and a crash is a break in a node's history. | |
+
+## Faults, the launcher and reports
+
+| entry | decision | since then |
+|---|---|---|
+| [Faults on real stores](real-store-faults.md) | Partitions go through relays that ask the kernel who is calling. | Its results are of the audit that [one audit](one-audit.md) **replaced**. |
+| [Power loss and other faults](fault-actions.md) | A node's disk is an ext4 image that is shut down without a flush. | |
+| [Orphaned nodes](orphaned-nodes.md) | A shell that waits on a pipe ends the nodes of a killed launcher. | |
+| [Free ports](free-ports.md) | A launcher holds a block of ports below the outgoing range. | |
+| [Node start-up](node-start-up.md) | What fifteen JVMs cost, and which options help. | Revised by [light runs](light-runs.md). |
+| [Light runs](light-runs.md) | Small plans compile earlier. | |
+| [A fleet with no coordinator](fleet-without-a-coordinator.md) | Placement and faults follow from the plan alone. | |
+| [The report's timeline](report-timeline.md) | Neighbouring samples merge, and keep their worst readings. | |
+
+## The reference store
+
+| entry | decision | since then |
+|---|---|---|
+| [The multi-version table](multi-version-table.md) | Current rows, and a log of changes with their earlier values. | |
+| [The commit pipeline](commit-pipeline.md) | Four Raft entries in flight. | |
+| [Failover](commit-failover.md) | Followers ask a silent leader, and do not wait for Raft's timer. | |
+| [Commit node restarts](commit-node-restarts.md) | After any start, a node asks its peers before it votes. | |
+| [Trimming the commit log](commit-log-trimming.md) | Snapshot an old state, behind every storage node. | |
+| [Pins with nodes away](pins-with-nodes-away.md) | Pins are sent again until each node has them, and collection waits. | |
+| [Bugs in the commit tier](commit-bugs.md) | Orders and strikes travel in the commit log. | |
+| [Bugs across shards](bugs-across-shards.md) | A bug is a function of the commit stream, the same on every shard. | |
+| [Going back](reference-store-goes-back.md) | Versions only rise inside, and clients are shown positions. | |
+
+## Testing Ledgerwatch itself
+
+| entry | decision | since then |
+|---|---|---|
+| [The campaign](campaign.md) | One judge holds each report against what was planted. | |
+| [The seeded simulation](seeded-simulation.md) | The real classes run on a simulated clock, network and disks. | |
+| [The promise check](independent-promise-check.md) | The promises are checked from outside, with none of the harness's code. | |
+
+## Measurements
+
+These were made with the audit that [one audit](one-audit.md) replaced. [Performance](../docs/performance.md) has the current figures.
+
+| entry | question |
+|---|---|
+| [The first run](first-run.md) | What did the first whole version do, and how fast? |
+| [Throughput](throughput.md) | What limits the top rate? |
+| [Fleet scaling](fleet-scaling.md) | How does a fleet scale, and where does it stop? |
+| [A night](a-night.md) | Does anything grow over 1.7 billion transfers? |
