@@ -21,6 +21,13 @@ But under load the recovered GTID was `0-0-0` in 7 of 11 kills, and the node the
 under new numbers. Dropping repeats by their contents would mend that, but not the reverse: a commit that InnoDB has and the binlog lacks leaves no trace in the numbers.
 So numbers that run on across a crash are a break in the history. The price is a stretch that is checked by snapshot only.
 
+At first the audit went on from the node's newest position. That passed a run in which `mariadb-binlog` showed a lost commit: the node was killed every 12 s, was never audited between, and
+the rows were overwritten. It now bisects to the break and reads on from there; after one kill at 1,000 transfers a second the stretch was 51 commits. A node needs 12 to 14 s to be synced on a busy
+machine, so the example plan leaves 25 s between kills.
+
+One node came back numbering in domain 0. It had recovered `0-0-0` and needed no state transfer, which is what tells a node its domain. Following it across domains would make labels
+that its binlog does not print, so the throwaway cluster lets a node join only once the cluster has moved on, and any other gets a plain message.
+
 ## Restarting the cluster
 
 | option | why not |
