@@ -37,6 +37,7 @@ that its binlog does not print, so the throwaway cluster lets a node join only o
 | a written `grastate.dat` on all three, to spare the first transfers | Joiners aborted with "received wrong state", since InnoDB had no position. |
 
 So each node's script recovers its position and waits for an order, and one rule gives the orders. Three nodes start in about 9 s on a quiet machine.
+A joiner whose founder was wiped in mid-join waited for ever with no open port, and so blocked the rule; such a joiner is now stopped after 5 s.
 
 As root, rsync's daemon becomes `nobody` and every transfer failed. A replacement `rsync` on the path was not used, since the server puts its own folder first; a transfer method of our own name, which calls MariaDB's script, is.
 

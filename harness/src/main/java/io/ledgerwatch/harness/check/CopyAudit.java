@@ -203,7 +203,11 @@ final class CopyAudit {
     boolean unwatched =
         (inGap || checked.histories.isEmpty() || checks.historyCanMove(copy))
             && ++startsLost <= STARTS_FORGIVEN;
-    boolean wasAway = unwatched || reader.wasUnavailableSince(neededSince) || storeWasSilent();
+    boolean wasAway =
+        unwatched
+            || reader.wasUnavailableSince(neededSince)
+            || storeWasSilent()
+            || reader.breaksAtEachCrash();
     checks.lostHistory(copy, checked, wasAway, reader.trouble());
     reader.close();
     reader = readers.apply(this::startOver);

@@ -4,7 +4,6 @@ import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.audit.Heartbeat;
-import io.ledgerwatch.audit.capture.Layout;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.capture.PieceTally;
 import io.ledgerwatch.harness.Scope;
@@ -75,6 +74,11 @@ public final class CopyReader {
 
   boolean wasUnavailableSince(long nanos) {
     return unavailableAt != null && unavailableAt - nanos > 0;
+  }
+
+  /** Whether its history has a break for each crash, which may be met long after that crash. */
+  boolean breaksAtEachCrash() {
+    return auditors.layout().hasSeparateLog(copy) && !auditors.layout().isNumbered(copy);
   }
 
   public void newest(Consumer<Long> done) {
@@ -178,11 +182,7 @@ public final class CopyReader {
    */
   private CompletableFuture<Map<Heartbeat, Long>> anchored(
       long after, @Nullable Heartbeat anchor, long newest) {
-    Layout layout = auditors.layout();
-    if (anchor == null
-        || newest <= after
-        || layout.isNumbered(copy)
-        || !layout.hasSeparateLog(copy)) {
+    if (anchor == null || newest <= after || !breaksAtEachCrash()) {
       return heartbeats(after, newest);
     }
     return heartbeats(after - 1, newest)

@@ -31,8 +31,12 @@ final class Operator {
   /** Nodes that lost their quorum find each other again by themselves, given this long. */
   private static final Duration GRACE = Duration.ofSeconds(3);
 
+  /** How long a node may go on joining a cluster that is no longer there. */
+  private static final Duration JOIN_LIMIT = Duration.ofSeconds(5);
+
   private final List<Path> folders;
   private final Path tools;
+  private long primarySeenAt = System.nanoTime();
   private long leaderlessSince = System.nanoTime();
 
   enum Phase {
@@ -103,7 +107,7 @@ final class Operator {
   }
 
   synchronized void tend(List<Server> servers) {
-    List<Optional<Path>> waiting = folders.stream().map(Operator::waiting).toList();
+    List<Optional<Path>> waiting = folders.stream().map(folder -> note(folder, "waiting")).toList();
     List<State> states =
         IntStream.range(0, servers.size())
             .mapToObj(
@@ -111,8 +115,13 @@ final class Operator {
             .toList();
     for (int i = 0; i < states.size(); i++) {
       if (mayJoin(states.get(i), states)) {
-        waiting.get(i).ifPresent(file -> order(file, "join"));
+        waiting.get(i).ifPresent(file -> answer(file, "go", "join"));
       }
+    }
+    if (states.stream().anyMatch(state -> state.phase() == Phase.PRIMARY)) {
+      primarySeenAt = System.nanoTime();
+    } else if (System.nanoTime() - primarySeenAt > JOIN_LIMIT.toNanos()) {
+      folders.forEach(Operator::stopJoining);
     }
     OptionalInt founder = founder(states);
     if (founder.isEmpty()) {
@@ -120,7 +129,7 @@ final class Operator {
     } else if (waiting.stream().allMatch(Optional::isPresent)
         || System.nanoTime() - leaderlessSince > GRACE.toNanos()) {
       int node = founder.getAsInt();
-      waiting.get(node).ifPresentOrElse(file -> order(file, "found"), () -> bootstrap(node));
+      waiting.get(node).ifPresentOrElse(file -> answer(file, "go", "found"), () -> bootstrap(node));
       leaderlessSince = System.nanoTime();
     }
   }
@@ -131,12 +140,23 @@ final class Operator {
   }
 
   /** The file that a live script has left, with its process id after the dot. */
-  private static Optional<Path> waiting(Path folder) {
-    String[] names = folder.toFile().list((dir, name) -> name.matches("waiting\\.[0-9]+"));
+  private static Optional<Path> note(Path folder, String kind) {
+    String[] names = folder.toFile().list((dir, name) -> name.matches(kind + "\\.[0-9]+"));
     return Stream.of(names == null ? new String[0] : names)
-        .filter(name -> ProcessHandle.of(Long.parseLong(name.replace("waiting.", ""))).isPresent())
+        .filter(name -> ProcessHandle.of(Long.parseLong(name.replace(kind + ".", ""))).isPresent())
         .map(folder::resolve)
         .findFirst();
+  }
+
+  /**
+   * A joiner whose cluster vanishes waits for ever, and takes no connection on which to show its
+   * position. It has no socket yet, and has committed nothing, so it can start again.
+   */
+  private static void stopJoining(Path folder) {
+    note(folder, "go")
+        .filter(go -> read(go).equals(Optional.of("join")))
+        .filter(go -> !Files.exists(folder.resolve("data").resolve(SOCKET)))
+        .ifPresent(go -> answer(go, "stop", ""));
   }
 
   /** The file holds a position such as {@code UUID:4711,1-1-4700}. */
@@ -163,11 +183,12 @@ final class Operator {
     return server.once(QUICK, connection -> Server.status(connection, "wsrep%"));
   }
 
-  private static void order(Path waiting, String order) {
-    String name = waiting.getFileName().toString().replace("waiting", "go");
+  /** Replaces a script's file by one of another kind. */
+  private static void answer(Path note, String kind, String text) {
+    String name = note.getFileName().toString().replaceFirst("^[a-z]+", kind);
     try {
-      Files.writeString(waiting.resolveSibling(name), order + "\n");
-      Files.deleteIfExists(waiting);
+      Files.writeString(note.resolveSibling(name), text + "\n");
+      Files.deleteIfExists(note);
     } catch (IOException wipedMeanwhile) {
       // The node will ask again.
     }

@@ -4,6 +4,7 @@
 #
 # A node must not choose by itself between joining and founding a cluster. So it writes its position
 # to waiting.PID, and waits until the class Operator has written "join" or "found" to go.PID.
+# A file stop.PID ends an attempt to join.
 set -eu
 dir=$0 tools=$1 login=$2 hop=$3 server=$4
 shift 4
@@ -66,7 +67,7 @@ recover() {
 }
 
 while :; do
-  rm -f waiting.* go.*
+  rm -f waiting.* go.* stop.*
   recover "$@"
   echo "$position" >position && mv position waiting.$$
   until [ -s go.$$ ]; do sleep 0.1; done
@@ -82,7 +83,14 @@ while :; do
     fi
   fi
   status=0
-  setpriv --pdeathsig KILL "$server" "$@" --wsrep-start-position="$position" $new || status=$?
+  rm -f data/server.sock
+  setpriv --pdeathsig KILL "$server" "$@" --wsrep-start-position="$position" $new &
+  while kill -0 $! 2>/dev/null; do
+    [ ! -f stop.$$ ] || kill -s KILL $! || :
+    sleep 0.2
+  done
+  wait $! || status=$?
+  [ ! -f stop.$$ ] || status=1
   # Galera ends a node on purpose when it cannot join, and expects its service to be restarted.
   case $status in
     1 | 134) echo "ledgerwatch: the server gave up with status $status, and is started again" ;;
