@@ -258,6 +258,13 @@ public final class Join {
   private void clear() {
     streams.values().forEach(StreamJoin::raiseFloor);
     while (!overtaken && !ends.isEmpty() && isAccountedFor(ends.element())) {
+      // Receipts can come after the log's answer, and no window is cleared before they are held
+      // against it.
+      Ends known = ends.element();
+      streams
+          .values()
+          .forEach(
+              stream -> stream.endsAt(known.intents.getOrDefault(stream.stream, 0L), known.window));
       cleared = Math.max(cleared, Math.min(joined, ends.element().window));
       if (ends.element().window > joined) {
         break;

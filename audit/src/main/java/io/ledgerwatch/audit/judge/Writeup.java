@@ -95,9 +95,12 @@ final class Writeup {
                 .map(Filing::namedAt)),
         unexamined,
         group.stream()
-            .map(event -> event.fault().lost())
+            .flatMap(event -> event.faults().stream())
+            .map(Fault::lost)
             .filter(Objects::nonNull)
-            .max(Comparator.comparingLong(Finding.Lost::transfers))
+            .max(
+                Comparator.comparingLong(Finding.Lost::transfers)
+                    .thenComparing(Finding.Lost::exact))
             .orElse(null));
   }
 
