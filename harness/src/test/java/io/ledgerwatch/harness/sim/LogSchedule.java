@@ -36,6 +36,8 @@ class LogSchedule extends Schedule {
     store.setStaleShare(world.chance(0.5) ? 0 : 0.2);
     if (world.chance(0.2)) {
       store.beVague();
+    } else {
+      truth.requirePositions();
     }
     if (seed % 2 == 0) {
       store.takeChains();

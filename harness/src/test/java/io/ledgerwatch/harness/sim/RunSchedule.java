@@ -49,6 +49,7 @@ abstract class RunSchedule extends Schedule {
 
   final Set<Mode> modes;
   final Cluster cluster;
+  final List<FactKeeper.Saved> everSaved = new ArrayList<>();
 
   /** Whether harness faults strike, besides what the subclass does. */
   boolean troubled = world.chance(0.6);
@@ -68,6 +69,9 @@ abstract class RunSchedule extends Schedule {
     modes = Mode.draw(world);
     cluster = new Cluster(world, spec.bank(), modes);
     cluster.watch(truth);
+    if (!modes.contains(Mode.OWN_POSITIONS)) {
+      truth.requirePositions();
+    }
     keepSegments(Integer.MAX_VALUE);
   }
 
@@ -285,6 +289,7 @@ abstract class RunSchedule extends Schedule {
           Duration.ofNanos(world.nanosBetween(1, 30)),
           () -> {
             shelves.put(node.self(), saved);
+            everSaved.add(saved);
             done.complete(true);
           });
       return done;

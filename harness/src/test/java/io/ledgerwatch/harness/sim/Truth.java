@@ -39,11 +39,17 @@ final class Truth implements SimStore.Witness {
   private final Map<Long, Long> closedAt = new HashMap<>();
   private final Intents intents;
   private boolean sound = true;
+  private boolean exact;
 
   Truth(World world, RunSpec spec) {
     this.world = world;
     this.spec = spec;
     intents = new Intents(spec.bank());
+  }
+
+  /** Every reply of the store gives an exact position, so every acknowledgement must have it. */
+  void requirePositions() {
+    exact = true;
   }
 
   /** Stops holding outcomes against a store that is going to lie about them. */
@@ -187,7 +193,8 @@ final class Truth implements SimStore.Witness {
     boolean right =
         transfer.receipt().equals(intents.draw(id.stream(), id.sequence()))
             && (transfer.outcome() == Outcome.COMMITTED) == (real > 0)
-            && (transfer.version() == 0 || transfer.version() == real);
+            && (transfer.version() == real
+                || (transfer.version() == 0 && (transfer.settled() || !exact)));
     if (transfer.outcome() == Outcome.ABORTED) {
       loggedAborted.add(id);
     }

@@ -1,0 +1,51 @@
+package io.ledgerwatch.audit.capture;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.math.BigInteger;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class WeightsTest {
+  private static final BigInteger PRIME = BigInteger.TWO.pow(61).subtract(BigInteger.ONE);
+  private static final long[] EDGES = {
+    0, 1, (1L << 61) - 2, (1L << 61) - 1, 1L << 61, 1L << 62, Long.MAX_VALUE
+  };
+
+  private final SplittableRandom random = new SplittableRandom(1);
+
+  @Test
+  void aWeightIsTheExactProductModuloThePrime() {
+    for (int i = 0; i < 100_000; i++) {
+      long sum = random.nextLong(PRIME.longValue());
+      long hash = random.nextInt(8) == 0 ? -1 : random.nextLong();
+      long amount = amount();
+      BigInteger exact =
+          BigInteger.valueOf(hash >>> 4)
+              .multiply(BigInteger.valueOf(amount))
+              .add(BigInteger.valueOf(sum));
+      assertThat(Weights.add(sum, hash, amount))
+          .as("%d + %d x %d", sum, hash, amount)
+          .isEqualTo(exact.mod(PRIME).longValue());
+    }
+  }
+
+  @Test
+  void twoChangesWeighWhatTheirSumDoes() {
+    for (int i = 0; i < 100_000; i++) {
+      long hash = random.nextLong();
+      long one = amount() / 2;
+      long other = amount() / 2;
+      assertThat(Weights.plus(Weights.add(0, hash, one), Weights.add(0, hash, other)))
+          .isEqualTo(Weights.add(0, hash, one + other));
+    }
+  }
+
+  private long amount() {
+    long size =
+        random.nextBoolean()
+            ? EDGES[random.nextInt(EDGES.length)]
+            : random.nextLong() >>> random.nextInt(1, 64);
+    return random.nextBoolean() ? size : -size;
+  }
+}

@@ -1,0 +1,97 @@
+package io.ledgerwatch.harness.capture;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.harness.sim.SimNode;
+import io.ledgerwatch.harness.sim.World;
+import io.ledgerwatch.wire.CallException;
+import io.ledgerwatch.wire.Method;
+import io.ledgerwatch.wire.Out;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class DispatcherTest {
+  private static final Method WORK = new Method("work");
+  private static final List<String> AUDITORS = List.of("first", "second");
+
+  private final World world = new World(1);
+  private final SimNode leader = world.start("leader");
+  private final Dispatcher dispatcher = new Dispatcher(leader, leader, AUDITORS);
+  private final List<String> asked = new ArrayList<>();
+  private List<String> up = AUDITORS;
+
+  DispatcherTest() {
+    for (String name : AUDITORS) {
+      world
+          .start(name)
+          .serve(
+              WORK,
+              (from, body) -> {
+                asked.add(name);
+                return CompletableFuture.completedFuture(new Out());
+              });
+    }
+    dispatcher.review(up, Set.copyOf(up));
+    leader.every(Duration.ofMillis(50), () -> dispatcher.review(up, Set.copyOf(up)));
+  }
+
+  @Test
+  void aCallGoesToTheNodeThatHasItsCapture() {
+    assertThat(await(send("second", false), 1).node()).isEqualTo("second");
+  }
+
+  @Test
+  void aCallDoesNotWaitForAnAuditorThatIsGone() {
+    world.node("first").pause();
+    CompletableFuture<Dispatcher.Answer> answer = send("first", true);
+    up = List.of("second");
+
+    assertThat(await(answer, 1).node()).isEqualTo("second");
+  }
+
+  @Test
+  void aSlowCallGoesToAnotherAuditorToo() {
+    world.node("first").pause();
+
+    assertThat(await(send(null, false), 15).node()).isEqualTo("second");
+  }
+
+  @Test
+  void aLostCallForOneFeedGoesToItsReaderAgainAndToNoOther() {
+    world.cut("leader", "first");
+    CompletableFuture<Dispatcher.Answer> answer = send(null, true);
+    world.heal("leader", "first");
+
+    await(answer, 15);
+    assertThat(asked).containsExactly("first");
+  }
+
+  @Test
+  void theStoresRefusalIsPassedOnAndNotTriedElsewhere() {
+    int code = CaptureCalls.KINDS.indexOf(StoreException.Kind.COLLECTED);
+    world
+        .node("first")
+        .serve(
+            WORK,
+            (from, body) -> CompletableFuture.failedFuture(CallException.refusal(code, "gone")));
+    CompletableFuture<StoreException> failure =
+        send(null, false).handle((answer, cause) -> StoreException.of(cause));
+
+    assertThat(await(failure, 1).kind()).isEqualTo(StoreException.Kind.COLLECTED);
+    assertThat(asked).isEmpty();
+  }
+
+  private CompletableFuture<Dispatcher.Answer> send(String holder, boolean alone) {
+    return dispatcher.send(new Dispatcher.Call(WORK, new Out(), "kind", 0, holder, alone));
+  }
+
+  private <T> T await(CompletableFuture<T> future, int simulatedSeconds) {
+    assertThat(world.runUntil(future::isDone, Duration.ofSeconds(simulatedSeconds))).isTrue();
+    return future.join();
+  }
+}
