@@ -17,6 +17,7 @@ import io.ledgerwatch.postgresql.client.Members;
 import io.ledgerwatch.postgresql.client.PostgresOptions;
 import io.ledgerwatch.postgresql.client.Schema;
 import io.ledgerwatch.postgresql.client.Server;
+import io.ledgerwatch.postgresql.history.Slot;
 import io.ledgerwatch.sql.Connections;
 import io.ledgerwatch.sql.Reads;
 import io.ledgerwatch.sql.Sql;
@@ -90,7 +91,21 @@ final class PrimaryWriter implements AutoCloseable {
       KeyRange part = new KeyRange(from, Math.min(range.to(), from + FILL_ROWS));
       parts.add(fills.run(() -> fillPart(part, new String(value, UTF_8))));
     }
-    return CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new));
+    CompletableFuture<Void> filled =
+        CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new));
+    return range.to() - range.from() >= FILL_ROWS
+        ? filled.thenRun(this::spareFeedsTheFill)
+        : filled;
+  }
+
+  /** Otherwise every feed in the next half minute would first decode all the rows of the fill. */
+  private void spareFeedsTheFill() {
+    try {
+      Server primary = members.primary();
+      primary.run(Server.QUICK, Slot.of(primary.layout())::noteRestartPoint);
+    } catch (StoreException ignored) {
+      // It only saves time.
+    }
   }
 
   @Override

@@ -75,6 +75,18 @@ public record Slot(String name) {
     return true;
   }
 
+  /**
+   * Notes in the WAL which transactions are running, as the server does every 15 s. Decoding can
+   * restart only at such a note. Making a slot writes one, and needs no further privilege.
+   */
+  public void noteRestartPoint(Connection connection) throws SQLException {
+    Sql.text(
+        connection,
+        "SELECT pg_drop_replication_slot(slot_name)"
+            + " FROM pg_create_logical_replication_slot(? || '_' || pg_backend_pid(), 'pgoutput', true)",
+        name);
+  }
+
   /** Gives up the commits below an LSN. It never moves back, or past what the server has. */
   public void advance(Connection connection, long lsn) throws SQLException {
     // A move takes the restart point only one step beyond where the slot stood before the move.
