@@ -1,6 +1,7 @@
 @import io.ledgerwatch.audit.Check
 @import io.ledgerwatch.report.Page
 @import io.ledgerwatch.report.Summary
+@import io.ledgerwatch.report.Telling
 @import io.ledgerwatch.report.Words
 @param Page page
 !{var report = page.report(); var transfers = report.transfers();}
@@ -28,14 +29,25 @@
     &middot; <b>not final: last written ${Words.time(report.updatedAt())}</b>
     @endif
   </p>
-  <h1><span id="verdict">${report.verdict().name()}</span> ${Summary.headline(report)}</h1>
-  @for(var reason : report.reasons())
-    @if(!reason.text().equals(Summary.headline(report)))
-  <p class="reason">${reason.text()}</p>
-    @endif
-  @endfor
   @if(report.violations().isEmpty())
+  <h1><span id="verdict">${report.verdict().name()}</span> ${Summary.headline(report)}</h1>
+    @for(var reason : report.reasons())
+      @if(!reason.text().equals(Summary.headline(report)))
+  <p class="reason">${reason.text()}</p>
+      @endif
+    @endfor
     @template.scope(report = report)
+  @else
+    !{var telling = new Telling(report, report.violations().get(0));}
+  <h1><span id="verdict">${report.verdict().name()}</span> ${telling.opening()}</h1>
+    @for(var reason : report.reasons())
+  <p class="reason">${telling.named(reason.text())}</p>
+    @endfor
+  <dl class="scope">
+    @for(var line : telling.facts())
+    <dt>${line.label()}</dt><dd>${line.text()}</dd>
+    @endfor
+  </dl>
   @endif
 </header>
 <main>
@@ -104,6 +116,9 @@
 </section>
 
 <section>
+  @if(!report.timeline().isEmpty() && !page.resourceCharts().isEmpty())
+  <details><summary>Memory, disk and file handles of the run's processes</summary>@template.figures(charts = page.resourceCharts())</details>
+  @endif
   <details><summary>The effective plan</summary><p class="aside">To run it again, in this report's folder: <code>ledgerwatch run state/plan.toml</code></p><pre>${page.plan()}</pre></details>
 </section>
 </main>

@@ -63,7 +63,18 @@ text { fill: var(--soft); font-size: 11px; }
 .fault { fill: var(--fault); background: var(--fault); }
 .pause { fill: var(--pause); background: var(--pause); }
 .alarm { stroke: var(--red); stroke-width: 1.5; }
+.timeline td { overflow-wrap: anywhere; }
+.timeline td:nth-child(2) { white-space: nowrap; }
+.is-log .wide { color: var(--soft); font: 12px/1.5 ui-monospace, monospace; }
+.is-fault { background: var(--fault); }
+.is-pause { background: var(--pause); }
+.is-alarm { color: var(--red); font-weight: 600; }
 @media (max-width: 700px) {
+  h1 { font-size: 18px; }
+  .scope { grid-template-columns: 1fr; }
+  .timeline, .timeline tbody { display: block; }
+  .timeline tr { display: flex; flex-wrap: wrap; padding: 3px 0; border-bottom: 1px solid var(--rule); }
+  .timeline td { padding: 0 8px 0 0; border: 0; }
   body { padding: 12px; }
   header { padding: 10px 12px; }
   .pair > div { width: 100%; }

@@ -1,10 +1,12 @@
 @import io.ledgerwatch.report.Page
 @import io.ledgerwatch.report.Summary
+@import io.ledgerwatch.report.Telling
 @import io.ledgerwatch.report.Violation
 @import io.ledgerwatch.report.Words
 @import java.util.Objects
 @param Page page
 @param Violation violation
+!{var telling = new Telling(page.report(), violation);}
 <section class="violation">
   <h2>${violation.kind()} ${violation.where()}</h2>
   <dl class="figures small">
@@ -20,7 +22,7 @@
     @if(violation.lost() != null)
     <div><dt>acknowledged transfers lost</dt><dd class="lost">${violation.lost().exact() ? "" : "at least "}${Words.count(violation.lost().transfers())}, which moved ${Words.count(violation.lost().amount())}</dd></div>
     @endif
-    <div><dt>copies blamed</dt><dd>${String.join(", ", violation.copies())}</dd></div>
+    <div><dt>copies blamed</dt><dd>${telling.named(String.join(", ", violation.copies()))}</dd></div>
     <div><dt>found by</dt><dd>${Words.name(violation.check())} check</dd></div>
     <div><dt>times seen</dt><dd>${Words.count(violation.count())}</dd></div>
     <div><dt>reported, ${Words.clock(page.reportedMillis(violation))} into the run</dt><dd>${Words.time(violation.reportedAt())}</dd></div>
@@ -34,7 +36,7 @@
         <tr>
           <th class="number">account</th><th class="number">expected</th>
           @for(var copy : copies)
-          <th class="number">${copy}</th>
+          <th class="number">${telling.named(copy)}</th>
           @endfor
         </tr>
         @for(var account : violation.accounts())
@@ -77,7 +79,7 @@
   @if(violation.evidence() == null)
   <p class="aside">The evidence has not been collected from the nodes.</p>
   @else
-  <p class="aside">In this report's folder, with no store and no cluster:</p>
+  <p class="aside">For a bug report, send ${violation.evidence()}: it holds this page, the plan and the members' logs. To replay it, in this report's folder, with no store and no cluster:</p>
   <pre>${Summary.replay(violation.evidence())}</pre>
   @endif
   @if(!violation.lookups().isEmpty())
@@ -93,6 +95,6 @@
     <li>${step}</li>
     @endfor
   </ol>
-  <h3>Faults and pauses in the minute before</h3>
-  @template.events(events = page.nearby(violation), none = "None.")
+  <h3>What went on</h3>
+  @template.timeline(telling = telling)
 </section>

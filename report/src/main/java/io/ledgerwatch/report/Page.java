@@ -20,7 +20,6 @@ public record Page(Report report) {
   /** How many faults and pauses are listed; the charts and the JSON have the rest. */
   public static final int MOST_LISTED = 40;
 
-  private static final long NEARBY_MILLIS = 60_000;
   private static final double MEGABYTE = 1e6;
   private static final TemplateEngine TEMPLATES =
       TemplateEngine.createPrecompiled(
@@ -34,7 +33,7 @@ public record Page(Report report) {
    */
   public record Event(String kind, long fromMillis, long toMillis, boolean open, String text) {}
 
-  String html() {
+  public String html() {
     return render("report.jte", this);
   }
 
@@ -60,15 +59,6 @@ public record Page(Report report) {
 
   public List<Event> latestEvents() {
     return latest(events());
-  }
-
-  /** The faults and pauses that were in force during the minute before a violation was reported. */
-  public List<Event> nearby(Violation violation) {
-    long at = reportedMillis(violation);
-    return latest(
-        events().stream()
-            .filter(event -> event.fromMillis <= at && event.toMillis >= at - NEARBY_MILLIS)
-            .toList());
   }
 
   /** How long into the run a violation was reported; 0 if the opening audit found it. */
@@ -127,6 +117,12 @@ public record Page(Report report) {
             new Series("settled so far", s -> (double) s.wereUnknown())));
     charts.add(chart("Audit lag, ms", new Series("lag", s -> (double) s.auditLagMillis())));
     charts.add(chart("Nodes down", new Series("nodes", Sample::nodesDown)));
+    return charts;
+  }
+
+  /** What the run itself used, which says nothing of the store's safety. */
+  public List<Chart> resourceCharts() {
+    List<Chart> charts = new ArrayList<>();
     if (!report.resources().equals(Resources.NONE)) {
       charts.add(
           chart(
@@ -149,7 +145,7 @@ public record Page(Report report) {
     return Chart.of(title, time(), report.timeline(), List.of(series));
   }
 
-  private static List<Event> latest(List<Event> events) {
+  static <T> List<T> latest(List<T> events) {
     return events.subList(Math.max(0, events.size() - MOST_LISTED), events.size());
   }
 

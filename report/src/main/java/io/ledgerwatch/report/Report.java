@@ -44,6 +44,7 @@ public record Report(
     int faultsApplied,
     List<Fault> faults,
     List<RunState.Pause> pauses,
+    Story story,
     Resources resources,
     JsonNode plan,
     List<Sample> timeline) {
@@ -111,14 +112,13 @@ public record Report(
   private static void addLaterFields(JsonNode report) {
     add(report, "coverage", Coverage.UNKNOWN);
     add(report, "reads", null);
+    add(report, "story", Story.NONE);
     add(report.path("transfers"), "unanswered", null);
     add(report, "warnings", List.of());
-    add(report.path("transfers"), "unanswered", null);
     report.path("faults").forEach(fault -> add(fault, "detail", ""));
     for (JsonNode violation : report.path("violations")) {
       add(violation, "lost", null);
       add(violation, "commit_label", violation.get("first_bad_commit"));
-      add(violation, "lost", null);
     }
   }
 

@@ -11,7 +11,7 @@ import org.slf4j.LoggerFactory;
 
 /** Keeps the report's files in a run's folder. A reader never sees one half written. */
 public final class ReportFiles implements View {
-  static final String HTML = "report.html";
+  public static final String HTML = "report.html";
   static final String JUNIT = "junit.xml";
   static final String METRICS = "metrics.prom";
 

@@ -3,7 +3,6 @@ package io.ledgerwatch.report;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Counts;
 import io.ledgerwatch.audit.Finding;
-import io.ledgerwatch.audit.ReadCounts;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Verdict;
@@ -39,13 +38,12 @@ public final class Reporter {
 
   private static final Reason UNFINISHED =
       new Reason("unfinished", "The run has not reached a verdict.");
-  private static final RunState.Gauges NO_READINGS =
-      new RunState.Gauges(Map.of(), 0, 0, 0, 0, RunState.Waits.NONE);
 
   private final Setup setup;
   private final InstantSource clock;
   private final List<View> views;
   private final Timeline timeline = new Timeline();
+  private final Chronicle chronicle = new Chronicle();
   private final NavigableMap<Integer, Fault> faults = new TreeMap<>();
   private final NavigableMap<Long, RunState.Pause> pauses = new TreeMap<>();
   private final Map<String, Evidence> evidence = new HashMap<>();
@@ -81,6 +79,7 @@ public final class Reporter {
 
   /** Goes on from an earlier report of the same run: its timeline, faults, pauses and peaks. */
   public synchronized void resume(Report earlier) {
+    chronicle.resume(earlier);
     timeline.resume(earlier.timeline());
     earlier.faults().forEach(fault -> keep(faults, fault.number(), fault));
     earlier.pauses().forEach(pause -> keep(pauses, pause.atMillis(), pause));
@@ -119,6 +118,10 @@ public final class Reporter {
     }
   }
 
+  public Chronicle chronicle() {
+    return chronicle;
+  }
+
   public synchronized List<Fault> faults() {
     return List.copyOf(faults.values());
   }
@@ -126,6 +129,7 @@ public final class Reporter {
   /** Takes a polled state. */
   public synchronized void state(RunState next) {
     state = next;
+    chronicle.state(next);
     if (next.loadStartedAt() != null) {
       timeline.add(next, nodesDown.size(), resources);
     }
@@ -169,9 +173,14 @@ public final class Reporter {
   /** Shows the run as it stands. Call it after each poll; costly views pace themselves. */
   public synchronized void publish() {
     if (finished == null) {
-      List<Reason> reasons = Stream.concat(causes.stream(), Stream.of(UNFINISHED)).toList();
-      show(report(Verdict.INCONCLUSIVE, reasons, false));
+      show(current());
     }
+  }
+
+  /** The final report, or else the run as it stands. */
+  public synchronized Report current() {
+    List<Reason> reasons = Stream.concat(causes.stream(), Stream.of(UNFINISHED)).toList();
+    return finished == null ? report(Verdict.INCONCLUSIVE, reasons, false) : finished;
   }
 
   /**
@@ -206,7 +215,7 @@ public final class Reporter {
   private Report report(Verdict verdict, List<Reason> reasons, boolean ended) {
     List<Violation> violations =
         findings.stream().map(this::violation).sorted(Violation.ORDER).toList();
-    RunState known = state == null ? beforeAnyState() : state;
+    RunState known = state == null ? NoState.YET : state;
     Counts counts = known.counts();
     return new Report(
         Report.FORMAT,
@@ -247,6 +256,7 @@ public final class Reporter {
         faultsApplied,
         faults(),
         List.copyOf(pauses.values()),
+        chronicle.story(known.loadStartedAt(), violations),
         peaks,
         setup.plan(),
         timeline.samples());
@@ -264,27 +274,6 @@ public final class Reporter {
         .filter(reason -> !reason.equals(UNFINISHED) && !reason.code().equals(VIOLATION))
         .forEach(all::add);
     return all;
-  }
-
-  private static RunState beforeAnyState() {
-    return new RunState(
-        "",
-        false,
-        RunState.Phase.OPENING,
-        null,
-        0,
-        0,
-        Counts.ZERO,
-        0,
-        Map.of(),
-        Map.of(),
-        0,
-        ReadCounts.ZERO,
-        List.of(),
-        List.of(),
-        List.of(),
-        NO_READINGS,
-        null);
   }
 
   private static <K> Map<K, String> asText(List<K> keys, Function<K, Long> version) {

@@ -48,7 +48,7 @@ class BrowserTest {
 
     Document shown = Jsoup.parse(dir.resolve("dom.html"));
     assertThat(shown.select("h1").text())
-        .isEqualTo("FAIL torn-commit on replica-2 at commit 1234567");
+        .startsWith("FAIL <img src=x> was dropped. The first bad commit is 1234567, made");
     assertThat(shown.select(".violation").text())
         .contains("ledgerwatch replay evidence/violation-1.zip", "kill log-2", "Split the window");
     assertThat(shown.select("[src], link, script, [href]:not([href^=#])")).isEmpty();

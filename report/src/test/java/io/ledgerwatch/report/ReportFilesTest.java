@@ -93,7 +93,7 @@ class ReportFilesTest {
     run.findings = List.of(FakeRun.finding("a", null, "Gone.", null));
     run.second(100);
     assertThat(page().select(".accounts mark").text()).isEqualTo("no row");
-    assertThat(page().select("h1").text()).endsWith("between versions 499 and 500");
+    assertThat(page().select("h1").text()).contains("between versions 499 and 500");
   }
 
   @Test
@@ -138,7 +138,8 @@ class ReportFilesTest {
     new ReportFiles(dir).show(report);
 
     assertHolds(json(), ReportJson.MAPPER.readTree(stored.resolve("report.json")));
-    assertThat(page().select("h1").text()).startsWith("FAIL missing-leg on replica-2 at commit");
+    assertThat(page().select("h1").text()).startsWith("FAIL ").contains("The first bad commit is");
+    assertThat(page().title()).startsWith("FAIL: missing-leg on replica-2 at commit");
     assertThat(page().select("#events").text()).contains("kill log-", "load paused");
   }
 
@@ -160,7 +161,7 @@ class ReportFilesTest {
     run.findings = List.of(FakeRun.finding("a", 255L, "A leg is missing.", "100"));
     run.second(100).reporter.finish(List.of());
     assertThat(json().at("/violations/0/commit_label").asString()).isEqualTo("0/ff");
-    assertThat(page().select("h1").text()).endsWith("at commit 255 (0/ff)");
+    assertThat(page().select("h1").text()).contains("The first bad commit is 0/ff");
     assertThat(page().select(".scope").text()).contains("known as <m1>");
     assertThat(Report.read(dir)).isEqualTo(run.latest);
   }

@@ -91,7 +91,9 @@ public final class Collector {
     if (state.map(RunState::ending).isEmpty()) {
       objections.add(new Reason("unfinished", "None of these folders holds the end of the run."));
     }
-    return reporter.finish(objections);
+    Report report = reporter.finish(objections);
+    evidence.write(findings);
+    return report;
   }
 
   /** A host that lost power may have left a torn report. Its nodes' files still count. */

@@ -4,7 +4,11 @@ import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.evidence.EvidenceFile;
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.plan.Plan;
-import io.ledgerwatch.report.Fault;
+import io.ledgerwatch.cli.process.Shell;
+import io.ledgerwatch.report.Coverage;
+import io.ledgerwatch.report.Page;
+import io.ledgerwatch.report.Report;
+import io.ledgerwatch.report.ReportFiles;
 import io.ledgerwatch.report.ReportJson;
 import io.ledgerwatch.report.Reporter;
 import java.io.IOException;
@@ -21,9 +25,11 @@ import org.slf4j.LoggerFactory;
 /** Keeps one evidence file for each violation, numbered as the report orders them. */
 final class EvidenceWriter {
   private static final Logger LOG = LoggerFactory.getLogger(EvidenceWriter.class);
+  private static final int LOG_LINES = 2000;
 
   private final RunFolder folder;
   private final Plan plan;
+  private final Secrets secrets;
   private final Reporter reporter;
   private final Optional<Lookups> lookups;
   private final Map<String, Fetch> fetches = new HashMap<>();
@@ -39,6 +45,7 @@ final class EvidenceWriter {
     this.lookups = lookups;
     this.folder = folder;
     this.plan = plan;
+    secrets = new Secrets(plan, folder, System.getenv());
     this.reporter = reporter;
   }
 
@@ -73,18 +80,20 @@ final class EvidenceWriter {
   void write(List<Finding> findings) {
     fetches.values().forEach(this::take);
     List<Finding> ordered = findings.stream().sorted(Finding.ORDER).toList();
-    List<Fault> faults = reporter.faults();
-    List<Object> wanted =
-        List.of(ordered.stream().map(Finding::id).toList(), Map.copyOf(texts), faults);
-    if (texts.isEmpty() || wanted.equals(written)) {
+    if (texts.isEmpty()) {
       return;
     }
-    Map<String, String> context =
-        Map.of(
-            "plan.toml",
-            plan.toToml(),
-            "faults.json",
-            ReportJson.MAPPER.writeValueAsString(faults));
+    Report report = reporter.current();
+    List<Object> wanted =
+        List.of(
+            ordered.stream().map(Finding::id).toList(),
+            Map.copyOf(texts),
+            report.faults(),
+            report.ended());
+    if (wanted.equals(written)) {
+      return;
+    }
+    Map<String, String> context = context(report);
     try {
       for (int i = 0; i < Math.max(files, ordered.size()); i++) {
         String path = "evidence/violation-" + (i + 1) + ".zip";
@@ -107,6 +116,24 @@ final class EvidenceWriter {
       }
       warned = true;
     }
+  }
+
+  /** All else that a bug report needs. */
+  private Map<String, String> context(Report report) {
+    Map<String, String> context = new HashMap<>();
+    context.put("plan.toml", plan.toToml());
+    context.put("faults.json", ReportJson.MAPPER.writeValueAsString(report.faults()));
+    context.put(
+        Report.FILE, ReportJson.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(report));
+    context.put(ReportFiles.HTML, new Page(report).html());
+    for (Coverage.Member member : report.coverage().members()) {
+      List<String> lines = Shell.lastLines(folder.log(member.node()), LOG_LINES);
+      if (!lines.isEmpty()) {
+        context.put("logs/" + member.node() + ".log", String.join("\n", lines) + "\n");
+      }
+    }
+    context.replaceAll((name, text) -> secrets.hide(text));
+    return context;
   }
 
   private boolean take(Fetch fetch) {

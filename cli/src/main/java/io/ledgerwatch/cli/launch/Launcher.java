@@ -112,7 +112,12 @@ public final class Launcher {
     if (watch == null || !watch.passed() || !objections.isEmpty()) {
       deployment.space().shortage().ifPresent(reporter()::cause);
     }
-    return reporter().finish(objections);
+    Report report = reporter().finish(objections);
+    if (watch != null) {
+      // The evidence holds the report, which is only now final.
+      watch.writeEvidence();
+    }
+    return report;
   }
 
   private void keep(Deployment deployment, List<Reason> objections, Interrupt interrupt) {
@@ -152,7 +157,11 @@ public final class Launcher {
     }
     deployment.start(node -> true);
     watch = new Watch(deployment, observer, reporter(), interrupt, keepStore);
-    List<Reason> objections = watch.run();
+    List<Reason> objections;
+    Chronicler chronicler = new Chronicler(deployment, reporter().chronicle());
+    try (chronicler) {
+      objections = watch.run();
+    }
     if (watch.passed()) {
       // A member that did not answer at the start has answered since.
       deployment

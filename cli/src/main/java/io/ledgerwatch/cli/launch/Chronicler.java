@@ -1,0 +1,106 @@
+package io.ledgerwatch.cli.launch;
+
+import io.ledgerwatch.cli.fault.StoreControl;
+import io.ledgerwatch.cli.plan.Node;
+import io.ledgerwatch.report.Chronicle;
+import io.ledgerwatch.wire.Threads;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Notes who leads the store and what its members log, on threads of its own. A line gets the time
+ * at which it is read, which needs no store's format, and which a shifted clock does not change.
+ */
+final class Chronicler implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Chronicler.class);
+  private static final long LEADER_MILLIS = 1000;
+  private static final long LOG_MILLIS = 100;
+
+  /** For one member at one look. What it logged before that much is passed over. */
+  private static final int MOST_BYTES = 256 << 10;
+
+  private final Deployment deployment;
+  private final Chronicle chronicle;
+  private final Secrets secrets;
+  private final Map<String, Long> offsets = new HashMap<>();
+  private final ScheduledExecutorService threads =
+      Executors.newScheduledThreadPool(2, Threads.daemons("chronicle"));
+
+  Chronicler(Deployment deployment, Chronicle chronicle) {
+    this.deployment = deployment;
+    this.chronicle = chronicle;
+    secrets = new Secrets(deployment.plan(), deployment.folder(), System.getenv());
+    for (String node : deployment.topology().names(Node.Role.MEMBER)) {
+      offsets.put(node, deployment.folder().log(node).toFile().length());
+    }
+    every(LOG_MILLIS, this::readLogs);
+    if (deployment.site().first()) {
+      StoreControl store = deployment.control();
+      every(LEADER_MILLIS, () -> askLeader(store));
+    }
+  }
+
+  @Override
+  public void close() {
+    threads.shutdown();
+    readLogs();
+  }
+
+  private void every(long millis, Runnable task) {
+    var unused = threads.scheduleWithFixedDelay(task, 0, millis, TimeUnit.MILLISECONDS);
+  }
+
+  private void askLeader(StoreControl store) {
+    // Members that are up answer at once. The rest of the wait is for those that are not.
+    Instant asked = Instant.now();
+    try {
+      chronicle.leader(store.leader().orElse(null), asked);
+    } catch (RuntimeException membersAreDown) {
+      chronicle.leader(null, asked);
+    }
+  }
+
+  private synchronized void readLogs() {
+    offsets.replaceAll(this::readLog);
+  }
+
+  /** Takes the whole lines after an offset, and gives the offset after them. */
+  private long readLog(String node, long offset) {
+    Path log = deployment.folder().log(node);
+    long size = log.toFile().length();
+    if (size <= offset) {
+      return size;
+    }
+    long from = Math.max(offset, size - MOST_BYTES);
+    try (InputStream in = Files.newInputStream(log)) {
+      in.skipNBytes(from);
+      byte[] bytes = in.readNBytes(MOST_BYTES);
+      int end = bytes.length;
+      while (end > 0 && bytes[end - 1] != '\n') {
+        end--;
+      }
+      Instant now = Instant.now();
+      secrets
+          .hide(new String(bytes, 0, end, StandardCharsets.UTF_8))
+          .lines()
+          .skip(from > offset ? 1 : 0)
+          .filter(line -> !line.isBlank())
+          .forEach(line -> chronicle.logged(node, now, line));
+      return end == 0 ? offset : from + end;
+    } catch (IOException e) {
+      LOG.debug("The log of {} is read again at the next look", node, e);
+      return offset;
+    }
+  }
+}

@@ -1,0 +1,104 @@
+package io.ledgerwatch.cli.launch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ledgerwatch.audit.Check;
+import io.ledgerwatch.audit.Finding;
+import io.ledgerwatch.cli.node.RunFolder;
+import io.ledgerwatch.cli.node.Secret;
+import io.ledgerwatch.cli.plan.Plan;
+import io.ledgerwatch.cli.plan.PlanFile;
+import io.ledgerwatch.report.Coverage;
+import io.ledgerwatch.report.Reporter;
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class EvidenceWriterTest {
+  private static final String PASSWORD = "horse<\"&\\staple";
+
+  @TempDir Path dir;
+  private RunFolder folder;
+  private Plan plan;
+
+  @BeforeEach
+  void prepare() throws IOException {
+    folder = new RunFolder(dir);
+    Files.createDirectories(folder.state());
+    Files.createDirectories(folder.logs());
+    Secret.create(folder);
+    Path file = Files.writeString(dir.resolve("login"), PASSWORD + "\n");
+    String toml = "store.kind = 'etcd'\nstore.options.password_file = '%s'".formatted(file);
+    plan = PlanFile.of("plan", toml).plan();
+  }
+
+  @Test
+  void theFileHoldsTheFinalReportAndTheLogsAndNoSecret() throws IOException {
+    String secret = Files.readString(folder.secret());
+    String leak = "login " + PASSWORD + " and " + secret;
+    Files.writeString(folder.log("member-1"), leak + "\n");
+    Reporter reporter =
+        new Reporter(
+            new Reporter.Setup(plan.toTree(), plan.duration(), 1, List.of()),
+            InstantSource.system(),
+            List.of());
+    reporter.coverage(
+        new Coverage(
+            "1",
+            List.of(new Coverage.Member("primary", "member-1", "db:1", null, null, Map.of())),
+            List.of()));
+    List<Finding> findings =
+        List.of(
+            new Finding(
+                "a",
+                "torn",
+                Check.TOTAL,
+                "Torn.",
+                List.of(),
+                2L,
+                true,
+                1,
+                2,
+                1,
+                List.of(),
+                List.of(),
+                List.of(),
+                Instant.EPOCH,
+                Instant.EPOCH,
+                List.of(),
+                null));
+    EvidenceWriter writer = new EvidenceWriter(folder, plan, reporter, Optional.empty());
+    writer.fetch(findings, id -> CompletableFuture.completedFuture(Optional.of("{}")));
+    writer.write(findings);
+    reporter.warn(leak);
+    reporter.finish(List.of());
+    writer.write(findings);
+
+    try (FileSystem zip = FileSystems.newFileSystem(dir.resolve("evidence/violation-1.zip"))) {
+      for (String name : List.of("report.json", "report.html", "logs/member-1.log")) {
+        assertThat(Files.readString(zip.getPath(name)))
+            .contains("login [hidden] and [hidden]")
+            .doesNotContain("horse", "staple", secret);
+      }
+    }
+  }
+
+  @Test
+  void secretsInTheEnvironmentAreHidden() {
+    Map<String, String> environment =
+        Map.of("LEDGERWATCH_TOKEN", "abcd", "LEDGERWATCH_STORE_PASSWORD", "abcdef", "PWD", "/home");
+    assertThat(new Secrets(plan, folder, environment).hide("abcd abcdef /home"))
+        .isEqualTo("[hidden] [hidden] /home");
+  }
+}

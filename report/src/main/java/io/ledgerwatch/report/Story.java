@@ -1,0 +1,28 @@
+package io.ledgerwatch.report;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the launcher saw of the store. Times count from the start of load.
+ *
+ * @param commits by a violation's id, when its first bad commit was made, where that is known
+ * @param logLines what the members logged around the first violation
+ */
+public record Story(List<Lead> leaders, Map<String, Bounds> commits, List<LogLine> logLines) {
+  public static final Story NONE = new Story(List.of(), Map.of(), List.of());
+
+  /**
+   * A stretch in which the store gave one answer whenever it was asked who leads.
+   *
+   * @param node null if it named nobody
+   */
+  public record Lead(@Nullable String node, long fromMillis, long toMillis) {}
+
+  /** The times between which something happened. */
+  public record Bounds(long afterMillis, long beforeMillis) {}
+
+  /** A line of a member's log, with the time at which the launcher read it. */
+  public record LogLine(String node, long atMillis, String text) {}
+}

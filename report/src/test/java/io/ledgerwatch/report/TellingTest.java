@@ -1,0 +1,106 @@
+package io.ledgerwatch.report;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.jsoup.Jsoup;
+import org.jsoup.nodes.Document;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TellingTest {
+  private static final String SUMMARY = "On replica-2, at version 550, a credit is missing. More.";
+
+  @TempDir Path dir;
+  private FakeRun run;
+
+  /** Version 100 n is verified at second n, 300 ms late. The leader changes at second 10. */
+  @BeforeEach
+  void twentySeconds() {
+    run = new FakeRun(new ReportFiles(dir));
+    run.reporter.coverage(
+        new Coverage(
+            "1.0",
+            List.of(
+                new Coverage.Member(
+                    "replica-2", "member-3", "db:3", "m3", "Db 7", Map.of("fsync", "off"))),
+            List.of()));
+    run.reporter.labels(position -> "0/" + Long.toHexString(position));
+    run.reporter.warn("Commits are not flushed.");
+    run.reporter.fault(new Fault(1, "kill", List.of("member-3"), 8000, 9000L, ""));
+    for (int second = 1; second <= 20; second++) {
+      run.second(100);
+      run.reporter
+          .chronicle()
+          .leader(second < 10 ? "member-3" : "member-1", FakeRun.START.plusSeconds(second));
+    }
+  }
+
+  @Test
+  void aFailureOpensWithWhatWhenAndWho() throws IOException {
+    log(9, "<script>became leader</script>");
+    Document page = failAt(550);
+
+    assertThat(page.select("h1").text())
+        .isEqualTo(
+            "FAIL On replica-2 (member-3), a credit is missing. The first bad commit is 0/226,"
+                + " made between about 02:00:11.7 and 02:00:12.7 UTC.");
+    assertThat(page.select("header dl").text())
+        .contains(
+            "member-3 (replica-2, m3), at about",
+            "Db 7; Ledgerwatch 1.0",
+            "fsync = off",
+            "not flushed")
+        .doesNotContain("member-1");
+    assertThat(page.select(".timeline td:eq(1)").eachText())
+        .containsExactly("leader", "commit", "fault", "member-3", "leader", "alarm");
+    assertThat(page.select(".is-log").text()).endsWith("<script>became leader</script>");
+    assertThat(page.select("script")).isEmpty();
+    assertThat(Report.read(dir)).isEqualTo(run.latest);
+  }
+
+  @Test
+  void aTimeThatIsNotKnownIsNotGuessed() throws IOException {
+    Document page = failAt(50);
+    assertThat(page.select("h1").text()).endsWith("0/32, noticed at 02:00:27.0 UTC.");
+    assertThat(page.select("header dl").text()).contains("leader then not known");
+  }
+
+  @Test
+  void chatterDoesNotCrowdOutARollback() throws IOException {
+    for (int i = 0; i < 3000; i++) {
+      log(7, "slow query " + i + " of " + "x".repeat(i % 50));
+    }
+    log(9, "Rollback began " + "y".repeat(100_000));
+    log(59, "Rollback long after");
+    failAt(550);
+
+    List<String> lines = run.latest.story().logLines().stream().map(Story.LogLine::text).toList();
+    assertThat(lines).hasSize(Chronicle.LINES_SHOWN);
+    assertThat(lines.get(lines.size() - 1)).startsWith("Rollback began").hasSizeLessThan(500);
+  }
+
+  @Test
+  void aResumedReportKeepsItsStory() throws IOException {
+    log(9, "recovering");
+    failAt(550);
+    FakeRun later = new FakeRun();
+    later.reporter.resume(run.latest);
+    later.findings = run.findings;
+    assertThat(later.second(1).latest.story()).isEqualTo(run.latest.story());
+  }
+
+  private void log(int second, String line) {
+    run.reporter.chronicle().logged("member-3", FakeRun.START.plusSeconds(second), line);
+  }
+
+  private Document failAt(long commit) throws IOException {
+    run.findings = List.of(FakeRun.finding("a", commit, SUMMARY, "100"));
+    run.second(100).reporter.finish(List.of());
+    return Jsoup.parse(dir.resolve("report.html"));
+  }
+}
