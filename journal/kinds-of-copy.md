@@ -55,6 +55,9 @@ So a copy's own history is now checked where it has one. Matching a wrong write 
 a busy balance returns to the same value within a second. Writes are matched by their order between two heartbeats, or not at all.
 
 With no order between rows, a lost row cannot be told from a late one at any time. Such a follower can pass or be inconclusive, and never fails.
+Order was at first the default, which blamed a sound pipeline that held one table back for more than two heartbeats. It is now assumed only where the plan or the adapter says so.
+Failing an unordered follower on "a value that the store never gave this row" was weighed and not built. A late or repeated row may hold any earlier value, even one from
+an earlier run, and the store's history is kept only from the audit's pin on. So "never" cannot be shown.
 
 ## What real pipelines showed
 

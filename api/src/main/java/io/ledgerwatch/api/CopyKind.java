@@ -13,8 +13,9 @@ package io.ledgerwatch.api;
  */
 public record CopyKind(
     History history, boolean oldReads, boolean atomic, boolean downstream, boolean ordered) {
+  /** A copy that is not atomic is not taken to be ordered, or a late row would count as lost. */
   public CopyKind(History history, boolean oldReads, boolean atomic, boolean downstream) {
-    this(history, oldReads, atomic, downstream, true);
+    this(history, oldReads, atomic, downstream, atomic);
   }
 
   /** A member that lists its own changes and can be read at an old position. */

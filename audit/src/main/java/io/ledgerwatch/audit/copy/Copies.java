@@ -154,8 +154,9 @@ public final class Copies {
             + " shown it can have been missed.");
     note.accept(
         kind -> !kind.atomic() && !kind.ordered(),
-        "rows may arrive in any order, so a wrong row cannot be told from a late one. It holds"
-            + " up the audit until it is right, and is no violation.");
+        "rows are not known to arrive in order, so a wrong row cannot be told from a late one. It"
+            + " holds up the audit until it is right, and is no violation. If they do arrive in"
+            + " order, say ordered = true.");
     return notes;
   }
 

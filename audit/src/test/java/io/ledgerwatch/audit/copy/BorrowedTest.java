@@ -30,8 +30,8 @@ import org.junit.jupiter.api.Test;
 class BorrowedTest {
   private static final KeyRange SLOTS = KeyRange.table(Keys.RECEIPTS);
   private static final CopyKind ATOMIC = new CopyKind(History.NONE, false, true, true);
-  private static final CopyKind ROWS = new CopyKind(History.NONE, false, false, true);
-  private static final CopyKind MIRROR = new CopyKind(History.OWN, true, false, true);
+  private static final CopyKind ROWS = new CopyKind(History.NONE, false, false, true, true);
+  private static final CopyKind MIRROR = new CopyKind(History.OWN, true, false, true, true);
 
   /** A pipeline that applies one row at a time. */
   private static final class Pipeline {
@@ -182,6 +182,26 @@ class BorrowedTest {
         assertThat(departures(model, store, heartbeat)).as("seed %d", seed).isEmpty();
       }
       assertThat(model.openSnapshots).isZero();
+    }
+  }
+
+  @Test
+  void aTableThatIsHeldBackIsOnlyLateUnlessOrderWasDeclared() {
+    for (int seed = 0; seed < 8; seed++) {
+      int held = seed % 3;
+      boolean lists = seed % 2 == 0;
+      boolean declared = seed >= 6;
+      CopyKind byDefault = new CopyKind(lists ? History.OWN : History.NONE, lists, false, true);
+      Model model = new Model(seed, 512, declared ? ROWS : byDefault);
+      model.feedByTable(table -> table == held ? 3000 : 1);
+      Store store = model.uniform();
+      model.clock.pass(4000);
+      long heartbeat = model.source.lastHeartbeat();
+      follow(model, store, heartbeat);
+      boolean right =
+          model.scanned(store, heartbeat).orElseThrow().equals(model.source.at(heartbeat))
+              && departures(model, store, heartbeat).isEmpty();
+      assertThat(right).as("seed %d", seed).isEqualTo(!declared);
     }
   }
 

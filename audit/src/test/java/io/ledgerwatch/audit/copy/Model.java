@@ -7,6 +7,7 @@ import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.CopyKind.History;
 import io.ledgerwatch.api.ForwardingStore;
 import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Promise;
 import io.ledgerwatch.api.RowHistory;
 import io.ledgerwatch.api.Rows;
@@ -25,6 +26,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -70,6 +72,18 @@ final class Model extends ForwardingStore {
           busyUntil = Math.max(busyUntil, clock.now + lagMillis + clock.random.nextInt(20));
           clock.after(busyUntil - clock.now, () -> apply(commit));
         });
+  }
+
+  /** Sends each table's rows through a queue of its own. */
+  void feedByTable(IntUnaryOperator lagMillis) {
+    source.listeners.add(
+        commit ->
+            commit
+                .after()
+                .forEach(
+                    (key, value) ->
+                        clock.after(
+                            lagMillis.applyAsInt(Keys.table(key)), () -> write(key, value))));
   }
 
   /** Shows commits out of order, as a primary does whose backends are slow to wake. */

@@ -1,5 +1,6 @@
 package io.ledgerwatch.cli.node;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ledgerwatch.api.CopyKind;
@@ -43,10 +44,10 @@ final class WithFollower extends ForwardingStore {
     own = follower.copies().get(0);
     CopyKind told = follower.kind(own);
     // An adapter that opens it like any member has said nothing about what feeds it.
-    boolean atomic = told.downstream() && told.atomic() && planned.ordered();
+    boolean ordered = requireNonNullElse(planned.ordered(), told.downstream() && told.ordered());
+    boolean atomic = told.downstream() && told.atomic() && ordered;
     History history = told.history() == History.NONE ? History.NONE : History.OWN;
-    kind =
-        new CopyKind(history, told.oldReads(), atomic, true, told.ordered() && planned.ordered());
+    kind = new CopyKind(history, told.oldReads(), atomic, true, ordered);
   }
 
   @Override

@@ -40,7 +40,10 @@ final class PlanTree {
       ObjectNode entry = root.withArrayProperty("followers").addObject();
       entry.put("name", follower.name()).put("kind", follower.kind());
       follower.settings().endpoints().forEach(entry.putArray("endpoints")::add);
-      entry.put("prefix", follower.settings().prefix()).put("ordered", follower.ordered());
+      entry.put("prefix", follower.settings().prefix());
+      if (follower.ordered() != null) {
+        entry.put("ordered", follower.ordered());
+      }
       texts(entry, "options", follower.settings().options());
     }
     if (plan.hooks().onViolation() != null) {

@@ -106,7 +106,8 @@ final class StoreReader {
       String prefix = table.text("prefix", store.prefix());
       Map<String, String> options = withoutSecrets(table.table("options"));
       StoreSettings settings = new StoreSettings(endpoints, prefix, false, options);
-      followers.add(new Follower(name, kind, settings, table.flag("ordered", true)));
+      Boolean ordered = table.has("ordered") ? table.flag("ordered", false) : null;
+      followers.add(new Follower(name, kind, settings, ordered));
     }
     if (followers.size() > MAX_FOLLOWERS) {
       throw root.error("followers", "expected at most " + MAX_FOLLOWERS);

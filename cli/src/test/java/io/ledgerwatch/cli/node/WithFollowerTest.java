@@ -69,7 +69,7 @@ class WithFollowerTest {
     }
   }
 
-  private Store with(Side mirror, boolean ordered) {
+  private Store with(Side mirror, Boolean ordered) {
     return new WithFollower(store, new Follower("mirror", "etcd", SETTINGS, ordered), mirror);
   }
 
@@ -91,11 +91,24 @@ class WithFollowerTest {
   @Test
   void aFollowerIsAtomicOnlyIfItsAdapterSaysSoOfAFollower() {
     assertThat(with(new Side(1, CopyKind.MEMBER), true).kind("mirror"))
-        .isEqualTo(new CopyKind(History.OWN, true, false, true));
+        .isEqualTo(new CopyKind(History.OWN, true, false, true, true));
     Side subscriber = new Side(1, new CopyKind(History.SHARED, false, true, true));
     assertThat(with(subscriber, true).kind("mirror"))
         .isEqualTo(new CopyKind(History.OWN, false, true, true));
     assertThat(with(subscriber, false).kind("mirror"))
         .isEqualTo(new CopyKind(History.OWN, false, false, true, false));
+  }
+
+  @Test
+  void orderIsAssumedOnlyWhereThePlanOrTheAdapterSaysSo() {
+    Side rows = new Side(1, new CopyKind(History.OWN, true, false, true));
+    assertThat(with(rows, null).kind("mirror").ordered()).isFalse();
+    assertThat(with(rows, true).kind("mirror").ordered()).isTrue();
+    assertThat(with(new Side(1, CopyKind.MEMBER), null).kind("mirror").ordered()).isFalse();
+    for (boolean atomic : new boolean[] {false, true}) {
+      CopyKind told = new CopyKind(History.OWN, true, atomic, true, true);
+      assertThat(with(new Side(1, told), null).kind("mirror")).isEqualTo(told);
+      assertThat(with(new Side(1, told), false).kind("mirror").ordered()).isFalse();
+    }
   }
 }

@@ -35,13 +35,14 @@ public record Description(
   public static Description read(Message message) {
     Map<String, CopyKind> copies = new LinkedHashMap<>();
     for (Message copy : message.messages("copies")) {
+      boolean atomic = copy.flag("atomic", true);
       CopyKind kind =
           new CopyKind(
               Message.constant(CopyKind.History.class, copy.text("history")),
               copy.flag("old_reads"),
-              copy.flag("atomic", true),
+              atomic,
               copy.flag("downstream", false),
-              copy.flag("ordered", true));
+              copy.flag("ordered", atomic));
       String name = copy.text("name");
       if (!name.matches("[\\w-]{1,40}") || copies.put(name, kind) != null) {
         throw Message.garbled("each copy needs a name of its own, of letters, digits and hyphens");
