@@ -37,8 +37,8 @@ final class RemoteCluster implements LocalCluster {
           long count = Calls.refusing(() -> hello.has("ports") ? hello.number("ports") : 0);
           if (count < 1 || count > MAX_PORTS) {
             throw new IllegalArgumentException(
-                "store.endpoints is missing, and the adapter starts no cluster: its hello must ask"
-                    + " for 1 to "
+                "store.endpoints is missing. Name at least one, in any form that the adapter understands;"
+                    + " or, for a throwaway cluster, have its hello ask for 1 to "
                     + MAX_PORTS
                     + " ports");
           }
