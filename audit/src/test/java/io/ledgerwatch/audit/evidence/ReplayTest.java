@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -27,9 +28,7 @@ class ReplayTest {
   @Test
   void aStoredTornCommitReplays() throws Exception {
     Replay replay = Replay.of(zip(sample("torn-on-primary")));
-    assertThat(replay.findings())
-        .usingRecursiveFieldByFieldElementComparatorIgnoringFields("id")
-        .containsExactly(replay.reported());
+    assertThat(replay.findings()).containsExactly(replay.reported());
     assertThat(Explanation.of(replay.findings().get(0)))
         .containsExactly(
             "On primary, at version 6838, only part of a transfer is applied.",
@@ -40,15 +39,25 @@ class ReplayTest {
   }
 
   @Test
-  void withoutTheTornRowsItFindsNothing() throws Exception {
+  void withTheTornRowsMendedItFindsNothing() throws Exception {
     Evidence torn = Evidence.parse(sample("torn-on-primary"));
-    List<Filing> healthy =
-        torn.filings().stream()
-            .filter(
-                one ->
-                    !(one.exhibit() instanceof Exhibit.Step step && step.copy().equals("primary")))
-            .toList();
-    assertThat(healthy).hasSize(torn.filings().size() - 1);
+    Filing first = torn.filings().get(0);
+    Exhibit.Step bad = (Exhibit.Step) first.exhibit();
+    Exhibit.Step good = (Exhibit.Step) torn.filings().get(1).exhibit();
+    assertThat(bad.copy()).isEqualTo("primary");
+    Exhibit mended =
+        new Exhibit.Step(
+            bad.copy(),
+            bad.grain(),
+            bad.position(),
+            bad.commit(),
+            bad.keys(),
+            good.changes(),
+            bad.peers(),
+            bad.logged());
+    List<Filing> healthy = new ArrayList<>(torn.filings());
+    healthy.set(
+        0, new Filing(mended, first.check(), first.reportedAt(), first.namedAt(), first.steps()));
 
     String json =
         new Evidence(Evidence.FORMAT, torn.reported(), torn.setting(), torn.coverage(), healthy)

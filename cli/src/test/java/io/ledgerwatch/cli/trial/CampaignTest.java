@@ -25,6 +25,9 @@ class CampaignTest {
     List<Plan> plans =
         LongStream.rangeClosed(1, 200).mapToObj(seed -> Draw.trial(seed).plan()).toList();
 
+    assertThat(plans)
+        .filteredOn(plan -> plan.bugs().stream().allMatch(one -> one.bug().control()))
+        .hasSize(100);
     List<Switch> planted =
         plans.stream().flatMap(plan -> plan.bugs().stream()).map(Plan.PlannedBug::bug).toList();
     assertThat(planted)

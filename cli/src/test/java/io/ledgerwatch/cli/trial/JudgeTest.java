@@ -136,6 +136,19 @@ class JudgeTest {
   }
 
   @Test
+  void boundsStandInForACommitOnlyIfItsReplyCarriedNoPosition() {
+    find(null, 1, "primary");
+    strike(0, 50L, "primary");
+    assertThat(judged()).isEqualTo(Judgement.MISNAMED);
+    strikes.set(
+        0, new Strike("torn-replication", "primary", 50L, VISIBLE.toString(), 0, 1, 50L, null));
+    assertThat(judged()).isEqualTo(Judgement.RIGHT);
+    findings.clear();
+    find(51L, 1, "primary");
+    assertThat(judged()).isEqualTo(Judgement.MISNAMED);
+  }
+
+  @Test
   void eachOfTwoBugsNeedsItsEntry() {
     strike(0, 50L, "follower");
     strike(1, 70L, "primary");

@@ -86,7 +86,9 @@ class BugSchedule extends RunSchedule {
   private boolean namesSlipOfHeartbeats(RunState report) {
     return plants.size() == 1
         && plants.get(0).bug() == Bug.SLIPPED_NUMBERS
+        && report.ending().verdict() == Verdict.FAIL
         && report.findings().size() == 1
+        && Bug.SLIPPED_NUMBERS.isCalled(report.findings().get(0).kind())
         && describes(report.findings().get(0), plants.get(0));
   }
 
