@@ -79,7 +79,36 @@ every check in `checked_through` at 10,880. No column judges those two fields in
 | A tmpfs in a user namespace, mounted before the run | The launcher rightly refuses a folder that already has `data/`. |
 | The same, with the node stopped, moved onto it and started again | Chosen. The recorder's hard links go on that tmpfs too, and are copied out at the end. |
 
-## What it found
+## Knowing what a store lost
+
+The rebuilt audit says how many acknowledged transfers a restored or crashed store has lost. To test that, the check needs its own count.
+
+| option | result |
+|---|---|
+| The first version that is acknowledged after the restart | Reasoned only. Commits without an answer can come before it, so it is only a bound. |
+| The slots that the auditors read | Reasoned only. That is the audit's own method, and would share its mistakes. |
+| Where the commit nodes' logs end, read from their files while they are down | Chosen. Lost is what was acknowledged above that version, before that moment. It needs 70 lines for the Ratis format. |
+| A backup taken with every member down, and the time of each reply | Chosen for etcd. It needs no format at all. |
+
+The constant reading lists every copy's changes all the time, which would have made "the history was read without a gap" true in any run.
+The recorder tells its calls from the audit's by the caller's package.
+
+At 1,000 transfers a second, workers send in bursts about 200 ms apart. The first correlated crash therefore killed the log with no transfer open,
+and a run that was due to be `replies-lost` rightly passed. Now the commit nodes are paused for 0.3 s before the first kill, so that requests gather,
+and `tried` demands acknowledgements that came while the log was dead. On etcd and PostgreSQL, faults alone left no outcome unknown in two of three
+runs that were meant to have some, so the wrapper loses every fifth reply there.
+
+What this found in the rebuilt audit, at load averages of 80 to 200:
+
+- One etcd member that was restored from an old disk stops, as it should, and the run called that a crash of the store. It is now replaced, as after corruption.
+- A loss that took only a heartbeat was counted as "at least 0" transfers, though the log was whole.
+- A copy that had collected its history was called verified through 12,176 with nothing under `not_checked`, though its history had been read only up to 34.
+  The stretch was named only while the run could still pass.
+- After the whole harness had restarted, the report gave 0.9 s as the longest that a partition went unread. The record had 7.0 s.
+- One crash lost six acknowledged pings and nothing else, and the run passed. The first oracle counted those as lost commits. They hold nothing that is
+  audited, so the check now counts them apart; the audit still cannot see such a loss.
+
+## What it found in the first release
 
 All on a 32-core machine with a load average of 48 to 262.
 

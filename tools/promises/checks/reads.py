@@ -1,5 +1,6 @@
 """What the audit read, and whether that bears out what the report claims."""
 
+import re
 from collections import Counter
 from typing import Iterator
 
@@ -101,14 +102,18 @@ def _history_read(run: Run) -> Iterator[str]:
         through = int(run.report["verified_through"].get(copy, 0))
         if run.passed and through < last:
             yield f"a pass with {copy} verified through {through}, and a commit at {last}"
-        if copy in run.scenario.replaced and copy in " ".join(run.report["not_checked"]):
-            continue
         reads = [read for read in changes if read.copy == copy]
         cuts = {0, RECEIPTS} | {cut for read in reads for cut in (read.start, read.end)}
         for key in sorted(cut for cut in cuts if cut < MARKERS):
             spans = ((read.after, read.version) for read in reads if read.start <= key < read.end)
-            if not covers(spans, first - 1, through):
+            if not covers([*spans, *_admitted_gaps(run, copy)], first - 1, through):
                 yield f"{copy} is verified through {through}, with history of key {key} unread"
+
+
+def _admitted_gaps(run: Run, copy: str) -> list[tuple[int, int]]:
+    pattern = rf"{copy} had no history from version (\d+) to (\d+)"
+    gaps = re.findall(pattern, " ".join(run.report["not_checked"]))
+    return [(int(after), int(end)) for after, end in gaps if copy in run.scenario.replaced]
 
 
 def reading_told_truly(run: Run) -> Iterator[str]:

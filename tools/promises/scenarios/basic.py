@@ -163,6 +163,7 @@ LOSSES = [
         "inconclusive",
         {"harness.audit_delay": "4s", "bugs": [bug("history-collected", 3)]},
         reasons=("history-lost",),
+        replaced=("replica-2",),
     ),
 ]
 

@@ -42,7 +42,7 @@ final class Checks {
     List<String> others = List.copyOf(window.histories.keySet());
     window.readAt = others.isEmpty() ? nanoTime.getAsLong() : window.readAt;
     window.histories.put(copy, reading);
-    if (reading.isGap() && keeper.facts().obstacles().isEmpty()) {
+    if (reading.isGap()) {
       long after = windows.position(windows.commonStart(window, List.of(copy)));
       keeper.skipped(
           "%s had no history from version %d to %d, so that stretch of it was checked by snapshot only."
