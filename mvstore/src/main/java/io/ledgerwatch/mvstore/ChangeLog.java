@@ -42,11 +42,21 @@ final class ChangeLog {
     final byte[] array;
     final long firstVersion;
     long lastVersion;
+    long lowestKey = Long.MAX_VALUE;
+    long highestKey;
+    int lastOffset;
     int size;
 
     Block(byte[] array, long version) {
       this.array = array;
       firstVersion = version;
+    }
+
+    /** Notes that the next record changes keys from the lowest through the highest. */
+    void begin(long lowest, long highest) {
+      lowestKey = Math.min(lowestKey, lowest);
+      highestKey = Math.max(highestKey, highest);
+      lastOffset = size;
     }
 
     void add(long word) {
@@ -95,6 +105,7 @@ final class ChangeLog {
     long previous = page.lastChange(key);
     long back = previous < start() ? 0 : position - previous;
     long later = version - block.firstVersion;
+    block.begin(key, key);
     block.add(key);
     if ((back >>> 31 | later >>> 16 | (beforeSize | afterSize) >>> 8) == 0) {
       block.add(back << 32 | later << 16 | (long) beforeSize << 8 | afterSize);
@@ -110,6 +121,7 @@ final class ChangeLog {
   long appendFill(long version, KeyRange range, Values value) {
     Block block = blockFor(version, value.length(0));
     long position = end() - BLOCK_BYTES + block.size;
+    block.begin(range.from(), range.to() - 1);
     block.add(~range.from());
     block.addWide(range.to(), version, 0, value.length(0) + 1L);
     block.add(value, 0);
@@ -124,6 +136,29 @@ final class ChangeLog {
   /** The start of the first block that has a change above this version. */
   long seek(long after) {
     return (firstBlock + blocksThrough(after)) << OFFSET_BITS;
+  }
+
+  /**
+   * Passes over records that change no key of a range, but never over the last of a block. A
+   * listing of a few keys would otherwise cost as much as one of all, on the thread that writes.
+   */
+  long skipOthers(long position, KeyRange range) {
+    Block block = blockAt(position);
+    long start = position - offset(position);
+    if (block.highestKey < range.from() || block.lowestKey >= range.to()) {
+      return start + block.lastOffset;
+    }
+    int offset = offset(position);
+    while (offset < block.lastOffset) {
+      long word = Words.get(block.array, offset + Long.BYTES);
+      long key = Words.get(block.array, offset);
+      // One comparison, as a branch on each bound would be mispredicted for half of the keys.
+      if (word == WIDE || ((key - range.from()) | (range.to() - 1 - key)) >= 0) {
+        break;
+      }
+      offset += USUAL_BYTES + length((int) word >>> 8 & 0xFF) + length((int) word & 0xFF);
+    }
+    return start + offset;
   }
 
   /** Drops the blocks that hold nothing above this version. */
@@ -171,6 +206,10 @@ final class ChangeLog {
     return blocks.get((int) ((position >>> OFFSET_BITS) - firstBlock));
   }
 
+  private static int length(int size) {
+    return Math.max(size - 1, 0);
+  }
+
   private static int offset(long position) {
     return (int) position & (BLOCK_BYTES - 1);
   }
@@ -206,7 +245,7 @@ final class ChangeLog {
         afterSize = (int) sizes;
         valuesOffset = offset + WIDE_BYTES;
       }
-      int end = valuesOffset + Math.max(beforeSize - 1, 0) + Math.max(afterSize - 1, 0);
+      int end = valuesOffset + length(beforeSize) + length(afterSize);
       next = to - offset + (end == block.size ? BLOCK_BYTES : end);
       return this;
     }
@@ -233,7 +272,7 @@ final class ChangeLog {
     }
 
     void addAfter(Values column) {
-      add(column, valuesOffset + Math.max(beforeSize - 1, 0), afterSize);
+      add(column, valuesOffset + length(beforeSize), afterSize);
     }
 
     private void add(Values column, int offset, int size) {

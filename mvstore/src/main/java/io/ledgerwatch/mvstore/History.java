@@ -7,6 +7,9 @@ import io.ledgerwatch.api.KeyRange;
 public final class History {
   private static final int FIRST_CAPACITY = 1024;
 
+  /** Passing over this much of the log costs about as much as listing one change. */
+  private static final int SKIPPED_BYTES_PER_STEP = 128;
+
   private final Pages pages;
   private final ChangeLog log;
   private final KeyRange range;
@@ -41,7 +44,8 @@ public final class History {
   Listed list(Mark from, long through) {
     long listed = from.after();
     long fillKey = from.fillKey();
-    for (long position = log.seek(listed); position < log.end(); position = record.next) {
+    for (long next = log.seek(listed); next < log.end(); next = record.next) {
+      long position = log.skipOthers(next, range);
       long version = record.moveTo(position).version;
       if (version > through) {
         break;
@@ -53,7 +57,7 @@ public final class History {
         return new Listed(changes, new Mark(listed));
       }
       listed = version;
-      steps++;
+      steps += 1 + (int) (position - next) / SKIPPED_BYTES_PER_STEP;
       if (record.isFill()) {
         long brokenOff = addFill(position, fillKey);
         if (brokenOff >= 0) {
