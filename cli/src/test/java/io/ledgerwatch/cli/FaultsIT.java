@@ -10,7 +10,7 @@ import io.ledgerwatch.cli.process.Disks;
 import io.ledgerwatch.cli.process.Jvm;
 import io.ledgerwatch.cli.process.Shell;
 import io.ledgerwatch.cli.process.SlowDisk;
-import io.ledgerwatch.report.Fault;
+import io.ledgerwatch.report.AppliedFault;
 import io.ledgerwatch.report.Report;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -99,8 +99,10 @@ class FaultsIT {
             """);
     Program launcher = Program.run(dir, RUN);
     assertThat(launcher.status()).as(launcher.output() + launcher.errors()).isZero();
-    List<Fault> faults = Report.read(run).faults();
-    assertThat(faults).extracting(Fault::action).containsExactly("failover", "power-loss", "slow");
+    List<AppliedFault> faults = Report.read(run).faults();
+    assertThat(faults)
+        .extracting(AppliedFault::action)
+        .containsExactly("failover", "power-loss", "slow");
     assertThat(faults.get(1).nodes()).hasSize(1).isNotEqualTo(faults.get(0).nodes());
     assertThat(launcher.output())
         .contains("Ledgerwatch's own follower", "3 applied")

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.ledgerwatch.audit.Reason;
-import io.ledgerwatch.report.Fault;
+import io.ledgerwatch.report.AppliedFault;
 import io.ledgerwatch.report.Report;
 import io.ledgerwatch.wire.Json;
 import java.nio.file.Files;
@@ -62,7 +62,7 @@ class RunIT {
     }
     Report report = Report.read(run);
     assertThat(report.faults())
-        .extracting(Fault::action)
+        .extracting(AppliedFault::action)
         .containsExactly("kill", "partition", "wipe", "pause");
     assertThat(Program.processesOf(run)).isEmpty();
 

@@ -1,13 +1,13 @@
 package io.ledgerwatch.harness;
 
 import io.ledgerwatch.api.Store;
+import io.ledgerwatch.harness.auditor.AuditorNode;
+import io.ledgerwatch.harness.auditor.WorkerLink;
 import io.ledgerwatch.harness.facts.FactFiles;
 import io.ledgerwatch.harness.log.disk.FileDisk;
 import io.ledgerwatch.harness.log.node.LogNode;
 import io.ledgerwatch.harness.log.reader.LogKeeper;
 import io.ledgerwatch.harness.log.writer.QuorumLog;
-import io.ledgerwatch.harness.member.Member;
-import io.ledgerwatch.harness.member.WorkerLink;
 import io.ledgerwatch.harness.worker.Fencer;
 import io.ledgerwatch.harness.worker.ReplyFile;
 import io.ledgerwatch.harness.worker.Workers;
@@ -80,10 +80,11 @@ public final class HarnessNode implements AutoCloseable {
     FactFiles shelf = new FactFiles(dataDir, loop("facts"));
     LogKeeper ledger =
         new LogKeeper(spec, network, ledgerLoop, new Fencer(spec, store, ledgerLoop));
-    Member.Tools tools =
-        new Member.Tools(store, ledger, shelf, searches, Clock.systemUTC(), new SecureRandom());
+    AuditorNode.Tools tools =
+        new AuditorNode.Tools(
+            store, ledger, shelf, searches, Clock.systemUTC(), new SecureRandom());
     ThreadLoop reads = loop("reads");
-    loop.execute(() -> new Member(spec, network, loop, tools).startReading(reads));
+    loop.execute(() -> new AuditorNode(spec, network, loop, tools).startReading(reads));
   }
 
   private ThreadLoop loop(String name) {

@@ -28,7 +28,7 @@ public final class Backups {
    * Writes, under a new version, whatever makes the rows those of a backup; none, if never taken.
    */
   public static void restore(Table table, int number, long version) {
-    Pages pages = table.pages();
+    RowPages pages = table.pages();
     Values absent = new Values(1);
     absent.addAbsent();
     forEach(
@@ -56,13 +56,13 @@ public final class Backups {
   }
 
   private static void forEach(Table table, long offset, Visitor visitor) {
-    Pages pages = table.pages();
+    RowPages pages = table.pages();
     long end = offset + KeyRange.ALL.to();
     for (KeyRange run = pages.firstRun(offset, end);
         run.from() < end;
         run = pages.firstRun(run.to(), end)) {
-      Page page = pages.reading(run.from());
-      Values values = new Values(Page.ROWS);
+      RowPage page = pages.reading(run.from());
+      Values values = new Values(RowPage.ROWS);
       for (long key = run.from(); key < run.to(); key++) {
         if (page.has(key)) {
           page.addTo(values, key);

@@ -60,14 +60,14 @@ final class ChangeLog {
     }
 
     void add(long word) {
-      Words.set(array, size, word);
+      LittleEndian.set(array, size, word);
       size += Long.BYTES;
     }
 
     void add(Values values, int i) {
       int length = values.length(i);
       if (length < Long.BYTES) {
-        Words.set(array, size, Words.pack(values.array(), values.offset(i), length));
+        LittleEndian.set(array, size, LittleEndian.pack(values.array(), values.offset(i), length));
       } else {
         System.arraycopy(values.array(), values.offset(i), array, size, length);
       }
@@ -97,7 +97,7 @@ final class ChangeLog {
   }
 
   /** Logs that a row, still unchanged in its page, gets a new value. Returns the position. */
-  long append(long version, long key, Page page, Values values, int i) {
+  long append(long version, long key, RowPage page, Values values, int i) {
     int beforeSize = page.valueLength(key) + 1;
     int afterSize = values.isAbsent(i) ? 0 : values.length(i) + 1;
     Block block = blockFor(version, beforeSize + afterSize);
@@ -150,8 +150,8 @@ final class ChangeLog {
     }
     int offset = offset(position);
     while (offset < block.lastOffset) {
-      long word = Words.get(block.array, offset + Long.BYTES);
-      long key = Words.get(block.array, offset);
+      long word = LittleEndian.get(block.array, offset + Long.BYTES);
+      long key = LittleEndian.get(block.array, offset);
       // One comparison, as a branch on each bound would be mispredicted for half of the keys.
       if (word == WIDE || ((key - range.from()) | (range.to() - 1 - key)) >= 0) {
         break;
@@ -229,8 +229,8 @@ final class ChangeLog {
       Block block = blockAt(to);
       int offset = offset(to);
       position = to;
-      key = Words.get(block.array, offset);
-      long word = Words.get(block.array, offset + Long.BYTES);
+      key = LittleEndian.get(block.array, offset);
+      long word = LittleEndian.get(block.array, offset + Long.BYTES);
       if (word != WIDE) {
         back = word >>> 32;
         version = block.firstVersion + (word >>> 16 & 0xFFFF);
@@ -238,9 +238,9 @@ final class ChangeLog {
         afterSize = (int) word & 0xFF;
         valuesOffset = offset + USUAL_BYTES;
       } else {
-        back = Words.get(block.array, offset + 2 * Long.BYTES);
-        version = Words.get(block.array, offset + 3 * Long.BYTES);
-        long sizes = Words.get(block.array, offset + 4 * Long.BYTES);
+        back = LittleEndian.get(block.array, offset + 2 * Long.BYTES);
+        version = LittleEndian.get(block.array, offset + 3 * Long.BYTES);
+        long sizes = LittleEndian.get(block.array, offset + 4 * Long.BYTES);
         beforeSize = (int) (sizes >>> Integer.SIZE);
         afterSize = (int) sizes;
         valuesOffset = offset + WIDE_BYTES;

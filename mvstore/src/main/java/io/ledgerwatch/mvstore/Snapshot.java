@@ -11,7 +11,7 @@ import io.ledgerwatch.api.Values;
  * page of chains are walked side by side, which lets the processor wait for them together.
  */
 final class Snapshot {
-  private final Pages pages;
+  private final RowPages pages;
   private final ChangeLog log;
   private final ChangeLog.Cursor cursor;
   private final long version;
@@ -20,10 +20,10 @@ final class Snapshot {
   private final long horizon;
 
   /** For each row in hand that has been written since: the earliest such change found so far. */
-  private final long[] earliest = new long[Page.ROWS];
+  private final long[] earliest = new long[RowPage.ROWS];
 
-  private final long[] candidates = new long[Page.ROWS];
-  private final int[] walkers = new int[Page.ROWS];
+  private final long[] candidates = new long[RowPage.ROWS];
+  private final int[] walkers = new int[RowPage.ROWS];
   private int walking;
   private long steps;
 
@@ -31,7 +31,7 @@ final class Snapshot {
   @SuppressWarnings("UnusedVariable")
   private long touched;
 
-  Snapshot(Pages pages, ChangeLog log, long version) {
+  Snapshot(RowPages pages, ChangeLog log, long version) {
     this.pages = pages;
     this.log = log;
     this.version = version;
@@ -41,8 +41,8 @@ final class Snapshot {
 
   Rows read(Longs keys) {
     Values values = new Values(keys.size());
-    for (int from = 0; from < keys.size(); from += Page.ROWS) {
-      int count = Math.min(Page.ROWS, keys.size() - from);
+    for (int from = 0; from < keys.size(); from += RowPage.ROWS) {
+      int count = Math.min(RowPage.ROWS, keys.size() - from);
       for (int row = 0; row < count; row++) {
         long key = keys.get(from + row);
         take(row, pages.reading(key), key);
@@ -64,7 +64,7 @@ final class Snapshot {
     Rows rows = new Rows(version, (int) Math.min(Table.PAGE_ROWS, range.to() - range.from()));
     long key = range.from();
     while (key < range.to()
-        && rows.size() + Page.ROWS <= Table.PAGE_ROWS
+        && rows.size() + RowPage.ROWS <= Table.PAGE_ROWS
         && steps < Table.PAGE_STEPS
         && rows.values().byteCount() < Table.PAGE_BYTES) {
       key = addRun(rows, pages.firstRun(key, range.to()));
@@ -74,7 +74,7 @@ final class Snapshot {
 
   /** Adds the rows of a run of keys within one page, and returns the key that it stopped at. */
   private long addRun(Rows rows, KeyRange run) {
-    Page page = pages.reading(run.from());
+    RowPage page = pages.reading(run.from());
     int count = (int) (run.to() - run.from());
     for (int row = 0; row < count; row++) {
       take(row, page, run.from() + row);
@@ -96,7 +96,7 @@ final class Snapshot {
     return run.from() + row;
   }
 
-  private void take(int row, Page page, long key) {
+  private void take(int row, RowPage page, long key) {
     earliest[row] = ChangeLog.NONE;
     if (page.writtenAt(key) > version) {
       candidates[walking] = page.lastChange(key);

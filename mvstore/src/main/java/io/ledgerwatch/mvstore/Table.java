@@ -22,7 +22,7 @@ public final class Table {
   static final int PAGE_BYTES = 1 << 20;
   static final int PAGE_STEPS = 1 << 16;
 
-  private Pages pages = new Pages();
+  private RowPages pages = new RowPages();
   private final ChangeLog log = new ChangeLog();
   private long floor;
   private long applied;
@@ -49,7 +49,7 @@ public final class Table {
     return log.bytes();
   }
 
-  Pages pages() {
+  RowPages pages() {
     return pages;
   }
 
@@ -80,7 +80,7 @@ public final class Table {
   /** Writes entry {@code i} of a column to a row; an absent entry deletes it. */
   public void put(long version, long key, Values values, int i) {
     checkWrite(version);
-    Page page = pages.writing(key);
+    RowPage page = pages.writing(key);
     page.stamp(key, version, log.append(version, key, page, values, i));
     page.set(key, values, i);
   }
@@ -92,14 +92,14 @@ public final class Table {
     column.add(value);
     // A deleted row has a chain to keep, so it needs a record of its own.
     for (long key = range.from(); key < range.to(); key++) {
-      Page page = pages.writing(key);
+      RowPage page = pages.writing(key);
       if (!page.has(key) && page.lastChange(key) >= log.start()) {
         put(version, key, column, 0);
       }
     }
     long position = log.appendFill(version, range, column);
     for (long key = range.from(); key < range.to(); key++) {
-      Page page = pages.writing(key);
+      RowPage page = pages.writing(key);
       if (!page.has(key)) {
         page.stamp(key, version, position);
         page.set(key, column, 0);
@@ -123,7 +123,7 @@ public final class Table {
 
   /** Empties the table, so that the rows of this version can be restored into it. */
   void reset(long version) {
-    pages = new Pages();
+    pages = new RowPages();
     log.collect(Long.MAX_VALUE);
     floor = version;
     applied = version;
@@ -168,7 +168,7 @@ public final class Table {
         prefetch(keys, i);
       }
       long key = keys.get(i);
-      Page page = pages.reading(key);
+      RowPage page = pages.reading(key);
       page.addTo(values, key);
       writtenAt.add(page.writtenAt(key));
     }
@@ -187,9 +187,9 @@ public final class Table {
   }
 
   /** The first page of the changes to a range, from a mark up to a version. */
-  public History.Listed changes(KeyRange range, History.Mark from, long through) {
+  public ChangesPage.Listed changes(KeyRange range, ChangesPage.Mark from, long through) {
     checkRead(from.after(), through);
-    return new History(pages, log, range).list(from, through);
+    return new ChangesPage(pages, log, range).list(from, through);
   }
 
   private void checkWrite(long version) {

@@ -195,12 +195,12 @@ final class TableService {
   /** The first page is asked for by position, and each later one by the mark that came before. */
   private Out changes(long position, In request) {
     KeyRange range = TableCalls.range(request);
-    History.Mark from =
+    ChangesPage.Mark from =
         request.flag()
-            ? new History.Mark(versionAt(request.unsigned()))
-            : new History.Mark(request.unsigned(), request.signed());
+            ? new ChangesPage.Mark(versionAt(request.unsigned()))
+            : new ChangesPage.Mark(request.unsigned(), request.signed());
     long through = readable(position);
-    History.Listed page = table.changes(range, from, through);
+    ChangesPage.Listed page = table.changes(range, from, through);
     int valueBytes = page.changes().before().byteCount() + page.changes().after().byteCount();
     Out out = reply(valueBytes + 10 * page.changes().size() + 64);
     out.flag(page.next().after() < through);

@@ -145,7 +145,8 @@ class TableTest {
     table.advance(8);
 
     assertThat(table.scan(8, KeyRange.ALL).rows().size()).isEqualTo(2);
-    assertThat(table.changes(KeyRange.ALL, new History.Mark(0), 8).changes().size()).isEqualTo(2);
+    assertThat(table.changes(KeyRange.ALL, new ChangesPage.Mark(0), 8).changes().size())
+        .isEqualTo(2);
     check(KeyRange.ALL, 3, 8);
   }
 
@@ -193,9 +194,9 @@ class TableTest {
 
   private List<Change> changes(KeyRange range, long after, long through) {
     List<Change> all = new ArrayList<>();
-    History.Mark mark = new History.Mark(after);
+    ChangesPage.Mark mark = new ChangesPage.Mark(after);
     do {
-      History.Listed page = table.changes(range, mark, through);
+      ChangesPage.Listed page = table.changes(range, mark, through);
       Changes it = page.changes();
       for (int i = 0; i < it.size(); i++) {
         all.add(

@@ -47,7 +47,7 @@ public final class RefStore implements Store {
     commits = new CommitClient(network);
     gateway = throughGateway ? new GatewayClient(network, layout.gatewayNodes()) : null;
     tables = StorageNode.client(layout, network);
-    present = new Present(commits, tables);
+    present = new PresentSnapshots(commits, tables);
   }
 
   @Override

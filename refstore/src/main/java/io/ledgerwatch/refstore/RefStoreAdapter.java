@@ -26,7 +26,7 @@ public final class RefStoreAdapter implements HostedAdapter {
 
   @Override
   public HostedStore layOut(StoreSettings settings, Size size) {
-    return new LaidOut(
+    return new HostedRefStore(
         RefStoreLayout.of(
                 size.shards(),
                 size.accounts(),

@@ -44,7 +44,7 @@ public record Page(Report report) {
   }
 
   public TimeAxis time() {
-    long lastFault = report.faults().stream().mapToLong(Fault::atMillis).max().orElse(0);
+    long lastFault = report.faults().stream().mapToLong(AppliedFault::atMillis).max().orElse(0);
     return new TimeAxis(Math.max(1000, Math.max(lastFault, report.progress().elapsedMillis())));
   }
 
@@ -149,7 +149,7 @@ public record Page(Report report) {
     return events.subList(Math.max(0, events.size() - MOST_LISTED), events.size());
   }
 
-  private static Event event(Fault fault, long endMillis) {
+  private static Event event(AppliedFault fault, long endMillis) {
     return new Event(
         "fault",
         fault.atMillis(),

@@ -42,7 +42,7 @@ public record Report(
     Coverage coverage,
     List<String> warnings,
     int faultsApplied,
-    List<Fault> faults,
+    List<AppliedFault> faults,
     List<RunState.Pause> pauses,
     Story story,
     Resources resources,

@@ -44,7 +44,7 @@ public final class Reporter {
   private final List<View> views;
   private final Timeline timeline = new Timeline();
   private final Chronicle chronicle = new Chronicle();
-  private final NavigableMap<Integer, Fault> faults = new TreeMap<>();
+  private final NavigableMap<Integer, AppliedFault> faults = new TreeMap<>();
   private final NavigableMap<Long, RunState.Pause> pauses = new TreeMap<>();
   private final Map<String, Evidence> evidence = new HashMap<>();
   private @Nullable RunState state;
@@ -122,7 +122,7 @@ public final class Reporter {
     return chronicle;
   }
 
-  public synchronized List<Fault> faults() {
+  public synchronized List<AppliedFault> faults() {
     return List.copyOf(faults.values());
   }
 
@@ -143,7 +143,7 @@ public final class Reporter {
   }
 
   /** Takes a fault when it is applied, and again under the same number when it is undone. */
-  public synchronized void fault(Fault fault) {
+  public synchronized void fault(AppliedFault fault) {
     if (fault.untilMillis() == null && !faults.containsKey(fault.number())) {
       faultsApplied++;
     }

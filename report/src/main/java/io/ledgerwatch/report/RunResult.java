@@ -37,7 +37,8 @@ public record RunResult(
             .orElse(null),
         first.map(Violation::summary).orElse(Summary.headline(report)),
         report.faults().stream()
-            .collect(Collectors.groupingBy(Fault::action, TreeMap::new, Collectors.counting())),
+            .collect(
+                Collectors.groupingBy(AppliedFault::action, TreeMap::new, Collectors.counting())),
         report.transfers().verified(),
         atMillis);
   }

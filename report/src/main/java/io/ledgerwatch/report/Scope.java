@@ -75,9 +75,11 @@ public final class Scope {
     if (report.faultsApplied() == 0) {
       return "none applied";
     }
-    Map<String, List<Fault>> byAction =
+    Map<String, List<AppliedFault>> byAction =
         report.faults().stream()
-            .collect(Collectors.groupingBy(Fault::action, LinkedHashMap::new, Collectors.toList()));
+            .collect(
+                Collectors.groupingBy(
+                    AppliedFault::action, LinkedHashMap::new, Collectors.toList()));
     return Words.count(report.faultsApplied())
         + " applied: "
         + byAction.values().stream()

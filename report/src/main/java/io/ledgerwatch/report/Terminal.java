@@ -22,7 +22,7 @@ public final class Terminal implements View {
   private final boolean live;
   private final Path dir;
   private final Map<String, String> headlinesShown = new HashMap<>();
-  private Map<Integer, Fault> faultsShown = Map.of();
+  private Map<Integer, AppliedFault> faultsShown = Map.of();
   private String stageShown = "";
   private final Every lines = new Every();
   private int panelLines;
@@ -81,8 +81,8 @@ public final class Terminal implements View {
   }
 
   private void faults(StringBuilder text, Report report) {
-    for (Fault fault : report.faults()) {
-      Fault shown = faultsShown.get(fault.number());
+    for (AppliedFault fault : report.faults()) {
+      AppliedFault shown = faultsShown.get(fault.number());
       if (shown == null) {
         line(text, "fault at " + Words.clock(fault.atMillis()) + ": " + fault.text());
       }
@@ -92,7 +92,8 @@ public final class Terminal implements View {
         line(text, ended + Words.clock(fault.untilMillis()) + ": " + what);
       }
     }
-    faultsShown = report.faults().stream().collect(Collectors.toMap(Fault::number, fault -> fault));
+    faultsShown =
+        report.faults().stream().collect(Collectors.toMap(AppliedFault::number, fault -> fault));
   }
 
   /** A violation is told again only if a later check changed its commit or its copies. */

@@ -35,7 +35,7 @@ class BrowserTest {
             .findFirst();
     assumeTrue(chromium.isPresent() || System.getenv("CI") != null, "no chromium on PATH");
     FakeRun run = new FakeRun(new ReportFiles(dir));
-    run.reporter.fault(new Fault(1, "kill", List.of("log-2"), 5000, 15_000L, ""));
+    run.reporter.fault(new AppliedFault(1, "kill", List.of("log-2"), 5000, 15_000L, ""));
     for (int second = 0; second < 20; second++) {
       run.second(1000);
     }

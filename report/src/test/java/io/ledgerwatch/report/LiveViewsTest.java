@@ -21,7 +21,7 @@ class LiveViewsTest {
   @Test
   void aLogGetsPlainLinesAndTheViolationOnce() {
     FakeRun run = new FakeRun(terminal(false));
-    run.reporter.fault(new Fault(1, "kill", List.of("log-2"), 1000, null, ""));
+    run.reporter.fault(new AppliedFault(1, "kill", List.of("log-2"), 1000, null, ""));
     run.pauses = List.of(new RunState.Pause(1000, 500, new Reason("log", "No quorum."), true));
     run.second(100).second(100);
     run.findings = List.of(FakeRun.finding("a", 90L, "Torn.\033[2J", "100"));

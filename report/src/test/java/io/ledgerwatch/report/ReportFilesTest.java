@@ -101,8 +101,9 @@ class ReportFilesTest {
     FakeRun night = new FakeRun();
     for (int number = 0; number < 2880; number++) {
       List<String> nodes = List.of("worker-1", "log-2", "auditor-3", "worker-5");
-      night.reporter.fault(new Fault(number, "kill", nodes, night.millis, null, ""));
-      night.reporter.fault(new Fault(number, "kill", nodes, night.millis, night.millis + 5000, ""));
+      night.reporter.fault(new AppliedFault(number, "kill", nodes, night.millis, null, ""));
+      night.reporter.fault(
+          new AppliedFault(number, "kill", nodes, night.millis, night.millis + 5000, ""));
       night.millis += 9000;
       night.second(600_000 + number * 7919L % 50_000);
     }

@@ -76,12 +76,12 @@ class ReporterTest {
 
   @Test
   void goesOnFromAnEarlierReport() {
-    run.reporter.fault(new Fault(1, "kill", List.of("log-2"), 500, null, ""));
+    run.reporter.fault(new AppliedFault(1, "kill", List.of("log-2"), 500, null, ""));
     FakeRun rejoined = new FakeRun();
     rejoined.reporter.resume(run.second(100).latest);
     rejoined.millis = run.millis;
     rejoined.committed = run.committed;
-    rejoined.reporter.fault(new Fault(1, "kill", List.of("log-2"), 500, 1500L, ""));
+    rejoined.reporter.fault(new AppliedFault(1, "kill", List.of("log-2"), 500, 1500L, ""));
 
     Report report = rejoined.second(70).latest;
 

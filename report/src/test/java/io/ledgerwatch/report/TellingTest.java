@@ -31,7 +31,7 @@ class TellingTest {
             List.of()));
     run.reporter.labels(position -> "0/" + Long.toHexString(position));
     run.reporter.warn("Commits are not flushed.");
-    run.reporter.fault(new Fault(1, "kill", List.of("member-3"), 8000, 9000L, ""));
+    run.reporter.fault(new AppliedFault(1, "kill", List.of("member-3"), 8000, 9000L, ""));
     for (int second = 1; second <= 20; second++) {
       run.second(100);
       run.reporter

@@ -42,15 +42,15 @@ final class Compaction {
       writer.call(
           KVGrpc.getCompactMethod(),
           CompactionRequest.newBuilder().setRevision(revision).setPhysical(wait).build(),
-          Connection.SLOW);
+          EtcdConnection.SLOW);
     } catch (StoreException e) {
-      if (Connection.code(e) != Status.Code.OUT_OF_RANGE) { // Done already, or not reached.
+      if (EtcdConnection.code(e) != Status.Code.OUT_OF_RANGE) { // Done already, or not reached.
         throw e;
       }
     }
   }
 
   static boolean denied(StoreException failure) {
-    return Connection.code(failure) == Status.Code.PERMISSION_DENIED;
+    return EtcdConnection.code(failure) == Status.Code.PERMISSION_DENIED;
   }
 }

@@ -35,7 +35,7 @@ public final class EtcdAdapter implements StoreAdapter {
     if (settings.owned()) {
       LocalEtcd.checkBinary(options);
     } else {
-      Cluster.of(settings).close();
+      EtcdCluster.of(settings).close();
     }
     // The quota of a cluster that the user runs is otherwise known only to its members.
     if (settings.owned() || options.quotaBytes().isPresent()) {
@@ -50,14 +50,14 @@ public final class EtcdAdapter implements StoreAdapter {
 
   @Override
   public List<MemberInfo> members(StoreSettings settings) {
-    try (Cluster cluster = Cluster.of(settings)) {
+    try (EtcdCluster cluster = EtcdCluster.of(settings)) {
       return cluster.describe();
     }
   }
 
   @Override
   public OptionalInt leader(StoreSettings settings) {
-    try (Cluster cluster = Cluster.of(settings)) {
+    try (EtcdCluster cluster = EtcdCluster.of(settings)) {
       return cluster.leader();
     }
   }
@@ -66,7 +66,7 @@ public final class EtcdAdapter implements StoreAdapter {
   public Store open(StoreSettings settings) {
     EtcdOptions options = EtcdOptions.of(settings);
     KeySpace keys = new KeySpace(settings.prefix());
-    List<Connection> connections = Cluster.of(settings).members();
+    List<EtcdConnection> connections = EtcdCluster.of(settings).members();
     EtcdWriter writer = new EtcdWriter(connections, keys, options);
     ProgressRequests trusted = options.trustProgress() ? new ProgressRequests() : null;
     return new EtcdStore(
@@ -179,7 +179,7 @@ public final class EtcdAdapter implements StoreAdapter {
   private static void onPrefix(StoreSettings settings, BiConsumer<EtcdPrefix, EtcdWriter> step) {
     EtcdOptions options = EtcdOptions.of(settings);
     KeySpace keys = new KeySpace(settings.prefix());
-    try (EtcdWriter writer = new EtcdWriter(Cluster.of(settings).members(), keys, options)) {
+    try (EtcdWriter writer = new EtcdWriter(EtcdCluster.of(settings).members(), keys, options)) {
       EtcdPrefix prefix = new EtcdPrefix(settings.prefix(), writer, options.compact());
       Retry.within(PATIENCE, FAILURE, () -> step.accept(prefix, writer));
     }

@@ -17,11 +17,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One member as a copy. Its reads are serializable, so the member answers from its own data. */
 final class EtcdMember implements Member {
-  private final Connection connection;
+  private final EtcdConnection connection;
   private final KeySpace keys;
   private final @Nullable ProgressRequests trusted;
 
-  EtcdMember(Connection connection, KeySpace keys, @Nullable ProgressRequests trusted) {
+  EtcdMember(EtcdConnection connection, KeySpace keys, @Nullable ProgressRequests trusted) {
     this.connection = connection;
     this.keys = keys;
     this.trusted = trusted;
@@ -32,7 +32,7 @@ final class EtcdMember implements Member {
     RangeRequest probe =
         RangeRequest.newBuilder().setKey(keys.key("")).setSerializable(true).build();
     return connection
-        .call(KVGrpc.getRangeMethod(), probe, Connection.QUICK)
+        .call(KVGrpc.getRangeMethod(), probe, EtcdConnection.QUICK)
         .getHeader()
         .getRevision();
   }
@@ -49,7 +49,8 @@ final class EtcdMember implements Member {
   public List<NamedRow> page(long version, String from, @Nullable String to, int limit) {
     RangeRequest range = at(version, keys.range(from, to, limit)).build();
     return keys.rows(
-        classified(version, () -> connection.call(KVGrpc.getRangeMethod(), range, Connection.SLOW))
+        classified(
+                version, () -> connection.call(KVGrpc.getRangeMethod(), range, EtcdConnection.SLOW))
             .getKvsList());
   }
 
@@ -105,7 +106,7 @@ final class EtcdMember implements Member {
       try {
         return read.get();
       } catch (StoreException e) {
-        if (Connection.code(e) != Status.Code.OUT_OF_RANGE) {
+        if (EtcdConnection.code(e) != Status.Code.OUT_OF_RANGE) {
           throw e;
         }
         BlockingStore.requireReached(newest(), version);

@@ -137,7 +137,7 @@ final class EtcdPins implements Pins, AutoCloseable {
     try {
       read(RangeRequest.newBuilder().setKey(key).setRevision(Math.max(1, version)));
     } catch (StoreException e) {
-      if (Connection.code(e) != Status.Code.OUT_OF_RANGE) {
+      if (EtcdConnection.code(e) != Status.Code.OUT_OF_RANGE) {
         throw e;
       }
       // Not if another node has since moved this pin on, and compacted behind it.
@@ -183,6 +183,6 @@ final class EtcdPins implements Pins, AutoCloseable {
   }
 
   private List<KeyValue> read(RangeRequest.Builder range) {
-    return writer.call(KVGrpc.getRangeMethod(), range.build(), Connection.QUICK).getKvsList();
+    return writer.call(KVGrpc.getRangeMethod(), range.build(), EtcdConnection.QUICK).getKvsList();
   }
 }

@@ -56,7 +56,7 @@ final class EtcdPrefix extends Prefix {
               .setKey(keys.key(names.get(at)))
               .setRangeEnd(keys.key(names.get(at + count - 1) + '\0'))
               .build();
-      writer.call(KVGrpc.getDeleteRangeMethod(), range, Connection.SLOW);
+      writer.call(KVGrpc.getDeleteRangeMethod(), range, EtcdConnection.SLOW);
       at += count;
     }
   }
@@ -107,6 +107,6 @@ final class EtcdPrefix extends Prefix {
 
   private RangeResponse range(String from, @Nullable String to, int limit) {
     return writer.call(
-        KVGrpc.getRangeMethod(), keys.range(from, to, limit).build(), Connection.SLOW);
+        KVGrpc.getRangeMethod(), keys.range(from, to, limit).build(), EtcdConnection.SLOW);
   }
 }

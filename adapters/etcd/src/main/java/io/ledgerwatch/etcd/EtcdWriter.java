@@ -27,18 +27,18 @@ final class EtcdWriter implements Writer {
   /** etcd allows 128 operations in a transaction by default, nested ones included. */
   static final int MAX_NAMES = 100;
 
-  private final List<Connection> connections;
+  private final List<EtcdConnection> connections;
   private final KeySpace keys;
   private final Space space;
   private final Pool probes;
   private final AtomicBoolean probing = new AtomicBoolean();
-  private volatile Connection current;
+  private volatile EtcdConnection current;
 
-  EtcdWriter(List<Connection> connections, KeySpace keys, EtcdOptions options) {
+  EtcdWriter(List<EtcdConnection> connections, KeySpace keys, EtcdOptions options) {
     space = new Space(connections, options);
     this.connections = connections;
     this.keys = keys;
-    probes = new Pool("probe", connections.size(), Connection.QUICK);
+    probes = new Pool("probe", connections.size(), EtcdConnection.QUICK);
     current = connections.get(0);
   }
 
@@ -99,11 +99,11 @@ final class EtcdWriter implements Writer {
           .addCompare(KeySpace.holds(keys.key(name), null))
           .addSuccess(KeySpace.put(keys.key(name), ByteString.copyFrom(value)));
     }
-    call(KVGrpc.getTxnMethod(), request.build(), Connection.SLOW);
+    call(KVGrpc.getTxnMethod(), request.build(), EtcdConnection.SLOW);
   }
 
   TxnResponse transact(TxnRequest request) {
-    return call(KVGrpc.getTxnMethod(), request, Connection.QUICK);
+    return call(KVGrpc.getTxnMethod(), request, EtcdConnection.QUICK);
   }
 
   Space space() {
@@ -122,8 +122,8 @@ final class EtcdWriter implements Writer {
     return onMember(member -> member.call(method, request, limit));
   }
 
-  private <R> R onMember(Function<Connection, R> call) {
-    Connection chosen = current;
+  private <R> R onMember(Function<EtcdConnection, R> call) {
+    EtcdConnection chosen = current;
     if (chosen.isDown()) {
       chosen = connections.stream().filter(member -> !member.isDown()).findFirst().orElse(chosen);
       current = chosen;
@@ -142,7 +142,7 @@ final class EtcdWriter implements Writer {
   public void close() {
     space.close();
     probes.close();
-    connections.forEach(Connection::close);
+    connections.forEach(EtcdConnection::close);
   }
 
   /**
@@ -159,7 +159,7 @@ final class EtcdWriter implements Writer {
                       member ->
                           probes.run(
                               () -> {
-                                member.call(KVGrpc.getRangeMethod(), probe, Connection.QUICK);
+                                member.call(KVGrpc.getRangeMethod(), probe, EtcdConnection.QUICK);
                                 if (!found.getAndSet(true)) {
                                   current = member;
                                 }

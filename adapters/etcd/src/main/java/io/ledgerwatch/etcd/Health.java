@@ -25,7 +25,7 @@ record Health(
 
   private static final String QUOTA = "etcd_server_quota_backend_bytes";
 
-  static Health of(StatusResponse status, Supplier<Metrics> metrics) {
+  static Health of(StatusResponse status, Supplier<EtcdMetrics> metrics) {
     List<Long> quota = status.getUnknownFields().getField(QUOTA_FIELD).getVarintList();
     return new Health(
         Release.in(status.getVersion()),
@@ -38,7 +38,7 @@ record Health(
   }
 
   /** For a user who may not ask for the status. */
-  static Health of(Metrics metrics) {
+  static Health of(EtcdMetrics metrics) {
     return new Health(
         metrics.release(),
         metrics.number("etcd_mvcc_db_total_size_in_use_in_bytes"),

@@ -42,7 +42,7 @@ final class LocalEtcd implements LocalCluster {
   static void checkBinary(EtcdOptions options) {
     String binary = binary(options);
     Release.in(Release.ask(binary, "--version"))
-        .ifPresent(release -> release.require(Cluster.LOWEST, binary));
+        .ifPresent(release -> release.require(EtcdCluster.LOWEST, binary));
   }
 
   static long quota(StoreSettings settings) {
@@ -92,7 +92,7 @@ final class LocalEtcd implements LocalCluster {
 
   @Override
   public void initialize(StoreSettings settings) {
-    try (Cluster cluster = Cluster.of(settings)) {
+    try (EtcdCluster cluster = EtcdCluster.of(settings)) {
       Retry.within(
           Duration.ofSeconds(30),
           "the etcd members did not form a cluster",
@@ -111,7 +111,7 @@ final class LocalEtcd implements LocalCluster {
             .findFirst()
             .orElseThrow()
             .substring(PEER.length());
-    try (Cluster cluster = Cluster.of(settings)) {
+    try (EtcdCluster cluster = EtcdCluster.of(settings)) {
       Retry.within(
           Duration.ofSeconds(60),
           "etcd did not take a wiped member back",
@@ -124,7 +124,7 @@ final class LocalEtcd implements LocalCluster {
   /** If the leader is down, the others elect one by themselves. */
   @Override
   public void failover(StoreSettings settings) {
-    try (Cluster cluster = Cluster.of(settings)) {
+    try (EtcdCluster cluster = EtcdCluster.of(settings)) {
       OptionalInt before = cluster.leader();
       Retry.within(
           Duration.ofSeconds(30),
@@ -146,7 +146,7 @@ final class LocalEtcd implements LocalCluster {
                   .call(
                       MaintenanceGrpc.getMoveLeaderMethod(),
                       MoveLeaderRequest.newBuilder().setTargetID(heir.getMemberId()).build(),
-                      Connection.SLOW);
+                      EtcdConnection.SLOW);
             }
           });
     }

@@ -17,8 +17,8 @@ final class Replacement {
   private Replacement() {}
 
   /** Takes the next steps, and is safe to repeat after it throws. */
-  static void prepare(Cluster cluster, String peerUrl) {
-    Connection peer =
+  static void prepare(EtcdCluster cluster, String peerUrl) {
+    EtcdConnection peer =
         Pool.askEach(cluster.members(), member -> cluster.header(member, true)).keySet().stream()
             .findFirst()
             .map(cluster.members()::get)
@@ -31,7 +31,7 @@ final class Replacement {
             .call(
                 ClusterGrpc.getMemberListMethod(),
                 MemberListRequest.getDefaultInstance(),
-                Connection.QUICK)
+                EtcdConnection.QUICK)
             .getMembersList()
             .stream()
             .filter(member -> member.getPeerURLsList().contains(peerUrl))
@@ -45,10 +45,10 @@ final class Replacement {
             peer.call(
                 ClusterGrpc.getMemberRemoveMethod(),
                 MemberRemoveRequest.newBuilder().setID(old.getID()).build(),
-                Connection.SLOW));
+                EtcdConnection.SLOW));
     peer.call(
         ClusterGrpc.getMemberAddMethod(),
         MemberAddRequest.newBuilder().addPeerURLs(peerUrl).build(),
-        Connection.SLOW);
+        EtcdConnection.SLOW);
   }
 }

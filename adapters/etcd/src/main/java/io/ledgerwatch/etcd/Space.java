@@ -23,10 +23,10 @@ final class Space implements AutoCloseable {
   private final EtcdOptions options;
   private final Pool threads;
 
-  Space(List<Connection> members, EtcdOptions options) {
+  Space(List<EtcdConnection> members, EtcdOptions options) {
     this.options = options;
     gauges = members.stream().map(Gauge::new).toList();
-    threads = new Pool("space", members.size(), Connection.QUICK);
+    threads = new Pool("space", members.size(), EtcdConnection.QUICK);
   }
 
   /**
@@ -78,13 +78,13 @@ final class Space implements AutoCloseable {
 
   /** One member's last answer. */
   private final class Gauge {
-    private final Connection member;
+    private final EtcdConnection member;
     private CompletableFuture<?> asking = CompletableFuture.completedFuture(null);
     private long askedAt = System.nanoTime() - FRESH.toNanos();
     private volatile @Nullable Health health;
     private volatile @Nullable StoreException failure;
 
-    Gauge(Connection member) {
+    Gauge(EtcdConnection member) {
       this.member = member;
     }
 

@@ -38,7 +38,7 @@ final class WatchFeed implements Feed {
 
   private static final Duration POLL = Duration.ofMillis(100);
 
-  private final Connection connection;
+  private final EtcdConnection connection;
   private final KeySpace keys;
   private final Befores befores;
   private final @Nullable ProgressRequests trusted;
@@ -48,7 +48,7 @@ final class WatchFeed implements Feed {
   private long complete;
 
   WatchFeed(
-      Connection connection,
+      EtcdConnection connection,
       KeySpace keys,
       long after,
       Befores befores,

@@ -91,7 +91,7 @@ class SafetyTest {
   void theMetricsTellWhatTheStatusWould() {
     Health health =
         Health.of(
-            new Metrics(
+            new EtcdMetrics(
                 """
                 # HELP etcd_server_quota_backend_bytes Current backend storage quota size in bytes.
                 etcd_server_quota_backend_bytes 2.147483648e+09

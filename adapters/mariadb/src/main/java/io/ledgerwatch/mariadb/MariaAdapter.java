@@ -14,7 +14,7 @@ import io.ledgerwatch.mariadb.binlog.Binlog;
 import io.ledgerwatch.mariadb.cluster.LocalGalera;
 import io.ledgerwatch.mariadb.server.Database;
 import io.ledgerwatch.mariadb.server.MariaOptions;
-import io.ledgerwatch.mariadb.server.Server;
+import io.ledgerwatch.mariadb.server.MariaServer;
 import io.ledgerwatch.sql.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -54,7 +54,7 @@ public final class MariaAdapter implements StoreAdapter {
     MariaOptions.of(settings.options());
     Database.of(settings);
     if (!settings.endpoints().isEmpty()) {
-      Server.all(settings);
+      MariaServer.all(settings);
     }
   }
 
@@ -66,7 +66,7 @@ public final class MariaAdapter implements StoreAdapter {
   /** Every node takes writes, so this is the first that does. */
   @Override
   public OptionalInt leader(StoreSettings settings) {
-    List<Server> servers = Server.all(settings);
+    List<MariaServer> servers = MariaServer.all(settings);
     return IntStream.range(0, servers.size())
         .filter(i -> ask(servers.get(i)).anyMatch(NodeSettings::isSynced))
         .findFirst();
@@ -98,7 +98,7 @@ public final class MariaAdapter implements StoreAdapter {
   public List<String> claim(StoreSettings settings, Needs needs) {
     Set<String> warnings = new TreeSet<>();
     Set<String> numberings = new HashSet<>();
-    for (Server server : Server.all(settings)) {
+    for (MariaServer server : MariaServer.all(settings)) {
       NodeSettings node = refusing(() -> NodeSettings.of(server, DDL_LIMIT));
       warnings.addAll(node.check(needs));
       numberings.add(node.gtidStart());
@@ -108,18 +108,18 @@ public final class MariaAdapter implements StoreAdapter {
       throw new IllegalArgumentException(
           "all nodes need the same wsrep_gtid_domain_id, and the same server_id");
     }
-    onSchema(settings, Schema::claim);
+    onSchema(settings, MariaSchema::claim);
     return List.copyOf(warnings);
   }
 
   @Override
   public void release(StoreSettings settings) {
-    onSchema(settings, Schema::release);
+    onSchema(settings, MariaSchema::release);
   }
 
   @Override
   public void remove(StoreSettings settings) {
-    onSchema(settings, Schema::remove);
+    onSchema(settings, MariaSchema::remove);
   }
 
   @Override
@@ -136,18 +136,18 @@ public final class MariaAdapter implements StoreAdapter {
   public Optional<List<String>> lookup(
       StoreSettings settings, String copy, long version, long key) {
     return BlockingStore.endpointOf(copy, settings.endpoints())
-        .map(endpoint -> Server.all(settings).get(settings.endpoints().indexOf(endpoint)))
-        .map(server -> Lookup.command(settings, server, QUICK, version, key));
+        .map(endpoint -> MariaServer.all(settings).get(settings.endpoints().indexOf(endpoint)))
+        .map(server -> MariaLookup.command(settings, server, QUICK, version, key));
   }
 
   private interface Step {
-    void on(Schema schema, Connection connection) throws SQLException;
+    void on(MariaSchema schema, Connection connection) throws SQLException;
   }
 
   /** Returns once every node that is up has done the step, so that none shows the old tables. */
   private void onSchema(StoreSettings settings, Step step) {
-    List<Server> servers = Server.all(settings);
-    Schema schema = new Schema(Database.of(settings));
+    List<MariaServer> servers = MariaServer.all(settings);
+    MariaSchema schema = new MariaSchema(Database.of(settings));
     refusing(
         () ->
             servers
@@ -159,7 +159,7 @@ public final class MariaAdapter implements StoreAdapter {
                       step.on(schema, connection);
                       return true;
                     }));
-    for (Server server : servers) {
+    for (MariaServer server : servers) {
       if (ask(server).anyMatch(NodeSettings::isSynced)) {
         refusing(() -> server.once(DDL_LIMIT, MariaAdapter::catchUp));
       }
@@ -173,10 +173,10 @@ public final class MariaAdapter implements StoreAdapter {
   }
 
   private static Stream<NodeSettings> answering(StoreSettings settings) {
-    return Server.all(settings).stream().flatMap(MariaAdapter::ask);
+    return MariaServer.all(settings).stream().flatMap(MariaAdapter::ask);
   }
 
-  private static Stream<NodeSettings> ask(Server server) {
+  private static Stream<NodeSettings> ask(MariaServer server) {
     try {
       return Stream.of(NodeSettings.of(server, QUICK));
     } catch (StoreException down) {
@@ -188,7 +188,7 @@ public final class MariaAdapter implements StoreAdapter {
     try {
       return step.get();
     } catch (StoreException e) {
-      throw new IllegalArgumentException("cannot use MariaDB: " + Server.withoutUser(e));
+      throw new IllegalArgumentException("cannot use MariaDB: " + MariaServer.withoutUser(e));
     }
   }
 }

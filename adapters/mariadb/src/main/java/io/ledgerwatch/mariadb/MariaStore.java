@@ -16,7 +16,7 @@ import io.ledgerwatch.api.kit.BlockingStore;
 import io.ledgerwatch.api.kit.Pool;
 import io.ledgerwatch.mariadb.binlog.Binlog;
 import io.ledgerwatch.mariadb.server.Database;
-import io.ledgerwatch.mariadb.server.Server;
+import io.ledgerwatch.mariadb.server.MariaServer;
 import io.ledgerwatch.sql.Connections;
 import io.ledgerwatch.sql.Reads;
 import io.ledgerwatch.sql.SqlSnapshot;
@@ -44,13 +44,13 @@ final class MariaStore implements Store {
   private record Copy(Connections connections, Binlog binlog, Pool reads, Pool history) {}
 
   MariaStore(StoreSettings settings, CopyKind.History history) {
-    List<Server> servers = Server.all(settings);
+    List<MariaServer> servers = MariaServer.all(settings);
     Database database = Database.of(settings);
     writer = new MariaWriter(servers, database, settings.style());
     reads = new Reads(database);
     freshReads = servers.get(0).options().freshReads();
     kind = new CopyKind(history, false, true, false);
-    for (Server server : servers) {
+    for (MariaServer server : servers) {
       String name = BlockingStore.copyName(copies.size());
       Connections connections =
           server.connections(

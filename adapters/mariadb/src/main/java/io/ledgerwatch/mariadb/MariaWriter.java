@@ -9,10 +9,10 @@ import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.api.kit.Pool;
 import io.ledgerwatch.mariadb.server.Database;
 import io.ledgerwatch.mariadb.server.MariaOptions;
-import io.ledgerwatch.mariadb.server.Server;
+import io.ledgerwatch.mariadb.server.MariaServer;
 import io.ledgerwatch.sql.Reads;
 import io.ledgerwatch.sql.Sql;
-import io.ledgerwatch.sql.Table;
+import io.ledgerwatch.sql.SqlTable;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -39,7 +39,7 @@ final class MariaWriter implements AutoCloseable {
   private final Pool reads = new Pool("read-latest", 8, Duration.ofSeconds(2));
   private final Pool fills = new Pool("fill", 1, Duration.ofMinutes(2));
 
-  MariaWriter(List<Server> servers, Database database, Style style) {
+  MariaWriter(List<MariaServer> servers, Database database, Style style) {
     MariaOptions options = servers.get(0).options();
     this.database = database;
     nodes = new Nodes(servers);
@@ -74,7 +74,7 @@ final class MariaWriter implements AutoCloseable {
               () -> {
                 List<Statements.Step> steps = statements.of(batch, transaction);
                 boolean marker =
-                    Table.of(batch.keys().get(batch.firstWrite(transaction))) == Table.MARKER;
+                    SqlTable.of(batch.keys().get(batch.firstWrite(transaction))) == SqlTable.MARKER;
                 nodes.next().call(connection -> attempt(connection, steps, marker, outcome));
               });
     }
@@ -122,7 +122,7 @@ final class MariaWriter implements AutoCloseable {
       if (lacksTable && marker) {
         // A cluster that lost everything must take a heartbeat, which is what proves the loss.
         Sql.execute(connection, "ROLLBACK");
-        new Schema(database).create(connection);
+        new MariaSchema(database).create(connection);
       }
     }
     Sql.execute(connection, "ROLLBACK");

@@ -3,7 +3,7 @@ package io.ledgerwatch.mariadb;
 import io.ledgerwatch.api.MemberInfo;
 import io.ledgerwatch.api.StoreAdapter;
 import io.ledgerwatch.api.kit.Release;
-import io.ledgerwatch.mariadb.server.Server;
+import io.ledgerwatch.mariadb.server.MariaServer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -33,14 +33,14 @@ record NodeSettings(String endpoint, Map<String, String> variables, Map<String, 
           "wsrep_slave_threads",
           "wsrep_sst_method");
 
-  static NodeSettings of(Server server, Duration limit) {
+  static NodeSettings of(MariaServer server, Duration limit) {
     return server.once(
         limit,
         connection ->
             new NodeSettings(
                 server.endpoint().toString(),
-                Server.variables(connection),
-                Server.status(connection, "wsrep%")));
+                MariaServer.variables(connection),
+                MariaServer.status(connection, "wsrep%")));
   }
 
   boolean isSynced() {

@@ -3,7 +3,7 @@ package io.ledgerwatch.mariadb;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.kit.Pool;
 import io.ledgerwatch.mariadb.server.MariaOptions;
-import io.ledgerwatch.mariadb.server.Server;
+import io.ledgerwatch.mariadb.server.MariaServer;
 import io.ledgerwatch.sql.Connections;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -49,7 +49,7 @@ final class Nodes implements AutoCloseable {
 
     private void probe() {
       probes
-          .call(() -> connections.call(Server::isReady))
+          .call(() -> connections.call(MariaServer::isReady))
           .whenCompleteAsync(
               (ready, failure) -> {
                 if (failure == null && ready) {
@@ -62,9 +62,9 @@ final class Nodes implements AutoCloseable {
     }
   }
 
-  Nodes(List<Server> servers) {
+  Nodes(List<MariaServer> servers) {
     probes = new Pool("probe", servers.size(), CALL_LIMIT);
-    for (Server server : servers) {
+    for (MariaServer server : servers) {
       MariaOptions options = server.options();
       nodes.add(
           new Node(

@@ -7,7 +7,7 @@ import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Style;
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.mariadb.server.Database;
-import io.ledgerwatch.sql.Table;
+import io.ledgerwatch.sql.SqlTable;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
@@ -43,7 +43,7 @@ record Statements(Database database, Style style) {
   }
 
   String fill(KeyRange range, byte[] value) {
-    Table table = Table.of(range.from());
+    SqlTable table = SqlTable.of(range.from());
     String literal = literal(table, value);
     return LongStream.range(range.from(), range.to())
         .mapToObj(key -> "(" + Keys.index(key) + "," + literal + ")")
@@ -52,7 +52,7 @@ record Statements(Database database, Style style) {
   }
 
   private Stream<Step> write(long key, byte @Nullable [] expected, byte @Nullable [] value) {
-    Table table = Table.of(key);
+    SqlTable table = SqlTable.of(key);
     String name = database.name(table);
     String row = " WHERE id = " + Keys.index(key);
     if (value == null) {
@@ -63,7 +63,7 @@ record Statements(Database database, Style style) {
       return Stream.of(new Step("INSERT INTO " + name + values, false));
     }
     String update = "UPDATE " + name + " SET " + table.column() + " = ";
-    if (table != Table.ACCOUNT || style == Style.CONDITIONAL) {
+    if (table != SqlTable.ACCOUNT || style == Style.CONDITIONAL) {
       String holds = " AND " + table.column() + " = " + literal(table, expected);
       return Stream.of(new Step(update + literal(table, value) + row + holds, true));
     }
@@ -80,8 +80,8 @@ record Statements(Database database, Style style) {
     };
   }
 
-  private static String literal(Table table, byte[] value) {
-    return table == Table.ACCOUNT
+  private static String literal(SqlTable table, byte[] value) {
+    return table == SqlTable.ACCOUNT
         ? Long.toString(number(value))
         : "x'" + HexFormat.of().formatHex(value) + "'";
   }

@@ -65,7 +65,7 @@ public final class MongoAdapter implements StoreAdapter {
 
   @Override
   public String label(StoreSettings settings, long position) {
-    return Lookup.label(position);
+    return MongoLookup.label(position);
   }
 
   @Override
@@ -138,7 +138,7 @@ public final class MongoAdapter implements StoreAdapter {
   public Optional<List<String>> lookup(
       StoreSettings settings, String copy, long version, long key) {
     return BlockingStore.endpointOf(copy, settings.endpoints())
-        .map(endpoint -> Lookup.of(settings, endpoint, version, key));
+        .map(endpoint -> MongoLookup.of(settings, endpoint, version, key));
   }
 
   private static void onPrefix(StoreSettings settings, Consumer<Prefix> step) {

@@ -12,13 +12,13 @@ import io.ledgerwatch.api.kit.BlockingStore;
 import io.ledgerwatch.api.kit.ClientTls;
 import io.ledgerwatch.api.kit.Endpoint;
 import io.ledgerwatch.api.kit.Options;
-import io.ledgerwatch.postgresql.client.Layout;
 import io.ledgerwatch.postgresql.client.Lsn;
 import io.ledgerwatch.postgresql.client.Members;
 import io.ledgerwatch.postgresql.client.PostgresOptions;
-import io.ledgerwatch.postgresql.client.Server;
+import io.ledgerwatch.postgresql.client.PostgresServer;
+import io.ledgerwatch.postgresql.client.SchemaNames;
 import io.ledgerwatch.postgresql.cluster.LocalPostgres;
-import io.ledgerwatch.sql.Table;
+import io.ledgerwatch.sql.SqlTable;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -43,7 +43,7 @@ public final class PostgresAdapter implements StoreAdapter {
   @Override
   public void validate(StoreSettings settings, Needs needs) {
     PostgresOptions options = PostgresOptions.of(settings.options());
-    Layout layout = Layout.of(options, settings.prefix());
+    SchemaNames layout = SchemaNames.of(options, settings.prefix());
     if (layout.schema().startsWith("pg_")) {
       throw new IllegalArgumentException("store.prefix: PostgreSQL reserves names that start pg_");
     }
@@ -51,7 +51,7 @@ public final class PostgresAdapter implements StoreAdapter {
       LocalPostgres.validate(settings);
       return;
     }
-    Server.all(settings).forEach(Server::close);
+    PostgresServer.all(settings).forEach(PostgresServer::close);
     for (String name : List.of("binary", "subscriber", "promote")) {
       if (settings.options().containsKey(name)) {
         throw new IllegalArgumentException(
@@ -63,9 +63,9 @@ public final class PostgresAdapter implements StoreAdapter {
   @Override
   public List<MemberInfo> members(StoreSettings settings) {
     List<MemberInfo> members = new ArrayList<>();
-    for (Server server : Server.all(settings)) {
+    for (PostgresServer server : PostgresServer.all(settings)) {
       try (server) {
-        members.add(Facts.member(server, settings.owned()));
+        members.add(ServerInfo.member(server, settings.owned()));
       } catch (StoreException ignored) {
         // One that does not answer is left out.
       }
@@ -92,41 +92,41 @@ public final class PostgresAdapter implements StoreAdapter {
 
   @Override
   public Store openFollower(StoreSettings settings) {
-    return new PostgresStore(settings, Followers.kind(settings));
+    return new PostgresStore(settings, FollowerSetup.kind(settings));
   }
 
   @Override
   public StoreSettings examineFollower(StoreSettings settings) {
-    return Followers.examine(settings);
+    return FollowerSetup.examine(settings);
   }
 
   @Override
   public void claimFollower(StoreSettings settings) {
-    Followers.claim(settings);
+    FollowerSetup.claim(settings);
   }
 
   @Override
   public void releaseFollower(StoreSettings settings) {
-    Followers.release(settings);
+    FollowerSetup.release(settings);
   }
 
   @Override
   public List<String> claim(StoreSettings settings, Needs needs) {
-    try (Claim claim = new Claim(settings)) {
+    try (SchemaClaim claim = new SchemaClaim(settings)) {
       return claim.take();
     }
   }
 
   @Override
   public void release(StoreSettings settings) {
-    try (Claim claim = new Claim(settings)) {
+    try (SchemaClaim claim = new SchemaClaim(settings)) {
       claim.release();
     }
   }
 
   @Override
   public void remove(StoreSettings settings) {
-    try (Claim claim = new Claim(settings)) {
+    try (SchemaClaim claim = new SchemaClaim(settings)) {
       claim.remove();
     }
   }
@@ -143,7 +143,8 @@ public final class PostgresAdapter implements StoreAdapter {
     PostgresOptions options = PostgresOptions.of(settings.options());
     String query =
         "SELECT xmin, * FROM %s WHERE id = %d"
-            .formatted(Layout.of(options, settings.prefix()).name(Table.of(key)), Keys.index(key));
+            .formatted(
+                SchemaNames.of(options, settings.prefix()).name(SqlTable.of(key)), Keys.index(key));
     return BlockingStore.endpointOf(copy, settings.endpoints())
         .map(endpoint -> conninfo(Endpoint.parse(List.of(endpoint)).get(0), options))
         .map(
@@ -151,7 +152,8 @@ public final class PostgresAdapter implements StoreAdapter {
               List<String> psql = List.of("psql", "-X", "-d", conninfo, "-c", query);
               List<String> withLogin = options.all().withLogin("PGUSER", "PGPASSWORD", psql);
               return withLogin.equals(psql)
-                  ? List.of("psql", "-X", "-U", Server.DEFAULT_USER, "-d", conninfo, "-c", query)
+                  ? List.of(
+                      "psql", "-X", "-U", PostgresServer.DEFAULT_USER, "-d", conninfo, "-c", query)
                   : withLogin;
             });
   }
@@ -169,7 +171,7 @@ public final class PostgresAdapter implements StoreAdapter {
       all.text("key_file").or(() -> all.text("cert_file")).ifPresent(f -> words.put("sslkey", f));
     }
     return words.entrySet().stream()
-        .map(word -> word.getKey() + "=" + Layout.inConninfo(word.getValue()))
+        .map(word -> word.getKey() + "=" + SchemaNames.inConninfo(word.getValue()))
         .collect(Collectors.joining(" "));
   }
 }

@@ -19,7 +19,7 @@ import io.ledgerwatch.api.kit.StreamedHistory;
 import io.ledgerwatch.postgresql.client.Members;
 import io.ledgerwatch.postgresql.client.Position;
 import io.ledgerwatch.postgresql.client.PostgresOptions;
-import io.ledgerwatch.postgresql.client.Server;
+import io.ledgerwatch.postgresql.client.PostgresServer;
 import io.ledgerwatch.postgresql.history.SlotPins;
 import io.ledgerwatch.postgresql.history.WalSource;
 import io.ledgerwatch.sql.Reads;
@@ -46,20 +46,20 @@ final class PostgresStore implements Store {
   private final SlotPins pins;
 
   /** Each copy has threads of its own, so one that hangs holds up no other. */
-  private record Copy(Server server, Pool questions, Pool snapshots) {}
+  private record Copy(PostgresServer server, Pool questions, Pool snapshots) {}
 
   PostgresStore(StoreSettings settings, CopyKind kind) {
     this.kind = kind;
     PostgresOptions options = PostgresOptions.of(settings.options());
     members = new Members(settings);
-    for (Server server : members.servers()) {
+    for (PostgresServer server : members.servers()) {
       String name = BlockingStore.copyName(copies.size());
       copies.put(
           name,
           new Copy(
               server,
-              new Pool(name + "-position", 2, Server.QUICK),
-              new Pool(name + "-snapshot", 8, Server.USUAL)));
+              new Pool(name + "-position", 2, PostgresServer.QUICK),
+              new Pool(name + "-snapshot", 8, PostgresServer.USUAL)));
     }
     writer = new PrimaryWriter(members, options, settings.style());
     history = StreamedHistory.ofCostlyFeeds("wal", new WalSource(members, !settings.owned()));
@@ -131,7 +131,7 @@ final class PostgresStore implements Store {
               copy.snapshots,
               new Reads(copy.server.layout()),
               connection -> {
-                Server.limit(connection, Server.USUAL);
+                PostgresServer.limit(connection, PostgresServer.USUAL);
                 Position at = members.requireCurrent(copy.server, Position.on(connection));
                 return kind.downstream() ? kind.atomic() : !at.writable();
               });

@@ -12,16 +12,16 @@ import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.Style;
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.api.kit.Pool;
-import io.ledgerwatch.postgresql.client.Layout;
 import io.ledgerwatch.postgresql.client.Members;
 import io.ledgerwatch.postgresql.client.PostgresOptions;
-import io.ledgerwatch.postgresql.client.Schema;
-import io.ledgerwatch.postgresql.client.Server;
+import io.ledgerwatch.postgresql.client.PostgresSchema;
+import io.ledgerwatch.postgresql.client.PostgresServer;
+import io.ledgerwatch.postgresql.client.SchemaNames;
 import io.ledgerwatch.postgresql.history.Slot;
 import io.ledgerwatch.sql.Connections;
 import io.ledgerwatch.sql.Reads;
 import io.ledgerwatch.sql.Sql;
-import io.ledgerwatch.sql.Table;
+import io.ledgerwatch.sql.SqlTable;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,7 +36,7 @@ final class PrimaryWriter implements AutoCloseable {
   private static final Duration MAX_WAIT = Duration.ofSeconds(1);
 
   /** No such schema, procedure or table. */
-  private static final Set<String> GONE = Set.of("3F000", "42883", Layout.NO_SUCH_TABLE);
+  private static final Set<String> GONE = Set.of("3F000", "42883", SchemaNames.NO_SUCH_TABLE);
 
   private final Members members;
   private final PostgresOptions options;
@@ -50,17 +50,18 @@ final class PrimaryWriter implements AutoCloseable {
     this.options = options;
     this.style = style;
     commits = new Pool("commit", options.inFlight(), MAX_WAIT);
-    reads = new Pool("read-latest", Math.max(2, options.inFlight() / 4), Server.QUICK);
+    reads = new Pool("read-latest", Math.max(2, options.inFlight() / 4), PostgresServer.QUICK);
   }
 
   CompletableFuture<LatestRows> readLatest(long[] keys) {
     return reads.call(
         () -> {
           int source = members.primaryIndex();
-          Server server = members.servers().get(source);
+          PostgresServer server = members.servers().get(source);
           Rows rows =
               server.call(
-                  Server.QUICK, connection -> new Reads(server.layout()).read(connection, keys));
+                  PostgresServer.QUICK,
+                  connection -> new Reads(server.layout()).read(connection, keys));
           // Conditions are tested by value, so no row has a stamp or a version.
           Longs zeros = new Longs(keys.length);
           Longs sources = new Longs(keys.length);
@@ -79,7 +80,7 @@ final class PrimaryWriter implements AutoCloseable {
     }
     long deadline = System.nanoTime() + MAX_WAIT.toNanos();
     return CompletableFuture.allOf(
-            Lanes.of(batch, options.batch()).stream()
+            BatchSplitter.of(batch, options.batch()).stream()
                 .map(lane -> commits.run(() -> send(batch, lane, deadline, answers)))
                 .toArray(CompletableFuture<?>[]::new))
         .handle((done, failure) -> answers);
@@ -101,8 +102,8 @@ final class PrimaryWriter implements AutoCloseable {
   /** Otherwise every feed in the next half minute would first decode all the rows of the fill. */
   private void spareFeedsTheFill() {
     try {
-      Server primary = members.primary();
-      primary.run(Server.QUICK, Slot.of(primary.layout())::noteRestartPoint);
+      PostgresServer primary = members.primary();
+      primary.run(PostgresServer.QUICK, Slot.of(primary.layout())::noteRestartPoint);
     } catch (StoreException ignored) {
       // It only saves time.
     }
@@ -114,7 +115,7 @@ final class PrimaryWriter implements AutoCloseable {
   }
 
   private void send(Transactions batch, List<Integer> lane, long deadline, Commits answers) {
-    Server primary = members.primary();
+    PostgresServer primary = members.primary();
     for (int at = 0; at < lane.size() && System.nanoTime() - deadline < 0; at += options.batch()) {
       RoundTrip trip =
           new RoundTrip(
@@ -128,7 +129,8 @@ final class PrimaryWriter implements AutoCloseable {
                   return true;
                 });
       } catch (StoreException e) {
-        if (GONE.contains(Connections.state(e)) && Table.of(batch.keys().get(0)) == Table.MARKER) {
+        if (GONE.contains(Connections.state(e))
+            && SqlTable.of(batch.keys().get(0)) == SqlTable.MARKER) {
           remake(primary);
         }
         throw e;
@@ -137,29 +139,29 @@ final class PrimaryWriter implements AutoCloseable {
   }
 
   /** A store that lost its tables must take the next heartbeat, which then proves the loss. */
-  private static void remake(Server primary) {
-    Schema schema = new Schema(primary.layout());
+  private static void remake(PostgresServer primary) {
+    PostgresSchema schema = new PostgresSchema(primary.layout());
     primary.run(
-        Server.USUAL,
+        PostgresServer.USUAL,
         connection -> {
           schema.begin(connection);
           schema.create(connection);
-          schema.mark(connection, Schema.IN_USE);
+          schema.mark(connection, PostgresSchema.IN_USE);
           Sql.execute(connection, "COMMIT");
         });
   }
 
   private void fillPart(KeyRange part, String value) {
-    Server primary = members.primary();
-    Table table = Table.of(part.from());
+    PostgresServer primary = members.primary();
+    SqlTable table = SqlTable.of(part.from());
     String insert =
         "INSERT INTO %s (id, %s) SELECT generate_series(?, ?), ?::%s ON CONFLICT DO NOTHING"
             .formatted(
                 primary.layout().name(table),
                 table.column(),
-                table == Table.ACCOUNT ? "bigint" : "text");
+                table == SqlTable.ACCOUNT ? "bigint" : "text");
     primary.run(
-        Server.USUAL,
+        PostgresServer.USUAL,
         connection ->
             Sql.update(
                 connection, insert, Keys.index(part.from()), Keys.index(part.to() - 1), value));

@@ -8,12 +8,12 @@ import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Style;
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.api.Values;
-import io.ledgerwatch.postgresql.client.Layout;
 import io.ledgerwatch.postgresql.client.PostgresOptions;
-import io.ledgerwatch.postgresql.client.Server;
+import io.ledgerwatch.postgresql.client.PostgresServer;
+import io.ledgerwatch.postgresql.client.SchemaNames;
 import io.ledgerwatch.postgresql.client.Write;
 import io.ledgerwatch.postgresql.client.Write.Kind;
-import io.ledgerwatch.sql.Table;
+import io.ledgerwatch.sql.SqlTable;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -56,9 +56,9 @@ final class RoundTrip {
   }
 
   /** Sends them once. After an exception, those that may have committed are unknown. */
-  void send(Connection connection, Layout layout, PostgresOptions options, Commits answers)
+  void send(Connection connection, SchemaNames layout, PostgresOptions options, Commits answers)
       throws SQLException {
-    Server.limit(connection, Server.USUAL);
+    PostgresServer.limit(connection, PostgresServer.USUAL);
     try (PreparedStatement call =
         connection.prepareStatement("CALL " + layout.procedure() + "(?, ?, ?, ?, ?, ?, '{}')")) {
       call.setBoolean(1, options.waitsForEach() || ends.length == 1);
@@ -99,7 +99,7 @@ final class RoundTrip {
 
   private void add(int at, Transactions batch, int write, Style style) {
     long key = batch.keys().get(write);
-    Table table = Table.of(key);
+    SqlTable table = SqlTable.of(key);
     String old = text(batch.expected(), write);
     String now = text(batch.values(), write);
     Kind kind = Kind.REPLACE;
@@ -107,7 +107,7 @@ final class RoundTrip {
       kind = now == null ? Kind.STAY_ABSENT : Kind.INSERT;
     } else if (now == null) {
       kind = Kind.DELETE;
-    } else if (table == Table.ACCOUNT && style != Style.CONDITIONAL) {
+    } else if (table == SqlTable.ACCOUNT && style != Style.CONDITIONAL) {
       kind = Kind.of(style);
       now = Long.toString(Math.subtractExact(Long.parseLong(now), Long.parseLong(old)));
     }

@@ -18,8 +18,8 @@ import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.Style;
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.postgresql.Bank.Change;
-import io.ledgerwatch.postgresql.client.Layout;
 import io.ledgerwatch.postgresql.client.PostgresOptions;
+import io.ledgerwatch.postgresql.client.SchemaNames;
 import io.ledgerwatch.sql.Sql;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -283,7 +283,7 @@ class UsersClusterTest {
   }
 
   private static List<String> leftOf(StoreSettings settings) throws SQLException {
-    Layout layout = layout(settings);
+    SchemaNames layout = layout(settings);
     return Sql.list(
         admin,
         row -> row.getString(1),
@@ -296,8 +296,8 @@ class UsersClusterTest {
         layout.runName());
   }
 
-  private static Layout layout(StoreSettings settings) {
-    return Layout.of(PostgresOptions.of(settings.options()), settings.prefix());
+  private static SchemaNames layout(StoreSettings settings) {
+    return SchemaNames.of(PostgresOptions.of(settings.options()), settings.prefix());
   }
 
   private static StoreSettings settings(String prefix) {

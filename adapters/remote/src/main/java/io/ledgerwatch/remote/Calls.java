@@ -13,8 +13,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A link, and the store that its calls are about. */
-record Calls(Link link, Message store) {
-  Calls(Link link, StoreSettings settings, boolean follower) {
+record Calls(AdapterClient link, Message store) {
+  Calls(AdapterClient link, StoreSettings settings, boolean follower) {
     this(link, new Target(RemoteOptions.passedOn(settings), follower).message());
   }
 
@@ -54,7 +54,7 @@ record Calls(Link link, Message store) {
           .join();
     } catch (CompletionException e) {
       StoreException failure = StoreException.of(e);
-      if (failure.getCause() instanceof Link.NotOffered) {
+      if (failure.getCause() instanceof AdapterClient.NotOffered) {
         return Optional.empty();
       }
       throw failure.getCause() instanceof IllegalArgumentException refusal ? refusal : failure;

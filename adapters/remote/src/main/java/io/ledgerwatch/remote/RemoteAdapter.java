@@ -56,19 +56,22 @@ public final class RemoteAdapter implements StoreAdapter {
           return calls.required(
               "claim",
               request(needs),
-              Link.PATIENCE,
+              AdapterClient.PATIENCE,
               reply -> reply.has("warnings") ? reply.texts("warnings") : List.of());
         });
   }
 
   @Override
   public void release(StoreSettings settings) {
-    links.use(settings, calls -> calls.optional("release", new Message(), Link.PATIENCE, r -> r));
+    links.use(
+        settings,
+        calls -> calls.optional("release", new Message(), AdapterClient.PATIENCE, r -> r));
   }
 
   @Override
   public void remove(StoreSettings settings) {
-    links.use(settings, calls -> calls.required("remove", new Message(), Link.PATIENCE, r -> r));
+    links.use(
+        settings, calls -> calls.required("remove", new Message(), AdapterClient.PATIENCE, r -> r));
   }
 
   @Override
@@ -150,7 +153,7 @@ public final class RemoteAdapter implements StoreAdapter {
   }
 
   private static Store open(StoreSettings settings, boolean follower) {
-    Link link = new Link(RemoteOptions.of(settings.options()));
+    AdapterClient link = new AdapterClient(RemoteOptions.of(settings.options()));
     Calls calls = new Calls(link, settings, follower);
     List<Description> described = new ArrayList<>();
     try {

@@ -73,7 +73,7 @@ final class RemoteCluster implements LocalCluster {
 
   private boolean tell(String name, StoreSettings settings) {
     return links
-        .use(settings, calls -> calls.optional(name, new Message(), Link.PATIENCE, r -> r))
+        .use(settings, calls -> calls.optional(name, new Message(), AdapterClient.PATIENCE, r -> r))
         .isPresent();
   }
 

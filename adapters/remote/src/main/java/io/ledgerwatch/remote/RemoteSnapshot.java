@@ -30,7 +30,7 @@ record RemoteSnapshot(Calls calls, String copy, String name, boolean isPrefix)
 
   @Override
   public CompletableFuture<Void> scan(KeyRange range, Consumer<Rows> pages) {
-    return new Pages(calls).scan(this::view, 0, range, pages);
+    return new PagedReads(calls).scan(this::view, 0, range, pages);
   }
 
   @Override

@@ -41,14 +41,14 @@ final class RemoteStore implements Store, Pins {
 
   private final Calls calls;
   private final Description description;
-  private final Pages pages;
+  private final PagedReads pages;
   private final AtomicLong warnedAt = new AtomicLong(System.nanoTime() - WARNING_GAP.toNanos());
   private volatile boolean closed;
 
   RemoteStore(Calls calls, Description description) {
     this.calls = calls;
     this.description = description;
-    pages = new Pages(calls);
+    pages = new PagedReads(calls);
   }
 
   @Override
@@ -101,7 +101,8 @@ final class RemoteStore implements Store, Pins {
   public CompletableFuture<Void> fill(KeyRange range, byte[] value) {
     KeyRange part = new KeyRange(range.from(), Math.min(range.to(), range.from() + FILL_ROWS));
     return calls
-        .tell("fill", Batches.of(part).with("value", new String(value, ISO_8859_1)), Pages.LIMIT)
+        .tell(
+            "fill", Batches.of(part).with("value", new String(value, ISO_8859_1)), PagedReads.LIMIT)
         .thenCompose(
             done ->
                 part.to() == range.to()

@@ -18,12 +18,12 @@ final class SharedLinks {
   private final Map<Map<String, String>, Shared> links = new HashMap<>();
 
   private static final class Shared {
-    final Link link;
+    final AdapterClient link;
     long begun;
     long ended;
 
     Shared(Map<String, String> options) {
-      link = new Link(RemoteOptions.of(options));
+      link = new AdapterClient(RemoteOptions.of(options));
     }
   }
 

@@ -25,7 +25,7 @@ public final class ThroughProtocol implements StoreWrapper {
     try {
       Serve serve = new Serve(new Opened(store), token);
       RemoteOptions options = RemoteOptions.of(Map.of("url", "http://127.0.0.1:" + serve.port()));
-      Calls calls = new Calls(new Link(options, token), settings, false);
+      Calls calls = new Calls(new AdapterClient(options, token), settings, false);
       return new ForwardingStore(new RemoteStore(calls, Description.of(store))) {
         @Override
         public void close() {

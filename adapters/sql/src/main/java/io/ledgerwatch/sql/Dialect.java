@@ -9,7 +9,7 @@ import java.util.stream.Collectors;
 /** Where SQL databases differ in how a run's tables are read. */
 public interface Dialect {
   /** The table's name with its schema, quoted. */
-  String name(Table table);
+  String name(SqlTable table);
 
   /** Starts a read-only transaction and takes its snapshot at once, by SQL statements. */
   void beginSnapshot(Connection connection) throws SQLException;

@@ -26,7 +26,7 @@ public record Reads(Dialect dialect) {
   /** One row for each key, in that order. A key may be asked for twice. */
   public Rows read(Connection connection, long[] keys) throws SQLException {
     Map<Long, byte[]> found = new HashMap<>(keys.length * 2);
-    for (Table table : Table.values()) {
+    for (SqlTable table : SqlTable.values()) {
       KeyRange own = table.ownKeys();
       long[] ids = Arrays.stream(keys).filter(own::contains).map(Keys::index).sorted().toArray();
       for (int from = 0, to; from < ids.length; from = to) {
@@ -52,7 +52,7 @@ public record Reads(Dialect dialect) {
   /** The rows of a range: one page at a time, in key order. */
   public void scan(Connection connection, KeyRange range, Consumer<Rows> pages)
       throws SQLException {
-    for (Table table : Table.values()) {
+    for (SqlTable table : SqlTable.values()) {
       Optional<KeyRange> own = range.intersect(table.ownKeys());
       if (own.isPresent()) {
         scanOwn(connection, table, own.get(), pages);
@@ -70,7 +70,7 @@ public record Reads(Dialect dialect) {
     }
   }
 
-  private void scanOwn(Connection connection, Table table, KeyRange range, Consumer<Rows> pages)
+  private void scanOwn(Connection connection, SqlTable table, KeyRange range, Consumer<Rows> pages)
       throws SQLException {
     String sql = select(table) + " BETWEEN ? AND ? ORDER BY id LIMIT " + PAGE_ROWS;
     for (long from = range.from(); from < range.to(); ) {
@@ -84,7 +84,7 @@ public record Reads(Dialect dialect) {
         try (ResultSet rows = query.executeQuery()) {
           for (; rows.next(); count++) {
             long key = table.key(rows.getLong(1));
-            byte[] value = Table.value(rows.getString(2));
+            byte[] value = SqlTable.value(rows.getString(2));
             if (held != null && key != last) {
               page.add(last, held);
             }
@@ -107,19 +107,19 @@ public record Reads(Dialect dialect) {
     }
   }
 
-  private void collectStrays(Connection connection, Table table, Map<Long, byte[]> into)
+  private void collectStrays(Connection connection, SqlTable table, Map<Long, byte[]> into)
       throws SQLException {
     String sql = select(table) + " < 0 OR id >= " + Keys.FIRST_STRAY;
     collect(connection, table, connection.prepareStatement(sql), into);
   }
 
   private void collect(
-      Connection connection, Table table, PreparedStatement query, Map<Long, byte[]> into)
+      Connection connection, SqlTable table, PreparedStatement query, Map<Long, byte[]> into)
       throws SQLException {
     try (query;
         ResultSet rows = query.executeQuery()) {
       while (rows.next()) {
-        into.merge(table.key(rows.getLong(1)), Table.value(rows.getString(2)), Reads::both);
+        into.merge(table.key(rows.getLong(1)), SqlTable.value(rows.getString(2)), Reads::both);
       }
     } catch (SQLException e) {
       if (!dialect.lacksTable(connection, e)) {
@@ -128,15 +128,15 @@ public record Reads(Dialect dialect) {
     }
   }
 
-  private String select(Table table) {
+  private String select(SqlTable table) {
     return "SELECT id, " + table.column() + " FROM " + dialect.name(table) + " WHERE id";
   }
 
-  private static KeyRange strays(Table table) {
+  private static KeyRange strays(SqlTable table) {
     return new KeyRange(table.ownKeys().to(), table.keys().to());
   }
 
   private static byte[] both(byte[] one, byte[] other) {
-    return Table.value(new String(one, UTF_8) + " and " + new String(other, UTF_8));
+    return SqlTable.value(new String(one, UTF_8) + " and " + new String(other, UTF_8));
   }
 }

@@ -63,25 +63,27 @@ public final class Copies {
       if (kind.history() == History.NONE) {
         boolean logged = !kind.downstream() && store.promises().contains(Promise.POSITION_IN_REPLY);
         standIns.put(
-            name, new Derived(new Step.Reader(plain, ledger, new Intents(bank), slots), logged));
+            name,
+            new DerivedHistory(new Step.Reader(plain, ledger, new Intents(bank), slots), logged));
       } else if (!kind.oldReads()) {
         standIns.put(
             name,
-            new Rolled(plain, new Present(store, name), waits, new Latecomers(ledger, slots)));
+            new RolledBackReads(
+                plain, new CurrentSnapshots(store, name), waits, new LateCommits(ledger, slots)));
       }
     }
     for (String name : borrowers(store)) {
       String source = historySource(store, name);
       Copy lender = standIns.getOrDefault(source, new Copy.Plain(store, source));
-      Present present = new Present(store, name);
+      CurrentSnapshots present = new CurrentSnapshots(store, name);
       boolean exact = exactPositions(store, name);
       Copy rows =
           store.kind(name).atomic() && exact
-              ? new Rolled(lender, present, waits, new Latecomers(ledger, slots))
-              : new RowByRow(lender, present, waits, exact);
-      standIns.put(name, new Borrowed(lender, rows, present, waits, exact));
+              ? new RolledBackReads(lender, present, waits, new LateCommits(ledger, slots))
+              : new RowByRowReads(lender, present, waits, exact);
+      standIns.put(name, new BorrowedHistory(lender, rows, present, waits, exact));
     }
-    return standIns.isEmpty() ? store : new Uniform(store, standIns);
+    return standIns.isEmpty() ? store : new UniformStore(store, standIns);
   }
 
   /** Why this store cannot be audited, if it cannot. */
@@ -131,7 +133,7 @@ public final class Copies {
         kind -> !borrows(kind) && kind.history() == History.NONE,
         "there is no row history. Every account that a transfer touched was read at both ends of"
             + " each window, and up to "
-            + Derived.SAMPLES
+            + DerivedHistory.SAMPLES
             + " commits in each window just before and at their position."
             + " A wrong row that healed within one window can have been missed, so a bad commit is"
             + " not proven to be the first.");

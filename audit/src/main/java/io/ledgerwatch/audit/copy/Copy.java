@@ -15,19 +15,19 @@ import java.util.function.LongPredicate;
 interface Copy {
   CompletableFuture<Long> newest();
 
-  CompletableFuture<Void> rows(long position, Wanted wanted, Consumer<Rows> pages);
+  CompletableFuture<Void> rows(long position, WantedRows wanted, Consumer<Rows> pages);
 
   CompletableFuture<Void> changes(
       KeyRange range, long after, long through, Consumer<Changes> pages);
 
   /** The wanted rows in one piece. */
-  default CompletableFuture<Rows> rows(long position, Wanted wanted) {
+  default CompletableFuture<Rows> rows(long position, WantedRows wanted) {
     Rows all = new Rows(position, 16);
-    return rows(position, wanted, Wanted.into(all)).thenApply(done -> all);
+    return rows(position, wanted, WantedRows.into(all)).thenApply(done -> all);
   }
 
   /** The changes to the wanted rows in one piece. */
-  default CompletableFuture<Changes> changes(Wanted wanted, long after, long through) {
+  default CompletableFuture<Changes> changes(WantedRows wanted, long after, long through) {
     Changes all = new Changes(16);
     if (after >= through) {
       return completedFuture(all);
@@ -52,7 +52,7 @@ interface Copy {
     }
 
     @Override
-    public CompletableFuture<Void> rows(long position, Wanted wanted, Consumer<Rows> pages) {
+    public CompletableFuture<Void> rows(long position, WantedRows wanted, Consumer<Rows> pages) {
       Consumer<Rows> checked =
           page -> {
             if (page.version() != position) {

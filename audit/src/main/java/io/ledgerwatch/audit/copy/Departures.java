@@ -17,7 +17,7 @@ final class Departures {
   private static final int MAX_SKIPPED = 1 << 20;
   private static final int MAX_WRITES = 1 << 10;
 
-  private final Set<Receipts.Id> skipped = ConcurrentHashMap.newKeySet();
+  private final Set<TransferColumns.Id> skipped = ConcurrentHashMap.newKeySet();
   private final Set<Long> skippedPositions = ConcurrentHashMap.newKeySet();
 
   /** Writes of the copy's own, each a batch of one change. */
@@ -26,7 +26,7 @@ final class Departures {
   private record Place(long position, long key) {}
 
   /** The copy lacks this transfer's receipt. */
-  void skipped(Receipts.Id transfer) {
+  void skipped(TransferColumns.Id transfer) {
     if (skipped.size() < MAX_SKIPPED) {
       skipped.add(transfer);
     }
@@ -56,7 +56,7 @@ final class Departures {
       return lender.changes(range, after, through, pages);
     }
     return lender
-        .changes(Wanted.all(range), after, through)
+        .changes(WantedRows.all(range), after, through)
         .thenAccept(
             lent -> {
               Changes all = new Changes(lent.size());
@@ -91,6 +91,6 @@ final class Departures {
       return !skippedPositions.contains(position);
     }
     Receipt receipt = Receipt.read(lent.after(), i);
-    return receipt == null || !skipped.contains(new Receipts.Id(key, receipt.sequence()));
+    return receipt == null || !skipped.contains(new TransferColumns.Id(key, receipt.sequence()));
   }
 }

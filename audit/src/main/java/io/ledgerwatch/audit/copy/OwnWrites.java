@@ -20,7 +20,8 @@ import java.util.stream.Collectors;
 final class OwnWrites {
   private static final int RUN = 4;
   private static final int MAX_RUN = 40;
-  private static final Wanted ROWS = Wanted.all(new KeyRange(0, Wanted.HEARTBEAT.range().from()));
+  private static final WantedRows ROWS =
+      WantedRows.all(new KeyRange(0, WantedRows.HEARTBEAT.range().from()));
   private static final long UNKNOWN = -1;
 
   private final Copy own;
@@ -44,12 +45,12 @@ final class OwnWrites {
    *
    * @param ahead the lender's heartbeats that the audit has not been shown yet
    */
-  CompletableFuture<Long> check(List<Beat> ahead) {
+  CompletableFuture<Long> check(List<SeenHeartbeat> ahead) {
     return own.newest()
         .thenCompose(
             newest -> {
               cursor = cursor == UNKNOWN ? newest : Math.min(cursor, newest);
-              return Beats.read(own, cursor, newest);
+              return HeartbeatIndex.read(own, cursor, newest);
             })
         .thenCompose(
             shown -> {
@@ -75,17 +76,18 @@ final class OwnWrites {
   }
 
   /** The first run of rising heartbeats that is long enough, or else the one that may yet be. */
-  private List<Pair> run(List<Beat> shown, List<Beat> ahead) {
+  private List<Pair> run(List<SeenHeartbeat> shown, List<SeenHeartbeat> ahead) {
     Map<String, Long> lent =
-        ahead.stream().collect(Collectors.toMap(Beat::text, Beat::position, Math::min));
-    long last = Beat.ordinal(ahead.get(ahead.size() - 1).text());
+        ahead.stream()
+            .collect(Collectors.toMap(SeenHeartbeat::text, SeenHeartbeat::position, Math::min));
+    long last = SeenHeartbeat.ordinal(ahead.get(ahead.size() - 1).text());
     List<Pair> run = new ArrayList<>();
-    for (Beat beat : shown) {
+    for (SeenHeartbeat beat : shown) {
       long position = lent.getOrDefault(beat.text(), 0L);
       boolean rises = position > (run.isEmpty() ? 0 : run.get(run.size() - 1).lent());
       boolean tooNew =
           position == 0
-              && Beat.ordinal(beat.text()) > last
+              && SeenHeartbeat.ordinal(beat.text()) > last
               && beat.position() == shown.get(shown.size() - 1).position();
       if (tooNew || run.size() == MAX_RUN || (!rises && run.size() >= RUN)) {
         break;
@@ -108,8 +110,8 @@ final class OwnWrites {
         .thenAcceptBoth(
             lender.changes(ROWS, run.get(0).lent(), last.lent()),
             (written, lent) -> {
-              Tail due = new Tail(lent);
-              Tail made = new Tail(written);
+              LaterChanges due = new LaterChanges(lent);
+              LaterChanges made = new LaterChanges(written);
               for (int i = 0; i < written.size(); i++) {
                 long at = written.versions().get(i);
                 long key = written.keys().get(i);
@@ -128,7 +130,8 @@ final class OwnWrites {
    * The commit that a wrong write stands for, if the copy wrote the row as often as the lender did
    * between the same heartbeats, and rightly until then. Any other is put at the second heartbeat.
    */
-  private static long place(Changes written, int i, Tail made, Tail due, Pair from, Pair to) {
+  private static long place(
+      Changes written, int i, LaterChanges made, LaterChanges due, Pair from, Pair to) {
     long key = written.keys().get(i);
     int[] own = made.changesOf(key, from.own(), to.own());
     int[] lent = due.changesOf(key, from.lent(), to.lent());

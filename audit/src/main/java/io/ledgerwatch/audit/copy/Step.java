@@ -39,8 +39,8 @@ record Step(
     Changes changes) {
   /** A transfer, and the slot of its receipt. */
   record Made(long slot, Receipt receipt) {
-    Receipts.Id id() {
-      return new Receipts.Id(slot, receipt.sequence());
+    TransferColumns.Id id() {
+      return new TransferColumns.Id(slot, receipt.sequence());
     }
   }
 
@@ -59,7 +59,7 @@ record Step(
      * @param slots all that may have changed
      * @param suspects accounts to read even if no transfer touched them
      */
-    CompletableFuture<Step> read(long after, long through, Wanted slots, long[] suspects) {
+    CompletableFuture<Step> read(long after, long through, WantedRows slots, long[] suspects) {
       return copy.rows(after, slots)
           .thenCombine(
               copy.rows(through, slots), (was, is) -> Differences.between(was, is, slots.isScan()))
@@ -67,9 +67,9 @@ record Step(
               turned -> {
                 List<Turn> turns =
                     IntStream.range(0, turned.size()).mapToObj(i -> turn(turned, i)).toList();
-                List<Receipts.Id> between = new ArrayList<>();
+                List<TransferColumns.Id> between = new ArrayList<>();
                 turns.forEach(turn -> between.addAll(turn.between()));
-                return Receipts.logged(ledger, between, ring)
+                return TransferColumns.logged(ledger, between, ring)
                     .thenCompose(
                         logged -> complete(after, through, turned, turns, logged, suspects));
               });
@@ -82,7 +82,7 @@ record Step(
      * @param between the numbers between its two values. Each was overwritten, or aborted
      */
     private record Turn(
-        long slot, long reached, @Nullable Receipt last, List<Receipts.Id> between) {}
+        long slot, long reached, @Nullable Receipt last, List<TransferColumns.Id> between) {}
 
     private Turn turn(Changes turned, int i) {
       long slot = turned.keys().get(i);
@@ -90,9 +90,9 @@ record Step(
       Receipt last = Receipt.read(turned.after(), i);
       long sequence = Receipt.reached(last) - 1;
       long turns = (sequence - reached) / ring;
-      List<Receipts.Id> between = new ArrayList<>();
+      List<TransferColumns.Id> between = new ArrayList<>();
       for (long back = turns > MAX_TURNS ? 0 : turns; back > 0; back--) {
-        between.add(new Receipts.Id(slot, sequence - back * ring));
+        between.add(new TransferColumns.Id(slot, sequence - back * ring));
       }
       return new Turn(slot, reached, last, between);
     }
@@ -102,7 +102,7 @@ record Step(
         long through,
         Changes turned,
         List<Turn> turns,
-        Map<Receipts.Id, Transfer> logged,
+        Map<TransferColumns.Id, Transfer> logged,
         long[] suspects) {
       Changes changes = new Changes(turned.size() * 3);
       List<Made> transfers = new ArrayList<>();
@@ -130,8 +130,8 @@ record Step(
         touched.add(made.receipt().from());
         touched.add(made.receipt().to());
       }
-      Wanted accounts =
-          Wanted.distinct(
+      WantedRows accounts =
+          WantedRows.distinct(
               LongStream.concat(LongStream.of(touched.toArray()), LongStream.of(suspects))
                   .filter(KeyRange.table(Keys.ACCOUNTS)::contains));
       return copy.rows(after, accounts)
@@ -159,9 +159,9 @@ record Step(
     }
 
     /** The receipts that a slot held only between the two reads, oldest first. */
-    private List<Receipt> overwritten(Turn turn, Map<Receipts.Id, Transfer> logged) {
+    private List<Receipt> overwritten(Turn turn, Map<TransferColumns.Id, Transfer> logged) {
       List<Receipt> receipts = new ArrayList<>();
-      for (Receipts.Id id : turn.between()) {
+      for (TransferColumns.Id id : turn.between()) {
         Transfer transfer = logged.get(id);
         if (transfer == null || transfer.outcome() == Outcome.UNKNOWN) {
           throw Waits.notYet("the log has no outcome of transfer " + id.name());

@@ -124,7 +124,7 @@ public record Evidence(
       reported.withArrayProperty("unexamined");
       reported.putNull("lost");
     }
-    FormatOne stored = MAPPER.treeToValue(tree, FormatOne.class);
+    EvidenceFormatOne stored = MAPPER.treeToValue(tree, EvidenceFormatOne.class);
     try {
       return stored.migrate();
     } catch (RuntimeException e) {

@@ -25,24 +25,25 @@ import org.jspecify.annotations.Nullable;
  * Format 1's exhibit of one version on every copy. It becomes a step for each, and its transfers.
  */
 record StoredCommit(long version, List<View> copies, List<Transfer> logged, List<Trimmed> trimmed)
-    implements FormatOne.Stored {
+    implements EvidenceFormatOne.Stored {
   /** If the history is not all that the copy lists, reads fill it in. */
   record View(
       String copy,
       boolean listsAll,
-      List<FormatOne.Change> history,
-      List<FormatOne.Change> reads,
-      List<FormatOne.Change> later) {
+      List<EvidenceFormatOne.Change> history,
+      List<EvidenceFormatOne.Change> reads,
+      List<EvidenceFormatOne.Change> later) {
     List<Change> writes() {
-      Set<Long> listed = history.stream().map(FormatOne.Change::key).collect(Collectors.toSet());
-      Stream<FormatOne.Change> read =
+      Set<Long> listed =
+          history.stream().map(EvidenceFormatOne.Change::key).collect(Collectors.toSet());
+      Stream<EvidenceFormatOne.Change> read =
           reads.stream()
               .filter(
                   row ->
                       !listsAll
                           && !listed.contains(row.key())
                           && !Objects.equals(row.before(), row.after()));
-      return Stream.concat(history.stream(), read).map(FormatOne.Change::migrate).toList();
+      return Stream.concat(history.stream(), read).map(EvidenceFormatOne.Change::migrate).toList();
     }
   }
 
@@ -52,7 +53,7 @@ record StoredCommit(long version, List<View> copies, List<Transfer> logged, List
   record Trimmed(long stream, long below) {}
 
   @Override
-  public List<Exhibit> migrate(FormatOne.Known setting) {
+  public List<Exhibit> migrate(EvidenceFormatOne.Known setting) {
     Map<String, List<Change>> writes = new LinkedHashMap<>();
     copies.forEach(view -> writes.put(view.copy, view.writes()));
     List<Exhibit> exhibits = new ArrayList<>();

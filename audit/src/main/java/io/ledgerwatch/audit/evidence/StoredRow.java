@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Format 1's exhibit of one row at one version, on every copy. It becomes a row for each. */
 record StoredRow(long key, long version, long verified, boolean opening, List<View> copies)
-    implements FormatOne.Stored {
+    implements EvidenceFormatOne.Stored {
   record View(String copy, List<Claim> claims, @Nullable Long snapshotSum) {
     Optional<Claim> claim(ClaimSource source) {
       return claims.stream().filter(claim -> claim.source == source).findFirst();
@@ -38,7 +38,7 @@ record StoredRow(long key, long version, long verified, boolean opening, List<Vi
   }
 
   @Override
-  public List<Exhibit> migrate(FormatOne.Known setting) {
+  public List<Exhibit> migrate(EvidenceFormatOne.Known setting) {
     return copies.stream()
         .<Exhibit>map(view -> new Exhibit.Row(view.copy, key, observations(view, setting.bank())))
         .toList();

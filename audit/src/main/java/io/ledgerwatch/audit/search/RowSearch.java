@@ -157,7 +157,8 @@ public final class RowSearch {
 
   public static List<Change> changes(Capture history) {
     return history.changes().stream()
-        .flatMap(page -> IntStream.range(0, page.size()).mapToObj(i -> History.change(page, i)))
+        .flatMap(
+            page -> IntStream.range(0, page.size()).mapToObj(i -> CapturedHistory.change(page, i)))
         .toList();
   }
 }

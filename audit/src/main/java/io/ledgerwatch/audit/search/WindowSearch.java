@@ -43,7 +43,7 @@ public final class WindowSearch {
    */
   public record Side(
       String copy,
-      History history,
+      CapturedHistory history,
       Grain grain,
       boolean labels,
       boolean numbered,
@@ -73,7 +73,7 @@ public final class WindowSearch {
       Set<TransferId> known) {
     this.sides = sides;
     this.after = after;
-    Map<History, NavigableMap<Long, Set<Long>>> searched = new HashMap<>();
+    Map<CapturedHistory, NavigableMap<Long, Set<Long>>> searched = new HashMap<>();
     Map<TransferId, Long> order = new LinkedHashMap<>();
     for (Side side : sides) {
       if (!searched.containsKey(side.history)) {
@@ -164,7 +164,7 @@ public final class WindowSearch {
 
   private static Step step(Side side, long own, Set<Long> wrong) {
     List<Long> keys = wrong.stream().limit(MAX_KEYS).toList();
-    History history = side.history;
+    CapturedHistory history = side.history;
     List<Integer> all =
         IntStream.range(0, history.size()).filter(i -> history.own(i) == own).boxed().toList();
     // A commit of its own is shown whole; of a shared position, only what bears on the wrong rows.
@@ -224,7 +224,7 @@ public final class WindowSearch {
 
   /** The members' position of the last transfer that a copy shows before a step. */
   private long preceding(Step step, boolean placeless) {
-    History history = step.side.history;
+    CapturedHistory history = step.side.history;
     return IntStream.range(0, placeless ? 0 : history.size())
         .filter(i -> history.own(i) < step.own && history.id(i) != null)
         .boxed()
@@ -301,7 +301,7 @@ public final class WindowSearch {
   }
 
   private static List<Change> rows(Side side, long own, List<Long> keys) {
-    History history = side.history;
+    CapturedHistory history = side.history;
     return IntStream.range(0, history.size())
         .filter(i -> history.own(i) == own && keys.contains(history.key(i)))
         .limit(2 * MAX_KEYS)

@@ -134,7 +134,7 @@ final class Model extends ForwardingStore {
   }
 
   static String text(Values values, int i) {
-    return values.isAbsent(i) ? null : Beat.text(values, i);
+    return values.isAbsent(i) ? null : SeenHeartbeat.text(values, i);
   }
 
   /** All rows of the copy at a position, or nothing if the answer stays "not yet". */
@@ -149,7 +149,7 @@ final class Model extends ForwardingStore {
                   KeyRange.ALL,
                   page -> {
                     assertThat(page.version()).isEqualTo(position);
-                    Wanted.into(all).accept(page);
+                    WantedRows.into(all).accept(page);
                   })
               .thenApply(
                   done -> {
@@ -163,7 +163,8 @@ final class Model extends ForwardingStore {
   }
 
   Optional<Changes> listed(Store store, KeyRange range, long after, long through) {
-    return clock.ask(() -> new Copy.Plain(store, COPY).changes(Wanted.all(range), after, through));
+    return clock.ask(
+        () -> new Copy.Plain(store, COPY).changes(WantedRows.all(range), after, through));
   }
 
   @Override

@@ -41,7 +41,7 @@ final class Source implements Ledger {
   /** Alters the writes of a transfer. */
   Consumer<Map<Long, String>> bug = writes -> {};
 
-  final Map<Receipts.Id, Transfer> log = new HashMap<>();
+  final Map<TransferColumns.Id, Transfer> log = new HashMap<>();
   final NavigableMap<Long, String> rows = new TreeMap<>();
 
   private final Clock clock;
@@ -150,7 +150,7 @@ final class Source implements Ledger {
             aborts ? Outcome.ABORTED : Outcome.COMMITTED,
             aborts ? 0 : position,
             false);
-    log.put(new Receipts.Id(slot, receipt.sequence()), transfer);
+    log.put(new TransferColumns.Id(slot, receipt.sequence()), transfer);
     if (fate == 0) {
       Values held = new Values(1);
       held.add(Model.bytes(rows.get(slot)));
@@ -194,7 +194,7 @@ final class Source implements Ledger {
                 for (long sequence : numbers) {
                   long slot = Streams.slotKey(stream, sequence, ring);
                   if (!locked.contains(slot)) {
-                    found.add(log.get(new Receipts.Id(slot, sequence)));
+                    found.add(log.get(new TransferColumns.Id(slot, sequence)));
                   }
                 }
               });

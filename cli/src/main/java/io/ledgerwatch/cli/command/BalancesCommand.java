@@ -4,7 +4,7 @@ import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.cli.Main;
 import io.ledgerwatch.cli.adapter.AdapterLoader;
-import io.ledgerwatch.cli.node.Connection;
+import io.ledgerwatch.cli.node.RunConnection;
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.node.Wiring;
 import io.ledgerwatch.cli.plan.Spelling;
@@ -65,7 +65,7 @@ public final class BalancesCommand implements Callable<Integer> {
       throw new UsageException("--version " + version + ": a version is not negative");
     }
     try (BalanceLines lines = new BalanceLines();
-        Connection connection = Connection.client(folder, wiring);
+        RunConnection connection = RunConnection.client(folder, wiring);
         Store store = connection.openStore()) {
       if (!store.copies().contains(copy)) {
         throw new UsageException("--copy " + copy + ": " + Spelling.hint(copy, store.copies()));

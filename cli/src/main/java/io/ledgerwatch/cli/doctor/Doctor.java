@@ -19,10 +19,10 @@ import java.util.function.Supplier;
 /** Checks a store, whose prefix is empty, against the contract and what its adapter declares. */
 public final class Doctor {
   /** How many accounts it writes. */
-  public static final int ACCOUNTS = Bank.ACCOUNTS;
+  public static final int ACCOUNTS = CheckSteps.ACCOUNTS;
 
   private final Store store;
-  private final Bank bank;
+  private final CheckSteps bank;
   private final Consumer<Result> results;
 
   /** How a check ended. */
@@ -50,7 +50,7 @@ public final class Doctor {
       Consumer<Result> results) {
     this.store = store;
     this.results = results;
-    bank = new Bank(new Patient(store, patience, stopped), style);
+    bank = new CheckSteps(new CheckedStore(store, patience, stopped), style);
   }
 
   /** Whether every check holds. A version must stay readable for {@code retention}. */
@@ -65,7 +65,7 @@ public final class Doctor {
     boolean differences = bank.style() != Style.CONDITIONAL;
     return !List.of(
             check("fill and scan", reads::fillAndScan),
-            checkOn("exact versions", Copy::numbered, versions::exact),
+            checkOn("exact versions", CheckedCopy::numbered, versions::exact),
             checkOn("snapshots", copy -> !copy.kind().oldReads(), reads::snapshots),
             check("latest reads", reads::latest),
             check("conflicts", writes::conflicts),
@@ -73,10 +73,13 @@ public final class Doctor {
             check("fencing", writes::fencing),
             checkIfOffered(
                 "chains", Optional.of(store).filter(Store::takesChains), s -> writes.chains()),
-            checkOn("not yet", Copy::numbered, versions::notYet),
-            checkOn("history", Copy::hasHistory, history::history),
+            checkOn("not yet", CheckedCopy::numbered, versions::notYet),
+            checkOn("history", CheckedCopy::hasHistory, history::history),
             checkIfOffered("change stream", store.changeStream(), history::changeStream),
-            checkOn("retention", Copy::numbered, copies -> versions.retention(copies, retention)))
+            checkOn(
+                "retention",
+                CheckedCopy::numbered,
+                copies -> versions.retention(copies, retention)))
         .contains(false);
   }
 
@@ -84,14 +87,14 @@ public final class Doctor {
   public List<String> outlook() {
     List<String> lines = new ArrayList<>();
     lines.add(
-        bank.copies().stream().anyMatch(Copy::hasHistory)
+        bank.copies().stream().anyMatch(CheckedCopy::hasHistory)
             ? "A run gets all five checks: total, commits, continuity, agreement and ledger."
             : "With no row history, a run gets the snapshot checks and point reads only. It may miss damage that heals, and cannot always prove which bad commit was first.");
     say(
         lines,
         copy -> !copy.kind().oldReads(),
         "Read by snapshots of the present, which are placed by their receipts");
-    if (bank.copies().stream().anyMatch(Copy::hasHistory)) {
+    if (bank.copies().stream().anyMatch(CheckedCopy::hasHistory)) {
       say(
           lines,
           copy -> copy.kind().history() != CopyKind.History.OWN,
@@ -105,21 +108,22 @@ public final class Doctor {
       lines.add(
           "Ledgerwatch feeds a follower of its own from the change stream, and audits it as one more copy.");
     }
-    if (store.pins().isEmpty() && bank.copies().stream().anyMatch(Copy::numbered)) {
+    if (store.pins().isEmpty() && bank.copies().stream().anyMatch(CheckedCopy::numbered)) {
       lines.add("A run's audit must not fall behind what the store keeps.");
     }
     store.pins().flatMap(Pins::trouble).ifPresent(lines::add);
     return lines;
   }
 
-  private void say(List<String> lines, Predicate<Copy> kind, String what) {
-    List<String> names = bank.copies().stream().filter(kind).map(Copy::name).toList();
+  private void say(List<String> lines, Predicate<CheckedCopy> kind, String what) {
+    List<String> names = bank.copies().stream().filter(kind).map(CheckedCopy::name).toList();
     if (!names.isEmpty()) {
       lines.add(what + ": " + String.join(", ", names) + ".");
     }
   }
 
-  private boolean checkOn(String name, Predicate<Copy> kind, Function<List<Copy>, String> check) {
+  private boolean checkOn(
+      String name, Predicate<CheckedCopy> kind, Function<List<CheckedCopy>, String> check) {
     return checkIfOffered(
         name, Optional.of(bank.atomic(kind)).filter(copies -> !copies.isEmpty()), check);
   }

@@ -21,18 +21,18 @@ final class HistoryChecks {
 
   private static final int COMMITS = 12;
 
-  private final Bank bank;
-  private final Patient patient;
+  private final CheckSteps bank;
+  private final CheckedStore patient;
 
-  HistoryChecks(Bank bank) {
+  HistoryChecks(CheckSteps bank) {
     this.bank = bank;
     patient = bank.patient();
   }
 
-  String history(List<Copy> copies) {
+  String history(List<CheckedCopy> copies) {
     bank.begin();
     List<Commit> commits = commits();
-    for (Copy copy : copies) {
+    for (CheckedCopy copy : copies) {
       List<Change> made = placed(copy, commits);
       long start = copy.floor();
       long middle = made.get(made.size() / 2).version();
@@ -62,13 +62,13 @@ final class HistoryChecks {
       }
     }
     return "exactly the changes in a window, on "
-        + copies.stream().map(Copy::name).collect(Collectors.joining(", "));
+        + copies.stream().map(CheckedCopy::name).collect(Collectors.joining(", "));
   }
 
   /** The stream has the versions of the first copy. */
   String changeStream(ChangeStream stream) {
     bank.begin();
-    Copy first = bank.copies().get(0);
+    CheckedCopy first = bank.copies().get(0);
     List<Commit> commits = new ArrayList<>(commits());
     List<Change> delivered = new CopyOnWriteArrayList<>();
     List<Change> late = new CopyOnWriteArrayList<>();
@@ -132,12 +132,13 @@ final class HistoryChecks {
   private List<Commit> commits() {
     List<Commit> made = new ArrayList<>();
     for (int i = 0; i < COMMITS; i++) {
-      made.add(bank.write(500 + i % 3, Bank.ACCOUNTS - 500 - i, Bank.slot(500 + i % 5)));
+      made.add(
+          bank.write(500 + i % 3, CheckSteps.ACCOUNTS - 500 - i, CheckSteps.slot(500 + i % 5)));
     }
     return made;
   }
 
-  private static List<Change> placed(Copy copy, List<Commit> commits) {
+  private static List<Change> placed(CheckedCopy copy, List<Commit> commits) {
     return commits.stream().flatMap(commit -> commit.at(copy.versionOf(commit)).stream()).toList();
   }
 

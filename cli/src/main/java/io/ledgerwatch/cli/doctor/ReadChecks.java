@@ -1,8 +1,8 @@
 package io.ledgerwatch.cli.doctor;
 
-import static io.ledgerwatch.cli.doctor.Bank.ACCOUNTS;
-import static io.ledgerwatch.cli.doctor.Bank.slot;
 import static io.ledgerwatch.cli.doctor.Breach.require;
+import static io.ledgerwatch.cli.doctor.CheckSteps.ACCOUNTS;
+import static io.ledgerwatch.cli.doctor.CheckSteps.slot;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.ledgerwatch.api.KeyRange;
@@ -22,11 +22,11 @@ final class ReadChecks {
   private static final int ROUNDS = 16;
   private static final int HALF = ACCOUNTS / 2;
 
-  private final Bank bank;
-  private final Patient patient;
+  private final CheckSteps bank;
+  private final CheckedStore patient;
   private final Store store;
 
-  ReadChecks(Bank bank) {
+  ReadChecks(CheckSteps bank) {
     this.bank = bank;
     patient = bank.patient();
     store = patient.store();
@@ -46,7 +46,7 @@ final class ReadChecks {
         store.promises().contains(Promise.SAME_POSITIONS)
             || !store.promises().contains(Promise.POSITION_IN_REPLY),
         "POSITION_IN_REPLY is promised without SAME_POSITIONS");
-    for (Copy copy : bank.copies()) {
+    for (CheckedCopy copy : bank.copies()) {
       require(
           copy.kind().oldReads() || store.snapshots().isPresent(),
           "%s has no old reads, and the store offers no snapshots",
@@ -62,7 +62,7 @@ final class ReadChecks {
         copy.snapshot().close();
       }
     }
-    return bank.copies().stream().map(Copy::name).collect(Collectors.joining(", "));
+    return bank.copies().stream().map(CheckedCopy::name).collect(Collectors.joining(", "));
   }
 
   String commit() {
@@ -76,7 +76,7 @@ final class ReadChecks {
     patient.ask(() -> store.fill(new KeyRange(0, ACCOUNTS), "200".getBytes(UTF_8)));
     Commit filled = bank.now();
     bank.settle(filled);
-    for (Copy copy : bank.copies()) {
+    for (CheckedCopy copy : bank.copies()) {
       // Rows that are applied one at a time may come after the heartbeat that followed them.
       if (!copy.kind().atomic()) {
         patient.eventually(() -> scan(copy, bank.now()));
@@ -87,11 +87,11 @@ final class ReadChecks {
     return ACCOUNTS + " rows on every copy; a second fill changes none";
   }
 
-  String snapshots(List<Copy> copies) {
+  String snapshots(List<CheckedCopy> copies) {
     long[] keys = {ACCOUNTS - 250, slot(250), 250};
-    for (Copy copy : copies) {
+    for (CheckedCopy copy : copies) {
       Commit last = bank.write(keys);
-      try (Copy.View old = copy.showing(last)) {
+      try (CheckedCopy.View old = copy.showing(last)) {
         copy.showing(bank.write(keys)).close();
         List<String> held = old.read(keys);
         require(
@@ -109,7 +109,7 @@ final class ReadChecks {
         Transactions batch = new Transactions(2);
         patient.prepare(batch, slot(260), slot(261));
         CompletableFuture<?> racing = store.commit(batch);
-        try (Copy.View view = copy.snapshot()) {
+        try (CheckedCopy.View view = copy.snapshot()) {
           String first = view.read(slot(260)).get(0);
           patient.once(racing);
           String second = view.read(slot(261)).get(0);
@@ -157,7 +157,7 @@ final class ReadChecks {
         index >= 0 && index < bank.copies().size(),
         "readLatest names copy number %d as its source",
         index);
-    Copy source = bank.copies().get((int) index);
+    CheckedCopy source = bank.copies().get((int) index);
     if (read.readAt().size() > 0
         && source.kind().oldReads()
         && read.readAt().get(0) >= source.floor()) {
@@ -172,8 +172,8 @@ final class ReadChecks {
     }
   }
 
-  private void scan(Copy copy, Commit after) {
-    try (Copy.View view = copy.showing(after)) {
+  private void scan(CheckedCopy copy, Commit after) {
+    try (CheckedCopy.View view = copy.showing(after)) {
       long later = Keys.of(Keys.MARKERS, 1 + bank.copies().indexOf(copy));
       Commit unseen = patient.write(later);
       copy.showing(unseen).close();

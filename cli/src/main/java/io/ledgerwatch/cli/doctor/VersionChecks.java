@@ -1,8 +1,8 @@
 package io.ledgerwatch.cli.doctor;
 
-import static io.ledgerwatch.cli.doctor.Bank.ACCOUNTS;
-import static io.ledgerwatch.cli.doctor.Bank.slot;
 import static io.ledgerwatch.cli.doctor.Breach.require;
+import static io.ledgerwatch.cli.doctor.CheckSteps.ACCOUNTS;
+import static io.ledgerwatch.cli.doctor.CheckSteps.slot;
 
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Promise;
@@ -24,17 +24,17 @@ final class VersionChecks {
   /** No store gets this far while it is examined, whether it counts commits or time. */
   private static final long FAR_AHEAD = 1L << 48;
 
-  private final Bank bank;
-  private final Patient patient;
+  private final CheckSteps bank;
+  private final CheckedStore patient;
   private final Store store;
 
-  VersionChecks(Bank bank) {
+  VersionChecks(CheckSteps bank) {
     this.bank = bank;
     patient = bank.patient();
     store = patient.store();
   }
 
-  String exact(List<Copy> copies) {
+  String exact(List<CheckedCopy> copies) {
     bank.begin();
     List<Commit> commits = new ArrayList<>();
     for (int i = 0; i < ROUNDS; i++) {
@@ -46,7 +46,7 @@ final class VersionChecks {
     }
     patient.commit(batch).stream().flatMap(Optional::stream).forEach(commits::add);
     List<Long> ofFirst = commits.stream().map(copies.get(0)::versionOf).toList();
-    for (Copy copy : copies) {
+    for (CheckedCopy copy : copies) {
       List<Long> versions = commits.stream().map(copy::versionOf).toList();
       for (int i = 1; i < ROUNDS; i++) {
         require(
@@ -77,9 +77,9 @@ final class VersionChecks {
         + (shared ? "; some share a version" : "");
   }
 
-  String notYet(List<Copy> copies) {
+  String notYet(List<CheckedCopy> copies) {
     bank.begin();
-    for (Copy copy : copies) {
+    for (CheckedCopy copy : copies) {
       String name = copy.name();
       long future = copy.floor() + FAR_AHEAD;
       if (copy.kind().oldReads()) {
@@ -100,7 +100,7 @@ final class VersionChecks {
   }
 
   /** Lets the store collect all that it will, and sees that nothing else goes. */
-  String retention(List<Copy> copies, Duration wait) {
+  String retention(List<CheckedCopy> copies, Duration wait) {
     bank.begin();
     Commit old = bank.write(600);
     Map<String, Long> oldAt = bank.versionsOf(old);
@@ -116,7 +116,7 @@ final class VersionChecks {
       bank.pin(oldAt); // Only renews.
     }
     int collected = 0;
-    for (Copy copy : copies) {
+    for (CheckedCopy copy : copies) {
       long version = keptAt.getOrDefault(copy.name(), 0L);
       copy.startAt(version);
       require(
@@ -141,7 +141,7 @@ final class VersionChecks {
             : "none was collected, so that answer was not seen");
   }
 
-  private void requireShown(Copy copy, List<Change> made) {
+  private void requireShown(CheckedCopy copy, List<Change> made) {
     if (!copy.kind().oldReads()) {
       long end = made.stream().mapToLong(Change::version).max().orElseThrow();
       HistoryChecks.requireSame(
@@ -162,7 +162,7 @@ final class VersionChecks {
   }
 
   /** Whether the copy still has the row as a change left it, and the changes from there on. */
-  private boolean keeps(Copy copy, Change change, Commit last) {
+  private boolean keeps(CheckedCopy copy, Change change, Commit last) {
     boolean listed =
         !copy.hasHistory()
             || unlessCollected(
@@ -183,7 +183,7 @@ final class VersionChecks {
     return (!copy.kind().oldReads() || shows(copy, change)) && listed;
   }
 
-  private boolean shows(Copy copy, Change change) {
+  private boolean shows(CheckedCopy copy, Change change) {
     return unlessCollected(
         copy,
         change,
@@ -200,7 +200,7 @@ final class VersionChecks {
   }
 
   /** False if the version is collected. Any other answer must be right. */
-  private static boolean unlessCollected(Copy copy, Change change, Supplier<Boolean> check) {
+  private static boolean unlessCollected(CheckedCopy copy, Change change, Supplier<Boolean> check) {
     try {
       return check.get();
     } catch (StoreException e) {

@@ -1,8 +1,8 @@
 package io.ledgerwatch.cli.doctor;
 
-import static io.ledgerwatch.cli.doctor.Bank.ACCOUNTS;
-import static io.ledgerwatch.cli.doctor.Bank.slot;
 import static io.ledgerwatch.cli.doctor.Breach.require;
+import static io.ledgerwatch.cli.doctor.CheckSteps.ACCOUNTS;
+import static io.ledgerwatch.cli.doctor.CheckSteps.slot;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.ledgerwatch.api.Keys;
@@ -17,10 +17,10 @@ final class WriteChecks {
   private static final int ROUNDS = 16;
   private static final int RIVALS = 4;
 
-  private final Bank bank;
-  private final Patient patient;
+  private final CheckSteps bank;
+  private final CheckedStore patient;
 
-  WriteChecks(Bank bank) {
+  WriteChecks(CheckSteps bank) {
     this.bank = bank;
     patient = bank.patient();
   }

@@ -1,6 +1,6 @@
 package io.ledgerwatch.cli.fault;
 
-import io.ledgerwatch.cli.node.Cut;
+import io.ledgerwatch.cli.node.NetworkFault;
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.plan.Action;
 import io.ledgerwatch.cli.plan.Node;
@@ -8,7 +8,7 @@ import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.Topology;
 import io.ledgerwatch.cli.process.NodeProcess;
 import io.ledgerwatch.cli.process.Supervisor;
-import io.ledgerwatch.report.Fault;
+import io.ledgerwatch.report.AppliedFault;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -54,7 +54,7 @@ public final class Injector implements AutoCloseable {
    * @param warned of what was done though the plan does not ask for it
    */
   public record Listener(
-      Consumer<Fault> applied, Consumer<String> failed, Consumer<String> warned) {}
+      Consumer<AppliedFault> applied, Consumer<String> failed, Consumer<String> warned) {}
 
   /**
    * Makes an injector that has applied nothing.
@@ -211,12 +211,12 @@ public final class Injector implements AutoCloseable {
 
   private void writeCuts() {
     String latest =
-        Cut.format(
+        NetworkFault.format(
             inForce.stream()
                 .filter(episode -> episode.effect().onNetwork())
                 .map(
                     episode ->
-                        new Cut(
+                        new NetworkFault(
                             episode.nodes(),
                             episode.effect().variant(),
                             episode.effect().amount().toMillis()))

@@ -5,7 +5,7 @@ import io.ledgerwatch.cli.plan.Action;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.Units;
 import io.ledgerwatch.cli.process.NodeProcess;
-import io.ledgerwatch.report.Fault;
+import io.ledgerwatch.report.AppliedFault;
 import java.io.File;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -33,7 +33,7 @@ final class Operations implements AutoCloseable {
   private final Injector.Listener listener;
   private final LongSupplier nowMillis;
   private final List<Operation> pending = new ArrayList<>();
-  private final Map<Integer, Fault> applied = new HashMap<>();
+  private final Map<Integer, AppliedFault> applied = new HashMap<>();
   private final Set<String> replacing = new HashSet<>();
   private int failovers;
 
@@ -114,7 +114,7 @@ final class Operations implements AutoCloseable {
         },
         cause -> sentence(episode.index(), episode.fault(), "ended", cause),
         answers -> {
-          Fault fault = applied.remove(episode.number());
+          AppliedFault fault = applied.remove(episode.number());
           if (fault != null && answers.keySet().containsAll(fault.nodes())) {
             listener.applied().accept(fault.undoneAt(nowMillis.getAsLong()));
           }
@@ -225,8 +225,8 @@ final class Operations implements AutoCloseable {
     details.removeIf(String::isEmpty);
     if (!hit.isEmpty()) {
       String verb = episode.effect().verb();
-      Fault fault =
-          new Fault(episode.number(), verb, hit, atMillis, null, String.join("; ", details));
+      AppliedFault fault =
+          new AppliedFault(episode.number(), verb, hit, atMillis, null, String.join("; ", details));
       applied.put(episode.number(), fault);
       listener.applied().accept(fault);
     } else if (answers.size() == episode.nodes().size()) {

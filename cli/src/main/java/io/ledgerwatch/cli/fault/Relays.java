@@ -1,6 +1,6 @@
 package io.ledgerwatch.cli.fault;
 
-import io.ledgerwatch.cli.node.Cut;
+import io.ledgerwatch.cli.node.NetworkFault;
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.wire.Threads;
 import java.io.Closeable;
@@ -34,7 +34,7 @@ public final class Relays implements AutoCloseable {
   private final SocketOwners owners;
   private final Set<Closeable> open = ConcurrentHashMap.newKeySet();
   private final ExecutorService threads = Executors.newCachedThreadPool(Threads.daemons("relay"));
-  private volatile List<Cut> cuts = List.of();
+  private volatile List<NetworkFault> cuts = List.of();
 
   public Relays(RunFolder folder, IntSupplier freePorts) {
     this.folder = folder;
@@ -77,7 +77,7 @@ public final class Relays implements AutoCloseable {
   }
 
   private void readCuts() {
-    cuts = Cut.parse(RunFolder.read(folder.cuts()).orElse(""));
+    cuts = NetworkFault.parse(RunFolder.read(folder.cuts()).orElse(""));
   }
 
   private void start(Work work) {
@@ -137,19 +137,20 @@ public final class Relays implements AutoCloseable {
 
     /** A caller that is no node, such as the user's shell, is never cut off. */
     private synchronized boolean isCut(boolean fromCaller) {
-      List<Cut> inForce = lookUp();
+      List<NetworkFault> inForce = lookUp();
       return from.isPresent()
           && to.isPresent()
-          && Cut.drops(inForce, (fromCaller ? from : to).get(), (fromCaller ? to : from).get());
+          && NetworkFault.drops(
+              inForce, (fromCaller ? from : to).get(), (fromCaller ? to : from).get());
     }
 
     private synchronized long delayMillis() {
-      List<Cut> inForce = lookUp();
-      return Cut.delayMillis(inForce, from.orElse(""), to.orElse(""));
+      List<NetworkFault> inForce = lookUp();
+      return NetworkFault.delayMillis(inForce, from.orElse(""), to.orElse(""));
     }
 
-    private List<Cut> lookUp() {
-      List<Cut> inForce = cuts;
+    private List<NetworkFault> lookUp() {
+      List<NetworkFault> inForce = cuts;
       if (!inForce.isEmpty()
           && (from.isEmpty() || to.isEmpty())
           && System.nanoTime() - lookedUpAt >= POLL.toNanos() * 10) {

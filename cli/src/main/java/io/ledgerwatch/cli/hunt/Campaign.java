@@ -88,7 +88,7 @@ public final class Campaign {
   }
 
   private void runSeed(long seed, Path out) throws IOException, InterruptedException {
-    Run run = new Run(out, "seed-" + seed, draw.plan(seed));
+    RunProcess run = new RunProcess(out, "seed-" + seed, draw.plan(seed));
     int status = run.execute();
     long millis = Duration.ofNanos(System.nanoTime() - startedAt).toMillis();
     RunResult result =

@@ -29,7 +29,7 @@ final class Shrink {
   private final long deadline;
   private final Set<Plan> tried = new HashSet<>();
   private int runs;
-  private @Nullable Run example;
+  private @Nullable RunProcess example;
 
   /**
    * A plan is given up after {@code tries} runs that do not fail, since races do not always happen.
@@ -60,22 +60,22 @@ final class Shrink {
   }
 
   /** The last run that failed in the same way. Its folder is kept. */
-  Optional<Run> example() {
+  Optional<RunProcess> example() {
     return Optional.ofNullable(example);
   }
 
   /** Runs a plan several times, and counts the runs that fail in the same way. */
   int failures(Plan plan, int times) throws IOException, InterruptedException, ExecutionException {
-    List<Run> batch =
-        Stream.generate(() -> new Run(out, "try-" + ++runs, plan)).limit(times).toList();
+    List<RunProcess> batch =
+        Stream.generate(() -> new RunProcess(out, "try-" + ++runs, plan)).limit(times).toList();
     for (Future<Integer> done :
         pool.invokeAll(batch.stream().<Callable<Integer>>map(run -> run::execute).toList())) {
       done.get();
     }
     int failures = 0;
-    for (Run run : batch) {
+    for (RunProcess run : batch) {
       boolean fails = run.report().filter(this::failsAlike).isPresent();
-      Run spent = fails ? example : run;
+      RunProcess spent = fails ? example : run;
       if (spent != null) {
         spent.delete();
       }

@@ -6,7 +6,7 @@ import io.ledgerwatch.audit.copy.Copies;
 import io.ledgerwatch.cli.fault.Equipment;
 import io.ledgerwatch.cli.fault.HostedControl;
 import io.ledgerwatch.cli.fault.StoreControl;
-import io.ledgerwatch.cli.node.Connection;
+import io.ledgerwatch.cli.node.RunConnection;
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.node.Secret;
 import io.ledgerwatch.cli.node.Wiring;
@@ -55,7 +55,7 @@ public final class Deployment implements AutoCloseable {
   private int storeCopies;
   private Topology topology;
   private List<String> copies;
-  private @Nullable Connection connection;
+  private @Nullable RunConnection connection;
   private boolean releasing;
 
   /** Makes every check that needs no node, and only then takes the folder. */
@@ -152,7 +152,7 @@ public final class Deployment implements AutoCloseable {
       Files.createFile(folder.planted());
     }
     try {
-      connection = Connection.client(folder, wiring);
+      connection = RunConnection.client(folder, wiring);
     } catch (UncheckedIOException | IllegalArgumentException e) {
       throw new UsageException("fleet: " + e.getMessage(), e);
     }
@@ -263,7 +263,7 @@ public final class Deployment implements AutoCloseable {
     return supervisor;
   }
 
-  Connection connection() {
+  RunConnection connection() {
     return Objects.requireNonNull(connection, "not connected yet");
   }
 

@@ -7,7 +7,7 @@ import io.ledgerwatch.cli.Main;
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.UsageException;
-import io.ledgerwatch.harness.member.RunObserver;
+import io.ledgerwatch.harness.auditor.RunObserver;
 import io.ledgerwatch.report.Report;
 import io.ledgerwatch.report.ReportFiles;
 import io.ledgerwatch.report.Reporter;

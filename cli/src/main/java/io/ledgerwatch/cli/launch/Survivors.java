@@ -3,7 +3,7 @@ package io.ledgerwatch.cli.launch;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.cli.node.RunFolder;
-import io.ledgerwatch.harness.member.RunObserver;
+import io.ledgerwatch.harness.auditor.RunObserver;
 import io.ledgerwatch.wire.Json;
 import java.io.File;
 import java.io.IOException;

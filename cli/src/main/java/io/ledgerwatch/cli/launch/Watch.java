@@ -9,7 +9,7 @@ import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.process.Meter;
 import io.ledgerwatch.cli.process.NodeProcess;
 import io.ledgerwatch.cli.process.Supervisor;
-import io.ledgerwatch.harness.member.RunObserver;
+import io.ledgerwatch.harness.auditor.RunObserver;
 import io.ledgerwatch.hosted.Strike;
 import io.ledgerwatch.report.Reporter;
 import java.io.IOException;

@@ -53,14 +53,15 @@ public final class NodeMain {
 
   private AutoCloseable start(Node.Role role) throws IOException, InterruptedException {
     Wiring wiring = Wiring.read(folder);
-    Cuts cuts = new Cuts(folder, name, wiring.addresses().keySet());
+    NetworkFaults cuts = new NetworkFaults(folder, name, wiring.addresses().keySet());
     ThreadLoop loop = new ThreadLoop("launcher-watch");
     loop.every(Duration.ofMillis(50), cuts::refresh);
     Optional<ProcessHandle> launcher =
         RunFolder.read(folder.running()).map(Long::valueOf).flatMap(ProcessHandle::of);
     loop.every(Duration.ofSeconds(1), () -> haltWithout(launcher));
 
-    Connection connection = new Connection(folder, wiring, name, wiring.networkThreads(), cuts);
+    RunConnection connection =
+        new RunConnection(folder, wiring, name, wiring.networkThreads(), cuts);
     connection.listen();
     LOG.info("{} starts as process {}", name, ProcessHandle.current().pid());
     Network network = connection.network();

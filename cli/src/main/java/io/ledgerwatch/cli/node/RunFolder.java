@@ -57,7 +57,7 @@ public record RunFolder(Path root) {
     return state().resolve("secret");
   }
 
-  /** The partitions in force: a {@link Cut} on each line. */
+  /** The partitions in force: a {@link NetworkFault} on each line. */
   public Path cuts() {
     return state().resolve("cuts");
   }

@@ -15,8 +15,8 @@ final class BugReader {
 
   private BugReader() {}
 
-  static List<PlannedBug> bugs(Table root, Plan.Store store) {
-    List<Table> tables = root.tables("bugs");
+  static List<PlannedBug> bugs(PlanTable root, Plan.Store store) {
+    List<PlanTable> tables = root.tables("bugs");
     List<Switch> switches =
         AdapterLoader.hosted(store.kind()).map(HostedAdapter::switches).orElse(List.of());
     if (!tables.isEmpty() && switches.isEmpty()) {
@@ -26,7 +26,7 @@ final class BugReader {
   }
 
   /** Lets a hosted store refuse its options, and the bugs that it cannot plant under them. */
-  static void check(Table root, Plan plan) {
+  static void check(PlanTable root, Plan plan) {
     Optional<HostedStore> store;
     try {
       store = plan.hostedStore();
@@ -42,7 +42,7 @@ final class BugReader {
     }
   }
 
-  private static PlannedBug bug(Table table, List<Switch> switches, Plan.Store store) {
+  private static PlannedBug bug(PlanTable table, List<Switch> switches, Plan.Store store) {
     table.only("name", "at", "count", "copy", "for", "shard").require("name");
     Switch bug = table.choice("name", switches, Switch::label);
     if (bug.copies().isEmpty()) {

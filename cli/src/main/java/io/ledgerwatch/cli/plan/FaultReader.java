@@ -19,15 +19,15 @@ final class FaultReader {
 
   private FaultReader() {}
 
-  static List<Fault> faults(Table root, Plan.Store store) {
+  static List<Fault> faults(PlanTable root, Plan.Store store) {
     return root.tables("faults").stream().map(table -> fault(table, store)).toList();
   }
 
   /** Refuses a fault that would never come, or that has no node to hit. */
-  static void check(Table root, Plan plan) {
-    List<Table> tables = root.tables("faults");
+  static void check(PlanTable root, Plan plan) {
+    List<PlanTable> tables = root.tables("faults");
     for (int i = 0; i < tables.size(); i++) {
-      Table table = tables.get(i);
+      PlanTable table = tables.get(i);
       Fault fault = plan.faults().get(i);
       if (fault.at().compareTo(latestEnd(plan, fault.at())) > 0) {
         throw table.error(
@@ -61,7 +61,7 @@ final class FaultReader {
     return end;
   }
 
-  private static Fault fault(Table table, Plan.Store store) {
+  private static Fault fault(PlanTable table, Plan.Store store) {
     List<String> named =
         store.commands().keySet().stream()
             .filter(key -> !Effect.commands().contains(key) && !key.startsWith(Effect.UNDO))
@@ -100,7 +100,7 @@ final class FaultReader {
         .toArray(String[]::new);
   }
 
-  private static String target(Table table, Action action) {
+  private static String target(PlanTable table, Action action) {
     if (action != Action.FAILOVER) {
       return table.require("target").name("target", "");
     }
@@ -111,7 +111,7 @@ final class FaultReader {
     return Fault.STORE_LEADER;
   }
 
-  private static Duration amount(Table table, Action action) {
+  private static Duration amount(PlanTable table, Action action) {
     if (action == Action.CLOCK) {
       return table.offset(action.amountKey, action.defaultAmount);
     }
@@ -122,7 +122,7 @@ final class FaultReader {
     return amount;
   }
 
-  private static @Nullable String glob(Table table) {
+  private static @Nullable String glob(PlanTable table) {
     if (!table.has("file")) {
       return null;
     }
@@ -135,7 +135,7 @@ final class FaultReader {
     }
   }
 
-  private static Share share(Table table) {
+  private static Share share(PlanTable table) {
     if (!table.has("share") || table.value("share").asString("").equalsIgnoreCase("all")) {
       return Share.ALL;
     }

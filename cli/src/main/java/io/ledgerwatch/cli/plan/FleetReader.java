@@ -24,7 +24,7 @@ final class FleetReader {
   private FleetReader() {}
 
   /** Null if the table names no hosts. */
-  static Plan.@Nullable Fleet read(Table fleet) {
+  static Plan.@Nullable Fleet read(PlanTable fleet) {
     fleet.only(
         "hosts",
         "hosts_file",
@@ -44,7 +44,7 @@ final class FleetReader {
     return new Plan.Fleet(new FleetReader().hosts(fleet), basePort, cores, memory, tls(fleet));
   }
 
-  private List<String> hosts(Table fleet) {
+  private List<String> hosts(PlanTable fleet) {
     String key = fleet.has("hosts") ? "hosts" : "hosts_file";
     if (fleet.has("hosts")) {
       fleet.forbid("give either hosts or hosts_file, not both", "hosts_file");
@@ -83,7 +83,7 @@ final class FleetReader {
     hosts.add(host);
   }
 
-  private static @Nullable Tls tls(Table fleet) {
+  private static @Nullable Tls tls(PlanTable fleet) {
     if (List.of(TLS_KEYS).stream().noneMatch(fleet::has)) {
       return null;
     }

@@ -86,7 +86,7 @@ public final class PlanFile {
       throw notToml(e);
     }
     settings.forEach(setting -> setting.applyTo(tree));
-    return PlanReader.read(new Table(this, JsonPointer.empty(), tree));
+    return PlanReader.read(new PlanTable(this, JsonPointer.empty(), tree));
   }
 
   /** A TOML value, or else the text as it stands. */

@@ -22,7 +22,7 @@ final class PlanReader {
 
   private PlanReader() {}
 
-  static Plan read(Table root) {
+  static Plan read(PlanTable root) {
     root.only(
         "seed",
         "duration",
@@ -36,9 +36,9 @@ final class PlanReader {
         "bugs",
         "faults",
         "hooks");
-    Table bankTable = root.table("bank").only("accounts", "total");
-    Table loadTable = root.table("load").only("workers", "rate", "skew", "max_amount", "style");
-    Table pass = root.table("pass").only("min_load", "max_pause");
+    PlanTable bankTable = root.table("bank").only("accounts", "total");
+    PlanTable loadTable = root.table("load").only("workers", "rate", "skew", "max_amount", "style");
+    PlanTable pass = root.table("pass").only("min_load", "max_pause");
     Bank bank =
         new Bank(
             root.whole("seed", 1, Long.MIN_VALUE, Long.MAX_VALUE),
@@ -53,7 +53,7 @@ final class PlanReader {
         new Sizing(
             bank.accounts(), load.workers(), load.rate(), fleet == null ? 0 : fleet.hosts().size());
 
-    Table storeTable = root.table("store");
+    PlanTable storeTable = root.table("store");
     int shards = storeTable.count("shards", sizing.shards(), 1, MAX_NODES / 4);
     int storeNodes = Sizing.storeNodes(shards);
     Plan.Harness harness = harness(root.table("harness"), load, sizing, storeNodes);
@@ -82,7 +82,7 @@ final class PlanReader {
     return plan;
   }
 
-  private static long rate(Table load) {
+  private static long rate(PlanTable load) {
     if (!load.unquoted("rate").isString()) {
       return load.whole("rate", 60_000, 1, MAX_RATE);
     }
@@ -92,7 +92,8 @@ final class PlanReader {
     return 0;
   }
 
-  private static Plan.Harness harness(Table table, Plan.Load load, Sizing sizing, int storeNodes) {
+  private static Plan.Harness harness(
+      PlanTable table, Plan.Load load, Sizing sizing, int storeNodes) {
     table.only("worker_nodes", "log_groups", "auditors", "keep_log", "audit_delay");
     int auditors = table.count("auditors", sizing.auditors(), 1, MAX_NODES);
     int workerNodes =
@@ -108,13 +109,13 @@ final class PlanReader {
         table.time("audit_delay", Duration.ZERO, Duration.ZERO));
   }
 
-  private static Style style(Table load) {
+  private static Style style(PlanTable load) {
     return load.has("style")
         ? load.choice("style", List.of(Style.values()), Style::label)
         : Style.CONDITIONAL;
   }
 
-  private static Plan.Hooks hooks(Table hooks) {
+  private static Plan.Hooks hooks(PlanTable hooks) {
     hooks.only("on_violation");
     return new Plan.Hooks(hooks.has("on_violation") ? hooks.text("on_violation", "") : null);
   }

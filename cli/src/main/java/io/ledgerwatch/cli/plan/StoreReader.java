@@ -16,7 +16,7 @@ final class StoreReader {
 
   private StoreReader() {}
 
-  static Plan.Store store(Table table, Style style, int shards, int gateways) {
+  static Plan.Store store(PlanTable table, Style style, int shards, int gateways) {
     table.only(
         "kind",
         "shards",
@@ -59,7 +59,7 @@ final class StoreReader {
         commands(table.table("commands"), endpoints.isEmpty()));
   }
 
-  private static Map<String, String> commands(Table table, boolean throwaway) {
+  private static Map<String, String> commands(PlanTable table, boolean throwaway) {
     Map<String, String> commands = table.asTexts();
     for (String key : commands.keySet()) {
       if (!key.matches("[a-z][a-z0-9_-]{0,39}")) {
@@ -82,9 +82,9 @@ final class StoreReader {
   }
 
   /** A follower holds the store's rows, so it has the store's prefix unless it names another. */
-  static List<Follower> followers(Table root, Plan.Store store) {
+  static List<Follower> followers(PlanTable root, Plan.Store store) {
     List<Follower> followers = new ArrayList<>();
-    for (Table table : root.tables("followers")) {
+    for (PlanTable table : root.tables("followers")) {
       table.only("name", "kind", "endpoints", "prefix", "ordered", "options");
       String name = table.require("name", "kind", "endpoints").text("name", "");
       if (!name.matches("[A-Za-z0-9][\\w.-]{0,39}")) {
@@ -115,7 +115,7 @@ final class StoreReader {
     return List.copyOf(followers);
   }
 
-  private static List<String> endpoints(Table table) {
+  private static List<String> endpoints(PlanTable table) {
     List<String> endpoints = table.texts("endpoints");
     if (endpoints.stream().anyMatch(endpoint -> endpoint.contains("@"))) {
       throw table.error("endpoints", "holds credentials, which would appear in the report");
@@ -129,7 +129,7 @@ final class StoreReader {
     return endpoints;
   }
 
-  private static Map<String, String> withoutSecrets(Table table) {
+  private static Map<String, String> withoutSecrets(PlanTable table) {
     Map<String, String> values = table.asTexts();
     for (String key : values.keySet()) {
       if (key.matches("(?i)(.*[_.])?(password|secret|token)")) {

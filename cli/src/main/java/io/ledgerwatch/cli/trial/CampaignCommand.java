@@ -4,7 +4,7 @@ import io.ledgerwatch.cli.hunt.Hunt;
 import io.ledgerwatch.cli.hunt.Jobs;
 import io.ledgerwatch.cli.hunt.OutFolder;
 import io.ledgerwatch.cli.hunt.Results;
-import io.ledgerwatch.cli.hunt.Run;
+import io.ledgerwatch.cli.hunt.RunProcess;
 import io.ledgerwatch.cli.plan.UsageException;
 import io.ledgerwatch.report.ReportJson;
 import java.io.IOException;
@@ -83,8 +83,8 @@ public final class CampaignCommand implements Callable<Integer> {
         StandardOpenOption.CREATE,
         StandardOpenOption.APPEND);
     System.out.print(line);
-    if (!keep && score.judgement() == Judgement.RIGHT) {
-      new Run(parent, trial.name(), trial.plan()).delete();
+    if (!keep && score.judgement() == Grade.RIGHT) {
+      new RunProcess(parent, trial.name(), trial.plan()).delete();
     }
   }
 

@@ -25,7 +25,7 @@ record CampaignSummary(List<Score> scores) {
   List<String> lines() {
     List<String> lines = new ArrayList<>();
     lines.add(ROW.formatted("judgement", "no bug", "a bug", "all"));
-    for (Judgement judgement : Judgement.values()) {
+    for (Grade judgement : Grade.values()) {
       lines.add(row(judgement.label(), score -> score.judgement() == judgement));
     }
     lines.add(row("runs", score -> true));
@@ -64,7 +64,7 @@ record CampaignSummary(List<Score> scores) {
                   times.size()));
     }
     for (Score score : scores) {
-      if (score.judgement() != Judgement.RIGHT) {
+      if (score.judgement() != Grade.RIGHT) {
         lines.add(
             Words.printable(
                 "%s %s%s: %s"

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Score(
     String name,
-    Judgement judgement,
+    Grade judgement,
     Verdict verdict,
     List<String> notes,
     List<String> bugs,

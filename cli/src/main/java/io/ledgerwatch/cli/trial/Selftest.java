@@ -41,7 +41,7 @@ record Selftest(PlanFile file, @Nullable String copy, int count) {
             .switchNamed(score.name())
             .filter(row -> row.harm() == Switch.Harm.COLLECTED_HISTORY)
             .isPresent();
-    return score.judgement() == (collects ? Judgement.INCONCLUSIVE : Judgement.RIGHT);
+    return score.judgement() == (collects ? Grade.INCONCLUSIVE : Grade.RIGHT);
   }
 
   Trial trial(String row) {

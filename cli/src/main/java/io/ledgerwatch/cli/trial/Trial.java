@@ -2,7 +2,7 @@ package io.ledgerwatch.cli.trial;
 
 import io.ledgerwatch.audit.evidence.Replay;
 import io.ledgerwatch.audit.evidence.UnreadableEvidenceException;
-import io.ledgerwatch.cli.hunt.Run;
+import io.ledgerwatch.cli.hunt.RunProcess;
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.hosted.Strike;
@@ -23,20 +23,20 @@ record Trial(String name, Plan plan) {
 
   /** Runs in a new folder under {@code parent}, printing to a file beside it. */
   Score run(Path parent) throws IOException, InterruptedException {
-    return run(parent, Redirect.to(new Run(parent, name, plan).log().toFile()));
+    return run(parent, Redirect.to(new RunProcess(parent, name, plan).log().toFile()));
   }
 
   Score run(Path parent, Redirect output) throws IOException, InterruptedException {
-    Run run = new Run(parent, name, plan);
+    RunProcess run = new RunProcess(parent, name, plan);
     Path dir = run.folder();
     int status = run.execute(output);
     Report report;
     try {
       report = Report.read(dir);
     } catch (IOException e) {
-      return Judge.broken(name, plan, "exit status " + status + ", and " + e.getMessage());
+      return Scorer.broken(name, plan, "exit status " + status + ", and " + e.getMessage());
     }
-    return Judge.score(
+    return Scorer.score(
         name,
         plan,
         report,

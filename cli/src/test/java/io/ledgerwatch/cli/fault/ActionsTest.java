@@ -14,7 +14,7 @@ import io.ledgerwatch.cli.process.NodeProcess;
 import io.ledgerwatch.cli.process.Shell;
 import io.ledgerwatch.cli.process.SlowDisk;
 import io.ledgerwatch.cli.process.Supervisor;
-import io.ledgerwatch.report.Fault;
+import io.ledgerwatch.report.AppliedFault;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
@@ -34,7 +34,7 @@ class ActionsTest {
   private static final String IDLE = "while :; do sleep 1; done";
 
   @TempDir Path dir;
-  private final List<Fault> reported = new ArrayList<>();
+  private final List<AppliedFault> reported = new ArrayList<>();
   private final List<String> said = new ArrayList<>();
   private RunFolder folder;
   private Supervisor supervisor;

@@ -10,7 +10,7 @@ import io.ledgerwatch.cli.plan.Topology;
 import io.ledgerwatch.cli.process.Meter;
 import io.ledgerwatch.cli.process.NodeProcess;
 import io.ledgerwatch.cli.process.Supervisor;
-import io.ledgerwatch.report.Fault;
+import io.ledgerwatch.report.AppliedFault;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,7 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** The node here is {@code tail -f}: a real process that does nothing. */
 class InjectorTest {
   @TempDir Path dir;
-  private final List<Fault> reported = new ArrayList<>();
+  private final List<AppliedFault> reported = new ArrayList<>();
   private final List<String> failed = new ArrayList<>();
   private volatile @Nullable String leader;
   private RunFolder folder;
@@ -98,7 +98,7 @@ class InjectorTest {
     assertThat(paused()).isFalse();
     assertThat(reported)
         .last()
-        .isEqualTo(new Fault(1, "pause", List.of("log-1"), 1000, 10_000L, ""));
+        .isEqualTo(new AppliedFault(1, "pause", List.of("log-1"), 1000, 10_000L, ""));
   }
 
   @Test
@@ -132,7 +132,7 @@ class InjectorTest {
     Injector injector = onLog1("at='1s', action='wipe', for='1s'", "at='1s', action='partition'");
     injector.joinAt(20_000, 24_000);
     advance(injector, 24_000);
-    assertThat(reported).extracting(Fault::action).containsExactly("partition");
+    assertThat(reported).extracting(AppliedFault::action).containsExactly("partition");
   }
 
   @Test
@@ -176,7 +176,7 @@ class InjectorTest {
                   assertThat(text)
                       .contains("pause member-2 at 1s", "not ended", "commands.resume"));
       assertThat(reported)
-          .containsExactly(new Fault(2, "pause", List.of("member-2"), 1000, null, ""));
+          .containsExactly(new AppliedFault(2, "pause", List.of("member-2"), 1000, null, ""));
       assertThat(injector.neverBegun()).singleElement().asString().contains("faults[2]");
     }
   }

@@ -3,7 +3,7 @@ package io.ledgerwatch.cli.fault;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.ledgerwatch.cli.node.Cut;
+import io.ledgerwatch.cli.node.NetworkFault;
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.plan.Effect;
 import io.ledgerwatch.cli.process.Ports;
@@ -67,8 +67,8 @@ class RelaysTest {
     ports.close();
   }
 
-  private void connect(Cut cut) throws IOException {
-    RunFolder.replace(folder.cuts(), Cut.format(List.of(cut)));
+  private void connect(NetworkFault cut) throws IOException {
+    RunFolder.replace(folder.cuts(), NetworkFault.format(List.of(cut)));
     relays = new Relays(folder, ports);
     socket = new Socket(InetAddress.getLoopbackAddress(), relays.front(port));
     echoes =
@@ -87,7 +87,7 @@ class RelaysTest {
 
   @Test
   void aMemberWhoseOutboundTrafficIsCutStillHears() throws IOException {
-    connect(new Cut(List.of("member-1"), Effect.OUTBOUND, 0));
+    connect(new NetworkFault(List.of("member-1"), Effect.OUTBOUND, 0));
     send("hello");
     assertThat(heard.readLine()).isEqualTo("hello");
     assertSilentUntilHealed(echoes);
@@ -95,14 +95,14 @@ class RelaysTest {
 
   @Test
   void aMemberWhoseInboundTrafficIsCutHearsNothing() throws IOException {
-    connect(new Cut(List.of("member-1"), Effect.INBOUND, 0));
+    connect(new NetworkFault(List.of("member-1"), Effect.INBOUND, 0));
     send("hello");
     assertSilentUntilHealed(heard);
   }
 
   @Test
   void aSlowMemberIsLateBothWaysAndInOrder() throws IOException {
-    connect(new Cut(List.of("member-1"), Effect.NETWORK, 200));
+    connect(new NetworkFault(List.of("member-1"), Effect.NETWORK, 200));
     long start = System.nanoTime();
     send("first");
     send("second");

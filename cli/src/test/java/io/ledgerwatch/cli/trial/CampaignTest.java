@@ -52,22 +52,22 @@ class CampaignTest {
   @Test
   void holdsWithOneInconclusiveRunInAHundredAndNoWrongOne() {
     List<Score> scores =
-        new ArrayList<>(Collections.nCopies(99, score(Judgement.RIGHT, Verdict.PASS, true)));
-    scores.add(score(Judgement.INCONCLUSIVE, Verdict.INCONCLUSIVE, true));
-    scores.add(score(Judgement.INCONCLUSIVE, Verdict.INCONCLUSIVE, false));
+        new ArrayList<>(Collections.nCopies(99, score(Grade.RIGHT, Verdict.PASS, true)));
+    scores.add(score(Grade.INCONCLUSIVE, Verdict.INCONCLUSIVE, true));
+    scores.add(score(Grade.INCONCLUSIVE, Verdict.INCONCLUSIVE, false));
     assertThat(new CampaignSummary(scores).holds()).isTrue();
 
-    scores.set(100, score(Judgement.MISNAMED, Verdict.FAIL, false));
+    scores.set(100, score(Grade.MISNAMED, Verdict.FAIL, false));
     assertThat(new CampaignSummary(scores).holds()).isFalse();
-    scores.set(100, score(Judgement.NEVER_STRUCK, Verdict.INCONCLUSIVE, true));
+    scores.set(100, score(Grade.NEVER_STRUCK, Verdict.INCONCLUSIVE, true));
     assertThat(new CampaignSummary(scores).holds()).isFalse();
   }
 
   @Test
   void joinsTheLinesOfSeveralMachines(@TempDir Path dir) throws Exception {
-    String right = ReportJson.MAPPER.writeValueAsString(score(Judgement.RIGHT, Verdict.PASS, true));
+    String right = ReportJson.MAPPER.writeValueAsString(score(Grade.RIGHT, Verdict.PASS, true));
     String wrong =
-        ReportJson.MAPPER.writeValueAsString(score(Judgement.FALSE_ALARM, Verdict.FAIL, true));
+        ReportJson.MAPPER.writeValueAsString(score(Grade.FALSE_ALARM, Verdict.FAIL, true));
     Path a = Files.writeString(dir.resolve("a"), "\uFEFF" + right + "\r\n" + right + "\r\n");
     Path b = Files.writeString(dir.resolve("b"), right + "\n" + wrong + "\n");
     Path cut = Files.writeString(dir.resolve("cut"), right + "\n{\"name\": \"seed-2\"}\n");
@@ -83,7 +83,7 @@ class CampaignTest {
     return CommandLine.populateCommand(new CampaignCommand(), arguments).call();
   }
 
-  private static Score score(Judgement judgement, Verdict verdict, boolean faultsEnd) {
+  private static Score score(Grade judgement, Verdict verdict, boolean faultsEnd) {
     return new Score(
         "seed-1", judgement, verdict, List.of(), List.of(), 0, faultsEnd, 1, 9, 0, null);
   }

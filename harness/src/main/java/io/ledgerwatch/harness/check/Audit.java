@@ -102,13 +102,13 @@ public final class Audit {
     return ledger;
   }
 
-  public Standing standing() {
-    return new Standing(scope, windows, copies, ledger, checks, delayNanos);
+  public AuditStatus standing() {
+    return new AuditStatus(scope, windows, copies, ledger, checks, delayNanos);
   }
 
   /** Takes the heartbeats of the leader before. */
-  public void inherit(List<Mark> marks) {
-    for (Mark mark : marks) {
+  public void inherit(List<WindowEnd> marks) {
+    for (WindowEnd mark : marks) {
       add(
           new Window(
               mark.heartbeat(),
@@ -145,7 +145,7 @@ public final class Audit {
     }
   }
 
-  public List<Mark> marksToHandOn() {
+  public List<WindowEnd> marksToHandOn() {
     List<Window> all = Stream.concat(windows.unverified().stream(), delayed.stream()).toList();
     int stride = 1 + all.size() / MARKS_HANDED_ON;
     return IntStream.range(0, all.size())
@@ -153,7 +153,7 @@ public final class Audit {
         .mapToObj(all::get)
         .map(
             window ->
-                new Mark(
+                new WindowEnd(
                     window.heartbeat,
                     window.snapshot,
                     Duration.ofNanos(scope.nanoTime() - window.markedAt).toMillis()))

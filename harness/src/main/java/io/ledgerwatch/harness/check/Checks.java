@@ -38,7 +38,7 @@ final class Checks {
     return new LinkedHashMap<>(drift);
   }
 
-  void history(String copy, Window window, Reading reading) {
+  void history(String copy, Window window, TalliedRead reading) {
     List<String> others = List.copyOf(window.histories.keySet());
     window.readAt = others.isEmpty() ? nanoTime.getAsLong() : window.readAt;
     window.histories.put(copy, reading);
@@ -54,9 +54,9 @@ final class Checks {
     }
   }
 
-  void snapshot(String copy, Window window, Reading reading) {
+  void snapshot(String copy, Window window, TalliedRead reading) {
     Window start = windows.lastSnapshot(window, copy);
-    Reading history = windows.between(start, window, copy);
+    TalliedRead history = windows.between(start, window, copy);
     Tally rows = reading.total().rows();
     Tally earlier = Objects.requireNonNull(start.snapshots.get(copy)).total().rows();
     window.snapshots.put(copy, reading);
@@ -117,8 +117,8 @@ final class Checks {
 
   private boolean disagree(Window end, String copy, String other) {
     Window start = windows.commonStart(end, List.of(copy, other));
-    Reading mine = windows.between(start, end, copy);
-    Reading theirs = windows.between(start, end, other);
+    TalliedRead mine = windows.between(start, end, copy);
+    TalliedRead theirs = windows.between(start, end, other);
     if (mine.isGap() || theirs.isGap()) {
       return false;
     }

@@ -28,7 +28,7 @@ final class CopyAudit {
     final Window end;
     final long after;
     boolean started;
-    @Nullable Reading reading;
+    @Nullable TalliedRead reading;
 
     Stretch(Window end, long after) {
       this.end = end;
@@ -55,7 +55,7 @@ final class CopyAudit {
   private boolean inGap;
   private int startsLost;
   private Window checked;
-  private @Nullable Reading nextSnapshot;
+  private @Nullable TalliedRead nextSnapshot;
   private boolean snapping;
   private long snapshotNanos;
 
@@ -123,7 +123,7 @@ final class CopyAudit {
     }
     if (!finding && windows.last().ordinal() > found) {
       finding = true;
-      Outrunning outrunning = new Outrunning(windows, copy, found, loop::nanoTime);
+      MissingHeartbeats outrunning = new MissingHeartbeats(windows, copy, found, loop::nanoTime);
       reader.heartbeats(position, anchor, this::isAwaited, outrunning::standIn, this::take);
     }
   }
@@ -142,7 +142,7 @@ final class CopyAudit {
       if (own != null && own > position) {
         Stretch stretch = new Stretch(window, position);
         stretch.started = inGap;
-        stretch.reading = inGap ? Reading.GAP : null;
+        stretch.reading = inGap ? TalliedRead.GAP : null;
         unchecked.add(stretch);
         window.positions.put(copy, own);
         if (window.snapshot) {

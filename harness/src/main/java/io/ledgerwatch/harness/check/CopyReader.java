@@ -149,7 +149,7 @@ public final class CopyReader {
         });
   }
 
-  public void read(Piece whole, Consumer<Reading> done) {
+  public void read(Piece whole, Consumer<TalliedRead> done) {
     List<Piece> pieces = auditors.layout().split(whole);
     List<Piece> order = new ArrayList<>(pieces);
     // In key order, every auditor would ask the same storage node at once.
@@ -161,7 +161,8 @@ public final class CopyReader {
           tallies.add(tally);
           if (tallies.size() == pieces.size()) {
             done.accept(
-                new Reading(pieces, tallies.stream().reduce(PieceTally.ZERO, PieceTally::plus)));
+                new TalliedRead(
+                    pieces, tallies.stream().reduce(PieceTally.ZERO, PieceTally::plus)));
           }
         };
     for (int i = 0; i < (whole.snapshot() ? snapshotPieces : pieces.size()); i++) {

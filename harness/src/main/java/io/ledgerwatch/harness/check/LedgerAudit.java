@@ -128,7 +128,7 @@ public final class LedgerAudit {
         Stream.concat(layout.members().stream(), layout.copies().stream()).distinct().toList();
     for (Window window : windows.after(join.joined())) {
       for (String copy : preferred) {
-        Reading reading = window.histories.getOrDefault(copy, Reading.GAP);
+        TalliedRead reading = window.histories.getOrDefault(copy, TalliedRead.GAP);
         if (!reading.isGap()
             && !failedCopies.contains(copy)
             && windows.commonStart(window, List.of(copy)).ordinal() == join.joined()) {
@@ -152,7 +152,7 @@ public final class LedgerAudit {
     }
   }
 
-  private void fetch(Window window, String copy, Reading reading) {
+  private void fetch(Window window, String copy, TalliedRead reading) {
     fetching = true;
     Layout layout = auditors.layout();
     loop.when(

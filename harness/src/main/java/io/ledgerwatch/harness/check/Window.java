@@ -30,9 +30,9 @@ public final class Window {
   final Map<String, Long> positions = new HashMap<>();
 
   /** A copy that lacks a heartbeat has no reading there, and its next one covers both windows. */
-  final Map<String, Reading> histories = new HashMap<>();
+  final Map<String, TalliedRead> histories = new HashMap<>();
 
-  final Map<String, Reading> snapshots = new HashMap<>();
+  final Map<String, TalliedRead> snapshots = new HashMap<>();
   final Map<String, Failure> failedSnapshots = new LinkedHashMap<>();
   @Nullable Failure failure;
 
@@ -66,7 +66,7 @@ public final class Window {
     return failedSnapshots;
   }
 
-  public Map<String, Reading> snapshots() {
+  public Map<String, TalliedRead> snapshots() {
     return snapshots;
   }
 

@@ -32,7 +32,7 @@ public final class Windows {
             (copy, own) ->
                 start.snapshots.put(
                     copy,
-                    new Reading(
+                    new TalliedRead(
                         layout.split(Piece.snapshot(copy, KeyRange.table(Keys.ACCOUNTS), own)),
                         rows)));
     add(start);
@@ -109,12 +109,12 @@ public final class Windows {
   }
 
   /** A copy's history between two heartbeats that it shows. */
-  public Reading between(Window start, Window end, String copy) {
+  public TalliedRead between(Window start, Window end, String copy) {
     return all.subMap(start.ordinal(), false, end.ordinal(), true).values().stream()
         .map(window -> window.histories.get(copy))
         .filter(Objects::nonNull)
-        .reduce(Reading::plus)
-        .orElse(Reading.GAP);
+        .reduce(TalliedRead::plus)
+        .orElse(TalliedRead.GAP);
   }
 
   /** How to say a copy's own positions as the members'. */

@@ -7,7 +7,7 @@ import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.check.Audit;
-import io.ledgerwatch.harness.check.Standing;
+import io.ledgerwatch.harness.check.AuditStatus;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.log.LedgerKeeper.Census;
@@ -114,7 +114,7 @@ final class Closing {
   /** The ending, if the time has come for one. */
   Optional<Ending> ending(Audit audit, Searches searches, boolean forked) {
     Facts facts = keeper.facts();
-    Standing standing = audit.standing();
+    AuditStatus standing = audit.standing();
     // The census must be newer than the heartbeat, or a stream opened in between would go unread.
     boolean counted =
         last > 0

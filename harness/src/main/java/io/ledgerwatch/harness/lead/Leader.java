@@ -11,7 +11,7 @@ import io.ledgerwatch.harness.Scope;
 import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.capture.Released;
 import io.ledgerwatch.harness.check.Audit;
-import io.ledgerwatch.harness.check.Mark;
+import io.ledgerwatch.harness.check.WindowEnd;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.Progress;
@@ -66,7 +66,7 @@ public final class Leader {
   private final FactKeeper keeper;
   private final Heartbeats heartbeats;
   private final Auditors auditors;
-  private final List<Mark> inherited;
+  private final List<WindowEnd> inherited;
   private final HeardWorkers workers;
   private final LogWatch log;
   private final Pin pin;
@@ -88,7 +88,7 @@ public final class Leader {
       FactKeeper keeper,
       Heartbeats heartbeats,
       Auditors auditors,
-      List<Mark> inherited) {
+      List<WindowEnd> inherited) {
     this.scope = scope;
     this.spec = spec;
     this.tools = tools;
@@ -140,7 +140,7 @@ public final class Leader {
     }
   }
 
-  public List<Mark> marks() {
+  public List<WindowEnd> marks() {
     return work == null ? inherited : work.audit.marksToHandOn();
   }
 

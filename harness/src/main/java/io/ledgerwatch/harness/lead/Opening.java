@@ -18,7 +18,7 @@ import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.Scope;
 import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.check.CopyReader;
-import io.ledgerwatch.harness.check.Reading;
+import io.ledgerwatch.harness.check.TalliedRead;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.Progress;
@@ -202,7 +202,7 @@ final class Opening {
 
   private void audit(Heartbeat heartbeat, Map<String, Long> positions) {
     long position = Objects.requireNonNull(positions.get(auditors.layout().members().get(0)));
-    this.<Reading>onEveryCopy(
+    this.<TalliedRead>onEveryCopy(
         (copy, done) ->
             reader(copy)
                 .read(
@@ -215,7 +215,7 @@ final class Opening {
             scope.when(
                 expected,
                 (right, failure) -> {
-                  List<Reading> wrong =
+                  List<TalliedRead> wrong =
                       snapshots.values().stream()
                           .filter(one -> !one.total().equals(right))
                           .toList();
@@ -234,7 +234,7 @@ final class Opening {
                 }));
   }
 
-  private void search(List<Reading> wrong, long position) {
+  private void search(List<TalliedRead> wrong, long position) {
     Instant failedAt = keeper.now();
     keeper.suspect(Check.TOTAL, position);
     searching = true;

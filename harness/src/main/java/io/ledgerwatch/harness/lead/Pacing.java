@@ -2,7 +2,7 @@ package io.ledgerwatch.harness.lead;
 
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.harness.RunSpec;
-import io.ledgerwatch.harness.check.Standing;
+import io.ledgerwatch.harness.check.AuditStatus;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +42,7 @@ final class Pacing {
   }
 
   /** Why load must pause, or null. */
-  @Nullable Reason pause(Standing audit, boolean pausedAlready) {
+  @Nullable Reason pause(AuditStatus audit, boolean pausedAlready) {
     // A store that is out of room for history commits nothing either, and that is the cause.
     if (pin.full()) {
       return new Reason(
@@ -65,7 +65,7 @@ final class Pacing {
     return null;
   }
 
-  private static String heldBy(Standing audit) {
+  private static String heldBy(AuditStatus audit) {
     String waitingFor = audit.waitingFor();
     return waitingFor.isEmpty() ? "." : ", and the audit waits for " + waitingFor + ".";
   }

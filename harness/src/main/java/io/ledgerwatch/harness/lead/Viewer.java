@@ -4,7 +4,7 @@ import io.ledgerwatch.audit.ReadCounts;
 import io.ledgerwatch.audit.RunState.Gauges;
 import io.ledgerwatch.audit.capture.Layout;
 import io.ledgerwatch.harness.RunSpec;
-import io.ledgerwatch.harness.check.Standing;
+import io.ledgerwatch.harness.check.AuditStatus;
 import io.ledgerwatch.harness.facts.LeaderView;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,7 +21,7 @@ record Viewer(
     HeardWorkers workers,
     LogWatch log,
     Supplier<ReadCounts> reads) {
-  LeaderView view(String self, LeaderView before, @Nullable Standing audit, boolean closing) {
+  LeaderView view(String self, LeaderView before, @Nullable AuditStatus audit, boolean closing) {
     List<String> gaps = notChecked(closing);
     if (audit == null) {
       return new LeaderView(

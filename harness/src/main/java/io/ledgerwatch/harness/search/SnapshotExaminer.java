@@ -9,7 +9,7 @@ import io.ledgerwatch.audit.search.RowSearch;
 import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.check.Audit;
-import io.ledgerwatch.harness.check.Reading;
+import io.ledgerwatch.harness.check.TalliedRead;
 import io.ledgerwatch.harness.check.Window;
 import io.ledgerwatch.harness.check.Windows;
 import io.ledgerwatch.harness.facts.FactKeeper;
@@ -38,7 +38,7 @@ final class SnapshotExaminer {
   private static final Duration LIMIT = Duration.ofSeconds(20);
 
   /** A snapshot that should lead, through some history, to the one that failed. */
-  private record Base(String copy, Window window, Reading snapshot, List<Piece> history) {}
+  private record Base(String copy, Window window, TalliedRead snapshot, List<Piece> history) {}
 
   private final Loop loop;
   private final Auditors auditors;
@@ -86,8 +86,8 @@ final class SnapshotExaminer {
   /** The copy's own last snapshot, then equal ones, then another copy's at the same heartbeat. */
   private List<Base> bases(Window end, String copy) {
     Window start = windows.lastSnapshot(end, copy);
-    Reading history = windows.between(start, end, copy);
-    Reading own = Objects.requireNonNull(start.snapshots().get(copy));
+    TalliedRead history = windows.between(start, end, copy);
+    TalliedRead own = Objects.requireNonNull(start.snapshots().get(copy));
     List<Base> bases = new ArrayList<>();
     if (!history.isGap()) {
       start

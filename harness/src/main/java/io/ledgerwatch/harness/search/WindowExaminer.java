@@ -15,14 +15,14 @@ import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.audit.judge.Exhibit.Change;
 import io.ledgerwatch.audit.judge.Filing;
 import io.ledgerwatch.audit.judge.Judge;
-import io.ledgerwatch.audit.search.History;
+import io.ledgerwatch.audit.search.CapturedHistory;
 import io.ledgerwatch.audit.search.RowSearch;
 import io.ledgerwatch.audit.search.WindowSearch;
 import io.ledgerwatch.audit.search.WindowSearch.Side;
 import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.check.Audit;
-import io.ledgerwatch.harness.check.Reading;
+import io.ledgerwatch.harness.check.TalliedRead;
 import io.ledgerwatch.harness.check.Window;
 import io.ledgerwatch.harness.check.Windows;
 import io.ledgerwatch.harness.facts.FactKeeper;
@@ -112,9 +112,9 @@ final class WindowExaminer {
                             .between(windows.commonStart(end, List.of(copy)), end, copy)
                             .isGap())
                 .toList());
-    Map<String, Reading> readings = new LinkedHashMap<>();
+    Map<String, TalliedRead> readings = new LinkedHashMap<>();
     read.forEach(copy -> readings.put(copy, windows.between(start, end, copy)));
-    readings.values().removeIf(Reading::isGap);
+    readings.values().removeIf(TalliedRead::isGap);
     return histories(readings)
         .thenCompose(
             histories -> {
@@ -131,19 +131,20 @@ final class WindowExaminer {
   }
 
   /** Copies whose tallies are equal in every way gave the same answer, so one speaks for all. */
-  private CompletableFuture<Map<String, History>> histories(Map<String, Reading> readings) {
-    Map<PieceTally, CompletableFuture<History>> byTally = new HashMap<>();
+  private CompletableFuture<Map<String, CapturedHistory>> histories(
+      Map<String, TalliedRead> readings) {
+    Map<PieceTally, CompletableFuture<CapturedHistory>> byTally = new HashMap<>();
     return Futures.some(
         loop,
         FETCH_LIMIT,
         List.copyOf(readings.keySet()),
         copy -> {
-          Reading reading = Objects.requireNonNull(readings.get(copy));
-          Supplier<CompletableFuture<History>> own =
+          TalliedRead reading = Objects.requireNonNull(readings.get(copy));
+          Supplier<CompletableFuture<CapturedHistory>> own =
               () ->
                   auditors
                       .captured(reading.pieces(), KeyRange.ALL)
-                      .thenApplyAsync(History::new, slowWork);
+                      .thenApplyAsync(CapturedHistory::new, slowWork);
           return byTally.compute(
               reading.total(),
               (tally, same) ->
@@ -153,7 +154,7 @@ final class WindowExaminer {
         });
   }
 
-  private Side side(String copy, History history, Window end) {
+  private Side side(String copy, CapturedHistory history, Window end) {
     Exhibit.Grain grain = layout.listsCommits(copy) ? Exhibit.Grain.POSITION : Exhibit.Grain.READS;
     boolean outran =
         layout.isNumbered(copy)

@@ -63,7 +63,7 @@ final class HandIns {
 
   private List<Transfer> told(ReplyBook.Entry entry) {
     List<Transfer> told = new ArrayList<>();
-    for (Replies replies : entry.replies()) {
+    for (StreamReplies replies : entry.replies()) {
       for (int i = 0; i < replies.size(); i++) {
         long sequence = replies.first() + i;
         if (sequence >= entry.progress().firm() && replies.outcome(i) != Outcome.UNKNOWN) {

@@ -24,8 +24,8 @@ final class Pipeline {
   private final ReplyBook book;
   private final SlotWatch slots;
   private final WorkerReads reads;
-  private final Doubts doubts;
-  private final Vitals vitals;
+  private final UnknownOutcomes doubts;
+  private final WorkerStatus vitals;
   private final Intents intents;
   private final Long2LongHashMap accounts = new Long2LongHashMap(Batch.NONE);
   private final List<Round> logging = new ArrayList<>();
@@ -40,7 +40,7 @@ final class Pipeline {
       ReplyBook book,
       SlotWatch slots,
       WorkerReads reads,
-      Vitals vitals) {
+      WorkerStatus vitals) {
     this.spec = spec;
     this.loop = loop;
     this.store = store;
@@ -50,7 +50,7 @@ final class Pipeline {
     this.slots = slots;
     this.reads = reads;
     this.vitals = vitals;
-    this.doubts = new Doubts(loop, new Fencer(spec, store, loop), slots, pacer, vitals);
+    this.doubts = new UnknownOutcomes(loop, new Fencer(spec, store, loop), slots, pacer, vitals);
     this.intents = new Intents(spec.bank());
   }
 
@@ -158,13 +158,13 @@ final class Pipeline {
         });
   }
 
-  private List<Replies> writeDown(Round round, Commits answers) {
-    List<Replies> replies = round.replies(answers);
+  private List<StreamReplies> writeDown(Round round, Commits answers) {
+    List<StreamReplies> replies = round.replies(answers);
     book.heard(replies);
     return replies;
   }
 
-  private void finish(Round round, List<Replies> replies, long readAt) {
+  private void finish(Round round, List<StreamReplies> replies, long readAt) {
     logOutcomes(round, replies);
     long now = loop.nanoTime();
     pacer.finished(round.size(), round.committed() + round.doubtful(), now - readAt, now);
@@ -177,7 +177,7 @@ final class Pipeline {
     startRounds();
   }
 
-  private void logOutcomes(Round round, List<Replies> replies) {
+  private void logOutcomes(Round round, List<StreamReplies> replies) {
     round.logOutcomes(replies, doubts);
     for (Round.Part part : round.parts()) {
       loop.when(part.stream.sync(), (ignored, failure) -> startRounds());

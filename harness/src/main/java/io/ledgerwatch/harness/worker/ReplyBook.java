@@ -28,7 +28,7 @@ final class ReplyBook {
   record Progress(long stream, long firm, long drawn) {}
 
   /** What the book has of one stream. The replies may begin before {@code firm}. */
-  record Entry(Progress progress, List<Replies> replies) {}
+  record Entry(Progress progress, List<StreamReplies> replies) {}
 
   private final ReplyDisk disk;
   private final Map<Long, Entry> entries = new TreeMap<>();
@@ -55,7 +55,7 @@ final class ReplyBook {
     write(new ReplyPage("", progress, List.of()));
   }
 
-  synchronized void heard(List<Replies> replies) {
+  synchronized void heard(List<StreamReplies> replies) {
     write(new ReplyPage("", List.of(), replies));
   }
 
@@ -121,14 +121,14 @@ final class ReplyBook {
   }
 
   private void note(Progress progress) {
-    List<Replies> replies = entry(progress.stream()).replies();
+    List<StreamReplies> replies = entry(progress.stream()).replies();
     replies.removeIf(old -> old.first() + old.size() <= progress.firm());
     entries.put(progress.stream(), new Entry(progress, replies));
   }
 
   private void rewrite() {
     List<Progress> progress = entries.values().stream().map(Entry::progress).toList();
-    List<Replies> replies =
+    List<StreamReplies> replies =
         entries.values().stream().flatMap(entry -> entry.replies().stream()).toList();
     try {
       disk.replace(new ReplyPage(disk.identity(), progress, replies).bytes());

@@ -16,9 +16,9 @@ import java.util.zip.CRC32C;
  *
  * @param identity {@link ReplyDisk#identity} on a file's first page, and empty on the others
  */
-record ReplyPage(String identity, List<ReplyBook.Progress> progress, List<Replies> replies) {
+record ReplyPage(String identity, List<ReplyBook.Progress> progress, List<StreamReplies> replies) {
   byte[] bytes() {
-    Out body = new Out(64 + 3 * replies.stream().mapToInt(Replies::size).sum());
+    Out body = new Out(64 + 3 * replies.stream().mapToInt(StreamReplies::size).sum());
     body.text(identity).unsigned(progress.size());
     progress.forEach(one -> body.unsigned(one.stream()).unsigned(one.firm()).unsigned(one.drawn()));
     body.unsigned(replies.size());
@@ -47,7 +47,7 @@ record ReplyPage(String identity, List<ReplyBook.Progress> progress, List<Replie
       page.progress.add(new ReplyBook.Progress(body.unsigned(), body.unsigned(), body.unsigned()));
     }
     for (int left = body.count(); left > 0; left--) {
-      page.replies.add(Replies.read(body));
+      page.replies.add(StreamReplies.read(body));
     }
     return page;
   }

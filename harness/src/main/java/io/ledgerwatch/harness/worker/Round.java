@@ -91,25 +91,27 @@ final class Round {
    * What the store's answers mean for each part; a transfer that was not sent is aborted. It
    * changes nothing, so the thread that has the answers may call it.
    */
-  List<Replies> replies(Commits answers) {
-    List<Replies> replies = new ArrayList<>(parts.size());
+  List<StreamReplies> replies(Commits answers) {
+    List<StreamReplies> replies = new ArrayList<>(parts.size());
     for (Part part : parts) {
       long[] codes = new long[part.end - part.first];
       for (int i = part.first; i < part.end; i++) {
         int transaction = batch.transaction(transfers[i]);
         codes[i - part.first] =
-            transaction == Batch.NONE ? Replies.ABORTED : Replies.code(answers, transaction);
+            transaction == Batch.NONE
+                ? StreamReplies.ABORTED
+                : StreamReplies.code(answers, transaction);
       }
-      replies.add(new Replies(part.stream.id(), intents[part.first].sequence(), codes));
+      replies.add(new StreamReplies(part.stream.id(), intents[part.first].sequence(), codes));
     }
     return replies;
   }
 
   /** Appends every outcome, and hands over the transfers that have no definite one. */
-  void logOutcomes(List<Replies> replies, Doubts doubts) {
+  void logOutcomes(List<StreamReplies> replies, UnknownOutcomes doubts) {
     for (int p = 0; p < parts.size(); p++) {
       Part part = parts.get(p);
-      Replies told = replies.get(p);
+      StreamReplies told = replies.get(p);
       for (int i = 0; i < told.size(); i++) {
         Receipt intent = intents[part.first + i];
         Outcome outcome = told.outcome(i);
@@ -118,7 +120,7 @@ final class Round {
           committed++;
         } else if (outcome == Outcome.UNKNOWN) {
           doubtful++;
-          doubts.add(new Doubts.Doubt(part.stream, told.transfer(i, intent), drawnAt));
+          doubts.add(new UnknownOutcomes.Doubt(part.stream, told.transfer(i, intent), drawnAt));
         }
       }
     }

@@ -22,7 +22,7 @@ public final class Workers implements Load {
   private final HandIns handIns;
   private final WorkerStreams streams;
   private final Pacer pacer;
-  private final Vitals vitals;
+  private final WorkerStatus vitals;
   private final SlotWatch slots;
   private final WorkerReads reads;
   private final Pipeline pipeline;
@@ -42,7 +42,7 @@ public final class Workers implements Load {
             spec.workerNodes().size(),
             store.takesChains(),
             loop.nanoTime());
-    vitals = new Vitals(loop);
+    vitals = new WorkerStatus(loop);
     slots = new SlotWatch(loop, store);
     reads = new WorkerReads(spec, loop, store);
     pipeline = new Pipeline(spec, loop, store, streams, pacer, book, slots, reads, vitals);

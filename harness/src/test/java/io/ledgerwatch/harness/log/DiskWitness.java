@@ -5,7 +5,7 @@ import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.harness.log.format.Closure;
 import io.ledgerwatch.harness.log.format.Cursor;
 import io.ledgerwatch.harness.log.format.Decoder;
-import io.ledgerwatch.harness.log.format.Entry;
+import io.ledgerwatch.harness.log.format.LogEntry;
 import io.ledgerwatch.wire.In;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -44,7 +44,7 @@ public final class DiskWitness {
       In body = new In(bytes, in.skip(length), length);
       // The first frame of a segment repeats what earlier ones hold.
       if (!first) {
-        Entry.readAll(body, entry -> take(entry, refused));
+        LogEntry.readAll(body, entry -> take(entry, refused));
       }
     }
   }
@@ -85,18 +85,18 @@ public final class DiskWitness {
     return List.of(transfer.stream(), transfer.sequence());
   }
 
-  private void take(Entry entry, boolean refused) {
-    begunLate |= !begun && !(entry instanceof Entry.Wiped);
-    if (entry instanceof Entry.Wiped mark) {
+  private void take(LogEntry entry, boolean refused) {
+    begunLate |= !begun && !(entry instanceof LogEntry.Wiped);
+    if (entry instanceof LogEntry.Wiped mark) {
       begun |= !mark.wiped() && !refused;
-    } else if (entry instanceof Entry.Seal seal) {
+    } else if (entry instanceof LogEntry.Seal seal) {
       sealed.add(seal.stream());
     } else if (entry instanceof Closure closure) {
       sealed.add(closure.stream());
       closure.settlements().values().forEach(outcomes);
       closure.replies().values().forEach(outcomes);
       closure.settlements().values().forEach(settled -> settlements.add(idOf(settled)));
-    } else if (entry instanceof Entry.Piece piece) {
+    } else if (entry instanceof LogEntry.Piece piece) {
       Decoder decoder =
           streams.computeIfAbsent(
               piece.stream(), id -> new Decoder(id, Cursor.START, this::logged));

@@ -9,11 +9,11 @@ import io.ledgerwatch.audit.evidence.Evidence;
 import io.ledgerwatch.audit.evidence.Replay;
 import io.ledgerwatch.audit.evidence.UnreadableEvidenceException;
 import io.ledgerwatch.harness.Roster;
+import io.ledgerwatch.harness.auditor.AuditorNode;
+import io.ledgerwatch.harness.auditor.RunObserver;
+import io.ledgerwatch.harness.auditor.WorkerLink;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.log.reader.LogKeeper;
-import io.ledgerwatch.harness.member.Member;
-import io.ledgerwatch.harness.member.RunObserver;
-import io.ledgerwatch.harness.member.WorkerLink;
 import io.ledgerwatch.harness.sim.Broken.Invariant;
 import io.ledgerwatch.harness.sim.store.Cluster;
 import io.ledgerwatch.harness.sim.store.Commit;
@@ -57,7 +57,7 @@ abstract class RunSchedule extends Schedule {
   /** Whether the members also read all the time, which finds some faults before the audit does. */
   boolean reading = world.chance(0.3);
 
-  private final Map<String, Member> members = new TreeMap<>();
+  private final Map<String, AuditorNode> members = new TreeMap<>();
   private final Map<String, FactKeeper.Saved> shelves = new HashMap<>();
   private final Set<String> forgotten = new HashSet<>();
   private final List<Cue> cues = new ArrayList<>();
@@ -191,10 +191,10 @@ abstract class RunSchedule extends Schedule {
     if (Roster.of(spec).members().contains(node.self())) {
       Store store = connect(node);
       LogKeeper log = new LogKeeper(spec, node, node, new Fencer(spec, store, node));
-      Member.Tools tools =
-          new Member.Tools(
+      AuditorNode.Tools tools =
+          new AuditorNode.Tools(
               store, log, new Shelf(node), node, time.withZone(ZoneOffset.UTC), world.random());
-      Member member = new Member(spec, node, node, tools);
+      AuditorNode member = new AuditorNode(spec, node, node, tools);
       members.put(node.self(), member);
       if (reading) {
         member.startReading(node);

@@ -190,11 +190,11 @@ class HandInTest {
     ReplyBook book = new ReplyBook(disk);
     for (long first = 0; first < 5_000_000; first += 1000) {
       book.drew(List.of(new ReplyBook.Progress(1, first, first + 1000)));
-      book.heard(List.of(new Replies(1, first, new long[1000])));
+      book.heard(List.of(new StreamReplies(1, first, new long[1000])));
     }
     assertThat(disk.read().length).isLessThan(5 << 20);
     assertThat(new ReplyBook(disk).entry(1).replies())
-        .extracting(Replies::first)
+        .extracting(StreamReplies::first)
         .containsExactly(4_999_000L);
   }
 

@@ -2,7 +2,7 @@ package io.ledgerwatch.refstore.commit;
 
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.refstore.Bug;
-import io.ledgerwatch.refstore.feed.Entry;
+import io.ledgerwatch.refstore.feed.CommitEntry;
 import io.ledgerwatch.refstore.feed.Numbers;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -49,7 +49,7 @@ final class CommitBugs {
 
   /** Commits or refuses, rightly or not. Returns the version that the client is told, or 0. */
   long commit(Attempt attempt, Draft draft) {
-    Entry.Writes writes = draft.writes();
+    CommitEntry.Writes writes = draft.writes();
     int firstNew = writes.keys().size();
     long told = decide(attempt, draft);
     for (int i = firstNew; i < writes.keys().size(); i++) {

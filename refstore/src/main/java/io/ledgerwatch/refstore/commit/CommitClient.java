@@ -7,7 +7,7 @@ import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.refstore.Arming;
 import io.ledgerwatch.refstore.RefStoreLayout;
 import io.ledgerwatch.refstore.feed.Chunk;
-import io.ledgerwatch.refstore.feed.Entry;
+import io.ledgerwatch.refstore.feed.CommitEntry;
 import io.ledgerwatch.wire.CallException;
 import io.ledgerwatch.wire.Network;
 import io.ledgerwatch.wire.Out;
@@ -57,14 +57,14 @@ public final class CommitClient {
   }
 
   public CompletableFuture<Void> fill(KeyRange range, byte[] value) {
-    return append(new Entry.Fill(range, value));
+    return append(new CommitEntry.Fill(range, value));
   }
 
   public CompletableFuture<Void> arm(Arming arming) {
-    return append(new Entry.Arm(arming));
+    return append(new CommitEntry.Arm(arming));
   }
 
-  private CompletableFuture<Void> append(Entry entry) {
+  private CompletableFuture<Void> append(CommitEntry entry) {
     Out body = new Out();
     Chunk.encode(0, entry).write(body);
     return router

@@ -2,8 +2,8 @@ package io.ledgerwatch.refstore.commit;
 
 import io.ledgerwatch.refstore.Planted;
 import io.ledgerwatch.refstore.feed.Chunk;
-import io.ledgerwatch.refstore.feed.Feed;
 import io.ledgerwatch.refstore.feed.FeedBuffer;
+import io.ledgerwatch.refstore.feed.FeedCalls;
 import io.ledgerwatch.wire.Json;
 import java.io.File;
 import java.io.IOException;
@@ -96,7 +96,9 @@ final class CommitLog extends BaseStateMachine {
     LogState state = from.getValue().state;
     long end = applied.entry.getIndex();
     long bytes = 0;
-    for (long i = from.getValue().entry.getIndex() + 1; i <= end && bytes < Feed.REPLY_BYTES; i++) {
+    for (long i = from.getValue().entry.getIndex() + 1;
+        i <= end && bytes < FeedCalls.REPLY_BYTES;
+        i++) {
       LogEntryProto entry = log.get(i);
       if (entry == null) {
         break;

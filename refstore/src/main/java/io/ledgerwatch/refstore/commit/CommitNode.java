@@ -5,9 +5,9 @@ import io.ledgerwatch.refstore.Mode;
 import io.ledgerwatch.refstore.Planted;
 import io.ledgerwatch.refstore.RefStoreLayout;
 import io.ledgerwatch.refstore.feed.Chunk;
-import io.ledgerwatch.refstore.feed.Entry;
+import io.ledgerwatch.refstore.feed.CommitEntry;
 import io.ledgerwatch.refstore.raft.RaftMember;
-import io.ledgerwatch.refstore.raft.Server;
+import io.ledgerwatch.refstore.raft.RatisServer;
 import io.ledgerwatch.wire.CallException;
 import io.ledgerwatch.wire.In;
 import io.ledgerwatch.wire.Network;
@@ -37,7 +37,7 @@ public final class CommitNode implements AutoCloseable {
   private final long logBudgetBytes;
   private final Planted planted;
   private final RaftMember<CommitLog> member;
-  private final FeedSource feed;
+  private final FeedServer feed;
   private final ThreadLoop loop = new ThreadLoop("sequencer");
   private final Backlog backlog = new Backlog();
   private @Nullable Sequencer sequencer;
@@ -59,7 +59,7 @@ public final class CommitNode implements AutoCloseable {
             RefStoreLayout.COMMIT_NODES,
             dataDir,
             onFailure -> new CommitLog(strikes, onFailure));
-    feed = new FeedSource(network, member, layout.storageNodes());
+    feed = new FeedServer(network, member, layout.storageNodes());
     network.serve(CommitCalls.COMMIT, (caller, body) -> commit(body));
     network.serve(CommitCalls.APPEND, (caller, body) -> append(Chunk.read(body).decode()));
     network.serve(
@@ -91,14 +91,14 @@ public final class CommitNode implements AutoCloseable {
         bytes, (leader, reply) -> leader.commit(new Request(batch, bytes, Map.of(), reply)));
   }
 
-  private CompletableFuture<Out> append(Entry entry) {
+  private CompletableFuture<Out> append(CommitEntry entry) {
     return asLeader(0, (leader, reply) -> leader.append(entry, reply));
   }
 
   /** Hands a call to the sequencer, or refuses it untouched. */
   private CompletableFuture<Out> asLeader(
       int bytes, BiConsumer<Sequencer, CompletableFuture<Out>> work) {
-    Server<CommitLog> server = member.server();
+    RatisServer<CommitLog> server = member.server();
     if (server == null) {
       throw Sequencer.notLeader();
     }
@@ -118,7 +118,7 @@ public final class CommitNode implements AutoCloseable {
     return reply;
   }
 
-  private @Nullable Sequencer leader(Server<CommitLog> server) {
+  private @Nullable Sequencer leader(RatisServer<CommitLog> server) {
     CommitLog.Mark applied = server.machine().applied();
     long term = applied.entry().getTerm();
     if (!server.leadsIn(term)) {

@@ -3,7 +3,7 @@ package io.ledgerwatch.refstore.commit;
 import io.ledgerwatch.api.Longs;
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.api.Values;
-import io.ledgerwatch.refstore.feed.Entry;
+import io.ledgerwatch.refstore.feed.CommitEntry;
 import org.jspecify.annotations.Nullable;
 
 /** The transactions of the next entry. Each write that joins it is noted among the recent ones. */
@@ -11,7 +11,7 @@ final class Draft {
   private final long previous;
   private final long base;
   private final RecentWrites recent;
-  private final Entry.Writes writes;
+  private final CommitEntry.Writes writes;
 
   /** It follows the version {@code previous}, and its first transaction gets {@code base + 1}. */
   Draft(long previous, long base, RecentWrites recent, int capacity) {
@@ -19,10 +19,10 @@ final class Draft {
     this.base = base;
     this.recent = recent;
     this.writes =
-        new Entry.Writes(new Longs(capacity / 2), new Longs(capacity), new Values(capacity));
+        new CommitEntry.Writes(new Longs(capacity / 2), new Longs(capacity), new Values(capacity));
   }
 
-  Entry.Writes writes() {
+  CommitEntry.Writes writes() {
     return writes;
   }
 

@@ -2,7 +2,7 @@ package io.ledgerwatch.refstore.commit;
 
 import io.ledgerwatch.refstore.Arming;
 import io.ledgerwatch.refstore.feed.Chunk;
-import io.ledgerwatch.refstore.feed.Entry;
+import io.ledgerwatch.refstore.feed.CommitEntry;
 import io.ledgerwatch.refstore.feed.Turns;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,8 +47,8 @@ record LogState(long version, long weightBytes, List<Armed> armed, Moved moved, 
     Chunk chunk = proposal.chunk();
     List<Armed> next = new ArrayList<>(armed);
     next.replaceAll(order -> order.after(proposal));
-    Entry order = chunk.isOrder() ? chunk.decode() : null;
-    if (order instanceof Entry.Arm arm) {
+    CommitEntry order = chunk.isOrder() ? chunk.decode() : null;
+    if (order instanceof CommitEntry.Arm arm) {
       next.add(new Armed(arm.arming(), 0, proposal.millis(), Moved.NOTHING));
     }
     long weight = weightBytes + chunk.bytes().length + ENTRY_WEIGHT_BYTES;

@@ -1,6 +1,6 @@
 package io.ledgerwatch.refstore.commit;
 
-import io.ledgerwatch.refstore.feed.Entry;
+import io.ledgerwatch.refstore.feed.CommitEntry;
 import io.ledgerwatch.refstore.feed.Numbers;
 import io.ledgerwatch.wire.In;
 import io.ledgerwatch.wire.Out;
@@ -14,7 +14,7 @@ import io.ledgerwatch.wire.Out;
 record Moved(long first, long transfers, long amount, long largest) {
   static final Moved NOTHING = new Moved(0, 0, 0, 0);
 
-  static Moved by(Entry.Writes writes, long last) {
+  static Moved by(CommitEntry.Writes writes, long last) {
     long first = 0;
     long transfers = 0;
     long sum = 0;

@@ -9,7 +9,7 @@ import io.ledgerwatch.refstore.Bug;
 import io.ledgerwatch.refstore.Mode;
 import io.ledgerwatch.refstore.RefStoreLayout;
 import io.ledgerwatch.refstore.feed.Chunk;
-import io.ledgerwatch.refstore.feed.Entry;
+import io.ledgerwatch.refstore.feed.CommitEntry;
 import io.ledgerwatch.refstore.feed.Turns;
 import java.time.InstantSource;
 import java.util.List;
@@ -66,14 +66,14 @@ final class Resolver {
   }
 
   /** A fill or an arming. A repeated arming changes nothing, but waits its turn in the log. */
-  Proposal append(Entry entry) {
+  Proposal append(CommitEntry entry) {
     long last = base() + mode.step();
-    if (entry instanceof Entry.Arm order) {
+    if (entry instanceof CommitEntry.Arm order) {
       if (state.armed().stream().anyMatch(known -> known.arming().id() == order.arming().id())) {
         return tick();
       }
       arm(order.arming(), 0);
-      return proposal(last, new Entry.Arm(order.arming(), state.moved().largest()));
+      return proposal(last, new CommitEntry.Arm(order.arming(), state.moved().largest()));
     }
     recent.forgetThrough(last);
     return proposal(last, entry);
@@ -100,7 +100,7 @@ final class Resolver {
       if (clock.millis() - order.millis() >= arming.millis()
           && (lost.transfers() > 0 || arming.bug().kind() == Bug.Kind.CONTROL)) {
         switches.lose(arming, lost);
-        return Optional.of(append(new Entry.GoBack(arming)));
+        return Optional.of(append(new CommitEntry.GoBack(arming)));
       }
     }
     return Optional.empty();
@@ -180,13 +180,13 @@ final class Resolver {
     return state.turns().reported(mode, version);
   }
 
-  private Proposal proposal(long last, Entry entry) {
+  private Proposal proposal(long last, CommitEntry entry) {
     Proposal proposal =
         new Proposal(
             term,
             clock.millis(),
             entry.versions() == 0 ? List.of() : switches.takeHits(),
-            entry instanceof Entry.Writes writes ? Moved.by(writes, last) : Moved.NOTHING,
+            entry instanceof CommitEntry.Writes writes ? Moved.by(writes, last) : Moved.NOTHING,
             Chunk.encode(state.version(), last, entry));
     state = state.after(proposal);
     return proposal;

@@ -2,8 +2,8 @@ package io.ledgerwatch.refstore.commit;
 
 import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.refstore.Planted;
-import io.ledgerwatch.refstore.feed.Entry;
-import io.ledgerwatch.refstore.raft.Server;
+import io.ledgerwatch.refstore.feed.CommitEntry;
+import io.ledgerwatch.refstore.raft.RatisServer;
 import io.ledgerwatch.wire.CallException;
 import io.ledgerwatch.wire.Loop;
 import io.ledgerwatch.wire.Out;
@@ -31,7 +31,7 @@ final class Sequencer {
   private static final Duration STEP_DOWN_TIME = Duration.ofSeconds(1);
 
   private final Loop loop;
-  private final Server<CommitLog> server;
+  private final RatisServer<CommitLog> server;
   private final Resolver resolver;
   private final Planted planted;
   private final LostReplies lostReplies;
@@ -42,7 +42,8 @@ final class Sequencer {
   private long waitingBytes;
   private long nextEntryAt;
 
-  Sequencer(Loop loop, Server<CommitLog> server, Resolver resolver, Planted planted, long seed) {
+  Sequencer(
+      Loop loop, RatisServer<CommitLog> server, Resolver resolver, Planted planted, long seed) {
     this.loop = loop;
     this.server = server;
     this.resolver = resolver;
@@ -55,7 +56,7 @@ final class Sequencer {
     return CallException.refusal(CommitCalls.NOT_LEADER, "it does not lead");
   }
 
-  boolean isFor(Server<CommitLog> candidate, long term) {
+  boolean isFor(RatisServer<CommitLog> candidate, long term) {
     return server == candidate && resolver.term() == term;
   }
 
@@ -79,7 +80,7 @@ final class Sequencer {
     drain();
   }
 
-  void append(Entry entry, CompletableFuture<Out> reply) {
+  void append(CommitEntry entry, CompletableFuture<Out> reply) {
     propose(
         resolver.append(entry),
         committed -> {

@@ -19,24 +19,24 @@ public record Chunk(long base, long last, byte[] bytes) {
   private static final int ARM = 2;
   private static final int GO_BACK = 3;
 
-  public static Chunk encode(long base, Entry entry) {
+  public static Chunk encode(long base, CommitEntry entry) {
     return encode(base, base + entry.versions(), entry);
   }
 
-  public static Chunk encode(long base, long last, Entry entry) {
+  public static Chunk encode(long base, long last, CommitEntry entry) {
     Out out = new Out();
-    if (entry instanceof Entry.Writes writes) {
+    if (entry instanceof CommitEntry.Writes writes) {
       out = new Out(writes.values().byteCount() + 12 * writes.keys().size() + 64).unsigned(WRITES);
       Columns.write(out, writes.ends());
       Columns.write(out, writes.keys());
       Columns.write(out, writes.values());
-    } else if (entry instanceof Entry.Fill fill) {
+    } else if (entry instanceof CommitEntry.Fill fill) {
       out.unsigned(FILL).unsigned(fill.range().from()).unsigned(fill.range().to());
       out.bytes(fill.value());
-    } else if (entry instanceof Entry.Arm order) {
+    } else if (entry instanceof CommitEntry.Arm order) {
       out.unsigned(ARM).json(order.arming()).unsigned(order.largestAmount());
     } else {
-      out.unsigned(GO_BACK).json(((Entry.GoBack) entry).arming());
+      out.unsigned(GO_BACK).json(((CommitEntry.GoBack) entry).arming());
     }
     return new Chunk(base, last, out.toArray());
   }
@@ -54,13 +54,14 @@ public record Chunk(long base, long last, byte[] bytes) {
     return bytes[0] >= ARM;
   }
 
-  public Entry decode() {
+  public CommitEntry decode() {
     In in = new In(bytes);
     return switch (in.count()) {
-      case WRITES -> new Entry.Writes(Columns.longs(in), Columns.longs(in), Columns.values(in));
-      case FILL -> new Entry.Fill(new KeyRange(in.unsigned(), in.unsigned()), in.bytes());
-      case ARM -> new Entry.Arm(in.json(Arming.class), in.unsigned());
-      case GO_BACK -> new Entry.GoBack(in.json(Arming.class));
+      case WRITES ->
+          new CommitEntry.Writes(Columns.longs(in), Columns.longs(in), Columns.values(in));
+      case FILL -> new CommitEntry.Fill(new KeyRange(in.unsigned(), in.unsigned()), in.bytes());
+      case ARM -> new CommitEntry.Arm(in.json(Arming.class), in.unsigned());
+      case GO_BACK -> new CommitEntry.GoBack(in.json(Arming.class));
       default -> throw new IllegalStateException("an entry of no known kind after version " + base);
     };
   }

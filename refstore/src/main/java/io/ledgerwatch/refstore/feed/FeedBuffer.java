@@ -41,7 +41,7 @@ public final class FeedBuffer {
       woken = waiters;
       waiters = new ArrayList<>();
     }
-    Out shared = woken.isEmpty() ? new Out(0) : Feed.reply(List.of(chunk));
+    Out shared = woken.isEmpty() ? new Out(0) : FeedCalls.reply(List.of(chunk));
     for (Waiter waiter : woken) {
       if (waiter.after == chunk.base()) {
         waiter.reply.complete(shared);
@@ -57,11 +57,12 @@ public final class FeedBuffer {
         && version <= byLastVersion.lastKey();
   }
 
-  /** Answers a {@link Feed#pull}, or refuses it with {@link Feed#TRIMMED}. */
+  /** Answers a {@link FeedCalls#pull}, or refuses it with {@link FeedCalls#TRIMMED}. */
   public CompletableFuture<Out> pull(long after) {
     Waiter waiter = new Waiter(after, new CompletableFuture<>());
     answer(waiter);
-    return waiter.reply.completeOnTimeout(new Out(0), Feed.POLL.toNanos(), TimeUnit.NANOSECONDS);
+    return waiter.reply.completeOnTimeout(
+        new Out(0), FeedCalls.POLL.toNanos(), TimeUnit.NANOSECONDS);
   }
 
   private void answer(Waiter waiter) {
@@ -71,7 +72,7 @@ public final class FeedBuffer {
       for (Chunk chunk : byLastVersion.tailMap(waiter.after, false).values()) {
         chunks.add(chunk);
         size += chunk.bytes().length;
-        if (size > Feed.REPLY_BYTES) {
+        if (size > FeedCalls.REPLY_BYTES) {
           break;
         }
       }
@@ -83,9 +84,10 @@ public final class FeedBuffer {
     }
     if (chunks.get(0).base() > waiter.after) {
       waiter.reply.completeExceptionally(
-          CallException.refusal(Feed.TRIMMED, "the log here starts after " + chunks.get(0).base()));
+          CallException.refusal(
+              FeedCalls.TRIMMED, "the log here starts after " + chunks.get(0).base()));
     } else {
-      waiter.reply.complete(Feed.reply(chunks));
+      waiter.reply.complete(FeedCalls.reply(chunks));
     }
   }
 }

@@ -25,9 +25,9 @@ public record Turns(List<Turn> all) {
   public record Turn(Arming arming, long kept, long version) {}
 
   /** These and whatever an entry adds, which may be known already. */
-  public Turns after(Entry entry, long version) {
+  public Turns after(CommitEntry entry, long version) {
     List<Turn> next = new ArrayList<>(all);
-    if (entry instanceof Entry.Arm order
+    if (entry instanceof CommitEntry.Arm order
         && all.stream().noneMatch(turn -> turn.arming.equals(order.arming()))) {
       Bug bug = order.arming().bug();
       if (bug.goesBack()) {
@@ -35,7 +35,7 @@ public record Turns(List<Turn> all) {
       } else if (bug == Bug.SLIPPED_NUMBERS) {
         next.add(new Turn(order.arming(), version, version));
       }
-    } else if (entry instanceof Entry.GoBack back) {
+    } else if (entry instanceof CommitEntry.GoBack back) {
       next.replaceAll(
           turn ->
               turn.arming.equals(back.arming()) ? new Turn(turn.arming, turn.kept, version) : turn);

@@ -27,8 +27,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One of the three members of a Raft group. It keeps a {@link Server} running, since Ratis gives up
- * for good at a failed write, and lets the peers reach it as far as its {@link Admission} allows.
+ * One of the three members of a Raft group. It keeps a {@link RatisServer} running, since Ratis
+ * gives up for good at a failed write, and lets the peers reach it as far as its {@link Admission}
+ * allows.
  */
 public final class RaftMember<M extends StateMachine> implements AutoCloseable {
   public static final int MAX_ENTRY_BYTES = 8 << 20;
@@ -53,7 +54,7 @@ public final class RaftMember<M extends StateMachine> implements AutoCloseable {
       new ThreadPoolExecutor(
           1, 1, 0, TimeUnit.SECONDS, new ArrayBlockingQueue<>(16), Threads.daemons("raft-inbound"));
 
-  private volatile @Nullable Server<M> server;
+  private volatile @Nullable RatisServer<M> server;
   private volatile boolean writeFailed;
   private volatile boolean closed;
   private boolean troubled;
@@ -98,7 +99,7 @@ public final class RaftMember<M extends StateMachine> implements AutoCloseable {
   }
 
   /** The server, or null while none runs. */
-  public @Nullable Server<M> server() {
+  public @Nullable RatisServer<M> server() {
     return server;
   }
 
@@ -117,7 +118,7 @@ public final class RaftMember<M extends StateMachine> implements AutoCloseable {
     if (closed) {
       return;
     }
-    Server<M> running = server;
+    RatisServer<M> running = server;
     if (running == null) {
       start();
     } else if (writeFailed || !running.alive()) {
@@ -131,14 +132,14 @@ public final class RaftMember<M extends StateMachine> implements AutoCloseable {
   }
 
   private Pulse pulse() {
-    Server<M> running = server;
+    RatisServer<M> running = server;
     return running == null || writeFailed
         ? Pulse.NONE
         : new Pulse(true, running.leads(), succession.orphaned());
   }
 
   private void watch() {
-    Server<M> running = server;
+    RatisServer<M> running = server;
     if (running == null || writeFailed) {
       succession.forget();
       return;
@@ -165,7 +166,8 @@ public final class RaftMember<M extends StateMachine> implements AutoCloseable {
       }
       writeFailed = false;
       server =
-          new Server<>(network, members, disk.raftDir(), machines.apply(() -> writeFailed = true));
+          new RatisServer<>(
+              network, members, disk.raftDir(), machines.apply(() -> writeFailed = true));
       failedStarts = 0;
     } catch (IOException | RuntimeException e) {
       warn("Raft did not start: " + e);
@@ -175,7 +177,7 @@ public final class RaftMember<M extends StateMachine> implements AutoCloseable {
   }
 
   private void stop() {
-    Server<M> running = server;
+    RatisServer<M> running = server;
     server = null;
     if (running != null) {
       running.abandon();
@@ -187,7 +189,7 @@ public final class RaftMember<M extends StateMachine> implements AutoCloseable {
     }
   }
 
-  private void consultPeers(Server<M> running) {
+  private void consultPeers(RatisServer<M> running) {
     try {
       if (!running.admission().caughtUp()) {
         witnesses.hear(running);
@@ -201,7 +203,7 @@ public final class RaftMember<M extends StateMachine> implements AutoCloseable {
     }
   }
 
-  private static Out vote(Server<?> running, String caller, In body) throws IOException {
+  private static Out vote(RatisServer<?> running, String caller, In body) throws IOException {
     RequestVoteRequestProto request = Transport.decode(RequestVoteRequestProto.parser(), body);
     if (!running.admission().mayVoteFor(request)) {
       throw new IOException("it has not caught up, so it does not vote");
@@ -221,7 +223,7 @@ public final class RaftMember<M extends StateMachine> implements AutoCloseable {
         });
   }
 
-  private static void checkDealsWith(Server<?> running, String peer) throws IOException {
+  private static void checkDealsWith(RatisServer<?> running, String peer) throws IOException {
     if (!running.admission().admitted()) {
       throw new IOException("it has not heard from both peers since it started");
     }
@@ -243,7 +245,7 @@ public final class RaftMember<M extends StateMachine> implements AutoCloseable {
   }
 
   private Out answer(Answer answer, String caller, In body) {
-    Server<M> running = server;
+    RatisServer<M> running = server;
     if (running == null || writeFailed) {
       throw CallException.refusal(0, network.self() + " is not running Raft");
     }
@@ -262,6 +264,6 @@ public final class RaftMember<M extends StateMachine> implements AutoCloseable {
   }
 
   private interface Answer {
-    Out to(Server<?> running, String caller, In body) throws IOException;
+    Out to(RatisServer<?> running, String caller, In body) throws IOException;
   }
 }

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Starts an election sooner than Ratis, which takes up to two of its random timeouts to miss a
  * leader. A follower that hears nothing for a moment asks the leader whether it still leads. Once
- * both followers have had no for an answer, or none within their {@link Patience}, the one with the
- * better log stands.
+ * both followers have had no for an answer, or none within their {@link LeaderTimeout}, the one
+ * with the better log stands.
  *
  * <p>Raft is safe whenever a member stands, so a mistake here costs only an election. In every case
  * that this does not cover, Ratis's own timer still runs.
@@ -23,7 +23,7 @@ final class Succession {
 
   private final Network network;
   private final List<String> peers;
-  private final Patience patience = new Patience();
+  private final LeaderTimeout patience = new LeaderTimeout();
   private volatile @Nullable Standing orphaned;
   private @Nullable Silence silence;
 
@@ -41,7 +41,7 @@ final class Succession {
   }
 
   /** To be called many times a second, by one thread. It waits for no peer. */
-  void watch(Server<?> server) throws IOException {
+  void watch(RatisServer<?> server) throws IOException {
     String leader = server.followed();
     long heardAt = server.leaderHeardAtNanos();
     long now = System.nanoTime();

@@ -53,13 +53,13 @@ final class Witnesses {
     this.warn = warn;
   }
 
-  Out testify(Server<?> server, String caller) {
+  Out testify(RatisServer<?> server, String caller) {
     Pledges.Offer offer = server.pledges().offer(caller);
     return new Out().json(new Testimony(network.self(), offer, server.standing()));
   }
 
   /** The leader of the giver's term has every entry that the giver can have helped to commit. */
-  static Out take(Server<?> server, String caller, In body) throws IOException {
+  static Out take(RatisServer<?> server, String caller, In body) throws IOException {
     long ticket = body.fixed();
     if (!server.leadsIn(body.unsigned()) || !server.pledges().take(caller, ticket)) {
       throw new IOException("it does not take the pledge");
@@ -68,13 +68,13 @@ final class Witnesses {
     return new Out(0);
   }
 
-  static Out letGo(Server<?> server, String caller) {
+  static Out letGo(RatisServer<?> server, String caller) {
     server.pledges().letGo(caller);
     return new Out(0);
   }
 
   /** Asks the peers where they stand, for a member that has not caught up. */
-  void hear(Server<?> server) throws IOException {
+  void hear(RatisServer<?> server) throws IOException {
     server.admission().progressed(server.standing());
     List<CompletableFuture<Testimony>> asked =
         peers.stream().map(peer -> ask(peer).exceptionally(away -> null)).toList();
@@ -110,7 +110,7 @@ final class Witnesses {
    * Keeps a pledge to the leader for as long as the third member is down. That member can return
    * only on the leader's word, so the pledge rules out no majority that could have formed.
    */
-  void tendPledge(Server<?> server) {
+  void tendPledge(RatisServer<?> server) {
     String holder = server.pledges().givenTo();
     String leader = holder != null ? holder : server.followed();
     if (leader == null) {
@@ -139,7 +139,7 @@ final class Witnesses {
     return roundsShutOut > 0 && roundsShutOut <= ROUNDS_FOR_A_WITHDRAWAL;
   }
 
-  private void pledge(Server<?> server, String leader, String third) {
+  private void pledge(RatisServer<?> server, String leader, String third) {
     Pledges.Offer offer = ask(leader).join().offer;
     pledgeTaken = false;
     if (offer.heldFrom() != null || !server.pledges().give(leader)) {

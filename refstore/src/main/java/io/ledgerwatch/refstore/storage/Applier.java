@@ -9,7 +9,7 @@ import io.ledgerwatch.refstore.Arming;
 import io.ledgerwatch.refstore.Bug;
 import io.ledgerwatch.refstore.Mode;
 import io.ledgerwatch.refstore.Planted;
-import io.ledgerwatch.refstore.feed.Entry;
+import io.ledgerwatch.refstore.feed.CommitEntry;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -17,21 +17,22 @@ import java.util.List;
  * Applies the entries of the log to one shard, each version once. While a bug is armed, every
  * commit passes through it first.
  */
-final class Applier implements Fault.Shard {
+final class Applier implements ArmedBug.Shard {
   private final TableHost host;
   private final Table table;
   private final KeyRange[] ranges;
   private final Planted planted;
   private final Mode mode;
-  private final Timeline timeline;
-  private final List<Fault> faults = new ArrayList<>();
-  private final List<Fault> active = new ArrayList<>();
+  private final CopyNumbering timeline;
+  private final List<ArmedBug> faults = new ArrayList<>();
+  private final List<ArmedBug> active = new ArrayList<>();
   private long received;
 
   /** Lower than {@link #received} only while a bug holds commits back. */
   private long written;
 
-  Applier(TableHost host, List<KeyRange> ranges, Planted planted, Mode mode, Timeline timeline) {
+  Applier(
+      TableHost host, List<KeyRange> ranges, Planted planted, Mode mode, CopyNumbering timeline) {
     this.host = host;
     this.table = host.table();
     this.ranges = ranges.toArray(KeyRange[]::new);
@@ -52,7 +53,7 @@ final class Applier implements Fault.Shard {
     return received;
   }
 
-  void add(Fault fault) {
+  void add(ArmedBug fault) {
     faults.add(fault);
     active.add(fault);
   }
@@ -63,7 +64,7 @@ final class Applier implements Fault.Shard {
 
   Rows show(Rows rows) {
     Rows shown = rows;
-    for (Fault fault : active) {
+    for (ArmedBug fault : active) {
       shown = fault.show(shown);
     }
     return shown;
@@ -71,43 +72,43 @@ final class Applier implements Fault.Shard {
 
   long latestVersion(long applied) {
     long version = applied;
-    for (Fault fault : active) {
+    for (ArmedBug fault : active) {
       version = fault.latestVersion(version);
     }
     return version;
   }
 
   /** Applies what is new of an entry that ends at this version. */
-  void apply(long last, Entry entry) {
+  void apply(long last, CommitEntry entry) {
     long base = last - entry.versions();
     if (last <= received) {
       return;
     }
-    if (entry instanceof Entry.Writes writes) {
+    if (entry instanceof CommitEntry.Writes writes) {
       for (int i = (int) Math.max(0, received - base); i < writes.versions(); i++) {
         int from = i == 0 ? 0 : (int) writes.ends().get(i - 1);
         apply(base + i + 1, writes, from, (int) writes.ends().get(i));
       }
     } else {
-      Commit order = new Commit(last);
+      IncomingCommit order = new IncomingCommit(last);
       order.flushes = true;
       pass(0, order);
-      if (entry instanceof Entry.Fill fill) {
+      if (entry instanceof CommitEntry.Fill fill) {
         for (KeyRange range : ranges) {
           range.intersect(fill.range()).ifPresent(part -> table.fill(last, part, fill.value()));
         }
-      } else if (entry instanceof Entry.GoBack back) {
+      } else if (entry instanceof CommitEntry.GoBack back) {
         Backups.restore(table, back.arming().id(), last);
       }
     }
     received = last;
     host.advance(written);
-    if (entry instanceof Entry.Arm order
+    if (entry instanceof CommitEntry.Arm order
         && order.arming().bug().goesBack()
         && order.arming().bug() != Bug.LOST_EVERYTHING) {
       Backups.take(table, order.arming().id());
     }
-    active.removeIf(Fault::isOver);
+    active.removeIf(ArmedBug::isOver);
   }
 
   @Override
@@ -135,9 +136,9 @@ final class Applier implements Fault.Shard {
     return mode.step();
   }
 
-  private void apply(long version, Entry.Writes writes, int from, int to) {
+  private void apply(long version, CommitEntry.Writes writes, int from, int to) {
     if (!active.isEmpty()) {
-      pass(0, Commit.of(version, writes, from, to));
+      pass(0, IncomingCommit.of(version, writes, from, to));
       return;
     }
     for (int i = from; i < to; i++) {
@@ -152,7 +153,7 @@ final class Applier implements Fault.Shard {
     written = version;
   }
 
-  private void pass(int stage, Commit commit) {
+  private void pass(int stage, IncomingCommit commit) {
     if (stage < active.size()) {
       active.get(stage).take(commit, next -> pass(stage + 1, next));
       return;

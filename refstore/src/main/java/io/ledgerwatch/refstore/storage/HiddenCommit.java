@@ -6,7 +6,7 @@ import io.ledgerwatch.api.Values;
 import io.ledgerwatch.refstore.Arming;
 import io.ledgerwatch.refstore.Mode;
 import io.ledgerwatch.refstore.feed.Numbers;
-import io.ledgerwatch.refstore.storage.Commit.Value;
+import io.ledgerwatch.refstore.storage.IncomingCommit.Value;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.util.HashMap;
@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * later ones had. Each of its accounts is off by its leg, and its slot lacks its receipt. With no
  * old reads, a snapshot that was opened in that time stays so.
  */
-final class HiddenCommit implements Fault {
+final class HiddenCommit implements ArmedBug {
   private static final long SNAPSHOT_NANOS = Duration.ofSeconds(10).toNanos();
 
   private final Arming arming;
@@ -44,7 +44,7 @@ final class HiddenCommit implements Fault {
   }
 
   @Override
-  public void take(Commit commit, Consumer<Commit> next) {
+  public void take(IncomingCommit commit, Consumer<IncomingCommit> next) {
     if (version == 0 && commit.writes.size() > 1) {
       version = commit.version;
       endsAt = loop.nanoTime() + arming.length().toNanos();

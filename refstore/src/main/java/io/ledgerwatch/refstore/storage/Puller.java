@@ -1,8 +1,8 @@
 package io.ledgerwatch.refstore.storage;
 
 import io.ledgerwatch.refstore.feed.Chunk;
-import io.ledgerwatch.refstore.feed.Feed;
 import io.ledgerwatch.refstore.feed.FeedBuffer;
+import io.ledgerwatch.refstore.feed.FeedCalls;
 import io.ledgerwatch.refstore.storage.FeedTree.Source;
 import io.ledgerwatch.wire.CallException;
 import io.ledgerwatch.wire.In;
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Puller {
   private static final Duration TICK = Duration.ofMillis(100);
-  private static final long SILENT_NANOS = Feed.POLL.plusMillis(200).toNanos();
+  private static final long SILENT_NANOS = FeedCalls.POLL.plusMillis(200).toNanos();
   private static final long FALLBACK_NANOS = 2 * SILENT_NANOS;
   private static final long TRIMMED_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
   private static final int RELAY_BYTES = 16 << 20;
@@ -75,11 +75,11 @@ final class Puller {
 
   void start() {
     if (place.relays()) {
-      network.serve(Feed.PULL, (caller, body) -> relay(body));
+      network.serve(FeedCalls.PULL, (caller, body) -> relay(body));
     }
     heardAt = loop.nanoTime();
     ask(place.usual().get(0));
-    loop.schedule(Feed.POLL, () -> loop.every(TICK, this::tick));
+    loop.schedule(FeedCalls.POLL, () -> loop.every(TICK, this::tick));
     if (place.usual().get(0).isCommitNode()) {
       place.usual().forEach(this::ask);
     }
@@ -97,7 +97,7 @@ final class Puller {
   /** A node that is itself behind or cut off sends the nodes below it elsewhere. */
   private CompletableFuture<Out> relay(In request) {
     if (loop.nanoTime() - currentUntil >= 0) {
-      throw CallException.refusal(Feed.NOT_LEADER, "this node is behind");
+      throw CallException.refusal(FeedCalls.NOT_LEADER, "this node is behind");
     }
     return relay.pull(request.unsigned());
   }
@@ -146,7 +146,7 @@ final class Puller {
     long after = Math.max(0, sink.position() - rewind);
     rewind = 0;
     loop.when(
-        Feed.pull(network, from.node(), after, from.leaderOnly()),
+        FeedCalls.pull(network, from.node(), after, from.leaderOnly()),
         (chunks, failure) -> {
           asked.remove(from);
           if (failure != null) {
@@ -161,7 +161,7 @@ final class Puller {
     if (from.equals(source)) {
       source = null;
     }
-    if (failure.isRefusal(Feed.TRIMMED) && after == sink.position()) {
+    if (failure.isRefusal(FeedCalls.TRIMMED) && after == sink.position()) {
       if (trimmedAfter != after) {
         trimmedAfter = after;
         trimmedAtSource = false;
@@ -188,14 +188,14 @@ final class Puller {
         relay.add(chunk);
       }
     }
-    boolean newest = from.isCurrent() && bytes <= Feed.REPLY_BYTES && trimmedAfter != position;
+    boolean newest = from.isCurrent() && bytes <= FeedCalls.REPLY_BYTES && trimmedAfter != position;
     sink.take(chunks, newest);
     if (newest) {
       currentUntil = loop.nanoTime() + SILENT_NANOS;
     }
     if (from.equals(source)) {
       heardAt = loop.nanoTime();
-      if (place.urgent() || sink.isReadForWriting() || bytes > Feed.REPLY_BYTES / 2) {
+      if (place.urgent() || sink.isReadForWriting() || bytes > FeedCalls.REPLY_BYTES / 2) {
         ask(from);
       } else {
         loop.schedule(LEISURE, () -> ask(from));

@@ -9,8 +9,8 @@ import io.ledgerwatch.refstore.Arming;
 import io.ledgerwatch.refstore.Planted;
 import io.ledgerwatch.refstore.RefStoreLayout;
 import io.ledgerwatch.refstore.feed.Chunk;
-import io.ledgerwatch.refstore.feed.Entry;
-import io.ledgerwatch.refstore.feed.Feed;
+import io.ledgerwatch.refstore.feed.CommitEntry;
+import io.ledgerwatch.refstore.feed.FeedCalls;
 import io.ledgerwatch.wire.Loop;
 import io.ledgerwatch.wire.Network;
 import java.nio.file.Path;
@@ -41,7 +41,7 @@ public final class StorageNode implements AutoCloseable {
   private final String copy;
   private final int shard;
   private final long versionsPerCommit;
-  private final Timeline timeline;
+  private final CopyNumbering timeline;
   private final List<String> siblings;
   private final Planted planted;
   private final TableHost host;
@@ -67,7 +67,7 @@ public final class StorageNode implements AutoCloseable {
     planted = new Planted(plantedFile, network, layout.mode());
     host = new TableHost(network, dataDir, layout.historyBudgetBytes(), new Owner());
     loop = host.loop();
-    timeline = new Timeline(layout.mode(), copy, loop::nanoTime);
+    timeline = new CopyNumbering(layout.mode(), copy, loop::nanoTime);
     applier = new Applier(host, layout.ranges(shard), planted, layout.mode(), timeline);
     puller = new Puller(network, loop, FeedTree.place(layout, network.self()), new Sink());
     controls = new Controls(host, puller, versionsPerCommit);
@@ -108,11 +108,11 @@ public final class StorageNode implements AutoCloseable {
     if (host.isSound()) {
       rebuild(0, LONG_REPLAY_COMMITS * versionsPerCommit);
     }
-    loop.every(RETAIN_PERIOD, () -> Feed.retainAfter(network, host.checkpointed()));
+    loop.every(RETAIN_PERIOD, () -> FeedCalls.retainAfter(network, host.checkpointed()));
   }
 
   /** Switches that go by the clock are not replayed: their time has passed. */
-  private void arm(Entry.Arm order, long version) {
+  private void arm(CommitEntry.Arm order, long version) {
     Arming arming = order.arming();
     if (!copy.equals(arming.copy())) {
       return;
@@ -125,13 +125,13 @@ public final class StorageNode implements AutoCloseable {
       }
       case PREMATURE_SNAPSHOT, COLLECTED_SNAPSHOT -> {
         if (caughtUp) {
-          applier.add(new SnapshotFault(arming, applier, loop, layout.mode()));
+          applier.add(new SnapshotBug(arming, applier, loop, layout.mode()));
         }
       }
       case EMPTY_READS, OUTDATED_READS, STALE_READS -> {
         int drawn = 1 + Math.floorMod(layout.seed() + arming.id(), layout.shards());
         if (caughtUp && shard == (arming.shard() == 0 ? drawn : arming.shard())) {
-          applier.add(new ShardReadFault(arming, version, applier, loop));
+          applier.add(new ShardReadBug(arming, version, applier, loop));
         }
       }
       case HIDDEN_COMMIT -> {
@@ -141,7 +141,7 @@ public final class StorageNode implements AutoCloseable {
       }
       default -> {
         host.markUnsound();
-        applier.add(CommitFault.of(order, version, applier));
+        applier.add(SingleCommitBug.of(order, version, applier));
       }
     }
   }
@@ -195,10 +195,10 @@ public final class StorageNode implements AutoCloseable {
     @Override
     public void take(List<Chunk> chunks, boolean newest) {
       for (Chunk chunk : chunks) {
-        Entry entry = chunk.decode();
+        CommitEntry entry = chunk.decode();
         if (chunk.isOrder() && chunk.last() > position()) {
           timeline.take(entry, chunk.last());
-          if (entry instanceof Entry.Arm order) {
+          if (entry instanceof CommitEntry.Arm order) {
             arm(order, chunk.last());
           }
         }

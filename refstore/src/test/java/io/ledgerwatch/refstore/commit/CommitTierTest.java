@@ -12,8 +12,8 @@ import io.ledgerwatch.refstore.Bug;
 import io.ledgerwatch.refstore.RefStoreControl;
 import io.ledgerwatch.refstore.RefStoreLayout;
 import io.ledgerwatch.refstore.feed.Chunk;
-import io.ledgerwatch.refstore.feed.Entry;
-import io.ledgerwatch.refstore.feed.Feed;
+import io.ledgerwatch.refstore.feed.CommitEntry;
+import io.ledgerwatch.refstore.feed.FeedCalls;
 import io.ledgerwatch.wire.CallException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -239,11 +239,11 @@ class CommitTierTest {
     }
     List<String> storage = Tier.LAYOUT.storageNodes();
     long checkpoint = acknowledged.lastKey() - 3;
-    storage.stream().skip(1).forEach(node -> Feed.retainAfter(tier.network(node), checkpoint));
+    storage.stream().skip(1).forEach(node -> FeedCalls.retainAfter(tier.network(node), checkpoint));
     assertThat(client.commit(transaction(1)).join().status(0)).isEqualTo(Status.REFUSED);
     assertEveryNodeHasWhatWasAcknowledged(0);
 
-    Feed.retainAfter(tier.network(storage.get(0)), checkpoint);
+    FeedCalls.retainAfter(tier.network(storage.get(0)), checkpoint);
     write(1);
     String wiped = tier.followers().get(0);
     tier.stop(wiped);
@@ -252,8 +252,8 @@ class CommitTierTest {
     write(1);
     assertEveryNodeHasWhatWasAcknowledged(checkpoint);
     Throwable failure =
-        Feed.pull(tier.network("test"), wiped, 0, false).handle((chunks, e) -> e).join();
-    assertThat(CallException.of(failure).isRefusal(Feed.TRIMMED)).isTrue();
+        FeedCalls.pull(tier.network("test"), wiped, 0, false).handle((chunks, e) -> e).join();
+    assertThat(CallException.of(failure).isRefusal(FeedCalls.TRIMMED)).isTrue();
 
     RefStoreLayout.COMMIT_NODES.forEach(tier::stop);
     RefStoreLayout.COMMIT_NODES.forEach(tier::start);
@@ -342,7 +342,7 @@ class CommitTierTest {
   private long newest() {
     for (String node : RefStoreLayout.COMMIT_NODES) {
       if (!tier.cutOff().contains(node)) {
-        Feed.pull(tier.network("test"), node, Math.max(0, pulled - 1), true)
+        FeedCalls.pull(tier.network("test"), node, Math.max(0, pulled - 1), true)
             .thenAccept(chunks -> chunks.forEach(chunk -> pulled = Math.max(pulled, chunk.last())))
             .exceptionally(failure -> null)
             .join();
@@ -355,7 +355,7 @@ class CommitTierTest {
     for (String node : RefStoreLayout.COMMIT_NODES) {
       Map<Long, Long> keys = new TreeMap<>();
       for (Chunk chunk : tier.log(node, after, acknowledged.lastKey())) {
-        Entry.Writes writes = (Entry.Writes) chunk.decode();
+        CommitEntry.Writes writes = (CommitEntry.Writes) chunk.decode();
         for (int t = 0; t < writes.versions(); t++) {
           keys.put(chunk.base() + t + 1, writes.keys().get(t));
         }

@@ -12,7 +12,7 @@ import io.ledgerwatch.refstore.Arming;
 import io.ledgerwatch.refstore.Bug;
 import io.ledgerwatch.refstore.Mode;
 import io.ledgerwatch.refstore.feed.Chunk;
-import io.ledgerwatch.refstore.feed.Entry;
+import io.ledgerwatch.refstore.feed.CommitEntry;
 import java.time.Clock;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -81,7 +81,7 @@ class ResolverTest {
     resolver = new Resolver(1, state, new RecentWrites(10), Mode.PLAIN, Clock.systemUTC());
     assertThat(commit(transfer(0, 3, 10, 4, 10)).status(0)).isEqualTo(Status.REFUSED);
     assertThat(commit(transfer(2, 3, 10, 4, 10)).status(0)).isEqualTo(Status.REFUSED);
-    apply(resolver.append(new Entry.Fill(new KeyRange(0, 9), new byte[] {'1'})));
+    apply(resolver.append(new CommitEntry.Fill(new KeyRange(0, 9), new byte[] {'1'})));
     assertThat(commit(transfer(1, 3, 10, 4, 10)).status(0)).isEqualTo(Status.REFUSED);
     assertThat(commit(transfer(2, 3, 10, 4, 10)).version(0)).isEqualTo(3);
   }
@@ -133,7 +133,7 @@ class ResolverTest {
 
   @Test
   void voidsAnEntryOfAnotherTermOrPlace() {
-    Proposal proposal = resolver.append(new Entry.Fill(new KeyRange(0, 9), new byte[0]));
+    Proposal proposal = resolver.append(new CommitEntry.Fill(new KeyRange(0, 9), new byte[0]));
     assertThat(state.accepts(proposal, 1)).isTrue();
     assertThat(state.accepts(proposal, 3)).isFalse();
     assertThat(state.after(proposal).accepts(proposal, 1)).isFalse();
@@ -185,7 +185,7 @@ class ResolverTest {
   }
 
   private void arm(Bug bug) {
-    apply(resolver.append(new Entry.Arm(new Arming(0, bug, 1, null))));
+    apply(resolver.append(new CommitEntry.Arm(new Arming(0, bug, 1, null))));
   }
 
   /** A transfer out of a row that was read at version 1, to a row that nobody else writes. */
@@ -219,7 +219,7 @@ class ResolverTest {
     state = state.after(proposal);
     hits.addAll(proposal.hits());
     Chunk chunk = proposal.chunk();
-    if (chunk.decode() instanceof Entry.Writes writes) {
+    if (chunk.decode() instanceof CommitEntry.Writes writes) {
       for (int t = 0, i = 0; t < writes.versions(); t++) {
         List<String> rows = new ArrayList<>();
         for (; i < writes.ends().get(t); i++) {

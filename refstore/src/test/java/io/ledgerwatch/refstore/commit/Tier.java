@@ -5,7 +5,7 @@ import static org.awaitility.Awaitility.await;
 import io.ledgerwatch.refstore.RefStoreLayout;
 import io.ledgerwatch.refstore.Sockets;
 import io.ledgerwatch.refstore.feed.Chunk;
-import io.ledgerwatch.refstore.feed.Feed;
+import io.ledgerwatch.refstore.feed.FeedCalls;
 import io.ledgerwatch.wire.Method;
 import io.ledgerwatch.wire.Network;
 import io.ledgerwatch.wire.Out;
@@ -146,7 +146,7 @@ final class Tier implements AutoCloseable {
             () -> {
               long have = log.isEmpty() ? after : log.get(log.size() - 1).last();
               if (have < through) {
-                log.addAll(Feed.pull(network("test"), node, have, false).get());
+                log.addAll(FeedCalls.pull(network("test"), node, have, false).get());
               }
               return have >= through;
             });

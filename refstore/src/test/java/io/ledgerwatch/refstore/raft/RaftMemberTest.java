@@ -54,11 +54,11 @@ class RaftMemberTest {
   /** The test holds the lock that a leader holds while it waits for its senders to end. */
   @Test
   void theSendersOfADeposedLeaderDoNotWaitForItsLock() throws IOException {
-    Server<?> leader = leader();
+    RatisServer<?> leader = leader();
     RaftServer ratis = leader.ratis();
     long term = leader.standing().term();
     synchronized (lockOf(leader)) {
-      for (Server<?> follower : servers().filter(server -> server != leader).toList()) {
+      for (RatisServer<?> follower : servers().filter(server -> server != leader).toList()) {
         follower.raiseTerm(term + 1, ratis.getId().toString());
       }
       long holder = Thread.currentThread().getId();
@@ -70,7 +70,7 @@ class RaftMemberTest {
   /** After a failed write Ratis closes a leader's log, under a thread that may be about to read. */
   @Test
   void aLogThatClosesUnderItsLeaderRestartsTheServerAndNotTheProcess() throws IOException {
-    Server<?> leader = leader();
+    RatisServer<?> leader = leader();
     RaftServer.Division division = lockOf(leader);
     synchronized (division) {
       long index = leader.log().getNextIndex();
@@ -92,7 +92,7 @@ class RaftMemberTest {
   /** A disk that fills again and again restarts the server each time. */
   @Test
   void aServerThatWasReplacedDoesNotStayInMemory() {
-    WeakReference<Server<?>> first = new WeakReference<>(leader());
+    WeakReference<RatisServer<?>> first = new WeakReference<>(leader());
     first.get().abandon();
     await()
         .atMost(PATIENCE)
@@ -104,7 +104,7 @@ class RaftMemberTest {
             });
   }
 
-  private Server<?> leader() {
+  private RatisServer<?> leader() {
     await().atMost(PATIENCE).until(() -> servers().filter(s -> s.followed() != null).count() == 2);
     return await()
         .atMost(PATIENCE)
@@ -117,11 +117,11 @@ class RaftMemberTest {
         .orElseThrow();
   }
 
-  private static RaftServer.Division lockOf(Server<?> server) throws IOException {
+  private static RaftServer.Division lockOf(RatisServer<?> server) throws IOException {
     return server.ratis().getDivision(server.ratis().getGroupIds().iterator().next());
   }
 
-  private Stream<Server<BaseStateMachine>> servers() {
+  private Stream<RatisServer<BaseStateMachine>> servers() {
     return members.stream().map(RaftMember::server).filter(Objects::nonNull);
   }
 

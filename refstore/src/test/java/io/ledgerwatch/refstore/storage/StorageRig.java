@@ -12,9 +12,9 @@ import io.ledgerwatch.refstore.Arming;
 import io.ledgerwatch.refstore.Bug;
 import io.ledgerwatch.refstore.RefStoreLayout;
 import io.ledgerwatch.refstore.feed.Chunk;
-import io.ledgerwatch.refstore.feed.Entry;
-import io.ledgerwatch.refstore.feed.Feed;
+import io.ledgerwatch.refstore.feed.CommitEntry;
 import io.ledgerwatch.refstore.feed.FeedBuffer;
+import io.ledgerwatch.refstore.feed.FeedCalls;
 import io.ledgerwatch.wire.CallException;
 import io.ledgerwatch.wire.Out;
 import io.ledgerwatch.wire.SocketNetwork;
@@ -78,7 +78,7 @@ final class StorageRig implements AutoCloseable {
     Map<Long, String> filled = new HashMap<>();
     IntStream.range(0, ACCOUNTS).forEach(account -> filled.put((long) account, "1000000"));
     writesByVersion.add(filled);
-    append(new Entry.Fill(new KeyRange(0, ACCOUNTS), bytes("1000000")));
+    append(new CommitEntry.Fill(new KeyRange(0, ACCOUNTS), bytes("1000000")));
     awaitAll();
   }
 
@@ -95,7 +95,7 @@ final class StorageRig implements AutoCloseable {
   /** Commits transfers in entries of ten, and then a heartbeat. */
   void transfer(int count) {
     for (int done = 0; done < count; done += 10) {
-      Entry.Writes writes = new Entry.Writes(new Longs(0), new Longs(0), new Values(0));
+      CommitEntry.Writes writes = new CommitEntry.Writes(new Longs(0), new Longs(0), new Values(0));
       for (int i = 0; i < 10; i++) {
         int from = random.nextInt(ACCOUNTS);
         int to = (from + 1 + random.nextInt(ACCOUNTS - 1)) % ACCOUNTS;
@@ -108,14 +108,14 @@ final class StorageRig implements AutoCloseable {
       }
       append(writes);
     }
-    Entry.Writes beat = new Entry.Writes(new Longs(0), new Longs(0), new Values(0));
+    CommitEntry.Writes beat = new CommitEntry.Writes(new Longs(0), new Longs(0), new Values(0));
     add(beat, new long[] {Keys.of(Keys.MARKERS, 0)}, "" + version);
     append(beat);
   }
 
   void arm(Bug bug, int count, String copy) {
     writesByVersion.add(Map.of());
-    append(new Entry.Arm(new Arming((int) version, bug, count, copy)));
+    append(new CommitEntry.Arm(new Arming((int) version, bug, count, copy)));
   }
 
   double pin(String name, long at) {
@@ -198,7 +198,7 @@ final class StorageRig implements AutoCloseable {
     networks.values().forEach(SocketNetwork::close);
   }
 
-  private void add(Entry.Writes writes, long[] keys, String... values) {
+  private void add(CommitEntry.Writes writes, long[] keys, String... values) {
     Map<Long, String> written = new HashMap<>();
     for (int i = 0; i < keys.length; i++) {
       writes.keys().add(keys[i]);
@@ -209,31 +209,31 @@ final class StorageRig implements AutoCloseable {
     writesByVersion.add(written);
   }
 
-  private void append(Entry entry) {
+  private void append(CommitEntry entry) {
     log.add(Chunk.encode(version, entry));
     version += entry.versions();
   }
 
   private void serveLog(SocketNetwork network) {
     network.serve(
-        Feed.PULL,
+        FeedCalls.PULL,
         (caller, body) -> {
           long after = body.unsigned();
           pullingCommitNodes.add(caller);
           if (unfed.contains(caller) || (leaderless && body.flag())) {
-            throw CallException.refusal(Feed.NOT_LEADER, "it does not lead");
+            throw CallException.refusal(FeedCalls.NOT_LEADER, "it does not lead");
           }
           if (leaderless) {
             pullsOfFollowers.incrementAndGet();
-            return CompletableFuture.completedFuture(Feed.reply(List.of()));
+            return CompletableFuture.completedFuture(FeedCalls.reply(List.of()));
           }
           if (after < trimmedThrough) {
-            throw CallException.refusal(Feed.TRIMMED, "trimmed");
+            throw CallException.refusal(FeedCalls.TRIMMED, "trimmed");
           }
           return log.pull(after);
         });
     network.serve(
-        Feed.RETAIN,
+        FeedCalls.RETAIN,
         (caller, body) -> {
           retained.put(caller, body.unsigned());
           return CompletableFuture.completedFuture(new Out());

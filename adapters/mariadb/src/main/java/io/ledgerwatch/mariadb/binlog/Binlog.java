@@ -7,7 +7,7 @@ import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.kit.FeedSource;
 import io.ledgerwatch.api.kit.StreamedHistory;
 import io.ledgerwatch.mariadb.server.Database;
-import io.ledgerwatch.mariadb.server.Server;
+import io.ledgerwatch.mariadb.server.MariaServer;
 import io.ledgerwatch.sql.Connections;
 import io.ledgerwatch.sql.Sql;
 import java.sql.Connection;
@@ -22,13 +22,13 @@ import java.util.stream.Stream;
 public final class Binlog implements FeedSource, AutoCloseable {
   private static final Duration TRIAL = Duration.ofSeconds(10);
 
-  private final Server server;
+  private final MariaServer server;
   private final Connections connections;
   private final Database database;
   private final StreamedHistory history;
   private final Landmarks landmarks = new Landmarks();
 
-  public Binlog(String copy, Server server, Connections connections, Database database) {
+  public Binlog(String copy, MariaServer server, Connections connections, Database database) {
     this.server = server;
     this.connections = connections;
     this.database = database;
@@ -44,7 +44,7 @@ public final class Binlog implements FeedSource, AutoCloseable {
   }
 
   /** Fails unless the login may list the node's binlog and stream it. Gives its newest position. */
-  public static long tryReading(Server server, Database database) {
+  public static long tryReading(MariaServer server, Database database) {
     try (Connections connections = server.connections(TRIAL);
         Binlog binlog = new Binlog("trial", server, connections, database)) {
       long newest = binlog.newest();
@@ -80,7 +80,7 @@ public final class Binlog implements FeedSource, AutoCloseable {
   public long newest() {
     return connections.call(
         connection -> {
-          if (!Server.isReady(connection)) {
+          if (!MariaServer.isReady(connection)) {
             throw new StoreException(
                 StoreException.Kind.UNAVAILABLE, server.endpoint() + " is not in the cluster now");
           }

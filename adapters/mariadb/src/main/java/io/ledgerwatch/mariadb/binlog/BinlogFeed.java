@@ -6,7 +6,7 @@ import com.github.shyiko.mysql.binlog.network.SSLMode;
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.kit.Feed;
-import io.ledgerwatch.mariadb.server.Server;
+import io.ledgerwatch.mariadb.server.MariaServer;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.SocketException;
@@ -37,7 +37,7 @@ final class BinlogFeed extends BinaryLogClient.AbstractLifecycleListener impleme
     CLIENT_LOG.setLevel(Level.SEVERE);
   }
 
-  private final Server server;
+  private final MariaServer server;
   private final CommitReader reader;
   private final Socket socket = new Socket();
   private final BlockingQueue<CommitReader.Commit> commits = new ArrayBlockingQueue<>(4096);
@@ -46,7 +46,7 @@ final class BinlogFeed extends BinaryLogClient.AbstractLifecycleListener impleme
   private final CompletableFuture<Void> started = new CompletableFuture<>();
   private long through;
 
-  BinlogFeed(Server server, Landmarks.Place start, CommitReader reader) {
+  BinlogFeed(MariaServer server, Landmarks.Place start, CommitReader reader) {
     this.server = server;
     this.reader = reader;
     through = reader.delivered();

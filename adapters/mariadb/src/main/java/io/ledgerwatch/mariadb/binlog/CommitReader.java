@@ -13,7 +13,7 @@ import com.github.shyiko.mysql.binlog.event.UpdateRowsEventData;
 import com.github.shyiko.mysql.binlog.event.WriteRowsEventData;
 import com.github.shyiko.mysql.binlog.event.XidEventData;
 import io.ledgerwatch.api.StoreException;
-import io.ledgerwatch.sql.Table;
+import io.ledgerwatch.sql.SqlTable;
 import java.io.Serializable;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -31,7 +31,7 @@ final class CommitReader {
   private final long domain;
   private final Map<String, BinlogFile> files = new HashMap<>();
   private final Landmarks landmarks;
-  private final Map<Long, Table> tables = new HashMap<>();
+  private final Map<Long, SqlTable> tables = new HashMap<>();
   private final Map<Long, Change> changes = new LinkedHashMap<>();
   private String file;
   private long expected;
@@ -93,7 +93,7 @@ final class CommitReader {
     } else if (position == 0) {
       return Optional.empty();
     } else if (data instanceof TableMapEventData map) {
-      Stream.of(Table.values())
+      Stream.of(SqlTable.values())
           .filter(t -> map.getDatabase().equals(database) && map.getTable().equals(t.label()))
           .forEach(table -> tables.put(map.getTableId(), table));
     } else if (data instanceof WriteRowsEventData write) {
@@ -173,7 +173,7 @@ final class CommitReader {
 
   /** Keeps a row's first value before, and its last value after. */
   private void change(long tableId, Serializable[] row, boolean before) {
-    Table table = tables.get(tableId);
+    SqlTable table = tables.get(tableId);
     if (table == null) {
       return;
     }
@@ -182,7 +182,7 @@ final class CommitReader {
     }
     long key = table.key(id);
     byte[] value =
-        row[1] instanceof byte[] text ? text : Table.value(Objects.toString(row[1], null));
+        row[1] instanceof byte[] text ? text : SqlTable.value(Objects.toString(row[1], null));
     changes.merge(
         key,
         before ? new Change(key, value, null) : new Change(key, null, value),

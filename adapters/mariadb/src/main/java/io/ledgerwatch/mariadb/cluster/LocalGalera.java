@@ -8,7 +8,7 @@ import io.ledgerwatch.api.kit.Member;
 import io.ledgerwatch.api.kit.Options;
 import io.ledgerwatch.mariadb.server.Database;
 import io.ledgerwatch.mariadb.server.MariaOptions;
-import io.ledgerwatch.mariadb.server.Server;
+import io.ledgerwatch.mariadb.server.MariaServer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -56,7 +56,7 @@ public final class LocalGalera implements LocalCluster {
           Map.entry("wsrep_gtid_mode", "ON"));
 
   private final List<Path> folders = new ArrayList<>();
-  private @Nullable Operator operator;
+  private @Nullable GaleraOperator operator;
 
   private record Ports(int client, int group, int increment, int transfer) {}
 
@@ -112,18 +112,18 @@ public final class LocalGalera implements LocalCluster {
       members.add(new Member(HOST + front.applyAsInt(own.client()), folder, command));
       folders.add(folder);
     }
-    operator = new Operator(folders, tools);
+    operator = new GaleraOperator(folders, tools);
     return members;
   }
 
   @Override
   public void initialize(StoreSettings settings) {
-    Objects.requireNonNull(operator).form(Server.all(settings));
+    Objects.requireNonNull(operator).form(MariaServer.all(settings));
   }
 
   @Override
   public void tend(StoreSettings settings) {
-    Objects.requireNonNull(operator).tend(Server.all(settings));
+    Objects.requireNonNull(operator).tend(MariaServer.all(settings));
   }
 
   /** The settings that tie a node to its place, which a plan cannot change. */
@@ -132,7 +132,7 @@ public final class LocalGalera implements LocalCluster {
     Map<String, String> layout = new TreeMap<>();
     layout.put("port", Integer.toString(own.client()));
     layout.put("bind_address", "127.0.0.1");
-    layout.put("socket", Operator.SOCKET);
+    layout.put("socket", GaleraOperator.SOCKET);
     layout.put("pid_file", "server.pid");
     layout.put("skip_name_resolve", "ON");
     layout.put("log_bin", "binlog");

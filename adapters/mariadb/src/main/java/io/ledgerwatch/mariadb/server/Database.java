@@ -3,7 +3,7 @@ package io.ledgerwatch.mariadb.server;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.sql.Dialect;
 import io.ledgerwatch.sql.Sql;
-import io.ledgerwatch.sql.Table;
+import io.ledgerwatch.sql.SqlTable;
 import java.sql.Connection;
 import java.sql.SQLException;
 
@@ -13,7 +13,7 @@ public record Database(String name) implements Dialect {
   private static final int NO_TABLE = 1146;
 
   public static Database of(StoreSettings settings) {
-    String name = Table.schema(settings.prefix(), 64);
+    String name = SqlTable.schema(settings.prefix(), 64);
     if (name.endsWith(" ") || name.chars().anyMatch(c -> c > '~')) {
       throw new IllegalArgumentException(
           "store.prefix names a database, so it must be ASCII and not end in a space");
@@ -26,7 +26,7 @@ public record Database(String name) implements Dialect {
   }
 
   @Override
-  public String name(Table table) {
+  public String name(SqlTable table) {
     return quoted() + "." + table.label();
   }
 

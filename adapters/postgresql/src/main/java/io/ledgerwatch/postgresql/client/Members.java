@@ -23,7 +23,7 @@ public final class Members implements AutoCloseable {
   /** After this, a silent server's timeline is taken for one that its operator gave up. */
   private static final Duration MEMORY = Duration.ofSeconds(30);
 
-  private final List<Server> servers;
+  private final List<PostgresServer> servers;
   private final Seen[] seen;
   private final CountDownLatch firstAnswers;
   private final ScheduledExecutorService polls;
@@ -31,7 +31,7 @@ public final class Members implements AutoCloseable {
   private record Seen(boolean writable, long timeline, long atNanos, String state) {}
 
   public Members(StoreSettings settings) {
-    servers = Server.all(settings);
+    servers = PostgresServer.all(settings);
     seen = new Seen[servers.size()];
     Arrays.fill(seen, new Seen(false, 0, System.nanoTime(), "a server has not answered yet"));
     firstAnswers = new CountDownLatch(servers.size());
@@ -55,11 +55,11 @@ public final class Members implements AutoCloseable {
     }
   }
 
-  public List<Server> servers() {
+  public List<PostgresServer> servers() {
     return servers;
   }
 
-  public Server primary() {
+  public PostgresServer primary() {
     return servers.get(primaryIndex());
   }
 
@@ -74,7 +74,7 @@ public final class Members implements AutoCloseable {
 
   public OptionalInt findPrimary() {
     try {
-      var unused = firstAnswers.await(Server.USUAL.toMillis(), TimeUnit.MILLISECONDS);
+      var unused = firstAnswers.await(PostgresServer.USUAL.toMillis(), TimeUnit.MILLISECONDS);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
@@ -91,7 +91,7 @@ public final class Members implements AutoCloseable {
   }
 
   /** Fails as "unavailable" for a deposed primary: its WAL is no longer the cluster's. */
-  public Position requireCurrent(Server server, Position position) {
+  public Position requireCurrent(PostgresServer server, Position position) {
     if (position.writable() && !server.equals(primary())) {
       throw new StoreException(
           StoreException.Kind.UNAVAILABLE,
@@ -103,11 +103,11 @@ public final class Members implements AutoCloseable {
   @Override
   public void close() {
     polls.shutdownNow();
-    servers.forEach(Server::close);
+    servers.forEach(PostgresServer::close);
   }
 
   private void poll(int member) {
-    Server server = servers.get(member);
+    PostgresServer server = servers.get(member);
     try {
       Position at = Position.of(server);
       String state =

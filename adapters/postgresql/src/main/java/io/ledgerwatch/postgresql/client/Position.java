@@ -21,8 +21,8 @@ public record Position(boolean writable, long newest, long timeline, String star
           ELSE left(pg_walfile_name(pg_current_wal_flush_lsn()), 8) END,
         extract(epoch FROM pg_postmaster_start_time())::text""";
 
-  public static Position of(Server server) {
-    return server.call(Server.QUICK, Position::on);
+  public static Position of(PostgresServer server) {
+    return server.call(PostgresServer.QUICK, Position::on);
   }
 
   public static Position on(Connection connection) throws SQLException {

@@ -42,7 +42,7 @@ public record PostgresOptions(
             "history",
             "atomic");
     String database = all.text("database").orElse("postgres");
-    if (!Layout.isName(database)) {
+    if (!SchemaNames.isName(database)) {
       throw new IllegalArgumentException(
           "store.options.database must have 1 to 63 bytes and no control character");
     }

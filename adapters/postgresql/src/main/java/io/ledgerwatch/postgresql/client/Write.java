@@ -1,7 +1,7 @@
 package io.ledgerwatch.postgresql.client;
 
 import io.ledgerwatch.api.Style;
-import io.ledgerwatch.sql.Table;
+import io.ledgerwatch.sql.SqlTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -12,7 +12,7 @@ import java.util.stream.Stream;
  * One way to write a row, as a branch of the procedure that runs a batch in the server. A write
  * whose condition fails leaves {@code FOUND} false, and the procedure rolls its transaction back.
  */
-public record Write(Table table, Kind kind) {
+public record Write(SqlTable table, Kind kind) {
   /** The last three add a difference to an account, and never leave it below zero. */
   public enum Kind {
     REPLACE("UPDATE {table} SET {column} = {new} WHERE id = ids[w] AND {column} = {old};"),
@@ -84,7 +84,7 @@ public record Write(Table table, Kind kind) {
     return ALL.indexOf(this);
   }
 
-  static String createProcedure(Layout layout) {
+  static String createProcedure(SchemaNames layout) {
     String branches =
         IntStream.range(0, ALL.size())
             .mapToObj(code -> "codes[w] = " + code + " THEN " + ALL.get(code).statements(layout))
@@ -93,11 +93,11 @@ public record Write(Table table, Kind kind) {
         + layout.procedure()
         + "(wait_for_each boolean, ends integer[], codes integer[], ids bigint[], olds text[],"
         + " news text[], INOUT refused integer[]) LANGUAGE plpgsql AS "
-        + Layout.literal(BODY.formatted(branches));
+        + SchemaNames.literal(BODY.formatted(branches));
   }
 
-  private String statements(Layout layout) {
-    String cast = table == Table.ACCOUNT ? "::bigint" : "";
+  private String statements(SchemaNames layout) {
+    String cast = table == SqlTable.ACCOUNT ? "::bigint" : "";
     return kind.statements
         .replace("{column}", table.column())
         .replace("{old}", "olds[w]" + cast)
@@ -107,10 +107,11 @@ public record Write(Table table, Kind kind) {
 
   private static List<Write> all() {
     List<Write> all = new ArrayList<>();
-    all.add(new Write(Table.RECEIPT, Kind.REPLACE));
-    Stream.of(Style.values()).forEach(style -> all.add(new Write(Table.ACCOUNT, Kind.of(style))));
+    all.add(new Write(SqlTable.RECEIPT, Kind.REPLACE));
+    Stream.of(Style.values())
+        .forEach(style -> all.add(new Write(SqlTable.ACCOUNT, Kind.of(style))));
     for (Kind kind : List.of(Kind.INSERT, Kind.REPLACE, Kind.DELETE, Kind.STAY_ABSENT)) {
-      Stream.of(Table.values()).forEach(table -> all.add(new Write(table, kind)));
+      Stream.of(SqlTable.values()).forEach(table -> all.add(new Write(table, kind)));
     }
     return all.stream().distinct().toList();
   }

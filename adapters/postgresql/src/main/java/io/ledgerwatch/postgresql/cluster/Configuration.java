@@ -1,7 +1,7 @@
 package io.ledgerwatch.postgresql.cluster;
 
-import io.ledgerwatch.postgresql.client.Layout;
-import io.ledgerwatch.postgresql.client.Server;
+import io.ledgerwatch.postgresql.client.PostgresServer;
+import io.ledgerwatch.postgresql.client.SchemaNames;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -95,11 +95,11 @@ final class Configuration {
   }
 
   /** What a new server is given before its first start, one statement a line. */
-  static String firstStatements(Layout layout, boolean mayLogIn) {
-    String database = Layout.quote(layout.database());
+  static String firstStatements(SchemaNames layout, boolean mayLogIn) {
+    String database = SchemaNames.quote(layout.database());
     return "CREATE ROLE %s REPLICATION %s\n%sGRANT CREATE ON DATABASE %s TO %1$s"
         .formatted(
-            Server.DEFAULT_USER,
+            PostgresServer.DEFAULT_USER,
             mayLogIn ? "LOGIN" : "NOLOGIN",
             layout.database().equals("postgres") ? "" : "CREATE DATABASE " + database + "\n",
             database);

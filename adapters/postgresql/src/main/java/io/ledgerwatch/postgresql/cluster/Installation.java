@@ -107,8 +107,8 @@ record Installation(Path bin) {
                     "-XX:TieredStopAtLevel=1",
                     "-XX:-UsePerfData",
                     "-cp",
-                    jarOf(Gate.class) + File.pathSeparator + jarOf(Driver.class),
-                    Gate.class.getName()),
+                    jarOf(SubscriberRelay.class) + File.pathSeparator + jarOf(Driver.class),
+                    SubscriberRelay.class.getName()),
                 gateArguments.stream())
             .map(Installation::word)
             .collect(Collectors.joining(" "));

@@ -5,8 +5,8 @@ import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.kit.ClientTls;
 import io.ledgerwatch.api.kit.Release;
 import io.ledgerwatch.api.kit.Retry;
-import io.ledgerwatch.postgresql.client.Layout;
 import io.ledgerwatch.postgresql.client.PostgresOptions;
+import io.ledgerwatch.postgresql.client.SchemaNames;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,10 +27,10 @@ public final class LocalPostgres implements LocalCluster {
   private static final String START =
       "until [ -e \"$1/member.sh\" ]; do sleep 0.05; done; . \"$1/member.sh\"";
 
-  private final List<Node.Place> places = new ArrayList<>();
+  private final List<ManagedServer.Place> places = new ArrayList<>();
   private @Nullable Control control;
   private int gatePort;
-  private volatile @Nullable Cluster cluster;
+  private volatile @Nullable RunningCluster cluster;
 
   /** Refuses a plan whose cluster could not start. */
   public static void validate(StoreSettings settings) {
@@ -57,7 +57,7 @@ public final class LocalPostgres implements LocalCluster {
       String name = i <= MEMBERS ? "member-" + i : Subscriber.NAME;
       Path home = folder.resolveSibling(name);
       int port = freePorts.getAsInt();
-      Node.Place place = new Node.Place(name, home, port, front.applyAsInt(port));
+      ManagedServer.Place place = new ManagedServer.Place(name, home, port, front.applyAsInt(port));
       places.add(place);
       List<String> command =
           List.of("/bin/sh", "-c", START, name, folder.toString(), name, home.toString());
@@ -76,7 +76,7 @@ public final class LocalPostgres implements LocalCluster {
   public void initialize(StoreSettings settings) {
     Control folder = Objects.requireNonNull(control);
     PostgresOptions options = PostgresOptions.of(settings.options());
-    Layout layout = Layout.of(options, settings.prefix());
+    SchemaNames layout = SchemaNames.of(options, settings.prefix());
     folder.create();
     folder.write(Control.PASSWORD, UUID.randomUUID().toString());
     folder.write("logins.conf", Configuration.LOGINS);
@@ -85,10 +85,10 @@ public final class LocalPostgres implements LocalCluster {
         "environment.sh",
         Installation.find(options)
             .environment(List.of(folder.folder().toString(), Integer.toString(gatePort), holds)));
-    List<Node> members = new ArrayList<>();
+    List<ManagedServer> members = new ArrayList<>();
     Subscriber subscriber = null;
-    for (Node.Place place : places) {
-      Node node = new Node(place, folder, settings);
+    for (ManagedServer.Place place : places) {
+      ManagedServer node = new ManagedServer(place, folder, settings);
       boolean member = members.size() < MEMBERS;
       folder.write(place.name() + ".sql", Configuration.firstStatements(layout, member));
       if (member) {
@@ -99,7 +99,7 @@ public final class LocalPostgres implements LocalCluster {
         subscriber.create();
       }
     }
-    Cluster forming = new Cluster(members, subscriber, folder, options);
+    RunningCluster forming = new RunningCluster(members, subscriber, folder, options);
     folder.write("member.sh", Installation.script());
     Retry.within(Duration.ofSeconds(60), "PostgreSQL did not form a cluster", forming::form);
     cluster = forming;
@@ -112,9 +112,9 @@ public final class LocalPostgres implements LocalCluster {
 
   @Override
   public void failover(StoreSettings settings) {
-    Operator operator = Objects.requireNonNull(cluster).operator();
+    PostgresOperator operator = Objects.requireNonNull(cluster).operator();
     // While there is no primary, the election that is due does the same.
-    Node old = operator.primary().orElse(null);
+    ManagedServer old = operator.primary().orElse(null);
     Retry.within(
         Duration.ofSeconds(20), "PostgreSQL did not fail over", () -> operator.depose(old));
   }

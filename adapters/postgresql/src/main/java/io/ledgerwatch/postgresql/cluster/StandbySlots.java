@@ -1,6 +1,6 @@
 package io.ledgerwatch.postgresql.cluster;
 
-import io.ledgerwatch.postgresql.client.Server;
+import io.ledgerwatch.postgresql.client.PostgresServer;
 import io.ledgerwatch.postgresql.history.Slot;
 import io.ledgerwatch.sql.Sql;
 import java.util.List;
@@ -12,21 +12,23 @@ import java.util.Optional;
  */
 record StandbySlots(List<Slot> slots) {
   /** False if the standby has lost one, and needs to be cloned anew. */
-  boolean mirror(Node primary, Node standby) {
+  boolean mirror(ManagedServer primary, ManagedServer standby) {
     for (Slot slot : slots) {
-      Optional<Long> start = primary.asSuperuser().call(Server.QUICK, slot::start);
+      Optional<Long> start = primary.asSuperuser().call(PostgresServer.QUICK, slot::start);
       if (start.isPresent()) {
-        if (standby.asSuperuser().call(Server.QUICK, slot::start).isEmpty()) {
+        if (standby.asSuperuser().call(PostgresServer.QUICK, slot::start).isEmpty()) {
           return false;
         }
-        standby.asSuperuser().run(Server.SLOW, connection -> slot.advance(connection, start.get()));
+        standby
+            .asSuperuser()
+            .run(PostgresServer.SLOW, connection -> slot.advance(connection, start.get()));
       }
     }
     // What a former primary kept for its own standbys would hold WAL for ever.
     standby
         .asSuperuser()
         .run(
-            Server.QUICK,
+            PostgresServer.QUICK,
             connection ->
                 Sql.text(
                     connection,

@@ -1,12 +1,12 @@
 package io.ledgerwatch.postgresql.cluster;
 
-import io.ledgerwatch.postgresql.client.Layout;
-import io.ledgerwatch.postgresql.client.Schema;
-import io.ledgerwatch.postgresql.client.Server;
+import io.ledgerwatch.postgresql.client.PostgresSchema;
+import io.ledgerwatch.postgresql.client.PostgresServer;
+import io.ledgerwatch.postgresql.client.SchemaNames;
 import io.ledgerwatch.postgresql.history.Slot;
 import io.ledgerwatch.sql.Connections;
 import io.ledgerwatch.sql.Sql;
-import io.ledgerwatch.sql.Table;
+import io.ledgerwatch.sql.SqlTable;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Map;
@@ -18,7 +18,7 @@ import org.postgresql.copy.CopyOut;
  * The logical subscriber. It gets its first rows from here and not by {@code copy_data}, which
  * reads through a slot's snapshot: on some releases that damages the primary's tables.
  */
-record Subscriber(Node node, int gatePort) {
+record Subscriber(ManagedServer node, int gatePort) {
   static final String NAME = "subscriber";
   static final Slot SLOT = new Slot(NAME);
 
@@ -28,26 +28,27 @@ record Subscriber(Node node, int gatePort) {
   }
 
   /** Subscribes if it is new. The run's role may log in only once it has all its rows. */
-  void tend(Node primary) {
-    Server own = node.asSuperuser();
+  void tend(ManagedServer primary) {
+    PostgresServer own = node.asSuperuser();
     String ready = "SELECT 1 FROM pg_roles WHERE rolname = ? AND rolcanlogin";
-    if (own.call(Server.QUICK, on -> Sql.text(on, ready, Server.DEFAULT_USER)).isPresent()) {
+    if (own.call(PostgresServer.QUICK, on -> Sql.text(on, ready, PostgresServer.DEFAULT_USER))
+        .isPresent()) {
       return;
     }
     own.run(
-        Server.SLOW,
+        PostgresServer.SLOW,
         to -> {
           if (Sql.text(to, "SELECT 1 FROM pg_subscription").isEmpty()) {
             subscribe(primary.asRun(), to);
           }
           Slot.of(own.layout()).ensure(to);
-          Sql.execute(to, "ALTER ROLE " + Server.DEFAULT_USER + " LOGIN");
+          Sql.execute(to, "ALTER ROLE " + PostgresServer.DEFAULT_USER + " LOGIN");
         });
   }
 
-  private void subscribe(Server primary, Connection to) throws SQLException {
-    Layout layout = primary.layout();
-    Schema schema = new Schema(layout);
+  private void subscribe(PostgresServer primary, Connection to) throws SQLException {
+    SchemaNames layout = primary.layout();
+    PostgresSchema schema = new PostgresSchema(layout);
     schema.begin(to);
     schema.createTables(to);
     schema.publish(to);
@@ -55,16 +56,18 @@ record Subscriber(Node node, int gatePort) {
     Sql.execute(
         to,
         "GRANT USAGE ON SCHEMA %s TO %s; GRANT SELECT, INSERT, UPDATE, DELETE ON %s TO %2$s"
-            .formatted(Layout.quote(layout.schema()), Server.DEFAULT_USER, layout.tables()));
-    String start = primary.call(Server.SLOW, from -> copyRows(primary, from, to));
+            .formatted(
+                SchemaNames.quote(layout.schema()), PostgresServer.DEFAULT_USER, layout.tables()));
+    String start = primary.call(PostgresServer.SLOW, from -> copyRows(primary, from, to));
     String conninfo =
         "host=127.0.0.1 port=%d user=%s dbname=%s sslmode=disable gssencmode=disable"
-            .formatted(gatePort, Server.DEFAULT_USER, Layout.inConninfo(layout.database()));
+            .formatted(
+                gatePort, PostgresServer.DEFAULT_USER, SchemaNames.inConninfo(layout.database()));
     Sql.execute(
         to,
         ("CREATE SUBSCRIPTION %s CONNECTION %s PUBLICATION %s WITH (create_slot = false,"
                 + " copy_data = false, enabled = false, streaming = false, binary = true)")
-            .formatted(NAME, Layout.literal(conninfo), layout.runName()));
+            .formatted(NAME, SchemaNames.literal(conninfo), layout.runName()));
     Sql.text(
         to,
         "SELECT pg_replication_origin_advance('pg_' || oid, ?::pg_lsn) FROM pg_subscription",
@@ -73,9 +76,9 @@ record Subscriber(Node node, int gatePort) {
   }
 
   /** Returns the LSN from which the commits are not in the copied rows. */
-  private static String copyRows(Server primary, Connection from, Connection to)
+  private static String copyRows(PostgresServer primary, Connection from, Connection to)
       throws SQLException {
-    Layout layout = primary.layout();
+    SchemaNames layout = primary.layout();
     // Writers wait for the moment that it takes to tie a snapshot to an LSN. The commit waits for a
     // standby, so no failover can undo what the snapshot holds.
     Connections.Work<String> whileLocked =
@@ -86,8 +89,8 @@ record Subscriber(Node node, int gatePort) {
           Sql.execute(locker, "SELECT pg_logical_emit_message(true, 'ledgerwatch', ''); COMMIT");
           return lsn;
         };
-    String start = primary.call(Server.USUAL, whileLocked);
-    for (Table table : Table.values()) {
+    String start = primary.call(PostgresServer.USUAL, whileLocked);
+    for (SqlTable table : SqlTable.values()) {
       String copy = "COPY " + layout.name(table);
       CopyOut rows = from.unwrap(PGConnection.class).getCopyAPI().copyOut(copy + " TO STDOUT");
       CopyIn sink = to.unwrap(PGConnection.class).getCopyAPI().copyIn(copy + " FROM STDIN");

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.StoreException;
-import io.ledgerwatch.sql.Table;
+import io.ledgerwatch.sql.SqlTable;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -17,7 +17,7 @@ import java.util.stream.Stream;
  * {@code TRUNCATE} names no rows, so it adds none; the next snapshot shows what it did.
  */
 final class PgOutput {
-  private static final byte[] NULL = Table.value(null);
+  private static final byte[] NULL = SqlTable.value(null);
 
   private final Map<Integer, Relation> relations = new HashMap<>();
   private final Row old = new Row();
@@ -25,7 +25,7 @@ final class PgOutput {
   private long commit;
   private byte[] bytes = NULL;
 
-  private record Relation(Table table, int idColumn, int valueColumn) {}
+  private record Relation(SqlTable table, int idColumn, int valueColumn) {}
 
   /** A row's key, and where its value lies. */
   private static final class Row {
@@ -69,8 +69,8 @@ final class PgOutput {
       columns.add(text(message));
       message.getLong(); // The type and its modifier.
     }
-    Table table =
-        Stream.of(Table.values())
+    SqlTable table =
+        Stream.of(SqlTable.values())
             .filter(each -> each.label().equals(name))
             .filter(each -> columns.containsAll(List.of("id", each.column())))
             .findFirst()

@@ -1,8 +1,8 @@
 package io.ledgerwatch.postgresql.history;
 
-import io.ledgerwatch.postgresql.client.Layout;
 import io.ledgerwatch.postgresql.client.Lsn;
-import io.ledgerwatch.postgresql.client.Server;
+import io.ledgerwatch.postgresql.client.PostgresServer;
+import io.ledgerwatch.postgresql.client.SchemaNames;
 import io.ledgerwatch.sql.Connections;
 import io.ledgerwatch.sql.Sql;
 import java.net.SocketTimeoutException;
@@ -44,7 +44,7 @@ public record Slot(String name) {
         END LOOP;
       END""";
 
-  public static Slot of(Layout layout) {
+  public static Slot of(SchemaNames layout) {
     return new Slot(layout.runName());
   }
 
@@ -125,14 +125,14 @@ public record Slot(String name) {
    * slot keeps WAL for ever, and a run that is killed cannot drop its own. The server does not
    * notice that a busy session's client has gone, so the loop needs nobody.
    */
-  public void guard(Server server) {
+  public void guard(PostgresServer server) {
     String loop =
         GUARD.replace("{slot}", name).replace("{seconds}", Long.toString(ORPHANED.toSeconds()));
     Connections connections = server.reads();
     Connection connection = connections.take();
     try {
-      Server.limit(connection, Duration.ofMillis(100));
-      Sql.execute(connection, "DO " + Layout.literal(loop));
+      PostgresServer.limit(connection, Duration.ofMillis(100));
+      Sql.execute(connection, "DO " + SchemaNames.literal(loop));
     } catch (SQLException e) {
       if (!(e.getCause() instanceof SocketTimeoutException)) {
         throw connections.failed(e);

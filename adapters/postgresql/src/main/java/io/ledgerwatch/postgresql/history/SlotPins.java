@@ -3,7 +3,7 @@ package io.ledgerwatch.postgresql.history;
 import io.ledgerwatch.api.Pins;
 import io.ledgerwatch.api.kit.Pool;
 import io.ledgerwatch.postgresql.client.Members;
-import io.ledgerwatch.postgresql.client.Server;
+import io.ledgerwatch.postgresql.client.PostgresServer;
 import io.ledgerwatch.sql.Sql;
 import java.time.Duration;
 import java.util.HashMap;
@@ -28,7 +28,7 @@ public final class SlotPins implements Pins, AutoCloseable {
 
   private final Members members;
   private final long budgetBytes;
-  private final Pool questions = new Pool("pin", 2, Server.QUICK);
+  private final Pool questions = new Pool("pin", 2, PostgresServer.QUICK);
   private final Pool moves = new Pool("move-slot", 1, Duration.ofSeconds(1));
   private final Map<String, Pin> pins = new HashMap<>();
   private long movedAt = System.nanoTime() - BETWEEN_MOVES.toNanos();
@@ -46,10 +46,10 @@ public final class SlotPins implements Pins, AutoCloseable {
     note(name, version, lease).ifPresent(lowest -> moves.run(() -> move(lowest)));
     return questions.call(
         () -> {
-          Server primary = members.primary();
+          PostgresServer primary = members.primary();
           return primary
               .call(
-                  Server.QUICK,
+                  PostgresServer.QUICK,
                   connection ->
                       Sql.text(connection, SHARE, budgetBytes, primary.layout().runName()))
               .map(Double::parseDouble)
@@ -86,7 +86,8 @@ public final class SlotPins implements Pins, AutoCloseable {
   }
 
   private void move(long version) {
-    Server primary = members.primary();
-    primary.run(Server.SLOW, connection -> Slot.of(primary.layout()).advance(connection, version));
+    PostgresServer primary = members.primary();
+    primary.run(
+        PostgresServer.SLOW, connection -> Slot.of(primary.layout()).advance(connection, version));
   }
 }

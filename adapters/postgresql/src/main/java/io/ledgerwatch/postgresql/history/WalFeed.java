@@ -4,7 +4,7 @@ import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.kit.Feed;
 import io.ledgerwatch.postgresql.client.Lsn;
-import io.ledgerwatch.postgresql.client.Server;
+import io.ledgerwatch.postgresql.client.PostgresServer;
 import io.ledgerwatch.sql.Connections;
 import io.ledgerwatch.sql.Sql;
 import java.nio.ByteBuffer;
@@ -30,7 +30,7 @@ final class WalFeed implements Feed {
   /** A data message starts with its type, two LSNs and a time. */
   private static final int DATA_HEADER = 25;
 
-  private final Server server;
+  private final PostgresServer server;
   private final Connection connection;
   private final CopyDual stream;
   private final PgOutput decoder = new PgOutput();
@@ -46,12 +46,12 @@ final class WalFeed implements Feed {
   private long received;
   private long reportedAt = System.nanoTime();
 
-  private WalFeed(Server server, Connection connection, long after) throws SQLException {
+  private WalFeed(PostgresServer server, Connection connection, long after) throws SQLException {
     this.server = server;
     this.connection = connection;
     this.after = after;
     complete = after;
-    Server.limit(connection, SENDER_TIMEOUT);
+    PostgresServer.limit(connection, SENDER_TIMEOUT);
     String slot = server.layout().runName();
     String copy = slot + "_" + Long.toHexString(ThreadLocalRandom.current().nextLong());
     String copying = "SELECT lsn::text FROM pg_copy_logical_replication_slot(?, ?, true)";
@@ -66,7 +66,7 @@ final class WalFeed implements Feed {
                     .formatted(copy, Lsn.text(after + 1), slot));
   }
 
-  static WalFeed open(Server server, long after) {
+  static WalFeed open(PostgresServer server, long after) {
     try {
       Connection connection = server.replication(SENDER_TIMEOUT);
       try {

@@ -5,7 +5,7 @@ import io.ledgerwatch.api.kit.Feed;
 import io.ledgerwatch.api.kit.FeedSource;
 import io.ledgerwatch.postgresql.client.Members;
 import io.ledgerwatch.postgresql.client.Position;
-import io.ledgerwatch.postgresql.client.Server;
+import io.ledgerwatch.postgresql.client.PostgresServer;
 import io.ledgerwatch.sql.Sql;
 
 /** The WAL of whichever server is the primary. */
@@ -26,7 +26,7 @@ public final class WalSource implements FeedSource {
 
   @Override
   public String branch() {
-    Server primary = members.primary();
+    PostgresServer primary = members.primary();
     Position at = position(primary);
     return primary.endpoint() + " " + at.timeline() + " " + at.started();
   }
@@ -34,11 +34,11 @@ public final class WalSource implements FeedSource {
   /** A promoted standby may have no slot. It gets one here, and lacks the history before that. */
   @Override
   public Feed feed(long after) {
-    Server primary = members.primary();
+    PostgresServer primary = members.primary();
     Slot slot = Slot.of(primary.layout());
     long start =
         primary.call(
-            Server.USUAL,
+            PostgresServer.USUAL,
             connection -> {
               // The publication goes when the run ends, and nobody would drop a later slot.
               if (Sql.text(
@@ -55,7 +55,7 @@ public final class WalSource implements FeedSource {
     return WalFeed.open(primary, after);
   }
 
-  private static Position position(Server primary) {
+  private static Position position(PostgresServer primary) {
     Position at = Position.of(primary);
     if (!at.writable()) {
       throw new StoreException(

@@ -5,7 +5,7 @@ import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.harness.log.format.Closure;
 import io.ledgerwatch.harness.log.format.Cursor;
 import io.ledgerwatch.harness.log.format.Decoder;
-import io.ledgerwatch.harness.log.format.Entry;
+import io.ledgerwatch.harness.log.format.LogEntry;
 import io.ledgerwatch.harness.log.stream.Closures;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -110,8 +110,8 @@ public final class LogHistory {
     return end != null && (soFar == null || soFar.decoder.counts().recorded() < end.nextSequence());
   }
 
-  private void survey(SegmentFiles folder, Map<Long, Stretch> last, Entry entry) {
-    if (entry instanceof Entry.Piece piece) {
+  private void survey(SegmentFiles folder, Map<Long, Stretch> last, LogEntry entry) {
+    if (entry instanceof LogEntry.Piece piece) {
       Stretch stretch = last.get(piece.stream());
       if (stretch == null || piece.offset() > stretch.end) {
         Cursor start = piece.offset() == 0 ? Cursor.START : piece.base();
@@ -145,8 +145,8 @@ public final class LogHistory {
     return more;
   }
 
-  private void decode(Entry entry) {
-    if (entry instanceof Entry.Piece piece) {
+  private void decode(LogEntry entry) {
+    if (entry instanceof LogEntry.Piece piece) {
       StreamSoFar soFar = streams.get(piece.stream());
       if (soFar != null) {
         piece.after(soFar.decoder.offset()).ifPresent(soFar.decoder::read);

@@ -1,6 +1,6 @@
 package io.ledgerwatch.harness.log.disk;
 
-import io.ledgerwatch.harness.log.format.Entry;
+import io.ledgerwatch.harness.log.format.LogEntry;
 import io.ledgerwatch.wire.In;
 import io.ledgerwatch.wire.Out;
 import java.io.IOException;
@@ -77,12 +77,12 @@ public record Segment(long format, long replayFrom, List<In> bodies, int soundBy
    *
    * @param sealed the streams that earlier segments sealed; this one's are added
    */
-  public void taken(Set<Long> sealed, Consumer<Entry> sink) {
+  public void taken(Set<Long> sealed, Consumer<LogEntry> sink) {
     entries(
         entry -> {
-          if (entry instanceof Entry.Seal seal) {
+          if (entry instanceof LogEntry.Seal seal) {
             sealed.add(seal.stream());
-          } else if (!(entry instanceof Entry.Piece piece)
+          } else if (!(entry instanceof LogEntry.Piece piece)
               || piece.copy()
               || !sealed.contains(piece.stream())) {
             sink.accept(entry);
@@ -91,10 +91,10 @@ public record Segment(long format, long replayFrom, List<In> bodies, int soundBy
   }
 
   /** Gives every entry, in order. It can be called once. */
-  public void entries(Consumer<Entry> sink) {
+  public void entries(Consumer<LogEntry> sink) {
     for (In body : bodies) {
       while (body.remaining() > 0) {
-        sink.accept(format == FORMAT ? Entry.read(body) : FormatOne.read(body));
+        sink.accept(format == FORMAT ? LogEntry.read(body) : SegmentFormatOne.read(body));
       }
     }
   }

@@ -1,6 +1,6 @@
 package io.ledgerwatch.harness.log.disk;
 
-import io.ledgerwatch.harness.log.format.Entry;
+import io.ledgerwatch.harness.log.format.LogEntry;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -29,7 +29,7 @@ final class SegmentFiles implements AutoCloseable {
   }
 
   /** Gives the entries that the node took, in order. */
-  void scan(Consumer<Entry> sink) throws IOException {
+  void scan(Consumer<LogEntry> sink) throws IOException {
     Set<Long> sealed = new HashSet<>();
     for (FileChannel file : files) {
       Segment.parse(Channels.newInputStream(file.position(0)).readAllBytes()).taken(sealed, sink);

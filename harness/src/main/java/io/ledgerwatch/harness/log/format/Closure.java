@@ -35,7 +35,7 @@ public record Closure(
     boolean handedIn,
     int listeners,
     @Nullable Cursor retiredAt)
-    implements Entry {
+    implements LogEntry {
   static final long NOT_CLOSED = Long.MAX_VALUE;
 
   /** Says nothing of a stream. */

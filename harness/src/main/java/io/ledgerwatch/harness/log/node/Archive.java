@@ -4,7 +4,7 @@ import io.ledgerwatch.harness.log.disk.Disk;
 import io.ledgerwatch.harness.log.disk.LogHistory;
 import io.ledgerwatch.harness.log.disk.Segment;
 import io.ledgerwatch.harness.log.format.Closure;
-import io.ledgerwatch.harness.log.format.Entry;
+import io.ledgerwatch.harness.log.format.LogEntry;
 import io.ledgerwatch.harness.log.protocol.LogCalls;
 import io.ledgerwatch.harness.log.stream.Closures;
 import io.ledgerwatch.wire.In;
@@ -116,18 +116,18 @@ final class Archive {
   private void keep(Source source, Segment segment) throws IOException {
     Map<Long, Long> reached = new HashMap<>(lengths);
     Set<Long> sealed = new HashSet<>(source.sealed);
-    List<Entry> news = new ArrayList<>();
+    List<LogEntry> news = new ArrayList<>();
     segment.taken(
         sealed,
         entry -> {
-          if (entry instanceof Entry.Piece piece) {
+          if (entry instanceof LogEntry.Piece piece) {
             long length = reached.getOrDefault(piece.stream(), 0L);
             source.gaps |= piece.offset() > length;
             piece
                 .after(length)
                 .ifPresent(
                     records -> {
-                      news.add(new Entry.Piece(piece.stream(), true, null, length, records));
+                      news.add(new LogEntry.Piece(piece.stream(), true, null, length, records));
                       reached.put(piece.stream(), piece.end());
                     });
           } else if (entry instanceof Closure closure && closures.isNews(closure)) {
@@ -146,10 +146,10 @@ final class Archive {
     source.sealed.addAll(sealed);
   }
 
-  private void note(Entry entry) {
+  private void note(LogEntry entry) {
     if (entry instanceof Closure closure) {
       closures.add(closure);
-    } else if (entry instanceof Entry.Piece piece
+    } else if (entry instanceof LogEntry.Piece piece
         && piece.after(lengths.getOrDefault(piece.stream(), 0L)).isPresent()) {
       lengths.put(piece.stream(), piece.end());
     }

@@ -1,7 +1,7 @@
 package io.ledgerwatch.harness.log.node;
 
 import io.ledgerwatch.harness.log.format.Closure;
-import io.ledgerwatch.harness.log.format.Entry;
+import io.ledgerwatch.harness.log.format.LogEntry;
 import io.ledgerwatch.harness.log.protocol.Listing;
 import io.ledgerwatch.harness.log.protocol.LogCalls;
 import io.ledgerwatch.wire.In;
@@ -90,7 +90,7 @@ final class CatchUp {
   }
 
   private void takeIn(String peer, Listing listing) {
-    List<Entry> news = new ArrayList<>();
+    List<LogEntry> news = new ArrayList<>();
     ticksAlone = 0;
     for (Closure closure : listing.changes().closures()) {
       if (holdings.closures().isNews(closure)) {
@@ -103,9 +103,9 @@ final class CatchUp {
         continue;
       }
       if (theirs.sealed() && (mine == null || !mine.sealed)) {
-        news.add(new Entry.Seal(theirs.stream()));
+        news.add(new LogEntry.Seal(theirs.stream()));
       } else if (mine == null) {
-        news.add(Entry.Piece.empty(theirs.stream(), null));
+        news.add(LogEntry.Piece.empty(theirs.stream(), null));
       }
     }
     step(
@@ -125,17 +125,17 @@ final class CatchUp {
   }
 
   private void conclude() {
-    List<Entry> entries = new ArrayList<>();
+    List<LogEntry> entries = new ArrayList<>();
     // Two wiped nodes may have been the only ones to know a stream, so both stay wiped.
     if (knowsSeals() && !holdings.wiped()) {
       holdings.learntAllStreams();
     } else if (knowsSeals() && heard.values().stream().noneMatch(Listing::wiped)) {
-      journal.record(List.of(new Entry.Wiped(false))).thenRun(holdings::learntAllStreams);
+      journal.record(List.of(new LogEntry.Wiped(false))).thenRun(holdings::learntAllStreams);
     }
     for (Replica replica : holdings.all()) {
       replica.current = replica.current || hasCopiedBoth(replica);
       if (replica.copyLost && replica.current) {
-        entries.add(new Entry.CopyLost(replica.view.stream(), false));
+        entries.add(new LogEntry.CopyLost(replica.view.stream(), false));
       }
     }
     journal.record(entries);
@@ -173,8 +173,8 @@ final class CatchUp {
         peer,
         network.call(peer, LogCalls.FETCH, wanted, LogCalls.WRITE_TIMEOUT),
         reply -> {
-          List<Entry> entries = new ArrayList<>();
-          Entry.readAll(reply, entries::add);
+          List<LogEntry> entries = new ArrayList<>();
+          LogEntry.readAll(reply, entries::add);
           step(peer, journal.record(entries), applied -> busy.remove(peer));
         });
   }

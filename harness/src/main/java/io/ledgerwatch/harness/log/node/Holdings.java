@@ -5,7 +5,7 @@ import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.log.format.Closure;
 import io.ledgerwatch.harness.log.format.Cursor;
-import io.ledgerwatch.harness.log.format.Entry;
+import io.ledgerwatch.harness.log.format.LogEntry;
 import io.ledgerwatch.harness.log.protocol.Listing;
 import io.ledgerwatch.harness.log.stream.Closures;
 import io.ledgerwatch.harness.log.stream.StreamView;
@@ -34,7 +34,7 @@ final class Holdings {
   private final Map<Integer, Integer> highestEpochs = new HashMap<>();
 
   /** Where the streams ended that were retired since the last checkpoint. */
-  private final List<Entry> lastCursors = new ArrayList<>();
+  private final List<LogEntry> lastCursors = new ArrayList<>();
 
   private boolean wiped = true;
   private boolean knowsAllStreams;
@@ -98,16 +98,16 @@ final class Holdings {
     }
   }
 
-  void apply(Entry entry) {
-    if (entry instanceof Entry.Piece piece) {
+  void apply(LogEntry entry) {
+    if (entry instanceof LogEntry.Piece piece) {
       change(piece.stream(), replica -> append(replica, piece));
-    } else if (entry instanceof Entry.Seal seal) {
+    } else if (entry instanceof LogEntry.Seal seal) {
       change(seal.stream(), replica -> replica.sealed = true);
     } else if (entry instanceof Closure closure) {
       close(closure);
-    } else if (entry instanceof Entry.CopyLost mark) {
+    } else if (entry instanceof LogEntry.CopyLost mark) {
       change(mark.stream(), replica -> replica.copyLost = mark.copyLost());
-    } else if (entry instanceof Entry.Wiped mark) {
+    } else if (entry instanceof LogEntry.Wiped mark) {
       wiped = mark.wiped();
     }
   }
@@ -138,15 +138,15 @@ final class Holdings {
   }
 
   /** The entries that rebuild all this, but for the records and the closures. */
-  List<Entry> checkpoint() {
-    List<Entry> entries = new ArrayList<>(List.of(new Entry.Wiped(wiped)));
+  List<LogEntry> checkpoint() {
+    List<LogEntry> entries = new ArrayList<>(List.of(new LogEntry.Wiped(wiped)));
     entries.addAll(lastCursors);
     for (Replica replica : all()) {
       long stream = replica.view.stream();
-      entries.add(Entry.Piece.empty(stream, replica.view.records().head().cursor()));
-      entries.add(new Entry.CopyLost(stream, replica.copyLost));
+      entries.add(LogEntry.Piece.empty(stream, replica.view.records().head().cursor()));
+      entries.add(new LogEntry.CopyLost(stream, replica.copyLost));
       if (replica.sealed) {
-        entries.add(new Entry.Seal(stream));
+        entries.add(new LogEntry.Seal(stream));
       }
     }
     return entries;
@@ -175,7 +175,7 @@ final class Holdings {
     return new Listing(incarnation, knowsAllStreams && !changes.more(), wiped, streams, changes);
   }
 
-  private void append(Replica replica, Entry.Piece piece) {
+  private void append(Replica replica, LogEntry.Piece piece) {
     if (!piece.copy() && replica.sealed) {
       return;
     }
@@ -199,7 +199,7 @@ final class Holdings {
       reserve(stream);
       skips += (replica == null ? 0 : replica.view.length()) < end.offset() ? 1 : 0;
       if (replica != null) {
-        lastCursors.add(Entry.Piece.empty(stream, end));
+        lastCursors.add(LogEntry.Piece.empty(stream, end));
       }
     }
     Closure merged = closures.add(closure);

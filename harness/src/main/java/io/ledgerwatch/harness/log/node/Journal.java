@@ -2,7 +2,7 @@ package io.ledgerwatch.harness.log.node;
 
 import io.ledgerwatch.harness.log.disk.Disk;
 import io.ledgerwatch.harness.log.disk.Segment;
-import io.ledgerwatch.harness.log.format.Entry;
+import io.ledgerwatch.harness.log.format.LogEntry;
 import io.ledgerwatch.harness.log.protocol.LogCalls;
 import io.ledgerwatch.wire.CallException;
 import io.ledgerwatch.wire.Loop;
@@ -28,7 +28,7 @@ final class Journal {
   /** A segment is at least so many times its checkpoint, which grows with every closure. */
   private static final int CHECKPOINTS_A_SEGMENT = 4;
 
-  private record Waiter(List<? extends Entry> entries, CompletableFuture<Void> applied) {}
+  private record Waiter(List<? extends LogEntry> entries, CompletableFuture<Void> applied) {}
 
   private final Disk disk;
   private final Loop loop;
@@ -68,7 +68,7 @@ final class Journal {
    * Completes on the loop, right after the entries are applied and before any later ones are. If it
    * fails, they were not applied.
    */
-  CompletableFuture<Void> record(List<? extends Entry> entries) {
+  CompletableFuture<Void> record(List<? extends LogEntry> entries) {
     if (entries.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
@@ -105,7 +105,7 @@ final class Journal {
       LOG.warn("Cannot delete segment {} of the intent log: {}", oldest, e.toString());
     }
     if (failing && waiters.isEmpty()) {
-      record(List.of(new Entry.Wiped(holdings.wiped())));
+      record(List.of(new LogEntry.Wiped(holdings.wiped())));
     }
   }
 
@@ -176,7 +176,7 @@ final class Journal {
       }
       size = read.soundBytes();
       for (int i = 0; i < read.bodies().size(); i++) {
-        Entry.readAll(read.bodies().get(i), holdings::apply);
+        LogEntry.readAll(read.bodies().get(i), holdings::apply);
         if (i == 0) {
           startLengths.put(segment, holdings.checkpointed());
         }
@@ -207,8 +207,10 @@ final class Journal {
     for (int i = numbers.size() - 1; i >= 0 && numbers.get(i) > segment; i--) {
       disk.delete(numbers.get(i));
     }
-    List<Entry> marks = new ArrayList<>(List.of(new Entry.Wiped(true)));
-    holdings.all().forEach(replica -> marks.add(new Entry.CopyLost(replica.view.stream(), true)));
+    List<LogEntry> marks = new ArrayList<>(List.of(new LogEntry.Wiped(true)));
+    holdings
+        .all()
+        .forEach(replica -> marks.add(new LogEntry.CopyLost(replica.view.stream(), true)));
     marks.forEach(holdings::apply);
     loop.execute(() -> record(marks));
   }

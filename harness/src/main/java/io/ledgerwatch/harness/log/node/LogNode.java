@@ -7,12 +7,12 @@ import io.ledgerwatch.harness.log.disk.Disk;
 import io.ledgerwatch.harness.log.format.Closure;
 import io.ledgerwatch.harness.log.format.Codec;
 import io.ledgerwatch.harness.log.format.Cursor;
-import io.ledgerwatch.harness.log.format.Entry;
+import io.ledgerwatch.harness.log.format.LogEntry;
 import io.ledgerwatch.harness.log.protocol.Append;
 import io.ledgerwatch.harness.log.protocol.Listing;
 import io.ledgerwatch.harness.log.protocol.LogCalls;
 import io.ledgerwatch.harness.log.protocol.Sealed;
-import io.ledgerwatch.harness.log.search.Answers;
+import io.ledgerwatch.harness.log.search.LedgerAnswers;
 import io.ledgerwatch.wire.In;
 import io.ledgerwatch.wire.Loop;
 import io.ledgerwatch.wire.Network;
@@ -73,7 +73,7 @@ public final class LogNode {
     LogCalls.serve(network, loop, LogCalls.SEAL, this::seal);
     LogCalls.serve(network, loop, LogCalls.CLOSE, this::close);
     LogCalls.serve(network, loop, LogCalls.HAND_IN, this::handIn);
-    Answers.serve(network, loop, new DiskHolder(holdings, disk));
+    LedgerAnswers.serve(network, loop, new DiskHolder(holdings, disk));
     tickedAtNanos = loop.nanoTime();
     loop.every(TICK, this::tick);
     if (spec.keepLog()) {
@@ -100,7 +100,7 @@ public final class LogNode {
   private CompletableFuture<Out> begin(In request) {
     requireIncarnation(request.fixed());
     return journal
-        .record(List.of(new Entry.Wiped(false)))
+        .record(List.of(new LogEntry.Wiped(false)))
         .thenApply(
             applied -> {
               holdings.learntAllStreams();
@@ -129,13 +129,15 @@ public final class LogNode {
       throw LogCalls.refusal(Streams.name(stream) + " is taken");
     }
     granted.put(Streams.worker(stream), stream);
-    return journal.record(List.of(Entry.Piece.empty(stream, null))).thenApply(applied -> new Out());
+    return journal
+        .record(List.of(LogEntry.Piece.empty(stream, null)))
+        .thenApply(applied -> new Out());
   }
 
   private CompletableFuture<Out> append(In body) {
     Append request = Append.read(body);
     boolean addressed = request.incarnation() == holdings.incarnation();
-    List<Entry> pieces = request.parts().stream().<Entry>map(Append.Part::piece).toList();
+    List<LogEntry> pieces = request.parts().stream().<LogEntry>map(Append.Part::piece).toList();
     return journal
         .record(pieces)
         .whenComplete((applied, refusal) -> noticeTrouble())
@@ -180,7 +182,7 @@ public final class LogNode {
     List<Long> streams = Codec.list(request, In::unsigned);
     noticeTrouble();
     return journal
-        .record(streams.stream().map(Entry.Seal::new).toList())
+        .record(streams.stream().map(LogEntry.Seal::new).toList())
         .thenApply(applied -> sealed(streams).write());
   }
 
@@ -199,7 +201,7 @@ public final class LogNode {
   }
 
   private CompletableFuture<Out> close(In request) {
-    Closure closure = holdings.complete((Closure) Entry.read(request));
+    Closure closure = holdings.complete((Closure) LogEntry.read(request));
     return journal.record(List.of(closure)).thenApply(applied -> new Out());
   }
 
@@ -218,7 +220,7 @@ public final class LogNode {
       return journal.record(List.of(closure)).thenApply(applied -> new Out().flag(true));
     }
     return journal
-        .record(replica != null && replica.sealed ? List.of() : List.of(new Entry.Seal(stream)))
+        .record(replica != null && replica.sealed ? List.of() : List.of(new LogEntry.Seal(stream)))
         .thenApply(applied -> new Out().flag(false));
   }
 

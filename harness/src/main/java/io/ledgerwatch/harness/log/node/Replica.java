@@ -1,6 +1,6 @@
 package io.ledgerwatch.harness.log.node;
 
-import io.ledgerwatch.harness.log.format.Entry;
+import io.ledgerwatch.harness.log.format.LogEntry;
 import io.ledgerwatch.harness.log.protocol.Listing;
 import io.ledgerwatch.harness.log.stream.StreamView;
 import java.util.concurrent.TimeUnit;
@@ -16,7 +16,7 @@ final class Replica {
   final StreamView view;
   boolean sealed;
 
-  /** See {@link Entry.CopyLost}. */
+  /** See {@link LogEntry.CopyLost}. */
   boolean copyLost;
 
   /** Whether it holds all that this node ever acknowledged. No restart leaves this set. */

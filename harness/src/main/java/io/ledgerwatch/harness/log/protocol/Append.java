@@ -1,7 +1,7 @@
 package io.ledgerwatch.harness.log.protocol;
 
 import io.ledgerwatch.harness.log.format.Codec;
-import io.ledgerwatch.harness.log.format.Entry;
+import io.ledgerwatch.harness.log.format.LogEntry;
 import io.ledgerwatch.wire.In;
 import io.ledgerwatch.wire.Out;
 import java.util.List;
@@ -15,7 +15,8 @@ public record Append(long incarnation, List<Part> parts) {
   public static Append read(In in) {
     return new Append(
         in.fixed(),
-        Codec.list(in, from -> new Part((Entry.Piece) Entry.read(from), from.flag(), from.flag())));
+        Codec.list(
+            in, from -> new Part((LogEntry.Piece) LogEntry.read(from), from.flag(), from.flag())));
   }
 
   public Out write() {
@@ -35,7 +36,7 @@ public record Append(long incarnation, List<Part> parts) {
    * @param fresh whether the stream was opened during that incarnation
    * @param last whether the writer has no record after these
    */
-  public record Part(Entry.Piece piece, boolean fresh, boolean last) {}
+  public record Part(LogEntry.Piece piece, boolean fresh, boolean last) {}
 
   /**
    * What the node holds of one stream, on its disk.

@@ -2,7 +2,7 @@ package io.ledgerwatch.harness.log.protocol;
 
 import io.ledgerwatch.audit.Counts;
 import io.ledgerwatch.harness.log.format.Codec;
-import io.ledgerwatch.harness.log.format.Entry;
+import io.ledgerwatch.harness.log.format.LogEntry;
 import io.ledgerwatch.harness.log.stream.Closures;
 import io.ledgerwatch.harness.log.stream.StreamView;
 import io.ledgerwatch.wire.In;
@@ -17,7 +17,7 @@ import java.util.Map;
  *
  * @param incarnation differs after each restart
  * @param knowsAllStreams whether it knows every stream for which it ever acknowledged an intent
- * @param wiped as in {@link Entry.Wiped}
+ * @param wiped as in {@link LogEntry.Wiped}
  */
 public record Listing(
     long incarnation,
@@ -62,7 +62,7 @@ public record Listing(
    * @param firstUnknown every intent below this sequence number has a definite outcome there
    * @param verified every transfer below this sequence number is verified
    * @param current whether the node holds all that it ever acknowledged of the stream
-   * @param copyLost as in {@link Entry.CopyLost}
+   * @param copyLost as in {@link LogEntry.CopyLost}
    * @param silent whether its writer has sent nothing for so long that it is taken for gone
    */
   public record Status(

@@ -3,7 +3,7 @@ package io.ledgerwatch.harness.log.protocol;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.harness.log.format.Closure;
 import io.ledgerwatch.harness.log.format.Codec;
-import io.ledgerwatch.harness.log.format.Entry;
+import io.ledgerwatch.harness.log.format.LogEntry;
 import io.ledgerwatch.wire.In;
 import io.ledgerwatch.wire.Out;
 import java.util.LinkedHashMap;
@@ -16,7 +16,8 @@ public record Sealed(long incarnation, Map<Long, Copy> streams) {
     long incarnation = in.fixed();
     Map<Long, Copy> streams = new LinkedHashMap<>();
     for (int left = in.count(); left > 0; left--) {
-      Copy copy = new Copy(Listing.Status.read(in), Codec.transfers(in), (Closure) Entry.read(in));
+      Copy copy =
+          new Copy(Listing.Status.read(in), Codec.transfers(in), (Closure) LogEntry.read(in));
       streams.put(copy.status().stream(), copy);
     }
     return new Sealed(incarnation, streams);

@@ -8,7 +8,7 @@ import io.ledgerwatch.harness.log.format.Codec;
 import io.ledgerwatch.harness.log.format.Cursor;
 import io.ledgerwatch.harness.log.protocol.LogCalls;
 import io.ledgerwatch.harness.log.protocol.Poll;
-import io.ledgerwatch.harness.log.search.Answers;
+import io.ledgerwatch.harness.log.search.LedgerAnswers;
 import io.ledgerwatch.harness.log.search.LossSearch;
 import io.ledgerwatch.wire.In;
 import io.ledgerwatch.wire.Method;
@@ -89,11 +89,11 @@ final class RecordReader {
   private CompletableFuture<Ledger.Loss> lost(
       Map<Long, LossSearch.Slots> asked, GroupView view, Set<String> holders) {
     Out request = Codec.write(new Out(), asked, LossSearch.Slots::write);
-    Function<Map<String, Answers.Lost>, Ledger.Loss> join =
+    Function<Map<String, LedgerAnswers.Lost>, Ledger.Loss> join =
         answers -> join(asked.keySet(), view, answers.values());
     return poll.ask(
             holders,
-            question(LogCalls.LOST, request, Answers.Lost::read),
+            question(LogCalls.LOST, request, LedgerAnswers.Lost::read),
             answers -> answers.size() >= 2 && join.apply(answers).exact())
         .thenApply(join);
   }
@@ -127,7 +127,8 @@ final class RecordReader {
   }
 
   /** Whatever a holder counts is lost, so the highest count of each stream is the best. */
-  private Ledger.Loss join(Set<Long> streams, GroupView view, Collection<Answers.Lost> answers) {
+  private Ledger.Loss join(
+      Set<Long> streams, GroupView view, Collection<LedgerAnswers.Lost> answers) {
     List<Ledger.Loss> parts = new ArrayList<>();
     boolean exact = view.hasEveryIntent() && answers.size() >= 2;
     for (long stream : streams) {
@@ -163,7 +164,7 @@ final class RecordReader {
             .orElse(0);
   }
 
-  private static long exactStreams(Answers.Lost answer) {
+  private static long exactStreams(LedgerAnswers.Lost answer) {
     return answer.streams().values().stream().filter(one -> one.loss().exact()).count();
   }
 

@@ -4,7 +4,7 @@ import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.harness.log.format.Closure;
 import io.ledgerwatch.harness.log.format.Cursor;
 import io.ledgerwatch.harness.log.format.Decoder;
-import io.ledgerwatch.harness.log.format.Entry;
+import io.ledgerwatch.harness.log.format.LogEntry;
 import io.ledgerwatch.harness.log.stream.Records;
 
 /**
@@ -49,7 +49,7 @@ public abstract class Search {
     }
   }
 
-  public final void read(Entry.Piece piece) {
+  public final void read(LogEntry.Piece piece) {
     Cursor base = piece.base();
     if (base != null) {
       passTo(base);

@@ -3,7 +3,7 @@ package io.ledgerwatch.harness.log.search;
 import io.ledgerwatch.harness.log.disk.Disk;
 import io.ledgerwatch.harness.log.disk.Segment;
 import io.ledgerwatch.harness.log.format.Cursor;
-import io.ledgerwatch.harness.log.format.Entry;
+import io.ledgerwatch.harness.log.format.LogEntry;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.HashMap;
@@ -94,11 +94,11 @@ public final class SegmentWalk {
     return cursors;
   }
 
-  private static void forEachPiece(byte[] bytes, Consumer<Entry.Piece> sink) throws IOException {
+  private static void forEachPiece(byte[] bytes, Consumer<LogEntry.Piece> sink) throws IOException {
     Segment.parse(bytes)
         .entries(
             entry -> {
-              if (entry instanceof Entry.Piece piece) {
+              if (entry instanceof LogEntry.Piece piece) {
                 sink.accept(piece);
               }
             });

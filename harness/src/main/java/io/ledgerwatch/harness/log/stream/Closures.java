@@ -2,7 +2,7 @@ package io.ledgerwatch.harness.log.stream;
 
 import io.ledgerwatch.harness.log.format.Closure;
 import io.ledgerwatch.harness.log.format.Codec;
-import io.ledgerwatch.harness.log.format.Entry;
+import io.ledgerwatch.harness.log.format.LogEntry;
 import io.ledgerwatch.wire.In;
 import io.ledgerwatch.wire.Out;
 import java.util.ArrayList;
@@ -32,7 +32,7 @@ public final class Closures {
 
     public static Changes read(In in) {
       return new Changes(
-          Codec.list(in, from -> (Closure) Entry.read(from)), in.unsigned(), in.flag());
+          Codec.list(in, from -> (Closure) LogEntry.read(from)), in.unsigned(), in.flag());
     }
 
     public Out write(Out out) {

@@ -2,7 +2,7 @@ package io.ledgerwatch.harness.log.stream;
 
 import io.ledgerwatch.harness.log.format.Cursor;
 import io.ledgerwatch.harness.log.format.Decoder;
-import io.ledgerwatch.harness.log.format.Entry;
+import io.ledgerwatch.harness.log.format.LogEntry;
 import io.ledgerwatch.wire.In;
 import io.ledgerwatch.wire.Out;
 import java.util.ArrayList;
@@ -72,7 +72,7 @@ public final class Records {
   }
 
   /** The records from an offset on, or from the base if that is later, up to about a size. */
-  public Entry.Piece piece(long from, int maxBytes, boolean copy) {
+  public LogEntry.Piece piece(long from, int maxBytes, boolean copy) {
     Cursor base = base();
     long start = Math.min(Math.max(from, base.offset()), length());
     int first = blocks.size() - 1;
@@ -83,7 +83,7 @@ public final class Records {
     for (int i = first; i < blocks.size() && out.size() < maxBytes; i++) {
       blocks.get(i).writeFrom(start, out);
     }
-    return new Entry.Piece(stream, copy, from < base.offset() ? base : null, start, out.toIn());
+    return new LogEntry.Piece(stream, copy, from < base.offset() ? base : null, start, out.toIn());
   }
 
   /**

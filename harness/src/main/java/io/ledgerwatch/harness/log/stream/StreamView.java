@@ -6,7 +6,7 @@ import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.harness.log.format.Closure;
 import io.ledgerwatch.harness.log.format.Cursor;
-import io.ledgerwatch.harness.log.format.Entry;
+import io.ledgerwatch.harness.log.format.LogEntry;
 import java.util.List;
 
 /**
@@ -37,7 +37,7 @@ public final class StreamView {
     return records.length();
   }
 
-  public void add(Entry.Piece piece, long nowNanos) {
+  public void add(LogEntry.Piece piece, long nowNanos) {
     Cursor base = piece.base();
     if (base != null && base.offset() > length()) {
       records = new Records(stream(), hashKey, base, nowNanos);

@@ -10,7 +10,7 @@ import io.ledgerwatch.harness.log.protocol.Epochs;
 import io.ledgerwatch.harness.log.protocol.Listing;
 import io.ledgerwatch.harness.log.protocol.LogCalls;
 import io.ledgerwatch.harness.log.protocol.Poll;
-import io.ledgerwatch.harness.log.search.Answers;
+import io.ledgerwatch.harness.log.search.LedgerAnswers;
 import io.ledgerwatch.harness.log.search.Search;
 import io.ledgerwatch.harness.log.stream.Closures;
 import io.ledgerwatch.harness.log.stream.StreamView;
@@ -65,7 +65,7 @@ public final class QuorumLog implements IntentLog {
     int sharing = (spec.workerNodes().size() + groupCount - 1) / groupCount;
     budgetBytes = GROUP_BUDGET_BYTES / sharing;
     LogCalls.serve(network, loop, LogCalls.LIST, request -> list());
-    Answers.serve(network, loop, new MemoryHolder());
+    LedgerAnswers.serve(network, loop, new MemoryHolder());
     loop.every(TICK, this::tick);
   }
 
@@ -150,7 +150,7 @@ public final class QuorumLog implements IntentLog {
   }
 
   /** Answers from the records that are not yet verified. */
-  private final class MemoryHolder implements Answers.Holder {
+  private final class MemoryHolder implements LedgerAnswers.Holder {
     @Override
     public @Nullable StreamView view(long stream) {
       QuorumWriter writer = writers.get(stream);

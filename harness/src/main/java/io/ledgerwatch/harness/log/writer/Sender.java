@@ -1,6 +1,6 @@
 package io.ledgerwatch.harness.log.writer;
 
-import io.ledgerwatch.harness.log.format.Entry;
+import io.ledgerwatch.harness.log.format.LogEntry;
 import io.ledgerwatch.harness.log.protocol.Append;
 import io.ledgerwatch.harness.log.protocol.LogCalls;
 import io.ledgerwatch.harness.log.stream.Records;
@@ -99,7 +99,7 @@ final class Sender {
     QuorumWriter.NodeCopy progress = writer.progress(index);
     Records records = writer.view().records();
     long from = progress.held == QuorumWriter.NodeCopy.UNKNOWN ? records.length() : progress.held;
-    Entry.Piece piece = records.piece(from, maxBytes, false);
+    LogEntry.Piece piece = records.piece(from, maxBytes, false);
     return new Append.Part(
         piece, progress.openedUnder == incarnation, piece.end() == records.length());
   }

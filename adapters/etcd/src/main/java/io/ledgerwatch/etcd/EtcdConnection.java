@@ -1,0 +1,275 @@
+package io.ledgerwatch.etcd;
+
+import com.google.common.util.concurrent.Futures;
+import io.etcd.jetcd.api.AuthGrpc;
+import io.etcd.jetcd.api.AuthenticateRequest;
+import io.etcd.jetcd.api.KVGrpc;
+import io.etcd.jetcd.api.MaintenanceGrpc;
+import io.etcd.jetcd.api.RangeRequest;
+import io.etcd.jetcd.api.RangeResponse;
+import io.etcd.jetcd.api.StatusRequest;
+import io.etcd.jetcd.api.TxnRequest;
+import io.etcd.jetcd.api.TxnResponse;
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ChannelCredentials;
+import io.grpc.ClientInterceptors;
+import io.grpc.ConnectivityState;
+import io.grpc.InsecureChannelCredentials;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.grpc.TlsChannelCredentials;
+import io.grpc.netty.NettyChannelBuilder;
+import io.grpc.stub.ClientCalls;
+import io.grpc.stub.MetadataUtils;
+import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.api.kit.ClientTls;
+import io.ledgerwatch.api.kit.Endpoint;
+import io.ledgerwatch.api.kit.Options;
+import io.ledgerwatch.api.kit.Release;
+import io.ledgerwatch.api.kit.Replies;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.logging.Level;
+import java.util.logging.Logger;
+import org.jspecify.annotations.Nullable;
+
+/** The connection to one member. It sends each request at most once. */
+final class EtcdConnection implements AutoCloseable {
+  static final Duration QUICK = Duration.ofSeconds(2);
+  static final Duration SLOW = Duration.ofSeconds(10);
+
+  /** A watch that catches up sends a thousand revisions in one message, whatever their size. */
+  private static final int MAX_REPLY_BYTES = 256 << 20;
+
+  private static final Duration RECONNECT_EVERY = Duration.ofMillis(500);
+
+  /** What etcd's versions answer to a token that has expired or predates a change of roles. */
+  private static final Set<Status.Code> STALE_TOKEN =
+      Set.of(Status.Code.UNAUTHENTICATED, Status.Code.INVALID_ARGUMENT);
+
+  /** From 3.5.0 until this release, etcd crashes if a read-only transaction is cancelled. */
+  private static final Release MENDED = new Release(3, 5, 7);
+
+  /**
+   * gRPC would tell the user that it has no epoll. A logger's level lasts only while it is held.
+   */
+  private static final Logger GRPC = Logger.getLogger("io.grpc");
+
+  static {
+    GRPC.setLevel(Level.WARNING);
+  }
+
+  private final Endpoint endpoint;
+  private final Optional<ClientTls> tls;
+  private final ManagedChannel channel;
+  private final Optional<Options.Login> login;
+  private volatile @Nullable Channel loggedIn;
+  private volatile long reconnectedAt = System.nanoTime();
+
+  /** Forgotten when the member goes away, as it may come back with another release or quota. */
+  private volatile @Nullable Health health;
+
+  private volatile EtcdMetrics metrics = new EtcdMetrics("");
+  private volatile boolean restarted = true;
+
+  EtcdConnection(Endpoint endpoint, Optional<ClientTls> tls, Optional<Options.Login> login) {
+    this.endpoint = endpoint;
+    this.tls = tls;
+    this.login = login;
+    ChannelCredentials credentials =
+        tls.map(
+                files ->
+                    TlsChannelCredentials.newBuilder()
+                        .keyManager(files.keys().getKeyManagers())
+                        .trustManager(files.trust().getTrustManagers())
+                        .build())
+            .orElseGet(InsecureChannelCredentials::create);
+    channel =
+        NettyChannelBuilder.forAddress(endpoint.host(), endpoint.port(), credentials)
+            .disableRetry()
+            .disableServiceConfigLookUp()
+            .directExecutor()
+            .keepAliveTime(15, TimeUnit.SECONDS)
+            .maxInboundMessageSize(MAX_REPLY_BYTES)
+            .build();
+  }
+
+  /** Whether the member is known to be unreachable, so that a request need not be risked on it. */
+  boolean isDown() {
+    boolean down = channel.getState(true) == ConnectivityState.TRANSIENT_FAILURE;
+    // Left alone, gRPC waits up to two minutes between attempts.
+    if (down && System.nanoTime() - reconnectedAt > RECONNECT_EVERY.toNanos()) {
+      reconnectedAt = System.nanoTime();
+      channel.resetConnectBackoff();
+    }
+    return down;
+  }
+
+  <Q, R> R call(MethodDescriptor<Q, R> method, Q request, Duration limit) {
+    return await(
+        ClientCalls.futureUnaryCall(channel().newCall(method, CallOptions.DEFAULT), request),
+        limit);
+  }
+
+  /**
+   * Several reads, each with the header of its reply. They are one transaction only where that is
+   * safe: a timeout, or a harness node's death, cancels it.
+   */
+  List<RangeResponse> read(List<RangeRequest> ranges) {
+    if (ranges.size() > 1 && survivesCancelledReads()) {
+      TxnRequest.Builder reads = TxnRequest.newBuilder();
+      ranges.forEach(range -> reads.addSuccessBuilder().setRequestRange(range));
+      TxnResponse reply = call(KVGrpc.getTxnMethod(), reads.build(), QUICK);
+      return reply.getResponsesList().stream()
+          .map(part -> part.getResponseRange().toBuilder().setHeader(reply.getHeader()).build())
+          .toList();
+    }
+    Channel open = channel();
+    return await(
+        Futures.allAsList(
+            ranges.stream()
+                .map(
+                    range ->
+                        ClientCalls.futureUnaryCall(
+                            open.newCall(KVGrpc.getRangeMethod(), CallOptions.DEFAULT), range))
+                .toList()),
+        QUICK);
+  }
+
+  Health health() {
+    Health now;
+    try {
+      now =
+          Health.of(
+              call(MaintenanceGrpc.getStatusMethod(), StatusRequest.getDefaultInstance(), QUICK),
+              this::firstMetrics);
+    } catch (StoreException e) {
+      if (code(e) != Status.Code.PERMISSION_DENIED) {
+        throw e;
+      }
+      now = Health.of(EtcdMetrics.of(endpoint, tls));
+    }
+    health = now;
+    return now;
+  }
+
+  /** The channel, logged in if need be. */
+  Channel channel() {
+    if (login.isEmpty()) {
+      return channel;
+    }
+    Channel known = loggedIn;
+    return known == null ? logIn(login.get()) : known;
+  }
+
+  StoreException failure(Status status) {
+    if (STALE_TOKEN.contains(status.getCode())) {
+      loggedIn = null;
+    }
+    if (status.getCode() == Status.Code.UNAVAILABLE) {
+      health = null;
+      restarted = true;
+    }
+    String cause = status.getCause() == null ? "" : " (" + status.getCause().getMessage() + ")";
+    return new StoreException(
+        StoreException.Kind.UNAVAILABLE,
+        this
+            + (isDown() ? " is out of reach: " : " answered ")
+            + status.getCode()
+            + ", "
+            + status.getDescription()
+            + cause,
+        status.asException());
+  }
+
+  static Status.Code code(StoreException failure) {
+    return Status.fromThrowable(failure).getCode();
+  }
+
+  @Override
+  public void close() {
+    channel.shutdownNow();
+  }
+
+  @Override
+  public String toString() {
+    return "etcd at " + endpoint;
+  }
+
+  private <R> R await(Future<R> reply, Duration limit) {
+    try {
+      return Replies.await(reply, limit);
+    } catch (ExecutionException e) {
+      throw failure(Status.fromThrowable(e.getCause()));
+    } catch (TimeoutException e) {
+      throw failure(
+          Status.DEADLINE_EXCEEDED.withDescription("no reply in " + limit.toSeconds() + " s"));
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw failure(Status.CANCELLED.withDescription("interrupted"));
+    }
+  }
+
+  private boolean survivesCancelledReads() {
+    Health known = health;
+    return (known == null ? health() : known)
+        .release()
+        .filter(release -> release.isBelow(new Release(3, 5, 0)) || !release.isBelow(MENDED))
+        .isPresent();
+  }
+
+  /** Read once for its quota, which only a restart can change. */
+  private EtcdMetrics firstMetrics() {
+    if (restarted) {
+      EtcdMetrics now = EtcdMetrics.of(endpoint, tls);
+      if (!now.page().isEmpty()) {
+        metrics = now;
+        restarted = false;
+      }
+    }
+    return metrics;
+  }
+
+  private Channel logIn(Options.Login who) {
+    // The deadline starts before the wait for the lock, so that callers do not wait in turn.
+    CallOptions deadline = within(QUICK);
+    synchronized (this) {
+      Channel known = loggedIn;
+      if (known == null) {
+        AuthenticateRequest request =
+            AuthenticateRequest.newBuilder()
+                .setName(who.user())
+                .setPassword(who.password())
+                .build();
+        Metadata token = new Metadata();
+        try {
+          token.put(
+              Metadata.Key.of("token", Metadata.ASCII_STRING_MARSHALLER),
+              ClientCalls.blockingUnaryCall(
+                      channel, AuthGrpc.getAuthenticateMethod(), deadline, request)
+                  .getToken());
+        } catch (StatusRuntimeException e) {
+          throw failure(e.getStatus());
+        }
+        known =
+            ClientInterceptors.intercept(channel, MetadataUtils.newAttachHeadersInterceptor(token));
+        loggedIn = known;
+      }
+      return known;
+    }
+  }
+
+  private static CallOptions within(Duration limit) {
+    return CallOptions.DEFAULT.withDeadlineAfter(limit.toMillis(), TimeUnit.MILLISECONDS);
+  }
+}

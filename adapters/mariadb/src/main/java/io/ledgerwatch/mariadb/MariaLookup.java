@@ -1,0 +1,71 @@
+package io.ledgerwatch.mariadb;
+
+import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.api.StoreSettings;
+import io.ledgerwatch.api.kit.Options;
+import io.ledgerwatch.mariadb.binlog.Binlog;
+import io.ledgerwatch.mariadb.server.Database;
+import io.ledgerwatch.mariadb.server.MariaServer;
+import io.ledgerwatch.sql.SqlTable;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Commands that show a finding in MariaDB's own tools. */
+final class MariaLookup {
+  private MariaLookup() {}
+
+  /** The commit in the node's binlog or, if that is gone, the row as it is now. */
+  static List<String> command(
+      StoreSettings settings, MariaServer server, Duration limit, long position, long key) {
+    try {
+      Optional<String> file = server.once(limit, connection -> Binlog.fileOf(connection, position));
+      if (file.isPresent()) {
+        String gtid = NodeSettings.of(server, limit).gtidStart();
+        return client(
+            server,
+            "mariadb-binlog",
+            "--read-from-remote-server",
+            "--start-position=" + gtid + (position - 1),
+            "--stop-position=" + gtid + position,
+            "--skip-gtid-strict-mode",
+            "--base64-output=decode-rows",
+            "--verbose",
+            file.get());
+      }
+    } catch (StoreException down) {
+      // The row can still be shown once the node is back.
+    }
+    String table = Database.of(settings).name(SqlTable.of(key));
+    return client(
+        server, "mariadb", "--execute=SELECT * FROM " + table + " WHERE id = " + Keys.index(key));
+  }
+
+  private static List<String> client(MariaServer server, String program, String... arguments) {
+    Options options = server.options().all();
+    List<String> words =
+        new ArrayList<>(
+            List.of(
+                program,
+                "--no-defaults",
+                "--protocol=tcp",
+                "--host=" + server.endpoint().host(),
+                "--port=" + server.endpoint().port()));
+    if (server.tls().isPresent()) {
+      words.addAll(List.of("--ssl", "--ssl-verify-server-cert"));
+      for (String part : List.of("ca", "cert", "key")) {
+        options.text(part + "_file").ifPresent(file -> words.add("--ssl-" + part + "=" + file));
+      }
+    }
+    words.addAll(List.of(arguments));
+    if (server.login().password().isEmpty()) {
+      words.add("--user=" + server.login().user());
+      return words;
+    }
+    // The tools take a password from the environment, but not a user.
+    words.addAll(0, List.of("sh", "-c", "exec \"$@\" --user=\"$MYSQL_USER\"", "sh"));
+    return options.withLogin("MYSQL_USER", "MYSQL_PWD", words);
+  }
+}

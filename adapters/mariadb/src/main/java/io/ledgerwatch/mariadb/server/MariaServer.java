@@ -1,0 +1,115 @@
+package io.ledgerwatch.mariadb.server;
+
+import io.ledgerwatch.api.StoreSettings;
+import io.ledgerwatch.api.kit.ClientTls;
+import io.ledgerwatch.api.kit.Endpoint;
+import io.ledgerwatch.api.kit.Options;
+import io.ledgerwatch.sql.Connections;
+import io.ledgerwatch.sql.Sql;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Properties;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.mariadb.jdbc.Configuration;
+import org.mariadb.jdbc.Driver;
+
+/** Where one server is, and how to log in to it. */
+public record MariaServer(
+    Endpoint endpoint, Options.Login login, Optional<ClientTls> tls, MariaOptions options) {
+  /** A throwaway cluster lets in any name with no password, for the run's database alone. */
+  private static final Options.Login THROWAWAY = new Options.Login("ledgerwatch", "");
+
+  private static final int CONNECT_MILLIS = 2000;
+
+  static {
+    // The driver would log every refused transaction.
+    System.setProperty("mariadb.logging.disable", "true");
+  }
+
+  public static List<MariaServer> all(StoreSettings settings) {
+    MariaOptions options = MariaOptions.of(settings.options());
+    Options.Login login =
+        settings.owned() ? THROWAWAY : options.all().login().orElse(new Options.Login("root", ""));
+    Optional<ClientTls> tls = settings.owned() ? Optional.empty() : ClientTls.of(options.all());
+    return Endpoint.parse(settings.endpoints()).stream()
+        .map(endpoint -> new MariaServer(endpoint, login, tls, options))
+        .toList();
+  }
+
+  /** Connections whose calls end within {@code limit}, and which begin with these statements. */
+  public Connections connections(Duration limit, String... setUp) {
+    return new Connections(
+        endpoint.toString(),
+        () -> {
+          Connection connection = connect(limit);
+          try {
+            for (String statement : setUp) {
+              Sql.execute(connection, statement);
+            }
+            return connection;
+          } catch (SQLException e) {
+            Connections.discard(connection);
+            throw e;
+          }
+        });
+  }
+
+  /** Does some work on a connection of its own. */
+  public <T extends @Nullable Object> T once(Duration limit, Connections.Work<T> work) {
+    try (Connections connections = connections(limit)) {
+      return connections.call(work);
+    }
+  }
+
+  /**
+   * The status variables whose names match a LIKE pattern. It works on a node that is not ready.
+   */
+  public static Map<String, String> status(Connection connection, String like) throws SQLException {
+    return pairs(connection, "SHOW GLOBAL STATUS LIKE '" + like + "'");
+  }
+
+  /** The server's settings. */
+  public static Map<String, String> variables(Connection connection) throws SQLException {
+    return pairs(connection, "SHOW GLOBAL VARIABLES");
+  }
+
+  /** Whether a node is in the primary component, and has caught up with it. */
+  public static boolean isReady(Connection connection) throws SQLException {
+    return status(connection, "wsrep_ready").containsValue("ON");
+  }
+
+  /** A failure's message. The server names the user whom it denies, and reports must not. */
+  public static String withoutUser(Exception failure) {
+    return String.valueOf(failure.getMessage()).replaceAll("user '.*'@'", "this login at '");
+  }
+
+  private static Map<String, String> pairs(Connection connection, String sql) throws SQLException {
+    return Sql.list(
+            connection, row -> Map.entry(row.getString(1), String.valueOf(row.getString(2))), sql)
+        .stream()
+        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, (one, other) -> one));
+  }
+
+  private Connection connect(Duration limit) throws SQLException {
+    Properties properties = new Properties();
+    properties.setProperty("user", login.user());
+    properties.setProperty("password", login.password());
+    properties.setProperty("connectTimeout", Integer.toString(CONNECT_MILLIS));
+    properties.setProperty("socketTimeout", Long.toString(limit.toMillis()));
+    properties.setProperty("allowMultiQueries", Boolean.toString(options.oneString()));
+    properties.setProperty("allowLocalInfile", "false");
+    if (tls.isPresent()) {
+      PemTls.configure(properties, options.values());
+    }
+    try {
+      return Driver.connect(Configuration.parse("jdbc:mariadb://" + endpoint + "/", properties));
+    } catch (SQLException e) {
+      throw new SQLException(withoutUser(e), e.getSQLState(), e.getErrorCode());
+    }
+  }
+}

@@ -1,0 +1,154 @@
+package io.ledgerwatch.postgresql;
+
+import io.ledgerwatch.api.CopyKind;
+import io.ledgerwatch.api.StoreSettings;
+import io.ledgerwatch.api.kit.Retry;
+import io.ledgerwatch.postgresql.client.Position;
+import io.ledgerwatch.postgresql.client.PostgresOptions;
+import io.ledgerwatch.postgresql.client.PostgresSchema;
+import io.ledgerwatch.postgresql.client.PostgresServer;
+import io.ledgerwatch.postgresql.client.SchemaNames;
+import io.ledgerwatch.postgresql.history.Slot;
+import io.ledgerwatch.sql.Sql;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Finds out what a downstream database can give, and readies it. Its tables are never changed. */
+final class FollowerSetup {
+  private static final String OF_TABLES =
+      " relnamespace = to_regnamespace(?) AND relname IN ('account', 'receipt', 'marker')";
+
+  private static final String PUBLISHABLE =
+      "SELECT count(*) = 3 AND has_database_privilege(current_database(), 'CREATE') FROM pg_class"
+          + " WHERE relreplident = 'f' AND relkind = 'r' AND relpersistence = 'p'"
+          + " AND pg_has_role(relowner, 'USAGE') AND"
+          + OF_TABLES;
+
+  private static final String ONE_SUBSCRIPTION =
+      "SELECT count(*) = 3 AND count(DISTINCT srsubid) = 1 AND bool_and(srsubstate = 'r')"
+          + " FROM pg_subscription_rel JOIN pg_class ON oid = srrelid WHERE"
+          + OF_TABLES;
+
+  private FollowerSetup() {}
+
+  /** A throwaway cluster's subscriber is known to give everything. */
+  static CopyKind kind(StoreSettings settings) {
+    PostgresOptions options = PostgresOptions.of(settings.options());
+    boolean decoded = settings.owned() ? !"false".equals(options.history()) : is(options.history());
+    return new CopyKind(
+        decoded ? CopyKind.History.OWN : CopyKind.History.NONE,
+        false,
+        settings.owned() || is(options.atomic()),
+        true);
+  }
+
+  /** Returns the settings with each {@code auto} decided. */
+  static StoreSettings examine(StoreSettings settings) {
+    PostgresOptions options = PostgresOptions.of(settings.options());
+    Map<String, String> decided = new HashMap<>(settings.options());
+    on(settings, (server, connection) -> decide(server, connection, options, decided));
+    return new StoreSettings(
+        settings.endpoints(),
+        settings.prefix(),
+        settings.owned(),
+        decided,
+        settings.settings(),
+        settings.style());
+  }
+
+  static void claim(StoreSettings settings) {
+    if (kind(settings).history() == CopyKind.History.OWN) {
+      on(
+          settings,
+          (server, connection) -> {
+            new PostgresSchema(server.layout()).publish(connection);
+            Slot slot = Slot.of(server.layout());
+            slot.drop(connection);
+            slot.ensure(connection);
+            slot.guard(server);
+          });
+    }
+  }
+
+  static void release(StoreSettings settings) {
+    on(settings, FollowerSetup::unready);
+  }
+
+  private interface Step {
+    void on(PostgresServer server, Connection connection) throws SQLException;
+  }
+
+  /** A throwaway cluster sees to its own subscriber. */
+  private static void on(StoreSettings settings, Step step) {
+    if (!settings.owned()) {
+      try (PostgresServer server = only(settings)) {
+        Retry.within(
+            SchemaClaim.PATIENCE,
+            "cannot use PostgreSQL",
+            () -> server.run(PostgresServer.SLOW, connection -> step.on(server, connection)));
+      }
+    }
+  }
+
+  private static PostgresServer only(StoreSettings settings) {
+    if (settings.endpoints().size() != 1) {
+      throw new IllegalArgumentException("a PostgreSQL follower has one endpoint");
+    }
+    return PostgresServer.all(settings).get(0);
+  }
+
+  private static void decide(
+      PostgresServer server,
+      Connection connection,
+      PostgresOptions options,
+      Map<String, String> into)
+      throws SQLException {
+    SchemaNames layout = server.layout();
+    ServerInfo facts = ServerInfo.on(connection);
+    facts.requireRelease(server);
+    boolean atomic =
+        options.atomic().equals("auto")
+            ? holds(connection, ONE_SUBSCRIPTION, layout)
+            : is(options.atomic());
+    Optional<String> lack = facts.undecodable();
+    if (!Position.on(connection).writable()) {
+      lack = Optional.of("needs a server that is not a standby");
+    } else if (!atomic) {
+      lack = Optional.of("needs it to apply each commit whole: a subscription, or atomic = true");
+    } else if (lack.isEmpty() && !holds(connection, PUBLISHABLE, layout)) {
+      lack =
+          Optional.of(
+              "needs to own the three tables, with REPLICA IDENTITY FULL, and CREATE on the"
+                  + " database");
+    }
+    if (is(options.history()) && lack.isPresent()) {
+      throw new IllegalArgumentException("to read this follower's history, a run " + lack.get());
+    }
+    boolean decoded = lack.isEmpty() && !options.history().equals("false");
+    into.put("atomic", Boolean.toString(atomic));
+    into.put("history", Boolean.toString(decoded));
+  }
+
+  private static void unready(PostgresServer server, Connection connection) throws SQLException {
+    String published = "SELECT 1 FROM pg_publication WHERE pubname = ? AND NOT pg_is_in_recovery()";
+    if (Sql.text(connection, published, server.layout().runName()).isPresent()) {
+      new PostgresSchema(server.layout()).unpublish(connection);
+    }
+    Slot.of(server.layout()).drop(connection);
+  }
+
+  private static boolean holds(Connection connection, String question, SchemaNames layout)
+      throws SQLException {
+    return Sql.list(
+            connection, row -> row.getBoolean(1), question, SchemaNames.quote(layout.schema()))
+        .get(0);
+  }
+
+  private static boolean is(@Nullable String option) {
+    return "true".equals(option);
+  }
+}

@@ -1,0 +1,134 @@
+package io.ledgerwatch.postgresql;
+
+import io.ledgerwatch.api.MemberInfo;
+import io.ledgerwatch.api.Style;
+import io.ledgerwatch.api.kit.Release;
+import io.ledgerwatch.postgresql.client.PostgresOptions;
+import io.ledgerwatch.postgresql.client.PostgresServer;
+import io.ledgerwatch.postgresql.cluster.LocalPostgres;
+import io.ledgerwatch.sql.Sql;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** What a server says of itself, and what that means for a run. */
+record ServerInfo(
+    Map<String, String> settings, String release, boolean mayReplicate, int freeSlots) {
+  /** The reader of the audit, one for a search, the two other auditors', and the run's own slot. */
+  private static final int SLOTS_NEEDED = 5;
+
+  private static final String SETTINGS =
+      """
+      SELECT name, current_setting(name) FROM pg_settings WHERE name IN ('fsync',
+        'synchronous_commit', 'synchronous_standby_names', 'full_page_writes', 'wal_level',
+        'data_checksums', 'hot_standby_feedback', 'max_slot_wal_keep_size')""";
+
+  /** Managed services grant replication through a role, so the attribute alone does not tell. */
+  private static final String ABILITIES =
+      """
+      SELECT current_setting('server_version'),
+        EXISTS (SELECT FROM pg_roles WHERE rolname = current_user AND (rolreplication OR rolsuper)
+          OR rolname = 'rds_replication' AND pg_has_role(oid, 'USAGE')),
+        current_setting('max_replication_slots')::int - (SELECT count(*) FROM pg_replication_slots
+          WHERE NOT starts_with(slot_name, current_setting('application_name')))""";
+
+  /** Members of one cluster may share every name, but do not start in the same microsecond. */
+  private static final String IDENTITY =
+      """
+      SELECT (pg_control_system()).system_identifier::text, current_setting('cluster_name'),
+        format('port %s, up since %s', current_setting('port'),
+          pg_postmaster_start_time() AT TIME ZONE 'UTC')""";
+
+  static ServerInfo on(Connection connection) throws SQLException {
+    Map<String, String> settings = new TreeMap<>();
+    Sql.list(connection, row -> Map.entry(row.getString(1), row.getString(2)), SETTINGS)
+        .forEach(setting -> settings.put(setting.getKey(), setting.getValue()));
+    return Sql.list(
+            connection,
+            row -> new ServerInfo(settings, row.getString(1), row.getBoolean(2), row.getInt(3)),
+            ABILITIES)
+        .get(0);
+  }
+
+  static MemberInfo member(PostgresServer server, boolean owned) {
+    return server.call(
+        PostgresServer.QUICK,
+        connection -> {
+          ServerInfo facts = on(connection);
+          return Sql.list(
+                  connection,
+                  row ->
+                      new MemberInfo(
+                          server.endpoint().toString(),
+                          row.getString(1),
+                          row.getString(owned ? 2 : 3),
+                          "PostgreSQL " + facts.release,
+                          facts.settings),
+                  IDENTITY)
+              .get(0);
+        });
+  }
+
+  void requireRelease(PostgresServer server) {
+    Release.in(release + ".0")
+        .orElseThrow()
+        .require(LocalPostgres.LOWEST, "PostgreSQL at " + server.endpoint());
+  }
+
+  /** Why this server's WAL cannot be decoded, if it cannot. */
+  Optional<String> undecodable() {
+    if (!is("wal_level", "logical")) {
+      return Optional.of("needs wal_level = logical, and a restart after that change");
+    }
+    if (!mayReplicate) {
+      return Optional.of("needs a login with REPLICATION: ALTER ROLE name REPLICATION");
+    }
+    return freeSlots < SLOTS_NEEDED
+        ? Optional.of(
+            "needs %d free replication slots and has %d; raise max_replication_slots"
+                .formatted(SLOTS_NEEDED, freeSlots))
+        : Optional.empty();
+  }
+
+  /** The settings and habits under which PostgreSQL does not promise to keep the money. */
+  List<String> warnings(PostgresOptions options, Style style, int members) {
+    List<String> warnings = new ArrayList<>();
+    for (String name : List.of("fsync", "full_page_writes")) {
+      if (is(name, "off")) {
+        warnings.add(name + " is off: PostgreSQL documents that power loss can then corrupt data");
+      }
+    }
+    if (is("synchronous_commit", "off")) {
+      warnings.add(
+          "synchronous_commit is off: PostgreSQL documents that a crash can undo such commits");
+    } else if (members > 1
+        && (is("synchronous_standby_names", "") || is("synchronous_commit", "local"))) {
+      warnings.add(
+          "commits wait for no standby: PostgreSQL documents that a failover can undo them");
+    }
+    if (style == Style.READ_WRITE && options.isolation().equals("read committed")) {
+      warnings.add(
+          "transfers read and then write at read committed: PostgreSQL documents that such"
+              + " updates can be lost");
+    }
+    if (options.trustsWarnedCommit()) {
+      warnings.add(
+          "a commit that came with a warning counts as acknowledged, though no standby may have it");
+    }
+    if (!options.promotesMostAdvanced()) {
+      warnings.add("a failover promotes the standby that is behind, which can lack commits");
+    }
+    if (List.of("direct", "new-slot").contains(options.subscriber())) {
+      warnings.add("the subscriber may get ahead of the standbys, and keep what a failover undoes");
+    }
+    return warnings;
+  }
+
+  private boolean is(String setting, String value) {
+    return value.equals(settings.get(setting));
+  }
+}

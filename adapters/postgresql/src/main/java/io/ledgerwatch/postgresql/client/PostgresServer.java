@@ -1,0 +1,150 @@
+package io.ledgerwatch.postgresql.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.ledgerwatch.api.StoreSettings;
+import io.ledgerwatch.api.kit.Endpoint;
+import io.ledgerwatch.api.kit.Options.Login;
+import io.ledgerwatch.sql.Connections;
+import java.net.URLEncoder;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Properties;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.Driver;
+
+/** One PostgreSQL server, and this process's connections to it. */
+public final class PostgresServer implements AutoCloseable {
+  /** How long a server may be silent: for a question, for a read or write, and for set-up. */
+  public static final Duration QUICK = Duration.ofSeconds(2);
+
+  public static final Duration USUAL = Duration.ofSeconds(5);
+  public static final Duration SLOW = Duration.ofSeconds(60);
+
+  /** The role of a plan that gives no login, and of every run on a throwaway cluster. */
+  public static final String DEFAULT_USER = "postgres";
+
+  /**
+   * Plans are made once, often while a table is still empty, so they are tied to the primary key.
+   * The timeouts free the locks and snapshots of a node that is paused or gone.
+   */
+  private static final String SESSION =
+      "-c lock_timeout=2s -c idle_in_transaction_session_timeout=20s -c tcp_keepalives_idle=20"
+          + " -c client_min_messages=warning -c search_path=pg_catalog -c jit=off"
+          + " -c enable_seqscan=off -c enable_bitmapscan=off -c max_parallel_workers_per_gather=0"
+          + " -c plan_cache_mode=force_generic_plan";
+
+  private final Endpoint endpoint;
+  private final SchemaNames layout;
+  private final Properties properties = new Properties();
+  private final Connections reads;
+  private final Connections writes;
+
+  public PostgresServer(
+      Endpoint endpoint, PostgresOptions options, SchemaNames layout, Optional<Login> login) {
+    this.endpoint = endpoint;
+    this.layout = layout;
+    properties.setProperty("user", login.map(Login::user).orElse(DEFAULT_USER));
+    login.ifPresent(given -> properties.setProperty("password", given.password()));
+    properties.setProperty("ApplicationName", layout.runName());
+    properties.setProperty("assumeMinServerVersion", "10");
+    properties.setProperty("gssEncMode", "disable");
+    properties.setProperty("connectTimeout", Long.toString(QUICK.toSeconds()));
+    properties.setProperty("socketTimeout", Long.toString(QUICK.toSeconds()));
+    TlsSockets.configure(options.all(), properties);
+    String name = "PostgreSQL at " + endpoint;
+    reads = new Connections(name, () -> connect("read committed", " -c statement_timeout=0"));
+    writes = new Connections(name, () -> connect(options.isolation(), ""));
+  }
+
+  /** The plan's endpoints, in order. Nothing is connected yet. */
+  public static List<PostgresServer> all(StoreSettings settings) {
+    PostgresOptions options = PostgresOptions.of(settings.options());
+    SchemaNames layout = SchemaNames.of(options, settings.prefix());
+    Optional<Login> login = settings.owned() ? Optional.empty() : options.all().login();
+    return Endpoint.parse(settings.endpoints()).stream()
+        .map(endpoint -> new PostgresServer(endpoint, options, layout, login))
+        .toList();
+  }
+
+  public static void limit(Connection connection, Duration silence) throws SQLException {
+    connection.setNetworkTimeout(Runnable::run, (int) silence.toMillis());
+  }
+
+  public Endpoint endpoint() {
+    return endpoint;
+  }
+
+  public SchemaNames layout() {
+    return layout;
+  }
+
+  /** The connections for everything but the load. */
+  public Connections reads() {
+    return reads;
+  }
+
+  /** The connections that have the plan's isolation level. */
+  public Connections writes() {
+    return writes;
+  }
+
+  public <T extends @Nullable Object> T call(Duration silence, Connections.Work<T> work) {
+    return reads.call(
+        connection -> {
+          limit(connection, silence);
+          return work.on(connection);
+        });
+  }
+
+  /** Like {@link #call}, with no result. */
+  public void run(Duration silence, Step step) {
+    call(
+        silence,
+        connection -> {
+          step.on(connection);
+          return true;
+        });
+  }
+
+  /** A new connection that speaks the replication protocol, and SQL too. */
+  public Connection replication(Duration senderTimeout) throws SQLException {
+    Properties own = new Properties();
+    own.setProperty("replication", "database");
+    own.setProperty("preferQueryMode", "simple");
+    return connect(
+        own,
+        " -c default_transaction_isolation=read\\ committed -c statement_timeout=0"
+            + " -c wal_sender_timeout="
+            + senderTimeout.toMillis());
+  }
+
+  @Override
+  public void close() {
+    reads.close();
+    writes.close();
+  }
+
+  private Connection connect(String isolation, String more) throws SQLException {
+    return connect(
+        new Properties(),
+        " -c default_transaction_isolation=" + isolation.replace(" ", "\\ ") + more);
+  }
+
+  private Connection connect(Properties own, String session) throws SQLException {
+    own.putAll(properties);
+    own.setProperty("options", SESSION + session);
+    String url =
+        "jdbc:postgresql://" + endpoint + "/" + URLEncoder.encode(layout.database(), UTF_8);
+    return Objects.requireNonNull(new Driver().connect(url, own));
+  }
+
+  /** Work with no result. */
+  public interface Step {
+    void on(Connection connection) throws SQLException;
+  }
+}

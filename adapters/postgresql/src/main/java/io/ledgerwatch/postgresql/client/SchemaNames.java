@@ -1,0 +1,98 @@
+package io.ledgerwatch.postgresql.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.ledgerwatch.sql.Dialect;
+import io.ledgerwatch.sql.Sql;
+import io.ledgerwatch.sql.SqlTable;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.util.Locale;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.zip.CRC32;
+import org.postgresql.core.BaseConnection;
+import org.postgresql.core.TransactionState;
+
+/** The names of what a run makes in a database, and how its tables are read. */
+public record SchemaNames(String database, String schema) implements Dialect {
+  static final int MAX_NAME_BYTES = 63;
+  public static final String NO_SUCH_TABLE = "42P01";
+
+  static boolean isName(String text) {
+    return !text.isEmpty()
+        && text.getBytes(UTF_8).length <= MAX_NAME_BYTES
+        && text.chars().noneMatch(Character::isISOControl);
+  }
+
+  public static SchemaNames of(PostgresOptions options, String prefix) {
+    return new SchemaNames(options.database(), SqlTable.schema(prefix, MAX_NAME_BYTES));
+  }
+
+  public static String quote(String name) {
+    return '"' + name.replace("\"", "\"\"") + '"';
+  }
+
+  /** A string constant that means the same whatever {@code standard_conforming_strings} is. */
+  public static String literal(String text) {
+    return "E'" + text.replace("\\", "\\\\").replace("'", "''") + "'";
+  }
+
+  /** A value in a connection string of libpq. */
+  public static String inConninfo(String text) {
+    return text.matches("[\\w./:-]+")
+        ? text
+        : "'" + text.replace("\\", "\\\\").replace("'", "\\'") + "'";
+  }
+
+  /**
+   * The name of the run's slot and publication, and of its sessions. A slot's name is shared by all
+   * databases and has only letters, digits and underscores, so it ends in a checksum.
+   */
+  public String runName() {
+    CRC32 sum = new CRC32();
+    sum.update((database + '\0' + schema).getBytes(UTF_8));
+    return String.format(Locale.ROOT, "ledgerwatch_%08x", sum.getValue());
+  }
+
+  public String procedure() {
+    return quote(schema) + ".write_rows";
+  }
+
+  /** All three tables, in the order in which a transaction locks them. */
+  public String tables() {
+    return Stream.of(SqlTable.values()).map(this::name).collect(Collectors.joining(", "));
+  }
+
+  @Override
+  public String name(SqlTable table) {
+    return quote(schema) + "." + table.label();
+  }
+
+  @Override
+  public void beginSnapshot(Connection connection) throws SQLException {
+    PostgresServer.limit(connection, PostgresServer.USUAL);
+    Sql.execute(
+        connection, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT 1; SAVEPOINT taken");
+  }
+
+  @Override
+  public boolean lacksTable(Connection connection, SQLException failure) throws SQLException {
+    if (!NO_SUCH_TABLE.equals(failure.getSQLState())) {
+      return false;
+    }
+    if (connection.unwrap(BaseConnection.class).getTransactionState() != TransactionState.IDLE) {
+      Sql.execute(connection, "ROLLBACK TO taken");
+    }
+    return true;
+  }
+
+  @Override
+  public PreparedStatement byIds(Connection connection, String select, long[] ids)
+      throws SQLException {
+    PreparedStatement query = connection.prepareStatement(select + " = ANY(?)");
+    query.setObject(1, ids);
+    return query;
+  }
+}

@@ -1,0 +1,130 @@
+package io.ledgerwatch.postgresql.cluster;
+
+import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.api.kit.Pool;
+import io.ledgerwatch.postgresql.client.PostgresOptions;
+import io.ledgerwatch.postgresql.client.PostgresSchema;
+import io.ledgerwatch.postgresql.client.PostgresServer;
+import io.ledgerwatch.postgresql.client.SchemaNames;
+import io.ledgerwatch.postgresql.history.Slot;
+import io.ledgerwatch.sql.Sql;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** A running throwaway cluster, and the chores that keep it whole. */
+final class RunningCluster {
+  private static final Duration BETWEEN_SLOT_MOVES = Duration.ofSeconds(5);
+
+  private final List<ManagedServer> members;
+  private final @Nullable Subscriber subscriber;
+  private final SchemaNames layout;
+  private final boolean keepsSubscriberSlot;
+  private final PostgresOperator operator;
+  private final StandbySlots standbySlots;
+
+  /** Chores can take seconds, and must not hold an election up. Each server has one at a time. */
+  private final Pool threads = new Pool("chore", 4, Duration.ofSeconds(1));
+
+  private final Map<ManagedServer, Chore> chores = new HashMap<>();
+
+  private record Chore(CompletableFuture<Void> done, long startedNanos) {}
+
+  RunningCluster(
+      List<ManagedServer> members,
+      @Nullable Subscriber subscriber,
+      Control control,
+      PostgresOptions options) {
+    this.members = members;
+    this.subscriber = subscriber;
+    layout = members.get(0).asRun().layout();
+    keepsSubscriberSlot = subscriber != null && !options.subscriber().equals("new-slot");
+    List<Slot> slots = new ArrayList<>(List.of(Slot.of(layout)));
+    if (keepsSubscriberSlot) {
+      slots.add(Subscriber.SLOT);
+    }
+    standbySlots = new StandbySlots(slots);
+    control.write("slots", slots.stream().map(Slot::name).collect(Collectors.joining("\n")));
+    operator = new PostgresOperator(members, control, options.promotesMostAdvanced(), this::ready);
+  }
+
+  /** Takes the next steps towards a first start, and fails as "unavailable" until it is done. */
+  void form() {
+    if (operator.tend() < members.size() - 1) {
+      throw new StoreException(
+          StoreException.Kind.UNAVAILABLE, "its standbys do not stream; see the members' logs");
+    }
+    if (subscriber != null) {
+      subscriber.tend(operator.primary().orElseThrow());
+    }
+  }
+
+  void tend() {
+    operator.tend();
+    operator.primary().ifPresent(this::startChores);
+  }
+
+  PostgresOperator operator() {
+    return operator;
+  }
+
+  private synchronized void startChores(ManagedServer primary) {
+    for (ManagedServer standby : members) {
+      if (!standby.equals(primary) && standby.hasData()) {
+        start(
+            standby,
+            BETWEEN_SLOT_MOVES,
+            () -> {
+              if (!standbySlots.mirror(primary, standby)) {
+                operator.reseed(standby, primary);
+              }
+            });
+      }
+    }
+    Subscriber fed = subscriber;
+    if (fed != null && fed.node().hasData()) {
+      start(fed.node(), Duration.ZERO, () -> fed.tend(primary));
+    }
+  }
+
+  /** A chore that fails is done again at a later turn. */
+  private void start(ManagedServer node, Duration between, Pool.Task task) {
+    Chore last = chores.get(node);
+    long now = System.nanoTime();
+    if (last == null || (last.done.isDone() && now - last.startedNanos > between.toNanos())) {
+      chores.put(node, new Chore(threads.run(task), now));
+    }
+  }
+
+  /** Gives a new primary the bank, if it is a new database, and whichever slots it lacks. */
+  private void ready(ManagedServer primary) {
+    primary
+        .asRun()
+        .run(
+            PostgresServer.USUAL,
+            connection -> {
+              boolean isNew = Sql.text(connection, "SELECT 1 FROM pg_publication").isEmpty();
+              if (isNew) {
+                PostgresSchema schema = new PostgresSchema(layout);
+                schema.begin(connection);
+                schema.create(connection);
+                Sql.execute(connection, "SET LOCAL synchronous_commit = local; COMMIT");
+              }
+              Slot.of(layout).ensure(connection);
+              Subscriber fed = subscriber;
+              // A new slot lacks commits that the subscriber may not have yet.
+              if (fed != null
+                  && Subscriber.SLOT.ensure(connection)
+                  && keepsSubscriberSlot
+                  && !isNew) {
+                fed.node().discardData();
+                fed.create();
+              }
+            });
+  }
+}

@@ -1,0 +1,181 @@
+package io.ledgerwatch.remote;
+
+import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.remote.protocol.Message;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Calls to one adapter. Each is sent once, and ends within its time limit. */
+final class AdapterClient implements AutoCloseable {
+  static final int MAX_REPLY_BYTES = 64 << 20;
+
+  /** For the calls that set a run up or clear it away. */
+  static final Duration PATIENCE = Duration.ofMinutes(2);
+
+  private static final int MAX_MESSAGE = 500;
+
+  private final RemoteOptions options;
+  private final @Nullable AdapterProcess program;
+  private final Supplier<CompletableFuture<URI>> address;
+  private final String token;
+  private final HttpClient client;
+  private final AtomicLong ids = new AtomicLong();
+
+  /** The adapter answered 404, which for an optional call is no failure. */
+  static final class NotOffered extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    NotOffered() {
+      super("it does not offer this call");
+    }
+  }
+
+  AdapterClient(RemoteOptions options) {
+    this(
+        options,
+        options.command() == null
+            ? System.getenv().getOrDefault(Message.TOKEN, "none")
+            : UUID.randomUUID().toString());
+  }
+
+  AdapterClient(RemoteOptions options, String token) {
+    this.options = options;
+    this.token = token;
+    String command = options.command();
+    if (command == null) {
+      program = null;
+      address = () -> CompletableFuture.completedFuture(options.url());
+    } else {
+      program = new AdapterProcess(command, token);
+      address = program::address;
+    }
+    HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
+    options.tls().ifPresent(tls -> builder.sslContext(tls.context()));
+    client = builder.build();
+  }
+
+  Duration timeout() {
+    return options.timeout();
+  }
+
+  /** Completes once there is an address to call. */
+  CompletableFuture<URI> started() {
+    return address.get();
+  }
+
+  /**
+   * Fails only with a {@link StoreException}. Its cause is a {@link NotOffered}, or an {@link
+   * IllegalArgumentException} if the adapter refused the plan.
+   */
+  <T> CompletableFuture<T> call(
+      String name, Message request, Duration limit, Function<Message, T> reader) {
+    long id = ids.incrementAndGet();
+    byte[] body = request.with("id", id).bytes();
+    CompletableFuture<Message> reply = new CompletableFuture<>();
+    reply.orTimeout(limit.toMillis(), TimeUnit.MILLISECONDS);
+    address
+        .get()
+        .thenCompose(url -> send(url.resolve("/v" + Message.PROTOCOL + "/" + name), body, reply))
+        .whenComplete(
+            (message, failure) -> {
+              if (failure == null) {
+                reply.complete(message);
+              } else {
+                reply.completeExceptionally(failure);
+              }
+            });
+    return reply
+        .thenApply(message -> reader.apply(checked(message, id)))
+        .exceptionally(
+            failure -> {
+              throw explained(name, limit, failure);
+            });
+  }
+
+  @Override
+  public void close() {
+    if (program != null) {
+      program.close();
+    }
+  }
+
+  private CompletableFuture<Message> send(URI url, byte[] body, CompletableFuture<?> wanted) {
+    if (wanted.isDone()) {
+      return CompletableFuture.failedFuture(new TimeoutException());
+    }
+    HttpRequest request =
+        HttpRequest.newBuilder(url)
+            .header("Content-Type", "application/json")
+            .header("Authorization", "Bearer " + token)
+            .POST(HttpRequest.BodyPublishers.ofByteArray(body))
+            .build();
+    ByteArrayOutputStream received = new ByteArrayOutputStream();
+    CompletableFuture<HttpResponse<Void>> sent =
+        client.sendAsync(
+            request,
+            HttpResponse.BodyHandlers.ofByteArrayConsumer(
+                chunk -> {
+                  if (received.size() > MAX_REPLY_BYTES) {
+                    wanted.completeExceptionally(Message.garbled("the reply is over 64 MiB"));
+                  } else {
+                    chunk.ifPresent(received::writeBytes);
+                  }
+                }));
+    // The client's own timeout ends with the headers, so it would wait for ever for half a body.
+    wanted.whenComplete((message, failure) -> sent.cancel(true));
+    return sent.thenApply(
+        response ->
+            switch (response.statusCode()) {
+              case 200 -> Message.parse(received.toByteArray());
+              case 404 -> throw new NotOffered();
+              default -> throw unavailable("it answered HTTP " + response.statusCode());
+            });
+  }
+
+  private static Message checked(Message reply, long id) {
+    if (reply.number("id") != id) {
+      throw Message.garbled("the reply has the id of another request");
+    }
+    if (!reply.has("error")) {
+      return reply;
+    }
+    String error = reply.text("error");
+    String text = reply.has("message") ? reply.text("message") : error;
+    String shown =
+        text.substring(0, Math.min(text.length(), MAX_MESSAGE)).replaceAll("\\p{Cntrl}", " ");
+    throw error.equals("bad-plan")
+        ? new IllegalArgumentException(shown)
+        : new StoreException(Message.constant(StoreException.Kind.class, error), shown);
+  }
+
+  private static StoreException explained(String call, Duration limit, Throwable failure) {
+    Throwable cause =
+        failure instanceof CompletionException && failure.getCause() != null
+            ? failure.getCause()
+            : failure;
+    String why =
+        cause instanceof TimeoutException
+            ? "no reply in " + limit.toMillis() + " ms"
+            : cause instanceof IOException ? "no reply (" + cause + ")" : cause.getMessage();
+    return new StoreException(
+        StoreException.of(cause).kind(), "adapter, " + call + ": " + why, cause);
+  }
+
+  private static StoreException unavailable(String why) {
+    return new StoreException(StoreException.Kind.UNAVAILABLE, why);
+  }
+}

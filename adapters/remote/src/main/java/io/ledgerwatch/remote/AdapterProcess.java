@@ -1,0 +1,113 @@
+package io.ledgerwatch.remote;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.remote.protocol.Message;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An adapter that Ledgerwatch starts, and starts again when it has ended. It prints its port, and
+ * ends when its input does, so it does not outlive a process that is killed.
+ */
+final class AdapterProcess implements AutoCloseable {
+  private static final Duration START_LIMIT = Duration.ofSeconds(20);
+  private static final Duration RESTART_GAP = Duration.ofMillis(500);
+
+  private final String command;
+  private final String token;
+  private @Nullable Process process;
+  private CompletableFuture<URI> address = new CompletableFuture<>();
+  private long startedAt;
+  private boolean closed;
+
+  AdapterProcess(String command, String token) {
+    this.command = command;
+    this.token = token;
+  }
+
+  synchronized CompletableFuture<URI> address() {
+    if (closed) {
+      return CompletableFuture.failedFuture(failure("was stopped"));
+    }
+    if (process == null
+        || (!process.isAlive() && System.nanoTime() - startedAt > RESTART_GAP.toNanos())) {
+      start();
+    }
+    return address;
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    if (process != null) {
+      kill(process);
+    }
+  }
+
+  private void start() {
+    ProcessBuilder builder =
+        new ProcessBuilder("/bin/sh", "-c", command).redirectError(ProcessBuilder.Redirect.INHERIT);
+    builder.environment().put(Message.TOKEN, token);
+    Process started;
+    try {
+      started = builder.start();
+    } catch (IOException e) {
+      address = CompletableFuture.failedFuture(failure("cannot be started: " + e.getMessage()));
+      return;
+    }
+    CompletableFuture<URI> found = new CompletableFuture<>();
+    process = started;
+    address = found;
+    startedAt = System.nanoTime();
+    found.exceptionally(
+        failure -> {
+          kill(started);
+          return null;
+        });
+    CompletableFuture.delayedExecutor(START_LIMIT.toSeconds(), TimeUnit.SECONDS)
+        .execute(
+            () ->
+                found.completeExceptionally(
+                    failure("printed no port in " + START_LIMIT.toSeconds() + " s")));
+    Thread reader = new Thread(() -> readOutput(started, found), "remote-output");
+    reader.setDaemon(true);
+    reader.start();
+  }
+
+  private static void readOutput(Process process, CompletableFuture<URI> found) {
+    try (BufferedReader output = process.inputReader(UTF_8)) {
+      String line = output.readLine();
+      if (line == null) {
+        throw failure(
+            "ended with status "
+                + process.waitFor()
+                + " before it printed its port; see its errors");
+      }
+      if (!line.strip().matches("[0-9]{1,5}")) {
+        throw failure("must print its port, and nothing else, as its first line");
+      }
+      found.complete(URI.create("http://127.0.0.1:" + line.strip()));
+      output.lines().forEach(System.err::println);
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      found.completeExceptionally(e);
+    }
+  }
+
+  private static void kill(Process process) {
+    List<ProcessHandle> children = process.descendants().toList();
+    process.destroyForcibly();
+    children.forEach(ProcessHandle::destroyForcibly);
+  }
+
+  private static StoreException failure(String what) {
+    return new StoreException(StoreException.Kind.UNAVAILABLE, "the program " + what);
+  }
+}

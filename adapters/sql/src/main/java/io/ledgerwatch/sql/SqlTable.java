@@ -1,0 +1,77 @@
+package io.ledgerwatch.sql;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.Keys;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The tables of a run's schema. Each has the primary key {@code id bigint} and one more column: a
+ * {@code bigint} for accounts, and text for the others.
+ */
+public enum SqlTable {
+  ACCOUNT(Keys.ACCOUNTS, "balance"),
+  RECEIPT(Keys.RECEIPTS, "body"),
+  MARKER(Keys.MARKERS, "body");
+
+  private final int number;
+  private final String column;
+
+  SqlTable(int number, String column) {
+    this.number = number;
+    this.column = column;
+  }
+
+  public static SqlTable of(long key) {
+    return switch (Keys.table(key)) {
+      case Keys.ACCOUNTS -> ACCOUNT;
+      case Keys.RECEIPTS -> RECEIPT;
+      default -> MARKER;
+    };
+  }
+
+  /** The schema that a plan's prefix names: the prefix without its last slash. */
+  public static String schema(String prefix, int maxBytes) {
+    String name = prefix.replaceFirst("/\\z", "");
+    if (name.isEmpty()
+        || name.getBytes(UTF_8).length > maxBytes
+        || name.chars().anyMatch(Character::isISOControl)) {
+      throw new IllegalArgumentException(
+          "store.prefix names a schema, so it must have 1 to "
+              + maxBytes
+              + " bytes and no control character");
+    }
+    return name;
+  }
+
+  /** A column's text as a row's value. SQL's NULL is a value too, and is no balance. */
+  public static byte[] value(@Nullable String text) {
+    return (text == null ? "NULL" : text).getBytes(UTF_8);
+  }
+
+  /** Its name within the schema. */
+  public String label() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+
+  public String column() {
+    return column;
+  }
+
+  public KeyRange keys() {
+    return KeyRange.table(number);
+  }
+
+  /** The keys of the rows whose ids Ledgerwatch could have written. */
+  public KeyRange ownKeys() {
+    return new KeyRange(keys().from(), Keys.of(number, Keys.FIRST_STRAY));
+  }
+
+  /** The key of a row. An id that no key can hold, such as a negative one, gets a stray key. */
+  public long key(long id) {
+    boolean own = id >= 0 && id < Keys.FIRST_STRAY;
+    return Keys.of(number, own ? id : Keys.FIRST_STRAY + Integer.toUnsignedLong(Long.hashCode(id)));
+  }
+}

@@ -1,0 +1,55 @@
+package io.ledgerwatch.audit.copy;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.Rows;
+import io.ledgerwatch.api.Snapshots.Snapshot;
+import io.ledgerwatch.api.Store;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Snapshots of one copy as it is now, each with the heartbeat that it shows. */
+record CurrentSnapshots(Store store, String name) {
+  /** Lends a snapshot to some work, and closes it when the work has ended. */
+  <T> CompletableFuture<T> look(Work<T> work) {
+    return open()
+        .thenCompose(
+            snapshot ->
+                completedFuture(snapshot)
+                    .thenCompose(WantedRows.HEARTBEAT::from)
+                    .thenCompose(row -> work.on(snapshot, SeenHeartbeat.text(row.values(), 0)))
+                    .whenComplete((result, failure) -> snapshot.close()));
+  }
+
+  private CompletableFuture<Snapshot> open() {
+    return store.kind(name).oldReads()
+        ? store.newest(name).thenApply(newest -> new At(new Copy.Plain(store, name), newest))
+        : store.snapshots().orElseThrow().open(name);
+  }
+
+  interface Work<T> {
+    CompletableFuture<T> on(Snapshot snapshot, String heartbeat);
+  }
+
+  /** The snapshot of a copy that reads by position. */
+  private record At(Copy copy, long position) implements Snapshot {
+    @Override
+    public boolean isPrefix() {
+      return true;
+    }
+
+    @Override
+    public CompletableFuture<Rows> read(long[] keys) {
+      return copy.rows(position, WantedRows.keys(keys));
+    }
+
+    @Override
+    public CompletableFuture<Void> scan(KeyRange range, Consumer<Rows> pages) {
+      return copy.rows(position, WantedRows.all(range), pages);
+    }
+
+    @Override
+    public void close() {}
+  }
+}

@@ -1,0 +1,131 @@
+package io.ledgerwatch.audit.copy;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.ledgerwatch.api.Snapshots.Snapshot;
+import io.ledgerwatch.audit.Ledger;
+import io.ledgerwatch.audit.Outcome;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+
+/**
+ * Finds the cut of a snapshot that is no prefix, and keeps it from being read while a commit at or
+ * below the position is still on its way to being visible. Such a commit is waited for only while
+ * its outcome is open: if a snapshot that is taken later still lacks it, the rows are shown as they
+ * are. Each commit is asked about only until some snapshot has held it. Thread-safe.
+ */
+final class LateCommits {
+  private final Ledger ledger;
+  private final int slots;
+
+  private Known known = new Known(new SeenHeartbeat(Long.MAX_VALUE, ""), Set.of());
+  private boolean looked;
+
+  /**
+   * What earlier snapshots showed.
+   *
+   * @param settled no commit up to here is still on its way. It has no text if it is no heartbeat
+   * @param overdue transfers that were lacked although their outcome was known
+   */
+  record Known(SeenHeartbeat settled, Set<TransferColumns.Id> overdue) {}
+
+  LateCommits(Ledger ledger, int slots) {
+    this.ledger = ledger;
+    this.slots = slots;
+  }
+
+  /** The audit begins at a cleared position, where every outcome is known. */
+  synchronized void auditFrom(long position) {
+    if (!looked && position < known.settled().position()) {
+      known = new Known(new SeenHeartbeat(position, ""), Set.of());
+    }
+  }
+
+  /** Holds for a snapshot that is opened after this call. */
+  synchronized Known known() {
+    return known;
+  }
+
+  /**
+   * The cut of a snapshot that is to be read at a position.
+   *
+   * @param beats all heartbeats above that position
+   * @param later those from the snapshot's own on
+   */
+  CompletableFuture<SnapshotContents> cut(
+      Known before,
+      Copy history,
+      Snapshot snapshot,
+      long position,
+      List<SeenHeartbeat> beats,
+      List<SeenHeartbeat> later) {
+    long shown = later.get(0).position();
+    // A failover may have taken that heartbeat back, and given its position to another commit.
+    boolean holds = before.settled().position() <= position || beats.contains(before.settled());
+    long after = holds ? Math.min(before.settled().position(), shown - 1) : position;
+    SnapshotContents cut = new SnapshotContents(later.subList(0, 3), after + 1);
+    return TransferColumns.withFences(history, after, cut.end())
+        .exceptionallyCompose(
+            failure ->
+                // History is dropped only where the audit has passed, or has had to skip.
+                Waits.isCollected(failure) && after < position
+                    ? TransferColumns.withFences(history, position, cut.end())
+                    : CompletableFuture.failedFuture(failure))
+        .thenCompose(
+            receipts -> {
+              List<TransferColumns.Id> late = new ArrayList<>();
+              AtomicLong firstLacked = new AtomicLong(shown + 1);
+              TransferColumns.Answer note =
+                  (i, held) -> {
+                    long at = receipts.position(i);
+                    cut.note(at, held);
+                    if (!held && at <= position) {
+                      late.add(receipts.id(i));
+                    } else if (!held) {
+                      firstLacked.accumulateAndGet(at, Math::min);
+                    }
+                  };
+              return receipts
+                  .ask(snapshot, i -> true, note)
+                  .thenCompose(
+                      asked ->
+                          before.overdue().containsAll(late) ? completedFuture(null) : await(late))
+                  .thenRun(
+                      () ->
+                          settle(
+                              beats.stream()
+                                  .filter(beat -> beat.position() < firstLacked.get())
+                                  .reduce(new SeenHeartbeat(position, ""), (earlier, beat) -> beat),
+                              holds));
+            })
+        .thenApply(done -> cut);
+  }
+
+  private synchronized void settle(SeenHeartbeat through, boolean oldHolds) {
+    if (!looked || !oldHolds || through.position() > known.settled().position()) {
+      known = new Known(through, known.overdue());
+    }
+    looked = true;
+  }
+
+  private CompletableFuture<Void> await(List<TransferColumns.Id> late) {
+    return TransferColumns.logged(ledger, late, slots)
+        .thenAccept(
+            logged -> {
+              Set<TransferColumns.Id> overdue =
+                  logged.entrySet().stream()
+                      .filter(one -> one.getValue().outcome() != Outcome.UNKNOWN)
+                      .map(Map.Entry::getKey)
+                      .collect(Collectors.toSet());
+              synchronized (this) {
+                known = new Known(known.settled(), overdue);
+              }
+              throw Waits.notYet("it does not show transfer " + late.get(0).name() + " yet");
+            });
+  }
+}

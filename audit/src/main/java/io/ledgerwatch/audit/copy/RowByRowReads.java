@@ -1,0 +1,187 @@
+package io.ledgerwatch.audit.copy;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.ledgerwatch.api.Changes;
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.api.Rows;
+import io.ledgerwatch.api.Snapshots.Snapshot;
+import io.ledgerwatch.api.Values;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * Reads a copy that is not atomic, at a member's positions. No snapshot of it need equal the member
+ * at any position, so each row is judged alone: it is right if it holds a value that the member had
+ * at the position or since. Right rows are shown as the member had them. A row that stays wrong
+ * until {@link LateRows} runs out is shown as it is. Thread-safe.
+ */
+final class RowByRowReads implements Copy {
+  private static final int MAX_OPEN_READS = 256;
+
+  private final ConcurrencyLimit gate = new ConcurrencyLimit(8);
+  private final Copy lender;
+  private final CurrentSnapshots present;
+  private final Waits waits;
+  private final HeartbeatIndex beats;
+  private final boolean exact;
+
+  /** Reads that have rows in doubt. A copy that is fed in rare batches outlasts one call. */
+  private final Recent<WantedRows, Read> open = new Recent<>(MAX_OPEN_READS);
+
+  /**
+   * Compares a copy with a lender.
+   *
+   * @param exact whether the lender's history has every value of a row. If not, a row that has
+   *     changed since the position cannot be judged
+   */
+  RowByRowReads(Copy lender, CurrentSnapshots present, Waits waits, boolean exact) {
+    this.lender = lender;
+    this.present = present;
+    this.waits = waits;
+    this.exact = exact;
+    beats = new HeartbeatIndex(lender);
+  }
+
+  @Override
+  public CompletableFuture<Long> newest() {
+    return lender.newest();
+  }
+
+  @Override
+  public CompletableFuture<Void> changes(
+      KeyRange range, long after, long through, Consumer<Changes> pages) {
+    return lender.changes(range, after, through, pages);
+  }
+
+  @Override
+  public CompletableFuture<Void> rows(long position, WantedRows wanted, Consumer<Rows> pages) {
+    Read old = open.take(wanted);
+    CompletableFuture<Read> begun =
+        old != null && old.due.version() == position
+            ? completedFuture(old)
+            : lender.rows(position, wanted).thenApply(due -> new Read(wanted, due));
+    return begun.thenCompose(
+        read ->
+            waits
+                .until(() -> gate.run(read::look))
+                .whenComplete(
+                    (done, failure) -> {
+                      if (failure != null) {
+                        open.put(wanted, read);
+                      }
+                    })
+                .thenRun(() -> pages.accept(read.result())));
+  }
+
+  /** One read, over as many snapshots as it takes. */
+  private final class Read {
+    private final WantedRows wanted;
+    private final Rows due;
+    private final LateRows patience = new LateRows(present.store().kind(present.name()).ordered());
+
+    /** The rows in doubt, with every value that the copy has shown for each. */
+    private final NavigableMap<Long, Doubt> doubts = new TreeMap<>();
+
+    private long looks;
+
+    Read(WantedRows wanted, Rows due) {
+      this.wanted = wanted;
+      this.due = due;
+    }
+
+    CompletableFuture<Void> look() {
+      return beats
+          .above(due.version())
+          .thenCompose(ahead -> present.look((snapshot, shown) -> look(snapshot, shown, ahead)))
+          .thenRun(
+              () -> {
+                if (looks == 0 || !(doubts.isEmpty() || patience.hasRunOut(1))) {
+                  throw Waits.notYet(
+                      doubts.isEmpty()
+                          ? "it shows no heartbeat above " + due.version() + " yet"
+                          : "its " + Keys.name(doubts.firstKey()) + " has not caught up");
+                }
+              });
+    }
+
+    private CompletableFuture<Void> look(
+        Snapshot snapshot, String shown, List<SeenHeartbeat> ahead) {
+      int at = ahead.stream().map(SeenHeartbeat::text).toList().indexOf(shown);
+      if (at < 0 || patience.look(shown) == looks) {
+        return completedFuture(null);
+      }
+      boolean first = looks == 0;
+      WantedRows asked =
+          first ? wanted : WantedRows.distinct(doubts.keySet().stream().mapToLong(key -> key));
+      long end = ahead.get(Math.min(at + 2, ahead.size() - 1)).position();
+      return asked
+          .from(snapshot)
+          .thenCompose(
+              rows ->
+                  lender
+                      .changes(asked, due.version(), end)
+                      .thenAccept(changes -> judge(rows, new LaterChanges(changes), first)))
+          .thenRun(() -> looks = patience.look(shown));
+    }
+
+    /** Earlier values are judged again, as one may have been ahead of the history then at hand. */
+    private void judge(Rows rows, LaterChanges tail, boolean first) {
+      if (first) {
+        Changes differences = Differences.between(due, rows, wanted.isScan());
+        for (int i = 0; i < differences.size(); i++) {
+          Doubt doubt = new Doubt(new Values(4));
+          doubt.values().add(differences.before(), i);
+          doubt.values().add(differences.after(), i);
+          doubts.put(differences.keys().get(i), doubt);
+        }
+      } else {
+        for (int i = 0; i < rows.size(); i++) {
+          Objects.requireNonNull(doubts.get(rows.keys().get(i))).values().add(rows.values(), i);
+        }
+      }
+      doubts.entrySet().removeIf(one -> isExplained(one.getKey(), one.getValue().values(), tail));
+    }
+
+    private boolean isExplained(long key, Values values, LaterChanges tail) {
+      return (!exact && tail.touches(key))
+          || IntStream.range(1, values.size())
+              .anyMatch(i -> values.same(i, values, 0) || tail.had(key, values, i));
+    }
+
+    Rows result() {
+      if (doubts.isEmpty()) {
+        return due;
+      }
+      Rows out = new Rows(due.version(), due.size());
+      LongStream keys = LongStream.of(due.keys().toArray());
+      long[] listed =
+          wanted.isScan()
+              ? LongStream.concat(keys, doubts.keySet().stream().mapToLong(key -> key))
+                  .sorted()
+                  .distinct()
+                  .toArray()
+              : keys.toArray();
+      int row = 0;
+      for (long key : listed) {
+        Doubt doubt = doubts.get(key);
+        byte[] value = doubt == null ? due.values().get(row) : doubt.values().get(1);
+        if (value != null || !wanted.isScan()) {
+          out.add(key, value);
+        }
+        row += row < due.size() && due.keys().get(row) == key ? 1 : 0;
+      }
+      return out;
+    }
+  }
+
+  /** The member's value at the position, and then the copy's in each look. */
+  private record Doubt(Values values) {}
+}

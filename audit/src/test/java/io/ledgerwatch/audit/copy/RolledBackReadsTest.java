@@ -1,0 +1,141 @@
+package io.ledgerwatch.audit.copy;
+
+import static io.ledgerwatch.audit.copy.Model.COPY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ledgerwatch.api.CopyKind;
+import io.ledgerwatch.api.CopyKind.History;
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.Rows;
+import io.ledgerwatch.api.Store;
+import io.ledgerwatch.audit.Intents;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class RolledBackReadsTest {
+  private static final int SEEDS = 24;
+
+  /** A copy without old reads. The seed picks its history, its order and how the bank commits. */
+  private static Model model(int seed) {
+    History history = List.of(History.OWN, History.SHARED, History.NONE).get(seed % 3);
+    Model model = new Model(seed, 512, new CopyKind(history, false, true, history == History.NONE));
+    if (seed / 3 % 2 == 0 || history == History.NONE) {
+      model.feedInOrder(model.clock.random.nextInt(700));
+    } else {
+      model.feedOutOfOrder();
+    }
+    model.source.sharesPositions = seed / 6 % 2 == 1;
+    return model;
+  }
+
+  /** Begins as the audit does, by listing changes from a position that is cleared. */
+  private static Store start(Model model) {
+    Store store = model.uniform();
+    model.listed(store, KeyRange.ALL, 0, 1);
+    model.clock.pass(600);
+    return store;
+  }
+
+  @Test
+  void aSoundCopyIsReadExactlyAtAnyPosition() {
+    for (int seed = 0; seed < SEEDS * 2; seed++) {
+      Model model = model(seed);
+      // An edit has no receipt, so nothing tells that it is late, or which part of a position it
+      // is.
+      model.source.editedFromOutside =
+          seed >= SEEDS && model.prefix && !model.source.sharesPositions;
+      Store store = start(model);
+      for (int round = 0; round < 4; round++) {
+        model.source.loaded = round != 2;
+        long heartbeat = model.source.lastHeartbeat();
+        assertThat(model.scanned(store, heartbeat))
+            .as("seed %d", seed)
+            .contains(model.source.at(heartbeat));
+        long newest = model.source.newest();
+        long[] keys = {5, Source.HEARTBEAT, 301, new Intents(Source.BANK).accountOfRank(0), 5};
+        Rows rows = model.clock.ask(() -> store.read(COPY, newest, keys)).orElseThrow();
+        assertThat(rows.keys().toArray()).isEqualTo(keys);
+        for (int i = 0; i < keys.length; i++) {
+          assertThat(Model.text(rows.values(), i))
+              .as("seed %d", seed)
+              .isEqualTo(model.source.at(newest, keys[i]));
+        }
+      }
+      assertThat(model.openSnapshots).isZero();
+    }
+  }
+
+  @Test
+  void damageStaysVisibleWhileTransfersGoOnOverIt() {
+    long hot = new Intents(Source.BANK).accountOfRank(0);
+    for (int seed = 0; seed < 6; seed++) {
+      Model model = model(seed);
+      model.skips =
+          commit -> {
+            commit
+                .after()
+                .forEach(
+                    (key, value) ->
+                        model.rows.put(key, key == hot ? "" + (Long.parseLong(value) + 7) : value));
+            model.rows.put(1L, "junk");
+            model.rows.remove(2L);
+            return true;
+          };
+      Store store = start(model);
+      model.clock.pass(2000);
+      long heartbeat = model.source.lastHeartbeat();
+      Map<Long, String> due = model.source.at(heartbeat);
+      due.put(hot, "" + (Long.parseLong(due.get(hot)) + 7));
+      due.put(1L, "junk");
+      due.remove(2L);
+      assertThat(model.scanned(store, heartbeat)).as("seed %d", seed).contains(due);
+    }
+  }
+
+  @Test
+  void aCommitThatACopyLacksForGoodIsNotFilledIn() {
+    for (int seed : new int[] {0, 1, 3, 4}) {
+      Model model = model(seed);
+      Store store = start(model);
+      long before = model.source.newest();
+      model.skips = commit -> commit.position() > before && commit.transfer() != null;
+      model.clock.pass(50);
+      model.source.loaded = false;
+      model.clock.pass(500);
+      long heartbeat = model.source.lastHeartbeat();
+      assertThat(model.scanned(store, heartbeat).orElseThrow())
+          .as("seed %d", seed)
+          .isNotEqualTo(model.source.at(heartbeat));
+    }
+  }
+
+  @Test
+  void commitsThatAFailoverTookBackCountOnlyOnceTheCopyGoesOnWithThem() {
+    for (History history : List.of(History.SHARED, History.NONE)) {
+      Model model = new Model(1, 512, new CopyKind(history, false, true, false));
+      model.feedInOrder(0);
+      Store store = start(model);
+      long heartbeat = model.source.lastHeartbeat();
+      model.source.loaded = false;
+      model.clock.pass(600);
+      model.skips = commit -> true;
+      model.rows.put(9L, "1");
+      assertThat(model.scanned(store, heartbeat)).isEmpty();
+      model.skips = commit -> false;
+      assertThat(model.scanned(store, heartbeat).orElseThrow())
+          .isNotEqualTo(model.source.at(heartbeat));
+    }
+  }
+
+  @Test
+  void aStoreOfPlainMembersIsLeftAloneAndOneWithNoPastIsRefused() {
+    Model model = new Model(1, 64, CopyKind.MEMBER);
+    assertThat(model.uniform()).isSameAs(model);
+    assertThat(Copies.notChecked(model)).isEmpty();
+    CopyKind blind = new CopyKind(History.NONE, false, true, false);
+    Model none = new Model(1, 64, blind);
+    none.primary = blind;
+    assertThat(Copies.refusal(none)).isPresent();
+  }
+}

@@ -1,0 +1,93 @@
+package io.ledgerwatch.cli.hunt;
+
+import io.ledgerwatch.cli.Main;
+import io.ledgerwatch.cli.plan.Plan;
+import io.ledgerwatch.cli.process.Jvm;
+import io.ledgerwatch.report.Report;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import org.apache.commons.io.file.PathUtils;
+
+/**
+ * The user's own {@code run} command in a process of its own, so that one which hangs costs only
+ * itself. Its folder, its plan and what it printed lie side by side in {@code parent}.
+ */
+public record RunProcess(Path parent, String name, Plan plan) {
+  /** Beyond the plan's own times: start-up on a busy machine, and the promised time to name. */
+  private static final Duration GRACE = Duration.ofMinutes(8);
+
+  /** How long a run that is told to stop gets to end its faults and its processes. */
+  private static final Duration STOPPING = Duration.ofSeconds(30);
+
+  public Path folder() {
+    return parent.resolve(name);
+  }
+
+  public Path log() {
+    return parent.resolve(name + ".log");
+  }
+
+  /** Runs, printing to its log, and gives the exit status. */
+  public int execute() throws IOException, InterruptedException {
+    return execute(Redirect.to(log().toFile()));
+  }
+
+  public int execute(Redirect output) throws IOException, InterruptedException {
+    Files.writeString(planFile(), plan.toToml());
+    List<String> command =
+        Jvm.command(
+            Main.class,
+            List.of("-Xmx1g", "-Xms16m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"));
+    command.addAll(List.of("run", "--out=" + folder(), "--", planFile().toString()));
+    Process process =
+        new ProcessBuilder(command)
+            .redirectInput(Redirect.INHERIT)
+            .redirectErrorStream(true)
+            .redirectOutput(output)
+            .start();
+    Thread stopWithUs = new Thread(process::destroy);
+    try {
+      Runtime.getRuntime().addShutdownHook(stopWithUs);
+      Duration limit =
+          GRACE
+              .plus(plan.duration().multipliedBy(2))
+              .plus(plan.pass().maxPause())
+              .plus(plan.harness().auditDelay());
+      process.waitFor(limit.toSeconds(), TimeUnit.SECONDS);
+    } finally {
+      process.destroy();
+      if (!process.waitFor(STOPPING.toSeconds(), TimeUnit.SECONDS)) {
+        process.destroyForcibly();
+      }
+      Runtime.getRuntime().removeShutdownHook(stopWithUs);
+    }
+    return process.waitFor();
+  }
+
+  /** Its report, if it left one. */
+  Optional<Report> report() {
+    try {
+      return Optional.of(Report.read(folder()));
+    } catch (IOException none) {
+      return Optional.empty();
+    }
+  }
+
+  public void delete() throws IOException {
+    for (Path path : List.of(folder(), planFile(), log())) {
+      if (Files.exists(path)) {
+        PathUtils.delete(path);
+      }
+    }
+  }
+
+  private Path planFile() {
+    return parent.resolve(name + ".toml");
+  }
+}

@@ -1,0 +1,138 @@
+package io.ledgerwatch.cli.node;
+
+import io.ledgerwatch.api.ForwardingStore;
+import io.ledgerwatch.api.RowHistory;
+import io.ledgerwatch.api.Store;
+import io.ledgerwatch.api.StoreWrapper;
+import io.ledgerwatch.cli.adapter.AdapterLoader;
+import io.ledgerwatch.cli.plan.Address;
+import io.ledgerwatch.cli.plan.Follower;
+import io.ledgerwatch.cli.plan.Topology;
+import io.ledgerwatch.cli.plan.UsageException;
+import io.ledgerwatch.hosted.HostedStore;
+import io.ledgerwatch.mvstore.StoreWithFollower;
+import io.ledgerwatch.wire.Gate;
+import io.ledgerwatch.wire.SocketNetwork;
+import java.net.BindException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.UnaryOperator;
+
+/** One process's way to the nodes of a run, and to its store. */
+public final class RunConnection implements AutoCloseable {
+  private static final int BIND_ATTEMPTS = 30;
+
+  private final Wiring wiring;
+  private final SocketNetwork network;
+
+  RunConnection(RunFolder folder, Wiring wiring, String self, int threads, Gate gate) {
+    this.wiring = wiring;
+    String secret = Secret.of(folder, wiring);
+    network =
+        new SocketNetwork(
+            new SocketNetwork.Settings(self, this::resolve, secret, wiring.tls(), threads), gate);
+  }
+
+  /** For a process that is no node: it only calls, and no partition applies to it. */
+  public static RunConnection client(RunFolder folder, Wiring wiring) {
+    // Observers spread over the auditors by their names.
+    String name = "client-" + Long.toHexString(ThreadLocalRandom.current().nextLong());
+    return new RunConnection(folder, wiring, name, 1, Gate.OPEN);
+  }
+
+  public SocketNetwork network() {
+    return network;
+  }
+
+  /** Opens the store with all of its copies, but not the followers that the user feeds. */
+  public Store openStore() {
+    return openStore(UnaryOperator.identity());
+  }
+
+  /**
+   * Opens the store as a harness node has it: with followers, behind partitions, inside wrappers.
+   */
+  Store openHarnessStore(UnaryOperator<Store> partitioned) {
+    Store store = openStore(partitioned);
+    for (Follower follower : wiring.followers()) {
+      Store opened = adapters().adapter(follower.kind()).openFollower(follower.settings());
+      store = new WithFollower(store, follower, partitioned.apply(opened));
+    }
+    for (StoreWrapper wrapper : adapters().wrappers()) {
+      store = wrapper.wrap(store, network.self(), wiring.settings());
+    }
+    return store;
+  }
+
+  /** Opens a real store through its adapter, with no follower. */
+  Store openAdapter() {
+    return adapters().adapter(wiring.kind()).open(wiring.settings());
+  }
+
+  /**
+   * The port is also the lock on the node's folder, so a second process of the same name is
+   * refused. One that was killed a moment ago gets the time to let go.
+   */
+  void listen() throws InterruptedException {
+    InetSocketAddress own = new InetSocketAddress(wiring.bind(), address(network.self()).port());
+    for (int attempt = 1; ; attempt++) {
+      try {
+        network.listen(own);
+        return;
+      } catch (Exception e) {
+        // Netty throws the checked BindException without declaring it.
+        if (!(e instanceof BindException)) {
+          throw e;
+        }
+        if (attempt == BIND_ATTEMPTS) {
+          throw new UsageException(own + " is taken; is the node running already?", e);
+        }
+        Thread.sleep(100);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    network.close();
+  }
+
+  private Store openStore(UnaryOperator<Store> partitioned) {
+    Optional<HostedStore> hosted = wiring.hostedStore();
+    if (hosted.isPresent()) {
+      return hosted.get().open(network);
+    }
+    Store store = partitioned.apply(openAdapter());
+    if (wiring.addresses().containsKey(Topology.FOLLOWER)) {
+      store = new StoreWithFollower(store, network, Topology.FOLLOWER);
+    }
+    return wiring.history() ? store : new WithoutHistory(store);
+  }
+
+  private AdapterLoader adapters() {
+    return new AdapterLoader(wiring.jars().stream().map(Path::of).toList());
+  }
+
+  private InetSocketAddress resolve(String node) {
+    Address address = address(node);
+    return new InetSocketAddress(address.host(), address.port());
+  }
+
+  private Address address(String node) {
+    return Objects.requireNonNull(wiring.addresses().get(node), node);
+  }
+
+  private static final class WithoutHistory extends ForwardingStore {
+    WithoutHistory(Store inner) {
+      super(inner);
+    }
+
+    @Override
+    public Optional<RowHistory> history() {
+      return Optional.empty();
+    }
+  }
+}

@@ -1,0 +1,52 @@
+package io.ledgerwatch.cli.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ledgerwatch.cli.plan.Effect;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class NetworkFaultsTest {
+  @Test
+  void aCutDropsBothWaysButNotWithinItOrToALauncher(@TempDir Path dir) throws IOException {
+    RunFolder folder = new RunFolder(dir);
+    Files.createDirectories(folder.state());
+    RunFolder.replace(
+        folder.cuts(), NetworkFault.format(List.of(NetworkFault.around(List.of("a", "b")))));
+    Set<String> nodes = Set.of("a", "b", "c", "d");
+    NetworkFaults inside = new NetworkFaults(folder, "a", nodes);
+    NetworkFaults outside = new NetworkFaults(folder, "c", nodes);
+
+    assertThat(List.of("b", "c", "launcher"))
+        .filteredOn(inside::allows)
+        .containsOnly("b", "launcher");
+    assertThat(List.of("a", "d")).filteredOn(outside::allows).containsOnly("d");
+
+    RunFolder.replace(folder.cuts(), NetworkFault.format(List.of()));
+    inside.refresh();
+    assertThat(inside.allows("c")).isTrue();
+  }
+
+  @Test
+  void aOneWayCutDropsOneDirectionAndADelayDropsNothing(@TempDir Path dir) throws IOException {
+    RunFolder folder = new RunFolder(dir);
+    Files.createDirectories(folder.state());
+    List<NetworkFault> cuts =
+        List.of(
+            new NetworkFault(List.of("a"), Effect.INBOUND, 0),
+            new NetworkFault(List.of("c"), Effect.NETWORK, 70));
+    RunFolder.replace(folder.cuts(), NetworkFault.format(cuts));
+    NetworkFaults a = new NetworkFaults(folder, "a", Set.of("a", "b", "c"));
+    NetworkFaults b = new NetworkFaults(folder, "b", Set.of("a", "b", "c"));
+
+    assertThat(List.of(a.allows("b"), b.hears("a"), b.allows("c"), b.hears("c")))
+        .containsOnly(true);
+    assertThat(List.of(a.hears("b"), b.allows("a"))).containsOnly(false);
+    assertThat(List.of(b.delayMillis("c"), b.delayMillis("a"))).containsExactly(70L, 0L);
+  }
+}

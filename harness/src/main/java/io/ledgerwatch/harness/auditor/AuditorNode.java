@@ -1,0 +1,287 @@
+package io.ledgerwatch.harness.auditor;
+
+import io.ledgerwatch.api.Store;
+import io.ledgerwatch.audit.RunState;
+import io.ledgerwatch.audit.RunState.Phase;
+import io.ledgerwatch.audit.capture.Layout;
+import io.ledgerwatch.audit.copy.Copies;
+import io.ledgerwatch.audit.judge.Setting;
+import io.ledgerwatch.harness.Futures;
+import io.ledgerwatch.harness.Roster;
+import io.ledgerwatch.harness.RunSpec;
+import io.ledgerwatch.harness.Scope;
+import io.ledgerwatch.harness.capture.Auditors;
+import io.ledgerwatch.harness.capture.CaptureServer;
+import io.ledgerwatch.harness.capture.Released;
+import io.ledgerwatch.harness.check.WindowEnd;
+import io.ledgerwatch.harness.facts.FactKeeper;
+import io.ledgerwatch.harness.facts.Facts;
+import io.ledgerwatch.harness.lead.Heartbeats;
+import io.ledgerwatch.harness.lead.Leader;
+import io.ledgerwatch.harness.log.LedgerKeeper;
+import io.ledgerwatch.harness.worker.Load;
+import io.ledgerwatch.wire.CallException;
+import io.ledgerwatch.wire.In;
+import io.ledgerwatch.wire.Loop;
+import io.ledgerwatch.wire.Method;
+import io.ledgerwatch.wire.Network;
+import io.ledgerwatch.wire.Out;
+import java.time.Clock;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * An auditor or a stand-in. It reads the pieces that it is handed, keeps the facts, passes the
+ * leader's word on to workers and launchers, and leads when nobody else does.
+ */
+public final class AuditorNode {
+  private static final Logger LOG = LoggerFactory.getLogger(AuditorNode.class);
+  private static final Duration TICK = Duration.ofMillis(50);
+  private static final Duration PROBE = Duration.ofMillis(200);
+
+  /** A tick this late means that the process was paused, and that the world has moved on. */
+  private static final long PAUSED_NANOS = Duration.ofSeconds(3).toNanos();
+
+  private static final long FRESH_NANOS = Duration.ofMillis(1200).toNanos();
+
+  /**
+   * What a member needs from outside its loop.
+   *
+   * @param slowWork runs what takes long, one task at a time
+   * @param random must differ between the lives of a process
+   */
+  public record Tools(
+      Store store,
+      LedgerKeeper ledger,
+      FactKeeper.Shelf shelf,
+      Executor slowWork,
+      Clock wallClock,
+      RandomGenerator random) {}
+
+  /** One time as leader. */
+  private record Term(Scope scope, Leader leader, HeardAuditors members, Auditors auditors) {}
+
+  private final RunSpec spec;
+  private final Network network;
+  private final Loop loop;
+  private final Leader.Tools tools;
+  private final Roster roster;
+  private final FactKeeper keeper;
+  private final ReadLink reads;
+  private final CaptureServer captures;
+  private final Heartbeats heartbeats;
+  private final Election election;
+  private final Map<String, Load.Status> checkedIn = new HashMap<>();
+  private @Nullable Term term;
+  private @Nullable LeaderUpdate heard;
+  private long heardAt;
+  private long tickedAt;
+
+  /** Starts serving. Call it on the loop. */
+  public AuditorNode(RunSpec spec, Network network, Loop loop, Tools given) {
+    this.spec = spec;
+    this.network = network;
+    this.loop = loop;
+    Store store =
+        Copies.uniform(
+            given.store(),
+            given.ledger(),
+            spec.bank(),
+            spec.slots(),
+            millis -> Futures.after(loop, Duration.ofMillis(millis)));
+    roster = Roster.of(spec);
+    int rank = roster.candidates().indexOf(network.self());
+    boolean streamFed =
+        store.changeStream().isPresent()
+            && store.copies().contains("follower")
+            && !store.kind("follower").downstream();
+    Setting setting =
+        new Setting(
+            spec.bank(),
+            store.copies(),
+            streamFed,
+            Copies.exactPositions(store, store.copies().get(0)),
+            Copies.borrowers(store));
+    keeper = new FactKeeper(loop, setting, given.shelf(), given.wallClock());
+    reads = new ReadLink(loop, given.store(), keeper);
+    tools = new Leader.Tools(store, given.ledger(), given.slowWork(), reads::counts);
+    captures = new CaptureServer(spec.bank(), store, network);
+    heartbeats = new Heartbeats(loop, store, keeper, rank, given.random());
+    election = new Election(loop, rank);
+    tickedAt = loop.nanoTime();
+    serve(LeaderUpdate.METHOD, (from, body) -> hear(from, body.json(LeaderUpdate.class)));
+    serve(WorkerLink.CHECK_IN, (from, body) -> checkIn(from, body.json(Load.Status.class)));
+    serve(RunObserver.STATE, (from, body) -> state());
+    serve(
+        RunObserver.EVIDENCE,
+        (from, body) ->
+            keeper
+                .all()
+                .evidence(body.text())
+                .orElseThrow(() -> CallException.refusal(0, "no such finding")));
+    if (rank >= 0) {
+      loop.every(TICK, this::tick);
+      loop.every(PROBE, this::probeStore);
+    }
+  }
+
+  /** Takes part in reading every copy all the time, on a loop of its own. Call it on the loop. */
+  public void startReading(Loop own) {
+    if (roster.candidates().contains(network.self())) {
+      reads.start(spec, roster.candidates(), network, own);
+    }
+  }
+
+  /** The run as this node knows it. */
+  public RunState state() {
+    return keeper.all().state(hearsWorkingLeader());
+  }
+
+  private void serve(Method method, BiFunction<String, In, Object> answer) {
+    network.serve(
+        method,
+        (from, body) ->
+            CompletableFuture.supplyAsync(() -> new Out().json(answer.apply(from, body)), loop));
+  }
+
+  private LeaderUpdate.Reply hear(String from, LeaderUpdate beat) {
+    boolean own = from.equals(network.self());
+    keeper.learn(beat.facts(), beat.view());
+    Map<String, Load.Status> workers = Map.of();
+    if (own
+        ? term != null
+        : election.hear(beat.claim(), heartbeats.reachesStore(), relieves(from, beat))) {
+      if (!own) {
+        stepDown(from + " leads");
+        keeper.see(beat.view());
+      }
+      heard = beat;
+      heardAt = loop.nanoTime();
+      captures.release(beat.released());
+      workers = Map.copyOf(checkedIn);
+      checkedIn.clear();
+    }
+    Facts mine = keeper.facts();
+    return new LeaderUpdate.Reply(
+        mine.beyond(beat.digest()),
+        mine.digest(),
+        mine.ending() == null ? null : keeper.view(),
+        keeper.savedWindow(),
+        workers);
+  }
+
+  /** A stand-in has other work, so an auditor relieves it, unless that would delay a verdict. */
+  private boolean relieves(String leading, LeaderUpdate beat) {
+    return roster.standIns().contains(leading)
+        && roster.auditors().contains(network.self())
+        && beat.facts().phase().compareTo(Phase.CLOSING) < 0;
+  }
+
+  private Load.Order checkIn(String worker, Load.Status status) {
+    checkedIn.put(worker, status);
+    status.wrongReads().forEach(reads::file);
+    if (heard == null || !hearsWorkingLeader()) {
+      throw CallException.refusal(0, "no leader that reaches the store");
+    }
+    // A leader that has just restarted may not have heard yet that the load is over.
+    return keeper.facts().phase().compareTo(Phase.CLOSING) < 0
+        ? heard.order()
+        : new Load.Order(Load.Mode.STOP, 0);
+  }
+
+  private boolean hearsWorkingLeader() {
+    return heard != null
+        && loop.nanoTime() - heardAt < FRESH_NANOS
+        && (heard.claim().reachesStore() || heard.facts().phase() == Phase.ENDED);
+  }
+
+  private void probeStore() {
+    if (term == null && election.inDoubt() && keeper.facts().phase() != Phase.ENDED) {
+      heartbeats.probe();
+    }
+  }
+
+  private void tick() {
+    long now = loop.nanoTime();
+    long millis = Duration.ofNanos(now - tickedAt).toMillis();
+    boolean wasPaused = now - tickedAt > PAUSED_NANOS;
+    tickedAt += Duration.ofMillis(millis).toNanos();
+    if (wasPaused) {
+      stepDown("this process was paused");
+      election.listen();
+    } else if (term != null) {
+      tick(term, millis);
+    } else if (keeper.facts().phase() != Phase.ENDED
+        && election.takeOver(heartbeats.reachesStore())) {
+      lead(now);
+    }
+  }
+
+  private static void tick(Term current, long millis) {
+    current.auditors.review(current.members.readers(), current.members.up());
+    current.leader.tick(millis);
+  }
+
+  private void lead(long now) {
+    LOG.info("Leading, from heartbeat {}", keeper.facts().verifiedWindow());
+    Scope scope = new Scope(loop);
+    Auditors auditors =
+        new Auditors(scope, network, new Layout(tools.store(), spec.bank()), roster.auditors());
+    // Workers ran on under their lease while nobody led, so that time counts.
+    long gapMillis = heard == null ? 0 : Duration.ofNanos(now - heardAt).toMillis();
+    List<WindowEnd> marks =
+        heard == null
+            ? List.of()
+            : heard.marks().stream().map(mark -> mark.olderBy(gapMillis)).toList();
+    Term begun =
+        new Term(
+            scope,
+            new Leader(scope, spec, tools, keeper, heartbeats, auditors, marks),
+            new HeardAuditors(scope, network, roster),
+            auditors);
+    term = begun;
+    tick(begun, Math.min(gapMillis, Load.LEASE.toMillis()));
+    scope.every(LeaderUpdate.PERIOD, () -> beat(begun));
+  }
+
+  private void beat(Term current) {
+    Leader leader = current.leader;
+    leader.look(network.self());
+    Map<String, Released> released = leader.released();
+    current.auditors.release(released);
+    LeadClaim claim = election.claim(heartbeats.reachesStore());
+    Facts facts = keeper.facts();
+    List<WindowEnd> marks = leader.marks();
+    current.members.send(
+        theirs ->
+            new LeaderUpdate(
+                claim,
+                facts.beyond(theirs),
+                facts.digest(),
+                keeper.view(),
+                leader.order(),
+                marks,
+                released),
+        reply -> {
+          keeper.learn(reply.facts(), reply.lastView());
+          leader.hear(reply.workers(), current.members.savedTwice());
+        });
+  }
+
+  private void stepDown(String why) {
+    if (term != null) {
+      LOG.info("No longer leading: {}", why);
+      term.scope.close();
+      term = null;
+    }
+  }
+}

@@ -1,0 +1,99 @@
+package io.ledgerwatch.harness.auditor;
+
+import io.ledgerwatch.wire.Loop;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when this node leads. There is no vote: a node leads when it hears no better leader, the
+ * better ranks first. Two may lead at once, which costs work and never a right answer.
+ */
+final class Election {
+  private static final long DOUBT_NANOS = Duration.ofMillis(600).toNanos();
+  private static final long SILENCE_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long RANK_STEP_NANOS = Duration.ofMillis(120).toNanos();
+
+  private final Loop loop;
+  private final int rank;
+  private @Nullable LeadClaim followed;
+  private long heardAt;
+  private long heardWorkingAt;
+  private long unreachedAt;
+  private long highestTerm;
+  private long term;
+  private boolean leading;
+
+  Election(Loop loop, int rank) {
+    this.loop = loop;
+    this.rank = rank;
+    listen();
+  }
+
+  boolean leading() {
+    return leading;
+  }
+
+  LeadClaim claim(boolean reachesStore) {
+    return new LeadClaim(reachesStore, term, rank);
+  }
+
+  /** Stops leading, and gives any other leader the full time to be heard. */
+  void listen() {
+    leading = false;
+    heardAt = loop.nanoTime();
+    heardWorkingAt = heardAt;
+  }
+
+  /**
+   * Takes another node's claim, and says whether that node is now the one to follow.
+   *
+   * @param unseat whether this node should take over from it even though it works
+   */
+  boolean hear(LeadClaim claim, boolean reachesStore, boolean unseat) {
+    long now = loop.nanoTime();
+    highestTerm = Math.max(highestTerm, claim.term());
+    if (leading ? !claim.beats(claim(reachesStore)) : prefersFollowed(claim, now)) {
+      return false;
+    }
+    if (leading) {
+      listen();
+    }
+    followed = claim;
+    heardAt = now;
+    if (claim.reachesStore() && !unseat) {
+      heardWorkingAt = now;
+    }
+    return true;
+  }
+
+  /** Whether the leader is in doubt, so that this node should see if it can reach the store. */
+  boolean inDoubt() {
+    return loop.nanoTime() - heardWorkingAt > DOUBT_NANOS;
+  }
+
+  /** Takes the lead if it is time to, and says whether it just did. */
+  boolean takeOver(boolean reachesStore) {
+    long now = loop.nanoTime();
+    long wait = SILENCE_NANOS + rank * RANK_STEP_NANOS;
+    if (!reachesStore) {
+      unreachedAt = now;
+    }
+    boolean silent = now - heardAt > (reachesStore ? wait : wait + SILENCE_NANOS);
+    // After an outage of the store itself, the leader gets the time to reach it again too.
+    boolean cutOff = now - heardWorkingAt > wait && now - unreachedAt > wait;
+    if (leading || !(silent || cutOff)) {
+      return false;
+    }
+    leading = true;
+    // A node that is cut off must not come back with a term that unseats a working leader.
+    term = reachesStore ? ++highestTerm : 0;
+    return true;
+  }
+
+  private boolean prefersFollowed(LeadClaim claim, long now) {
+    return followed != null
+        && followed.rank() != claim.rank()
+        && followed.beats(claim)
+        && now - heardAt < DOUBT_NANOS;
+  }
+}

@@ -1,0 +1,46 @@
+package io.ledgerwatch.harness.auditor;
+
+import io.ledgerwatch.harness.capture.Released;
+import io.ledgerwatch.harness.check.WindowEnd;
+import io.ledgerwatch.harness.facts.Facts;
+import io.ledgerwatch.harness.facts.LeaderView;
+import io.ledgerwatch.harness.worker.Load;
+import io.ledgerwatch.wire.Method;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a leader sends every member a few times a second.
+ *
+ * @param facts the leader's, less the large parts that this member has
+ * @param digest of all the leader's facts
+ * @param marks the heartbeats that are not verified yet, where a successor will cut its windows
+ */
+record LeaderUpdate(
+    LeadClaim claim,
+    Facts facts,
+    Facts.Digest digest,
+    LeaderView view,
+    Load.Order order,
+    List<WindowEnd> marks,
+    Map<String, Released> released) {
+  static final Method METHOD = new Method("audit.beat");
+  static final Duration PERIOD = Duration.ofMillis(200);
+
+  /**
+   * A member's answer.
+   *
+   * @param facts its own, less the large parts that the leader has
+   * @param lastView null until the run has ended
+   * @param savedWindow the progress on its disk
+   * @param workers the worker nodes that have checked in with it since the last beat
+   */
+  record Reply(
+      Facts facts,
+      Facts.Digest digest,
+      @Nullable LeaderView lastView,
+      long savedWindow,
+      Map<String, Load.Status> workers) {}
+}

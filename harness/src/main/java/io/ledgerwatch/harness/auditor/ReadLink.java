@@ -1,0 +1,91 @@
+package io.ledgerwatch.harness.auditor;
+
+import io.ledgerwatch.api.Promise;
+import io.ledgerwatch.api.Store;
+import io.ledgerwatch.audit.Check;
+import io.ledgerwatch.audit.ReadCounts;
+import io.ledgerwatch.audit.RunState.Phase;
+import io.ledgerwatch.audit.WrongReads;
+import io.ledgerwatch.audit.judge.Exhibit;
+import io.ledgerwatch.harness.RunSpec;
+import io.ledgerwatch.harness.facts.FactKeeper;
+import io.ledgerwatch.harness.facts.Facts;
+import io.ledgerwatch.harness.facts.Progress;
+import io.ledgerwatch.harness.reads.Readers;
+import io.ledgerwatch.wire.Loop;
+import io.ledgerwatch.wire.Network;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Ties a member's facts to its readers, and files the wrong reads that they and workers find. */
+final class ReadLink {
+  private static final Duration PERIOD = Duration.ofMillis(50);
+
+  private final Loop loop;
+  private final Store store;
+  private final FactKeeper keeper;
+  private volatile boolean opened;
+  private volatile @Nullable Readers readers;
+
+  /** Takes the store as its adapter gives it. */
+  ReadLink(Loop loop, Store store, FactKeeper keeper) {
+    this.loop = loop;
+    this.store = store;
+    this.keeper = keeper;
+  }
+
+  /** Starts this node's readers, on a loop that nothing else holds up. */
+  void start(RunSpec spec, List<String> nodes, Network network, Loop own) {
+    loop.every(
+        PERIOD,
+        () -> opened = keeper.facts().progress() != null && keeper.facts().phase() != Phase.ENDED);
+    own.execute(
+        () ->
+            readers =
+                new Readers(
+                    spec,
+                    nodes,
+                    network,
+                    own,
+                    store,
+                    () -> opened,
+                    found -> loop.execute(() -> file(found))));
+  }
+
+  ReadCounts counts() {
+    Readers started = readers;
+    return started == null ? ReadCounts.ZERO : started.counts();
+  }
+
+  /** Reads that go on are filed again, at the place where they were first filed. */
+  void file(WrongReads found) {
+    Exhibit.Reads earlier =
+        keeper.facts().filings().stream()
+            .filter(filing -> filing.exhibit().subject().equals(found.subject()))
+            .map(filing -> (Exhibit.Reads) filing.exhibit())
+            .findFirst()
+            .orElse(null);
+    if (earlier == null || earlier.fullness() < found.reads()) {
+      Exhibit exhibit =
+          earlier == null
+              ? placed(found)
+              : new Exhibit.Reads(found, earlier.after(), earlier.through());
+      keeper.file(List.of(exhibit), Check.PROBE, keeper.now(), List.of());
+    }
+  }
+
+  private Exhibit.Reads placed(WrongReads found) {
+    long position = found.rows().get(0).position();
+    if (position > 0
+        && found.copy() != null
+        && store.promises().contains(Promise.SAME_POSITIONS)
+        && !store.kind(found.copy()).downstream()) {
+      return new Exhibit.Reads(found, position - 1, position);
+    }
+    Facts facts = keeper.facts();
+    Progress progress = facts.progress();
+    long verified = progress == null ? 0 : progress.position();
+    return new Exhibit.Reads(found, verified, Math.max(verified + 1, facts.heartbeat().floor()));
+  }
+}

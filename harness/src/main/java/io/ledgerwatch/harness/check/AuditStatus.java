@@ -1,0 +1,166 @@
+package io.ledgerwatch.harness.check;
+
+import io.ledgerwatch.audit.Check;
+import io.ledgerwatch.wire.Loop;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+
+/** How far an audit has got, for those who pace the load, close the run or report on it. */
+public final class AuditStatus {
+  private final Loop loop;
+  private final Windows windows;
+  private final Map<String, CopyAudit> copies;
+  private final LedgerAudit ledger;
+  private final Checks checks;
+  private final long delayNanos;
+
+  AuditStatus(
+      Loop loop,
+      Windows windows,
+      Map<String, CopyAudit> copies,
+      LedgerAudit ledger,
+      Checks checks,
+      long delayNanos) {
+    this.loop = loop;
+    this.windows = windows;
+    this.copies = copies;
+    this.ledger = ledger;
+    this.checks = checks;
+    this.delayNanos = delayNanos;
+  }
+
+  /**
+   * Whether every copy has been checked through a snapshot at or after a window, with any result.
+   */
+  public boolean hasSnapshotFrom(long window) {
+    return copies.keySet().stream().allMatch(copy -> lastSnapshot(copy).ordinal() >= window);
+  }
+
+  /**
+   * Whether the snapshots from a window on have been dealt with, and none of them will do.
+   *
+   * @param toVerify whether all copies must have it at one heartbeat
+   */
+  public boolean needsSnapshotFrom(long window, boolean toVerify) {
+    long dealtWith = Math.min(slowest(CopyAudit::checkedThrough), ledger.join().joined());
+    List<Window> snapshots =
+        windows.after(window - 1).stream().filter(one -> one.snapshot).toList();
+    return snapshots.stream().allMatch(one -> one.ordinal() <= dealtWith)
+        && (toVerify ? snapshots.stream().noneMatch(this::isVerifiable) : !hasSnapshotFrom(window));
+  }
+
+  /** Whether the ledger check has been given all that it needs through a window. */
+  public boolean hasJoined(long window) {
+    return Math.min(ledger.join().joined(), ledger.polledWindow()) >= window;
+  }
+
+  /** The last heartbeat through which a copy's history and snapshot have been checked. */
+  public Window lastSnapshot(String copy) {
+    return windows.reach(window -> true, window -> window.snapshots.containsKey(copy));
+  }
+
+  /** What the checks through a window are waiting for, in words. */
+  public String waitingFor(long window) {
+    List<String> waits = new ArrayList<>();
+    copies.forEach(
+        (copy, audit) -> {
+          if (audit.checkedThrough() < window) {
+            waits.add(copy + " (" + audit.trouble() + ")");
+          }
+        });
+    if (ledger.polledWindow() < window || (waits.isEmpty() && ledger.join().cleared() < window)) {
+      waits.add("the intent log");
+    }
+    return String.join("; ", waits);
+  }
+
+  /** What the next step of progress is waiting for. */
+  public String waitingFor() {
+    return waitingFor(
+        windows.unverified().stream()
+            .filter(window -> window.snapshot)
+            .findFirst()
+            .orElse(windows.last())
+            .ordinal());
+  }
+
+  /** A number that changes whenever a check through this window makes headway. */
+  public long headway(long window) {
+    long done =
+        Math.min(window, ledger.join().cleared()) + Math.min(window, ledger.join().joined());
+    return done
+        + copies.values().stream()
+            .mapToLong(
+                copy ->
+                    Math.min(window, copy.checkedThrough())
+                        + Math.min(window, copy.historyThrough()))
+            .sum();
+  }
+
+  /** How old the last verified heartbeat is. */
+  public long lagNanos() {
+    return loop.nanoTime() - windows.verified().markedAt;
+  }
+
+  /** How long the oldest window has waited, beyond the plan's delay, for any copy to be read. */
+  public long backlogNanos() {
+    long read = copies.values().stream().mapToLong(CopyAudit::historyThrough).max().orElseThrow();
+    return windows.after(Math.min(read, ledger.join().joined())).stream()
+        .limit(1)
+        .mapToLong(window -> loop.nanoTime() - window.markedAt - delayNanos)
+        .findFirst()
+        .orElse(0);
+  }
+
+  public Map<String, Long> verifiedThrough() {
+    Map<String, Long> verified = new LinkedHashMap<>();
+    for (String copy : copies.keySet()) {
+      Window end =
+          windows.reach(
+              window -> window.isSound() && window.ordinal() <= ledger.join().cleared(),
+              window -> window.snapshots.containsKey(copy));
+      verified.put(copy, windows.position(end));
+    }
+    return verified;
+  }
+
+  public Map<Check, Long> checkedThrough() {
+    long histories = position(slowest(CopyAudit::historyThrough));
+    long snapshots =
+        copies.keySet().stream()
+            .mapToLong(copy -> windows.position(lastSnapshot(copy)))
+            .min()
+            .orElseThrow();
+    Map<Check, Long> checked = new EnumMap<>(Check.class);
+    checked.put(Check.TOTAL, snapshots);
+    checked.put(Check.COMMITS, histories);
+    checked.put(Check.CONTINUITY, snapshots);
+    checked.put(Check.AGREEMENT, histories);
+    checked.put(Check.LEDGER, position(ledger.join().cleared()));
+    return checked;
+  }
+
+  public Map<String, Long> drift() {
+    return checks.drift();
+  }
+
+  public long snapshotNanos() {
+    return copies.values().stream().mapToLong(CopyAudit::snapshotNanos).max().orElse(0);
+  }
+
+  private boolean isVerifiable(Window window) {
+    return window.join != null && window.snapshots.size() == copies.size();
+  }
+
+  private long position(long ordinal) {
+    return windows.position(windows.reach(window -> window.ordinal() <= ordinal, window -> true));
+  }
+
+  private long slowest(ToLongFunction<CopyAudit> through) {
+    return copies.values().stream().mapToLong(through).min().orElseThrow();
+  }
+}

@@ -1,5 +1,0 @@
-/** An auditor or a stand-in as a node: elections, beats, and its callers. */
-@NullMarked
-package io.ledgerwatch.harness.member;
-
-import org.jspecify.annotations.NullMarked;

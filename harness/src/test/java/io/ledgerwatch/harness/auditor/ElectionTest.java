@@ -1,0 +1,65 @@
+package io.ledgerwatch.harness.auditor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ledgerwatch.harness.sim.World;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class ElectionTest {
+  private static final Duration STEP = Duration.ofMillis(100);
+
+  private final World world = new World(1);
+
+  @Test
+  void betterRankTakesOverFirst() {
+    Election first = election(0);
+    Election fifth = election(4);
+    world.run(Duration.ofMillis(1100));
+
+    assertThat(first.takeOver(true)).isTrue();
+    assertThat(fifth.takeOver(true)).isFalse();
+  }
+
+  @Test
+  void returningFirstRankFollowsWorkingLeader() {
+    assertThat(takesOverWhileHearing(election(0), new LeadClaim(true, 2, 1), false)).isFalse();
+  }
+
+  @Test
+  void auditorRelievesStandInWithLaterTerm() {
+    Election auditor = election(0);
+    LeadClaim standIn = new LeadClaim(true, 2, 5);
+
+    assertThat(takesOverWhileHearing(auditor, standIn, true)).isTrue();
+    assertThat(auditor.claim(true).beats(standIn)).isTrue();
+  }
+
+  @Test
+  void leaderThatCannotReachTheStoreIsReplaced() {
+    assertThat(takesOverWhileHearing(election(3), new LeadClaim(false, 9, 0), false)).isTrue();
+  }
+
+  @Test
+  void nodeThatLedWhileCutOffYieldsWhenTheCutHeals() {
+    Election cutOff = election(0);
+    world.run(Duration.ofSeconds(3));
+    assertThat(cutOff.takeOver(false)).isTrue();
+
+    assertThat(cutOff.hear(new LeadClaim(true, 1, 2), true, false)).isTrue();
+    assertThat(cutOff.leading()).isFalse();
+  }
+
+  private boolean takesOverWhileHearing(Election election, LeadClaim claim, boolean unseat) {
+    for (int step = 0; step < 50 && !election.leading(); step++) {
+      election.hear(claim, true, unseat);
+      world.run(STEP);
+      election.takeOver(true);
+    }
+    return election.leading();
+  }
+
+  private Election election(int rank) {
+    return new Election(world.start("auditor-" + rank), rank);
+  }
+}

@@ -1,0 +1,29 @@
+package io.ledgerwatch.report;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A fault that was really applied. Times count from when load first started.
+ *
+ * @param number tells this application from every other in the run
+ * @param untilMillis when it was undone; null while it lasts
+ * @param detail how it was done, such as which byte was damaged; may be empty
+ */
+public record AppliedFault(
+    int number,
+    String action,
+    List<String> nodes,
+    long atMillis,
+    @Nullable Long untilMillis,
+    String detail) {
+
+  public AppliedFault undoneAt(long millis) {
+    return new AppliedFault(number, action, nodes, atMillis, millis, detail);
+  }
+
+  /** Such as {@code slow member-2 (disk, by 100ms)}. */
+  String text() {
+    return action + " " + Words.names(nodes) + (detail.isEmpty() ? "" : " (" + detail + ")");
+  }
+}
