@@ -44,8 +44,8 @@ public final class HarnessNode implements AutoCloseable {
     if (spec.logGroups().stream().anyMatch(group -> group.contains(self))) {
       node.startLog();
     }
-    if (Roster.of(spec).members().contains(self)) {
-      node.startMember();
+    if (Roster.of(spec).all().contains(self)) {
+      node.startAuditor();
     }
     return node;
   }
@@ -73,7 +73,7 @@ public final class HarnessNode implements AutoCloseable {
     loop.execute(() -> new LogNode(spec, network, loop, new FileDisk(dataDir)));
   }
 
-  private void startMember() {
+  private void startAuditor() {
     ThreadLoop loop = loop("auditor");
     ThreadLoop ledgerLoop = loop("ledger");
     ThreadLoop searches = loop("searches");

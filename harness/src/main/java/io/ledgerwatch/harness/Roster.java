@@ -28,13 +28,13 @@ public record Roster(List<String> auditors, List<String> standIns, List<String> 
   }
 
   /** Every node that hears the leader's beats. */
-  public List<String> members() {
-    List<String> members = new ArrayList<>(auditors);
-    members.addAll(standIns);
-    return members;
+  public List<String> all() {
+    List<String> all = new ArrayList<>(auditors);
+    all.addAll(standIns);
+    return all;
   }
 
-  /** The few members that a node asks for the leader's word, in order. Nodes spread over them. */
+  /** The few auditors that a node asks for the leader's word, in order. Nodes spread over them. */
   public List<String> contacts(int spread) {
     return IntStream.range(0, 2 + candidates.size())
         .mapToObj(

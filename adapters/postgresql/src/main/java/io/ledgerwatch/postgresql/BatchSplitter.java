@@ -12,13 +12,13 @@ final class BatchSplitter {
   private BatchSplitter() {}
 
   /**
-   * A chained write stays behind every earlier write to its row. Lanes are filled to {@code size}
+   * A chained write stays behind every earlier write to its row. Groups are filled to {@code size}
    * transactions, and a long chain makes a longer one.
    */
   static List<List<Integer>> of(Transactions batch, int size) {
     int[] first = firstOfChain(batch);
-    List<List<Integer>> lanes = new ArrayList<>();
-    int[] laneOf = new int[batch.size()];
+    List<List<Integer>> groups = new ArrayList<>();
+    int[] groupOf = new int[batch.size()];
     int[] length = new int[batch.size()];
     IntStream.range(0, batch.size()).forEach(t -> length[root(first, t)]++);
     int promised = size;
@@ -26,15 +26,15 @@ final class BatchSplitter {
       int root = root(first, t);
       if (root == t) {
         if (promised >= size) {
-          lanes.add(new ArrayList<>());
+          groups.add(new ArrayList<>());
           promised = 0;
         }
         promised += length[t];
-        laneOf[t] = lanes.size() - 1;
+        groupOf[t] = groups.size() - 1;
       }
-      lanes.get(laneOf[root]).add(t);
+      groups.get(groupOf[root]).add(t);
     }
-    return lanes;
+    return groups;
   }
 
   /** A forest in which each transaction leads to the first one that it must follow. */

@@ -81,7 +81,7 @@ final class PrimaryWriter implements AutoCloseable {
     long deadline = System.nanoTime() + MAX_WAIT.toNanos();
     return CompletableFuture.allOf(
             BatchSplitter.of(batch, options.batch()).stream()
-                .map(lane -> commits.run(() -> send(batch, lane, deadline, answers)))
+                .map(group -> commits.run(() -> send(batch, group, deadline, answers)))
                 .toArray(CompletableFuture<?>[]::new))
         .handle((done, failure) -> answers);
   }
@@ -114,12 +114,12 @@ final class PrimaryWriter implements AutoCloseable {
     List.of(commits, reads, fills).forEach(Pool::close);
   }
 
-  private void send(Transactions batch, List<Integer> lane, long deadline, Commits answers) {
+  private void send(Transactions batch, List<Integer> group, long deadline, Commits answers) {
     PostgresServer primary = members.primary();
-    for (int at = 0; at < lane.size() && System.nanoTime() - deadline < 0; at += options.batch()) {
+    for (int at = 0; at < group.size() && System.nanoTime() - deadline < 0; at += options.batch()) {
       RoundTrip trip =
           new RoundTrip(
-              batch, lane.subList(at, Math.min(lane.size(), at + options.batch())), style);
+              batch, group.subList(at, Math.min(group.size(), at + options.batch())), style);
       try {
         primary
             .writes()

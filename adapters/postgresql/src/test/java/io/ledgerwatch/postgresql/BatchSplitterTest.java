@@ -29,16 +29,17 @@ class BatchSplitterTest {
         }
         batch.end();
       }
-      List<List<Integer>> lanes = BatchSplitter.of(batch, 8);
+      List<List<Integer>> groups = BatchSplitter.of(batch, 8);
 
-      assertThat(lanes.stream().flatMap(List::stream).sorted())
+      assertThat(groups.stream().flatMap(List::stream).sorted())
           .isEqualTo(IntStream.range(0, 50).boxed().toList());
-      Map<Long, List<Integer>> laneOfKey = new HashMap<>();
-      for (List<Integer> lane : lanes) {
-        assertThat(lane).isSorted();
-        for (int t : lane) {
+      Map<Long, List<Integer>> groupOfKey = new HashMap<>();
+      for (List<Integer> group : groups) {
+        assertThat(group).isSorted();
+        for (int t : group) {
           for (int w = batch.firstWrite(t); w < batch.endWrite(t); w++) {
-            assertThat(laneOfKey.computeIfAbsent(batch.keys().get(w), key -> lane)).isSameAs(lane);
+            assertThat(groupOfKey.computeIfAbsent(batch.keys().get(w), key -> group))
+                .isSameAs(group);
           }
         }
       }

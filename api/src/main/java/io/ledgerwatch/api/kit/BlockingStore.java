@@ -27,13 +27,13 @@ import java.util.stream.LongStream;
  */
 public class BlockingStore implements Store {
   private static final int READ_THREADS = 8;
-  private static final int FILL_LANES = 8;
+  private static final int FILL_THREADS = 8;
 
   private final Map<String, Copy> copies = new LinkedHashMap<>();
   private final Writer writer;
   private final Pool commits;
   private final Pool latestReads;
-  private final Pool fills = new Pool("fill", FILL_LANES, Duration.ofMinutes(1));
+  private final Pool fills = new Pool("fill", FILL_THREADS, Duration.ofMinutes(1));
   private final RotatingStream stream;
 
   private record Copy(Member member, Pool quick, Pool bulk, StreamedHistory history) {}
@@ -101,14 +101,14 @@ public class BlockingStore implements Store {
   public CompletableFuture<Void> fill(KeyRange range, byte[] value) {
     int step = writer.maxNames();
     return CompletableFuture.allOf(
-        IntStream.range(0, FILL_LANES)
+        IntStream.range(0, FILL_THREADS)
             .mapToObj(
-                lane ->
+                thread ->
                     fills.run(
                         () -> {
-                          for (long at = range.from() + (long) lane * step;
+                          for (long at = range.from() + (long) thread * step;
                               at < range.to();
-                              at += (long) FILL_LANES * step) {
+                              at += (long) FILL_THREADS * step) {
                             long[] keys =
                                 LongStream.range(at, Math.min(range.to(), at + step)).toArray();
                             writer.fill(Names.of(keys, 0, step), value);

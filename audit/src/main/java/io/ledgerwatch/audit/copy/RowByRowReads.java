@@ -33,7 +33,9 @@ final class RowByRowReads implements Copy {
   private final HeartbeatIndex beats;
   private final boolean exact;
 
-  /** Reads that have rows in doubt. A copy that is fed in rare batches outlasts one call. */
+  /**
+   * Reads that have rows that do not match. A copy that is fed in rare batches outlasts one call.
+   */
   private final Recent<WantedRows, Read> open = new Recent<>(MAX_OPEN_READS);
 
   /**
@@ -87,8 +89,8 @@ final class RowByRowReads implements Copy {
     private final Rows due;
     private final LateRows patience = new LateRows(present.store().kind(present.name()).ordered());
 
-    /** The rows in doubt, with every value that the copy has shown for each. */
-    private final NavigableMap<Long, Doubt> doubts = new TreeMap<>();
+    /** The rows that do not match, with every value that the copy has shown for each. */
+    private final NavigableMap<Long, Mismatch> mismatches = new TreeMap<>();
 
     private long looks;
 
@@ -103,11 +105,11 @@ final class RowByRowReads implements Copy {
           .thenCompose(ahead -> present.look((snapshot, shown) -> look(snapshot, shown, ahead)))
           .thenRun(
               () -> {
-                if (looks == 0 || !(doubts.isEmpty() || patience.hasRunOut(1))) {
+                if (looks == 0 || !(mismatches.isEmpty() || patience.hasRunOut(1))) {
                   throw Waits.notYet(
-                      doubts.isEmpty()
+                      mismatches.isEmpty()
                           ? "it shows no heartbeat above " + due.version() + " yet"
-                          : "its " + Keys.name(doubts.firstKey()) + " has not caught up");
+                          : "its " + Keys.name(mismatches.firstKey()) + " has not caught up");
                 }
               });
     }
@@ -120,7 +122,7 @@ final class RowByRowReads implements Copy {
       }
       boolean first = looks == 0;
       WantedRows asked =
-          first ? wanted : WantedRows.distinct(doubts.keySet().stream().mapToLong(key -> key));
+          first ? wanted : WantedRows.distinct(mismatches.keySet().stream().mapToLong(key -> key));
       long end = ahead.get(Math.min(at + 2, ahead.size() - 1)).position();
       return asked
           .from(snapshot)
@@ -137,17 +139,19 @@ final class RowByRowReads implements Copy {
       if (first) {
         Changes differences = Differences.between(due, rows, wanted.isScan());
         for (int i = 0; i < differences.size(); i++) {
-          Doubt doubt = new Doubt(new Values(4));
-          doubt.values().add(differences.before(), i);
-          doubt.values().add(differences.after(), i);
-          doubts.put(differences.keys().get(i), doubt);
+          Mismatch mismatch = new Mismatch(new Values(4));
+          mismatch.values().add(differences.before(), i);
+          mismatch.values().add(differences.after(), i);
+          mismatches.put(differences.keys().get(i), mismatch);
         }
       } else {
         for (int i = 0; i < rows.size(); i++) {
-          Objects.requireNonNull(doubts.get(rows.keys().get(i))).values().add(rows.values(), i);
+          Objects.requireNonNull(mismatches.get(rows.keys().get(i))).values().add(rows.values(), i);
         }
       }
-      doubts.entrySet().removeIf(one -> isExplained(one.getKey(), one.getValue().values(), tail));
+      mismatches
+          .entrySet()
+          .removeIf(one -> isExplained(one.getKey(), one.getValue().values(), tail));
     }
 
     private boolean isExplained(long key, Values values, LaterChanges tail) {
@@ -157,22 +161,22 @@ final class RowByRowReads implements Copy {
     }
 
     Rows result() {
-      if (doubts.isEmpty()) {
+      if (mismatches.isEmpty()) {
         return due;
       }
       Rows out = new Rows(due.version(), due.size());
       LongStream keys = LongStream.of(due.keys().toArray());
       long[] listed =
           wanted.isScan()
-              ? LongStream.concat(keys, doubts.keySet().stream().mapToLong(key -> key))
+              ? LongStream.concat(keys, mismatches.keySet().stream().mapToLong(key -> key))
                   .sorted()
                   .distinct()
                   .toArray()
               : keys.toArray();
       int row = 0;
       for (long key : listed) {
-        Doubt doubt = doubts.get(key);
-        byte[] value = doubt == null ? due.values().get(row) : doubt.values().get(1);
+        Mismatch mismatch = mismatches.get(key);
+        byte[] value = mismatch == null ? due.values().get(row) : mismatch.values().get(1);
         if (value != null || !wanted.isScan()) {
           out.add(key, value);
         }
@@ -183,5 +187,5 @@ final class RowByRowReads implements Copy {
   }
 
   /** The member's value at the position, and then the copy's in each look. */
-  private record Doubt(Values values) {}
+  private record Mismatch(Values values) {}
 }

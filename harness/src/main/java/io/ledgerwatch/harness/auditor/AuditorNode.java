@@ -54,7 +54,7 @@ public final class AuditorNode {
   private static final long FRESH_NANOS = Duration.ofMillis(1200).toNanos();
 
   /**
-   * What a member needs from outside its loop.
+   * What an auditor needs from outside its loop.
    *
    * @param slowWork runs what takes long, one task at a time
    * @param random must differ between the lives of a process
@@ -68,7 +68,7 @@ public final class AuditorNode {
       RandomGenerator random) {}
 
   /** One time as leader. */
-  private record Term(Scope scope, Leader leader, HeardAuditors members, Auditors auditors) {}
+  private record Term(Scope scope, Leader leader, HeardAuditors heard, Auditors auditors) {}
 
   private final RunSpec spec;
   private final Network network;
@@ -205,7 +205,7 @@ public final class AuditorNode {
   }
 
   private void probeStore() {
-    if (term == null && election.inDoubt() && keeper.facts().phase() != Phase.ENDED) {
+    if (term == null && election.suspectsLeader() && keeper.facts().phase() != Phase.ENDED) {
       heartbeats.probe();
     }
   }
@@ -227,7 +227,7 @@ public final class AuditorNode {
   }
 
   private static void tick(Term current, long millis) {
-    current.auditors.review(current.members.readers(), current.members.up());
+    current.auditors.review(current.heard.readers(), current.heard.up());
     current.leader.tick(millis);
   }
 
@@ -261,7 +261,7 @@ public final class AuditorNode {
     LeadClaim claim = election.claim(heartbeats.reachesStore());
     Facts facts = keeper.facts();
     List<WindowEnd> marks = leader.marks();
-    current.members.send(
+    current.heard.send(
         theirs ->
             new LeaderUpdate(
                 claim,
@@ -273,7 +273,7 @@ public final class AuditorNode {
                 released),
         reply -> {
           keeper.learn(reply.facts(), reply.lastView());
-          leader.hear(reply.workers(), current.members.savedTwice());
+          leader.hear(reply.workers(), current.heard.savedTwice());
         });
   }
 

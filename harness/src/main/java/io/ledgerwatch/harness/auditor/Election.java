@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * better ranks first. Two may lead at once, which costs work and never a right answer.
  */
 final class Election {
-  private static final long DOUBT_NANOS = Duration.ofMillis(600).toNanos();
+  private static final long SUSPECT_NANOS = Duration.ofMillis(600).toNanos();
   private static final long SILENCE_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long RANK_STEP_NANOS = Duration.ofMillis(120).toNanos();
 
@@ -67,8 +67,8 @@ final class Election {
   }
 
   /** Whether the leader is in doubt, so that this node should see if it can reach the store. */
-  boolean inDoubt() {
-    return loop.nanoTime() - heardWorkingAt > DOUBT_NANOS;
+  boolean suspectsLeader() {
+    return loop.nanoTime() - heardWorkingAt > SUSPECT_NANOS;
   }
 
   /** Takes the lead if it is time to, and says whether it just did. */
@@ -94,6 +94,6 @@ final class Election {
     return followed != null
         && followed.rank() != claim.rank()
         && followed.beats(claim)
-        && now - heardAt < DOUBT_NANOS;
+        && now - heardAt < SUSPECT_NANOS;
   }
 }

@@ -16,7 +16,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
-/** The members as a leader hears of them, through their replies to its beats. */
+/** The auditors as a leader hears of them, through their replies to its beats. */
 final class HeardAuditors {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
   private static final long SILENCE_NANOS = Duration.ofMillis(800).toNanos();
@@ -29,7 +29,7 @@ final class HeardAuditors {
   private final Loop loop;
   private final Network network;
   private final Roster roster;
-  private final Map<String, Heard> members = new HashMap<>();
+  private final Map<String, Heard> auditors = new HashMap<>();
 
   HeardAuditors(Loop loop, Network network, Roster roster) {
     this.loop = loop;
@@ -37,21 +37,21 @@ final class HeardAuditors {
     this.roster = roster;
   }
 
-  /** Sends every member, this node included, a beat that is made for what it has. */
+  /** Sends every auditor, this node included, a beat that is made for what it has. */
   void send(Function<Facts.Digest, LeaderUpdate> beat, Consumer<LeaderUpdate.Reply> replied) {
     Map<Facts.Digest, Out> bodies = new HashMap<>();
-    for (String member : roster.members()) {
-      Heard last = members.get(member);
+    for (String auditor : roster.all()) {
+      Heard last = auditors.get(auditor);
       Out body =
           bodies.computeIfAbsent(
               last == null ? Facts.Digest.NONE : last.reply.digest(),
               digest -> new Out().json(beat.apply(digest)));
       loop.when(
-          network.call(member, LeaderUpdate.METHOD, body, TIMEOUT),
+          network.call(auditor, LeaderUpdate.METHOD, body, TIMEOUT),
           (in, failure) -> {
             if (failure == null) {
               LeaderUpdate.Reply reply = in.json(LeaderUpdate.Reply.class);
-              members.put(member, new Heard(reply, loop.nanoTime()));
+              auditors.put(auditor, new Heard(reply, loop.nanoTime()));
               replied.accept(reply);
             }
           });
@@ -59,7 +59,7 @@ final class HeardAuditors {
   }
 
   Set<String> up() {
-    return roster.members().stream().filter(this::isUp).collect(Collectors.toSet());
+    return roster.all().stream().filter(this::isUp).collect(Collectors.toSet());
   }
 
   /** The nodes to hand pieces to: the auditors that are up, or else the stand-ins. */
@@ -75,7 +75,7 @@ final class HeardAuditors {
   /** The newest progress that two nodes which may lead have on disk. */
   long savedTwice() {
     return roster.candidates().stream()
-        .map(members::get)
+        .map(auditors::get)
         .filter(Objects::nonNull)
         .map(heard -> heard.reply().savedWindow())
         .sorted(Comparator.reverseOrder())
@@ -84,9 +84,9 @@ final class HeardAuditors {
         .orElse(0L);
   }
 
-  private boolean isUp(String member) {
-    Heard heard = members.get(member);
-    return member.equals(network.self())
+  private boolean isUp(String auditor) {
+    Heard heard = auditors.get(auditor);
+    return auditor.equals(network.self())
         || (heard != null && loop.nanoTime() - heard.at() < SILENCE_NANOS);
   }
 }

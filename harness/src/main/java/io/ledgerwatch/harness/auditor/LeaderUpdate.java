@@ -12,9 +12,9 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a leader sends every member a few times a second.
+ * What a leader sends every auditor a few times a second.
  *
- * @param facts the leader's, less the large parts that this member has
+ * @param facts the leader's, less the large parts that this auditor has
  * @param digest of all the leader's facts
  * @param marks the heartbeats that are not verified yet, where a successor will cut its windows
  */
@@ -30,7 +30,7 @@ record LeaderUpdate(
   static final Duration PERIOD = Duration.ofMillis(200);
 
   /**
-   * A member's answer.
+   * An auditor's answer.
    *
    * @param facts its own, less the large parts that the leader has
    * @param lastView null until the run has ended

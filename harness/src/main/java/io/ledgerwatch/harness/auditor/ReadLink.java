@@ -18,7 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Ties a member's facts to its readers, and files the wrong reads that they and workers find. */
+/** Ties an auditor's facts to its readers, and files the wrong reads that they and workers find. */
 final class ReadLink {
   private static final Duration PERIOD = Duration.ofMillis(50);
 

@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** Watches a run from outside, through whichever members are up. Its futures do not fail. */
+/** Watches a run from outside, through whichever auditors are up. Its futures do not fail. */
 public final class RunObserver {
   static final Method STATE = new Method("audit.state");
   static final Method EVIDENCE = new Method("audit.evidence");
@@ -30,7 +30,7 @@ public final class RunObserver {
           .thenComparing(RunState::phase)
           .thenComparingLong(RunState::loadMillis);
 
-  private record Answer(String member, RunState state) {}
+  private record Answer(String auditor, RunState state) {}
 
   private final Network network;
   private final List<String> contacts;
@@ -54,7 +54,7 @@ public final class RunObserver {
     return load(dataDirs).flatMap(saved -> saved.evidence(findingId));
   }
 
-  /** The state of the run, or nothing if no member answers. */
+  /** The state of the run, or nothing if no auditor answers. */
   public CompletableFuture<Optional<RunState>> poll() {
     return ask(contact)
         .thenCompose(
@@ -64,7 +64,7 @@ public final class RunObserver {
                     : askAll())
         .thenApply(
             best -> {
-              best.ifPresent(answer -> contact = answer.member());
+              best.ifPresent(answer -> contact = answer.auditor());
               return best.map(Answer::state);
             });
   }
@@ -72,20 +72,20 @@ public final class RunObserver {
   /** A finding's evidence, from the first node that has it. */
   public CompletableFuture<Optional<String>> evidence(String findingId) {
     CompletableFuture<Optional<String>> found = evidence(contact, findingId);
-    for (String member : candidates) {
+    for (String auditor : candidates) {
       found =
           found.thenCompose(
               text ->
                   text.isPresent()
                       ? CompletableFuture.completedFuture(text)
-                      : evidence(member, findingId));
+                      : evidence(auditor, findingId));
     }
     return found;
   }
 
-  private CompletableFuture<Optional<String>> evidence(String member, String findingId) {
+  private CompletableFuture<Optional<String>> evidence(String auditor, String findingId) {
     return network
-        .call(member, EVIDENCE, new Out().text(findingId), EVIDENCE_TIMEOUT)
+        .call(auditor, EVIDENCE, new Out().text(findingId), EVIDENCE_TIMEOUT)
         .handle((reply, failure) -> Optional.ofNullable(reply).map(in -> in.json(String.class)));
   }
 
@@ -99,12 +99,12 @@ public final class RunObserver {
                     .max(Comparator.comparing(Answer::state, FURTHER)));
   }
 
-  private CompletableFuture<Optional<Answer>> ask(String member) {
+  private CompletableFuture<Optional<Answer>> ask(String auditor) {
     return network
-        .call(member, STATE, new Out(), TIMEOUT)
+        .call(auditor, STATE, new Out(), TIMEOUT)
         .handle(
             (reply, failure) ->
-                Optional.ofNullable(reply).map(in -> new Answer(member, in.json(RunState.class))));
+                Optional.ofNullable(reply).map(in -> new Answer(auditor, in.json(RunState.class))));
   }
 
   private static Optional<FactKeeper.Saved> load(List<Path> dataDirs) {

@@ -11,7 +11,7 @@ import java.time.Duration;
 import java.util.List;
 
 /**
- * A worker node's line to the leader. It goes through any member that hears one, so that no node
+ * A worker node's line to the leader. It goes through any auditor that hears one, so that no node
  * has to talk to every worker.
  */
 public final class WorkerLink {
@@ -48,14 +48,14 @@ public final class WorkerLink {
     }
   }
 
-  private void ask(int member, Out status) {
+  private void ask(int auditor, Out status) {
     long round = sent;
     loop.when(
-        network.call(contacts.get(member), CHECK_IN, status, TIMEOUT),
+        network.call(contacts.get(auditor), CHECK_IN, status, TIMEOUT),
         (reply, failure) -> {
           if (failure == null && round > answered) {
             answered = round;
-            contact = member;
+            contact = auditor;
             load.direct(reply.json(Load.Order.class));
           }
         });

@@ -1,4 +1,4 @@
-/** What is known of a run for good. Every member keeps it, and any two sets merge. */
+/** What is known of a run for good. Every auditor keeps it, and any two sets merge. */
 @NullMarked
 package io.ledgerwatch.harness.facts;
 

@@ -10,7 +10,7 @@ import io.ledgerwatch.harness.check.Audit;
 import io.ledgerwatch.harness.check.AuditStatus;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
-import io.ledgerwatch.harness.log.LedgerKeeper.Census;
+import io.ledgerwatch.harness.log.LedgerKeeper.LogStatus;
 import io.ledgerwatch.harness.search.Searches;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
@@ -97,12 +97,12 @@ final class Closing {
 
   /** Whether the log will not change any more, as far as anyone can wait for that. */
   boolean logIsFinal() {
-    Census census = log.census();
-    boolean awaited = !census.awaitsReplies().isEmpty() || workers.handingIn();
+    LogStatus status = log.status();
+    boolean awaited = !status.awaitsReplies().isEmpty() || workers.handingIn();
     return logIsClosed()
         && (!awaited
             || (loop.nanoTime() - startedAt > RETURN_NANOS
-                && census.repliesAtRisk().isEmpty()
+                && status.repliesAtRisk().isEmpty()
                 && !workers.handingIn()));
   }
 
@@ -115,17 +115,18 @@ final class Closing {
   Optional<Ending> ending(Audit audit, Searches searches, boolean forked) {
     Facts facts = keeper.facts();
     AuditStatus standing = audit.standing();
-    // The census must be newer than the heartbeat, or a stream opened in between would go unread.
+    // The log status must be newer than the heartbeat, or a stream opened in between would go
+    // unread.
     boolean counted =
         last > 0
             && logIsFinal()
             && recorded() == recordedAtLast
-            && log.censusAskedAt() - lastAt > 0;
+            && log.statusAskedAt() - lastAt > 0;
     if (facts.clean()
         && counted
         && audit.progress().window() >= last
-        && log.census().disputes().isEmpty()) {
-      List<Reason> gaps = gaps(log.census().counts(), audit.progress().join().transfers());
+        && log.status().disputes().isEmpty()) {
+      List<Reason> gaps = gaps(log.status().counts(), audit.progress().join().transfers());
       return Optional.of(gaps.isEmpty() ? new Ending(Verdict.PASS, gaps) : inconclusive(gaps));
     }
     boolean examined =
@@ -152,12 +153,12 @@ final class Closing {
   }
 
   private long recorded() {
-    return logIsClosed() ? log.census().counts().recorded() : -1;
+    return logIsClosed() ? log.status().counts().recorded() : -1;
   }
 
   private boolean logIsClosed() {
-    Census census = log.census();
-    return census.whole() && census.openStreams() == 0 && log.censusAskedAt() - startedAt > 0;
+    LogStatus status = log.status();
+    return status.whole() && status.openStreams() == 0 && log.statusAskedAt() - startedAt > 0;
   }
 
   private List<Reason> gaps(Counts counts, long verified) {
@@ -188,7 +189,7 @@ final class Closing {
   }
 
   private Reason stalled(Audit audit, Searches searches) {
-    List<Long> atRisk = log.census().repliesAtRisk();
+    List<Long> atRisk = log.status().repliesAtRisk();
     if (logIsClosed() && !atRisk.isEmpty()) {
       return new Reason(
           "replies-lost",

@@ -194,7 +194,7 @@ public final class Leader {
       boolean stuck = closing != null && keeper.facts().clock().stalledMillis() > STUCK_MILLIS;
       current.searches.advance(
           heartbeats.fork(),
-          log.census().disputes(),
+          log.status().disputes(),
           closing != null && closing.logIsFinal(),
           stuck || workers.slotsBehind());
     }

@@ -4,7 +4,7 @@ import io.ledgerwatch.audit.Counts;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.log.LedgerKeeper;
-import io.ledgerwatch.harness.log.LedgerKeeper.Census;
+import io.ledgerwatch.harness.log.LedgerKeeper.LogStatus;
 import io.ledgerwatch.wire.Loop;
 import java.util.List;
 
@@ -13,10 +13,10 @@ final class LogWatch {
   private final Loop loop;
   private final LedgerKeeper ledger;
   private final FactKeeper keeper;
-  private Census census =
-      new Census(false, Counts.ZERO, 0, 0, List.of(), List.of(), List.of(), List.of());
+  private LogStatus status =
+      new LogStatus(false, Counts.ZERO, 0, 0, List.of(), List.of(), List.of(), List.of());
   private Counts counts;
-  private long censusAskedAt;
+  private long statusAskedAt;
   private boolean counting;
   private boolean settling;
 
@@ -25,16 +25,16 @@ final class LogWatch {
     this.ledger = ledger;
     this.keeper = keeper;
     counts = keeper.view().counts();
-    censusAskedAt = loop.nanoTime();
+    statusAskedAt = loop.nanoTime();
   }
 
-  Census census() {
-    return census;
+  LogStatus status() {
+    return status;
   }
 
-  /** When the latest census was asked for: all that it says held at some time after that. */
-  long censusAskedAt() {
-    return censusAskedAt;
+  /** When the latest status was asked for: all that it says held at some time after that. */
+  long statusAskedAt() {
+    return statusAskedAt;
   }
 
   /** The fullest counts seen so far. */
@@ -51,7 +51,7 @@ final class LogWatch {
       counting = true;
       long askedAt = loop.nanoTime();
       loop.when(
-          ledger.census(),
+          ledger.status(),
           (answer, failure) -> {
             counting = false;
             if (failure == null) {
@@ -61,9 +61,9 @@ final class LogWatch {
     }
   }
 
-  private void take(Census answer, long askedAt) {
-    census = answer;
-    censusAskedAt = askedAt;
+  private void take(LogStatus answer, long askedAt) {
+    status = answer;
+    statusAskedAt = askedAt;
     if (answer.counts().recorded() >= counts.recorded() || answer.whole()) {
       counts = answer.counts();
     }

@@ -42,11 +42,11 @@ record Viewer(
             pin.used(),
             workers.up(),
             workers.waits());
-    long unanswered = Math.max(before.unanswered(), log.census().unanswered());
+    long unanswered = Math.max(before.unanswered(), log.status().unanswered());
     return new LeaderView(
         self,
         log.counts(),
-        log.census().whole() ? log.census().unanswered() : unanswered,
+        log.status().whole() ? log.status().unanswered() : unanswered,
         audit.verifiedThrough(),
         audit.checkedThrough(),
         before.reads().max(reads.get().plus(new ReadCounts(0, workers.readsNotJudged(), 0, ""))),
@@ -56,7 +56,7 @@ record Viewer(
 
   private List<String> notChecked(boolean closing) {
     List<String> gaps = new ArrayList<>(layout.notChecked());
-    int unheard = log.census().awaitsReplies().size();
+    int unheard = log.status().awaitsReplies().size();
     if (closing && unheard > 0) {
       gaps.add(
           "In "

@@ -12,7 +12,7 @@ public interface IntentLog {
   /**
    * Hands in what the store had told the writer of a stream that is sealed or that it no longer
    * has. It completes once the stream is closed and two log nodes have the replies on disk, however
-   * long that takes. A reply that contradicts its settlement becomes a dispute in the census.
+   * long that takes. A reply that contradicts its settlement becomes a dispute in the log status.
    *
    * @param told every definite reply that may be missing from the log; it may be empty
    * @param wholeBelow {@code told} lacks no such reply below this sequence number. If the stream

@@ -18,7 +18,7 @@ public interface LedgerKeeper extends Ledger {
   CompletableFuture<Boolean> begin();
 
   /** Counts what the log nodes within reach hold. Never fails. */
-  CompletableFuture<Census> census();
+  CompletableFuture<LogStatus> status();
 
   /**
    * Makes one attempt to seal, settle and close each stream that has fallen silent or is sealed
@@ -27,7 +27,7 @@ public interface LedgerKeeper extends Ledger {
   CompletableFuture<Void> settle(boolean everyStream);
 
   /**
-   * Lets the log drop records from memory. The next census tells the log nodes.
+   * Lets the log drop records from memory. The next log status tells the log nodes.
    *
    * @param verified for each stream, the sequence number below which every transfer is verified.
    *     The audit names a stream for as long as {@link #outcomes} lists it
@@ -46,7 +46,7 @@ public interface LedgerKeeper extends Ledger {
    * @param losses a sentence on each loss of records that is known to be for good
    * @param disputes the first few logged outcomes that contradict their settlements
    */
-  record Census(
+  record LogStatus(
       boolean whole,
       Counts counts,
       int openStreams,

@@ -24,7 +24,7 @@ final class Pipeline {
   private final ReplyBook book;
   private final SlotWatch slots;
   private final WorkerReads reads;
-  private final UnknownOutcomes doubts;
+  private final UnknownOutcomes unknowns;
   private final WorkerStatus vitals;
   private final Intents intents;
   private final Long2LongHashMap accounts = new Long2LongHashMap(Batch.NONE);
@@ -50,13 +50,13 @@ final class Pipeline {
     this.slots = slots;
     this.reads = reads;
     this.vitals = vitals;
-    this.doubts = new UnknownOutcomes(loop, new Fencer(spec, store, loop), slots, pacer, vitals);
+    this.unknowns = new UnknownOutcomes(loop, new Fencer(spec, store, loop), slots, pacer, vitals);
     this.intents = new Intents(spec.bank());
   }
 
   /** Moves on the rounds that wait for a stream that has stalled, and starts those that are due. */
   void advance() {
-    doubts.markStuckStreams();
+    unknowns.markStuckStreams();
     List.copyOf(logging).forEach(this::readIfLogged);
     startRounds();
   }
@@ -167,7 +167,7 @@ final class Pipeline {
   private void finish(Round round, List<StreamReplies> replies, long readAt) {
     logOutcomes(round, replies);
     long now = loop.nanoTime();
-    pacer.finished(round.size(), round.committed() + round.doubtful(), now - readAt, now);
+    pacer.finished(round.size(), round.committed() + round.inDoubt(), now - readAt, now);
     startRounds();
   }
 
@@ -178,10 +178,10 @@ final class Pipeline {
   }
 
   private void logOutcomes(Round round, List<StreamReplies> replies) {
-    round.logOutcomes(replies, doubts);
+    round.logOutcomes(replies, unknowns);
     for (Round.Part part : round.parts()) {
       loop.when(part.stream.sync(), (ignored, failure) -> startRounds());
     }
-    vitals.waited(loop.nanoTime() - round.drawnAt(), round.size() - round.doubtful());
+    vitals.waited(loop.nanoTime() - round.drawnAt(), round.size() - round.inDoubt());
   }
 }

@@ -29,7 +29,7 @@ final class Round {
 
   private int size;
   private int committed;
-  private int doubtful;
+  private int inDoubt;
 
   Round(RunSpec spec, int capacity, boolean chains, long drawnAt) {
     this.drawnAt = drawnAt;
@@ -108,7 +108,7 @@ final class Round {
   }
 
   /** Appends every outcome, and hands over the transfers that have no definite one. */
-  void logOutcomes(List<StreamReplies> replies, UnknownOutcomes doubts) {
+  void logOutcomes(List<StreamReplies> replies, UnknownOutcomes unknowns) {
     for (int p = 0; p < parts.size(); p++) {
       Part part = parts.get(p);
       StreamReplies told = replies.get(p);
@@ -119,8 +119,8 @@ final class Round {
         if (outcome == Outcome.COMMITTED) {
           committed++;
         } else if (outcome == Outcome.UNKNOWN) {
-          doubtful++;
-          doubts.add(new UnknownOutcomes.Doubt(part.stream, told.transfer(i, intent), drawnAt));
+          inDoubt++;
+          unknowns.add(new UnknownOutcomes.Unknown(part.stream, told.transfer(i, intent), drawnAt));
         }
       }
     }
@@ -146,8 +146,8 @@ final class Round {
     return committed;
   }
 
-  int doubtful() {
-    return doubtful;
+  int inDoubt() {
+    return inDoubt;
   }
 
   /** The intents of one stream, from {@code first} up to {@code end}. */

@@ -26,7 +26,7 @@ final class UnknownOutcomes {
   private static final long GIVE_UP_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   /** A transfer whose outcome is unknown. */
-  record Doubt(WorkerStream stream, Transfer transfer, long drawnAt) {
+  record Unknown(WorkerStream stream, Transfer transfer, long drawnAt) {
     long sequence() {
       return transfer.sequence();
     }
@@ -37,7 +37,7 @@ final class UnknownOutcomes {
   private final SlotWatch slots;
   private final Pacer pacer;
   private final WorkerStatus vitals;
-  private final List<Doubt> open = new ArrayList<>();
+  private final List<Unknown> open = new ArrayList<>();
   private boolean busy;
   private int fruitlessTries;
 
@@ -49,8 +49,8 @@ final class UnknownOutcomes {
     this.vitals = vitals;
   }
 
-  void add(Doubt doubt) {
-    open.add(doubt);
+  void add(Unknown unknown) {
+    open.add(unknown);
     if (!busy) {
       busy = true;
       loop.execute(this::ask);
@@ -59,22 +59,22 @@ final class UnknownOutcomes {
 
   void markStuckStreams() {
     long now = loop.nanoTime();
-    for (Doubt doubt : open) {
-      if (now - doubt.drawnAt() >= GIVE_UP_NANOS) {
-        doubt.stream().markStuck();
+    for (Unknown unknown : open) {
+      if (now - unknown.drawnAt() >= GIVE_UP_NANOS) {
+        unknown.stream().markStuck();
       }
     }
   }
 
   private void ask() {
     // Whoever sealed a stream settles it.
-    open.removeIf(doubt -> doubt.stream().isSealed());
+    open.removeIf(unknown -> unknown.stream().isSealed());
     busy = !open.isEmpty();
     if (!busy) {
       return;
     }
-    Map<Transfer, Doubt> batch = new LinkedHashMap<>();
-    open.stream().limit(MAX_BATCH).forEach(doubt -> batch.put(doubt.transfer(), doubt));
+    Map<Transfer, Unknown> batch = new LinkedHashMap<>();
+    open.stream().limit(MAX_BATCH).forEach(unknown -> batch.put(unknown.transfer(), unknown));
     loop.when(
         fencer.tryOnce(
             List.copyOf(batch.keySet()),
@@ -83,31 +83,32 @@ final class UnknownOutcomes {
             answered(List.copyOf(batch.values()), failure == null ? settled : Map.of()));
   }
 
-  private boolean mayFence(Doubt doubt, @Nullable Receipt held) {
-    WorkerStream stream = doubt.stream();
-    return slots.shows(stream.slotKey(doubt.sequence()), held, stream.reached(doubt.sequence()));
+  private boolean mayFence(Unknown unknown, @Nullable Receipt held) {
+    WorkerStream stream = unknown.stream();
+    return slots.shows(
+        stream.slotKey(unknown.sequence()), held, stream.reached(unknown.sequence()));
   }
 
-  private void answered(List<Doubt> batch, Map<Transfer, Transfer> settled) {
+  private void answered(List<Unknown> batch, Map<Transfer, Transfer> settled) {
     open.subList(0, batch.size()).clear();
     int left = 0;
-    for (Doubt doubt : batch) {
-      Transfer settlement = settled.getOrDefault(doubt.transfer(), doubt.transfer());
+    for (Unknown unknown : batch) {
+      Transfer settlement = settled.getOrDefault(unknown.transfer(), unknown.transfer());
       if (settlement.outcome() == Outcome.UNKNOWN) {
-        open.add(doubt);
+        open.add(unknown);
         left++;
       } else {
-        resolve(doubt, settlement);
+        resolve(unknown, settlement);
       }
     }
-    batch.stream().map(Doubt::stream).distinct().forEach(WorkerStream::sync);
+    batch.stream().map(Unknown::stream).distinct().forEach(WorkerStream::sync);
     fruitlessTries = left < batch.size() ? 0 : Math.min(fruitlessTries + 1, MAX_DOUBLINGS);
     loop.schedule(FIRST_RETRY.multipliedBy((1L << fruitlessTries) - 1), this::ask);
   }
 
-  private void resolve(Doubt doubt, Transfer settlement) {
-    doubt.stream().settled(doubt.sequence(), settlement.outcome(), settlement.version());
-    vitals.waited(loop.nanoTime() - doubt.drawnAt(), 1);
+  private void resolve(Unknown unknown, Transfer settlement) {
+    unknown.stream().settled(unknown.sequence(), settlement.outcome(), settlement.version());
+    vitals.waited(loop.nanoTime() - unknown.drawnAt(), 1);
     if (settlement.outcome() == Outcome.ABORTED) {
       pacer.abortedAfterAll();
     }

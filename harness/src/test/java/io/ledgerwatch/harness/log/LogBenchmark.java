@@ -88,7 +88,7 @@ public final class LogBenchmark {
       readNanos += window >= WARM_WINDOWS ? System.nanoTime() - askedAt : 0;
       ends.add(Map.copyOf(read));
       keeper.trim(ends.get(Math.max(0, window - TRIM_LAG_WINDOWS)));
-      keeper.census().join();
+      keeper.status().join();
     }
     double done = intents.get() - start[1];
     double nanos = System.nanoTime() - start[0];

@@ -36,17 +36,17 @@ class RepliesTest {
       rig.wipe(node);
       rig.run(1);
     }
-    assertThat(rig.census().awaitsReplies()).containsExactly(writer.stream());
-    assertThat(rig.census().unanswered()).isEqualTo(1);
+    assertThat(rig.status().awaitsReplies()).containsExactly(writer.stream());
+    assertThat(rig.status().unanswered()).isEqualTo(1);
 
     rig.await(rig.startWorker(Rig.WORKER).handIn(writer.stream(), List.of(told), 4));
     rig.spec.logGroups().get(0).forEach(rig::start);
     rig.replaceKeeper();
     rig.run(1);
 
-    assertThat(rig.census())
+    assertThat(rig.status())
         .isEqualTo(
-            new LedgerKeeper.Census(
+            new LedgerKeeper.LogStatus(
                 true,
                 new Counts(4, 0, 0, 0),
                 0,
@@ -67,7 +67,7 @@ class RepliesTest {
     rig.await(taken);
 
     assertThat(rig.outcomes(writer).states()).containsOnly(Ledger.Outcomes.ACKNOWLEDGED);
-    assertThat(rig.census()).isEqualTo(Rig.closedWith(new Counts(4, 0, 0, 0)));
+    assertThat(rig.status()).isEqualTo(Rig.closedWith(new Counts(4, 0, 0, 0)));
   }
 
   @Test
@@ -79,11 +79,11 @@ class RepliesTest {
     rig.tend(3);
     rig.await(restarted.handIn(writer.stream(), List.of(told), 4));
 
-    assertThat(rig.census().disputes()).hasSize(1);
-    assertThat(rig.census().awaitsReplies()).containsExactly(writer.stream());
+    assertThat(rig.status().disputes()).hasSize(1);
+    assertThat(rig.status().awaitsReplies()).containsExactly(writer.stream());
     rig.await(restarted.handIn(writer.stream(), List.of(), 5));
-    assertThat(rig.census().awaitsReplies()).isEmpty();
-    assertThat(rig.census().unanswered()).isEqualTo(1);
+    assertThat(rig.status().awaitsReplies()).isEmpty();
+    assertThat(rig.status().unanswered()).isEqualTo(1);
   }
 
   @Test
@@ -122,7 +122,7 @@ class RepliesTest {
     assertAtRisk(true);
 
     rig.await(rig.startWorker(Rig.WORKER).handIn(writer.stream(), List.of(), 4));
-    assertThat(rig.census().repliesAtRisk()).isEmpty();
+    assertThat(rig.status().repliesAtRisk()).isEmpty();
   }
 
   @Test
@@ -160,8 +160,8 @@ class RepliesTest {
 
   private void assertAtRisk(boolean atRisk) {
     rig.tend(6);
-    LedgerKeeper.Census census = rig.census();
-    assertThat(census.awaitsReplies()).containsExactly(writer.stream());
-    assertThat(census.repliesAtRisk()).hasSize(atRisk ? 1 : 0);
+    LedgerKeeper.LogStatus status = rig.status();
+    assertThat(status.awaitsReplies()).containsExactly(writer.stream());
+    assertThat(status.repliesAtRisk()).hasSize(atRisk ? 1 : 0);
   }
 }

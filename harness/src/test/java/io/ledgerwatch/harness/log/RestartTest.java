@@ -20,7 +20,7 @@ class RestartTest {
     rig.spec.logGroups().get(0).forEach(rig::start);
     rig.tend(4);
     rig.assertProven();
-    assertThat(rig.census().counts()).isEqualTo(new Counts(101, 0, 0, 1));
+    assertThat(rig.status().counts()).isEqualTo(new Counts(101, 0, 0, 1));
   }
 
   @Test
@@ -35,7 +35,7 @@ class RestartTest {
     rig.commit(writer, 5);
     rig.kill("log-3", Rig.WORKER);
     rig.start("log-1");
-    assertThat(rig.census().counts()).isEqualTo(new Counts(15, 0, 0, 0));
+    assertThat(rig.status().counts()).isEqualTo(new Counts(15, 0, 0, 0));
   }
 
   @Test
@@ -50,7 +50,7 @@ class RestartTest {
     rig.commit(writer, 10);
     rig.run(1);
     rig.kill("log-2", "log-3", Rig.WORKER);
-    assertThat(rig.census().counts()).isEqualTo(new Counts(110, 0, 0, 0));
+    assertThat(rig.status().counts()).isEqualTo(new Counts(110, 0, 0, 0));
     assertThat(rig.outcomes(writer).first()).isBetween(50L, 100L);
     rig.assertEqualsStore(rig.outcomes(writer));
   }
@@ -106,8 +106,8 @@ class RestartTest {
     rig.wipe("log-2");
     rig.rejoin("log-3");
     rig.tend(6);
-    assertThat(rig.census().losses()).hasSize(2);
-    assertThat(rig.census().whole()).isFalse();
+    assertThat(rig.status().losses()).hasSize(2);
+    assertThat(rig.status().whole()).isFalse();
     assertThat(rig.page().whole()).isFalse();
     assertThat(rig.outcomes(writer).closed()).isFalse();
   }

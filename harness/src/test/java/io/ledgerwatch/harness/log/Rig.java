@@ -160,13 +160,13 @@ final class Rig {
     }
   }
 
-  LedgerKeeper.Census census() {
-    return await(keeper.census());
+  LedgerKeeper.LogStatus status() {
+    return await(keeper.status());
   }
 
-  /** The census of a whole log with nothing open, awaited or wrong. */
-  static LedgerKeeper.Census closedWith(Counts counts) {
-    return new LedgerKeeper.Census(
+  /** The log status of a whole log with nothing open, awaited or wrong. */
+  static LedgerKeeper.LogStatus closedWith(Counts counts) {
+    return new LedgerKeeper.LogStatus(
         true, counts, 0, counts.wereUnknown(), List.of(), List.of(), List.of(), List.of());
   }
 
@@ -186,7 +186,7 @@ final class Rig {
     Map<Long, Long> verified = new HashMap<>();
     page().streams().forEach(part -> verified.put(part.stream(), part.firm()));
     keeper.trim(verified);
-    census();
+    status();
   }
 
   void verifyFor(int seconds) {

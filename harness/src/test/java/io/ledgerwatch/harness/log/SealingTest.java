@@ -22,11 +22,11 @@ class SealingTest {
     rig.draw(writer);
     rig.await(writer.sync());
     rig.tend(1);
-    assertThat(rig.census().openStreams()).as("too early to call it silent").isEqualTo(1);
+    assertThat(rig.status().openStreams()).as("too early to call it silent").isEqualTo(1);
     rig.tend(2);
     rig.assertProven();
-    assertThat(rig.census().counts()).isEqualTo(new Counts(5, 1, 0, 2));
-    assertThat(rig.census().openStreams()).isZero();
+    assertThat(rig.status().counts()).isEqualTo(new Counts(5, 1, 0, 2));
+    assertThat(rig.status().openStreams()).isZero();
     assertThat(rig.outcomes(writer).states())
         .endsWith(Ledger.Outcomes.ACKNOWLEDGED, Ledger.Outcomes.SETTLED, Ledger.Outcomes.ABORTED);
   }
@@ -40,7 +40,7 @@ class SealingTest {
     rig.finishes(recorded);
     assertThat(recorded).isCompletedExceptionally();
     assertThat(writer.state()).isEqualTo(StreamWriter.State.SEALED);
-    assertThat(rig.census().counts()).isEqualTo(new Counts(1, 0, 0, 0));
+    assertThat(rig.status().counts()).isEqualTo(new Counts(1, 0, 0, 0));
   }
 
   @Test
@@ -86,11 +86,11 @@ class SealingTest {
     writer.outcome(0, Outcome.COMMITTED, told.version());
     rig.store.clear();
     rig.tend(4);
-    assertThat(rig.census().counts()).isEqualTo(new Counts(0, 1, 0, 1));
+    assertThat(rig.status().counts()).isEqualTo(new Counts(0, 1, 0, 1));
 
     rig.rejoin("log-3");
     rig.tend(4);
-    assertThat(rig.census().disputes())
+    assertThat(rig.status().disputes())
         .containsExactly(new Dispute(told, Rig.as(told, Outcome.ABORTED, 0, true)));
   }
 
@@ -99,7 +99,7 @@ class SealingTest {
     rig.commitUntold(writer);
     rig.slotsCanTell = false;
     rig.tend(3);
-    assertThat(rig.census().losses()).singleElement().asString().contains("w0-1");
+    assertThat(rig.status().losses()).singleElement().asString().contains("w0-1");
     assertThat(rig.outcomes(writer).firm()).isZero();
   }
 }

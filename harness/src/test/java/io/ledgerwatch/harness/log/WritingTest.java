@@ -27,13 +27,13 @@ class WritingTest {
     Transfer doubted = rig.commitUntold(writer);
     writer.outcome(doubted.sequence(), Outcome.UNKNOWN, 0);
     rig.await(writer.sync());
-    assertThat(rig.census().counts()).isEqualTo(new Counts(10, 1, 1, 0));
+    assertThat(rig.status().counts()).isEqualTo(new Counts(10, 1, 1, 0));
     assertThat(rig.outcomes(writer).firm()).isEqualTo(11);
 
     writer.outcome(doubted.sequence(), Outcome.COMMITTED, doubted.version());
     rig.commit(writer, 0);
     rig.assertProven();
-    assertThat(rig.census().counts()).isEqualTo(new Counts(11, 1, 0, 1));
+    assertThat(rig.status().counts()).isEqualTo(new Counts(11, 1, 0, 1));
     assertThat(
             rig.await(rig.keeper.outcomes(Map.of(writer.stream(), 9L))).streams().get(0).states())
         .containsExactly(
@@ -100,7 +100,7 @@ class WritingTest {
     assertThat(writer.state()).isEqualTo(StreamWriter.State.OPEN);
     rig.kill("log-3", Rig.WORKER);
     rig.start("log-2");
-    assertThat(rig.census().counts()).isEqualTo(new Counts(3, 0, 1, 0));
+    assertThat(rig.status().counts()).isEqualTo(new Counts(3, 0, 1, 0));
   }
 
   @Test
@@ -209,8 +209,8 @@ class WritingTest {
       rig.run(1);
     }
     rig.replaceKeeper();
-    assertThat(rig.census().whole()).isTrue();
-    assertThat(rig.census().counts()).isEqualTo(new Counts(630, 0, 0, 30));
+    assertThat(rig.status().whole()).isTrue();
+    assertThat(rig.status().counts()).isEqualTo(new Counts(630, 0, 0, 30));
     assertThat(ids).doesNotContain(rig.open().stream());
   }
 }

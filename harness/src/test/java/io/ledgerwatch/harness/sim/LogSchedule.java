@@ -25,8 +25,8 @@ class LogSchedule extends Schedule {
   private final LedgerCheck ledger = new LedgerCheck(world, spec, truth);
   private Load.Mode mode = Load.Mode.PAUSE;
   private LedgerKeeper newestKeeper;
-  private LedgerKeeper.Census census;
-  private LedgerKeeper.Census latest;
+  private LedgerKeeper.LogStatus status;
+  private LedgerKeeper.LogStatus latest;
   private int listed;
   private long stoppedAt;
 
@@ -83,7 +83,7 @@ class LogSchedule extends Schedule {
     // Requests that were still on their way must change nothing.
     Specs.nodes(spec).forEach(node -> world.node(node).kill());
     world.run(TIME_TO_SETTLE);
-    truth.checkFinal(census.counts());
+    truth.checkFinal(status.counts());
   }
 
   @Override
@@ -108,13 +108,13 @@ class LogSchedule extends Schedule {
     keeper.trim(ledger.verified());
     node.when(keeper.settle(stoppedAt > 0 || world.chance(0.02)), this::neverFails);
     node.when(
-        keeper.census(),
+        keeper.status(),
         (answer, failure) -> {
           neverFails(answer, failure);
           requireNone(answer.disputes());
           require(answer.losses().isEmpty(), "records were lost: " + answer.losses());
           latest = answer;
-          census = stoppedAt > 0 && askedAt > stoppedAt && !isClosed() ? answer : census;
+          status = stoppedAt > 0 && askedAt > stoppedAt && !isClosed() ? answer : status;
         });
     node.when(ledger.outcomes(keeper, node), (page, failure) -> take(page));
     if (world.chance(0.1)) {
@@ -134,7 +134,7 @@ class LogSchedule extends Schedule {
   }
 
   private boolean isClosed() {
-    return census != null && census.whole() && census.openStreams() == 0;
+    return status != null && status.whole() && status.openStreams() == 0;
   }
 
   private void neverFails(Object answer, Throwable failure) {

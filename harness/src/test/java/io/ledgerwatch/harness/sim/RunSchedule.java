@@ -188,7 +188,7 @@ abstract class RunSchedule extends Schedule {
     if (load != null) {
       new WorkerLink(spec, node, node, load);
     }
-    if (Roster.of(spec).members().contains(node.self())) {
+    if (Roster.of(spec).all().contains(node.self())) {
       Store store = connect(node);
       LogKeeper log = new LogKeeper(spec, node, node, new Fencer(spec, store, node));
       AuditorNode.Tools tools =

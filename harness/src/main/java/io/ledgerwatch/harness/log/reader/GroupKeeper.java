@@ -64,8 +64,8 @@ final class GroupKeeper {
     verified.keySet().removeIf(stream -> !lister.holds(stream));
   }
 
-  CompletableFuture<LedgerKeeper.Census> census() {
-    return lister.list(verified, Duration.ZERO).thenApply(this::census);
+  CompletableFuture<LedgerKeeper.LogStatus> status() {
+    return lister.list(verified, Duration.ZERO).thenApply(this::status);
   }
 
   CompletableFuture<Void> settle(boolean everyStream) {
@@ -81,7 +81,7 @@ final class GroupKeeper {
     return poll.ask(List.of(node), begin, all -> false).thenApply(heard -> !heard.isEmpty());
   }
 
-  private LedgerKeeper.Census census(GroupView view) {
+  private LedgerKeeper.LogStatus status(GroupView view) {
     Counts counts = view.counts();
     List<Long> awaited = new ArrayList<>();
     List<Long> atRisk = new ArrayList<>();
@@ -102,7 +102,7 @@ final class GroupKeeper {
     if (view.hasEveryStream() || counts.recorded() >= lastCounts.recorded()) {
       lastCounts = counts;
     }
-    return new LedgerKeeper.Census(
+    return new LedgerKeeper.LogStatus(
         view.hasEveryStream(),
         lastCounts,
         view.openStreams(),

@@ -65,19 +65,19 @@ public final class LogKeeper implements LedgerKeeper {
   }
 
   @Override
-  public CompletableFuture<Census> census() {
-    return onEachGroup(GroupKeeper::census)
+  public CompletableFuture<LogStatus> status() {
+    return onEachGroup(GroupKeeper::status)
         .thenApply(
             parts ->
-                new Census(
-                    parts.stream().allMatch(Census::whole),
-                    parts.stream().map(Census::counts).reduce(Counts.ZERO, Counts::plus),
-                    parts.stream().mapToInt(Census::openStreams).sum(),
-                    parts.stream().mapToLong(Census::unanswered).sum(),
-                    all(parts, Census::awaitsReplies).sorted().toList(),
-                    all(parts, Census::repliesAtRisk).sorted().toList(),
-                    all(parts, Census::losses).limit(MAX_LOSSES).toList(),
-                    all(parts, Census::disputes)
+                new LogStatus(
+                    parts.stream().allMatch(LogStatus::whole),
+                    parts.stream().map(LogStatus::counts).reduce(Counts.ZERO, Counts::plus),
+                    parts.stream().mapToInt(LogStatus::openStreams).sum(),
+                    parts.stream().mapToLong(LogStatus::unanswered).sum(),
+                    all(parts, LogStatus::awaitsReplies).sorted().toList(),
+                    all(parts, LogStatus::repliesAtRisk).sorted().toList(),
+                    all(parts, LogStatus::losses).limit(MAX_LOSSES).toList(),
+                    all(parts, LogStatus::disputes)
                         .sorted(Comparator.comparing(Dispute::told, Acknowledged.BY_POSITION))
                         .limit(MAX_DISPUTES)
                         .toList()));
