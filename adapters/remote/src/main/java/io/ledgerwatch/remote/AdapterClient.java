@@ -1,6 +1,7 @@
 package io.ledgerwatch.remote;
 
 import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.api.kit.Replies;
 import io.ledgerwatch.remote.protocol.Message;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -9,10 +10,12 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -27,6 +30,18 @@ final class AdapterClient implements AutoCloseable {
   static final Duration PATIENCE = Duration.ofMinutes(2);
 
   private static final int MAX_MESSAGE = 500;
+
+  /**
+   * Each call has a thread, so that neither a start of the program nor a long reply holds others
+   * up.
+   */
+  private static final Executor THREADS =
+      Executors.newCachedThreadPool(
+          task -> {
+            Thread thread = new Thread(task, "remote-call");
+            thread.setDaemon(true);
+            return thread;
+          });
 
   private final RemoteOptions options;
   private final @Nullable AdapterProcess program;
@@ -85,25 +100,17 @@ final class AdapterClient implements AutoCloseable {
       String name, Message request, Duration limit, Function<Message, T> reader) {
     long id = ids.incrementAndGet();
     byte[] body = request.with("id", id).bytes();
-    CompletableFuture<Message> reply = new CompletableFuture<>();
-    reply.orTimeout(limit.toMillis(), TimeUnit.MILLISECONDS);
-    address
-        .get()
-        .thenCompose(url -> send(url.resolve("/v" + Message.PROTOCOL + "/" + name), body, reply))
-        .whenComplete(
-            (message, failure) -> {
-              if (failure == null) {
-                reply.complete(message);
-              } else {
-                reply.completeExceptionally(failure);
-              }
-            });
-    return reply
-        .thenApply(message -> reader.apply(checked(message, id)))
-        .exceptionally(
-            failure -> {
-              throw explained(name, limit, failure);
-            });
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            return reader.apply(checked(exchange(name, body, limit), id));
+          } catch (ExecutionException e) {
+            throw explained(name, limit, Objects.requireNonNullElse(e.getCause(), e));
+          } catch (InterruptedException | TimeoutException | RuntimeException e) {
+            throw explained(name, limit, e);
+          }
+        },
+        THREADS);
   }
 
   @Override
@@ -113,7 +120,25 @@ final class AdapterClient implements AutoCloseable {
     }
   }
 
-  private CompletableFuture<Message> send(URI url, byte[] body, CompletableFuture<?> wanted) {
+  /** A worker that wakes from a pause must still take the reply that waits in its socket. */
+  private Message exchange(String name, byte[] body, Duration limit)
+      throws InterruptedException, ExecutionException, TimeoutException {
+    CompletableFuture<byte[]> reply = new CompletableFuture<>();
+    address
+        .get()
+        .thenCompose(url -> send(url.resolve("/v" + Message.PROTOCOL + "/" + name), body, reply))
+        .whenComplete(
+            (bytes, failure) -> {
+              if (failure == null) {
+                reply.complete(bytes);
+              } else {
+                reply.completeExceptionally(failure);
+              }
+            });
+    return Message.parse(Replies.await(reply, limit));
+  }
+
+  private CompletableFuture<byte[]> send(URI url, byte[] body, CompletableFuture<?> wanted) {
     if (wanted.isDone()) {
       return CompletableFuture.failedFuture(new TimeoutException());
     }
@@ -140,7 +165,7 @@ final class AdapterClient implements AutoCloseable {
     return sent.thenApply(
         response ->
             switch (response.statusCode()) {
-              case 200 -> Message.parse(received.toByteArray());
+              case 200 -> received.toByteArray();
               case 404 -> throw new NotOffered();
               default -> throw unavailable("it answered HTTP " + response.statusCode());
             });
@@ -162,11 +187,7 @@ final class AdapterClient implements AutoCloseable {
         : new StoreException(Message.constant(StoreException.Kind.class, error), shown);
   }
 
-  private static StoreException explained(String call, Duration limit, Throwable failure) {
-    Throwable cause =
-        failure instanceof CompletionException && failure.getCause() != null
-            ? failure.getCause()
-            : failure;
+  private static StoreException explained(String call, Duration limit, Throwable cause) {
     String why =
         cause instanceof TimeoutException
             ? "no reply in " + limit.toMillis() + " ms"

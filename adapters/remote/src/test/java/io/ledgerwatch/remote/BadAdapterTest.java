@@ -91,6 +91,10 @@ class BadAdapterTest {
         "{'id': ID, 'keys': [1], 'values': [null], 'more': false}",
         "{'id': ID, 'keys': [], 'values': [], 'more': true}",
         "{'id': ID, 'keys': [1], 'keys': [2], 'values': ['5'], 'more': false}",
+        "{'id': ID, 'keys': [18446744073709551617], 'values': ['5'], 'more': false}",
+        "{'id': ID, 'keys': [1], 'values': [['5']], 'more': false}",
+        "{'id': ID, 'more': false, 'values': ['5'], 'keys': [1",
+        "{'id': ID, 'keys': [1], 'values': ['5'], 'more': false} {}",
         "{'id': ID, 'error': 'oops'}"
       })
   void aGarbledScanGivesNoRows(String body) {

@@ -62,8 +62,8 @@ public final class Batches {
 
   /** With {@code positioned}, every committed transaction must come with its position. */
   public static Commits commits(Message message, int size, boolean positioned) {
-    message.requireSize("outcomes", size);
     List<String> outcomes = message.texts("outcomes");
+    Message.requireSize("outcomes", outcomes.size(), size);
     Longs positions = positioned ? message.numbers("positions", size) : zeros(size);
     Commits answers = new Commits(size);
     for (int i = 0; i < size; i++) {

@@ -1,7 +1,5 @@
 package io.ledgerwatch.remote.protocol;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import io.ledgerwatch.api.Longs;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.Values;
@@ -11,12 +9,16 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
 import tools.jackson.core.StreamReadFeature;
+import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.module.SimpleModule;
 import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.node.POJONode;
 
 /**
  * A request or a reply: one JSON object. A field that is missing or of the wrong type is never
@@ -30,7 +32,11 @@ public final class Message {
   public static final String TOKEN = "LEDGERWATCH_ADAPTER_TOKEN";
 
   private static final JsonMapper JSON =
-      JsonMapper.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
+      JsonMapper.builder()
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .disable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+          .addModule(new SimpleModule().addSerializer(Values.class, new Columns()))
+          .build();
 
   private final ObjectNode fields;
 
@@ -43,8 +49,23 @@ public final class Message {
   }
 
   public static Message parse(byte[] json) {
-    try {
-      return object(JSON.readTree(json), "the body");
+    try (JsonParser in = JSON.createParser(json)) {
+      if (in.nextToken() != JsonToken.START_OBJECT) {
+        throw garbled("the body must hold an object");
+      }
+      Message message = new Message();
+      for (String name = in.nextName(); name != null; name = in.nextName()) {
+        Object column = in.nextToken() == JsonToken.START_ARRAY ? Columns.read(name, in) : null;
+        if (column == null) {
+          message.fields.set(name, JSON.readTree(in));
+        } else {
+          message.fields.putPOJO(name, column);
+        }
+      }
+      if (in.nextToken() != null) {
+        throw garbled("the body goes on after its object");
+      }
+      return message;
     } catch (JacksonException e) {
       throw garbled("the body is not JSON");
     }
@@ -90,18 +111,6 @@ public final class Message {
 
   public Message with(String name, Longs column) {
     return with(name, column.toArray());
-  }
-
-  /** Each byte becomes the character with that number, so that ASCII reads as itself. */
-  public Message with(String name, Values column) {
-    @Nullable String[] texts = new String[column.size()];
-    for (int i = 0; i < texts.length; i++) {
-      if (!column.isAbsent(i)) {
-        texts[i] = new String(column.array(), column.offset(i), column.length(i), ISO_8859_1);
-      }
-    }
-    fields.putPOJO(name, texts);
-    return this;
   }
 
   public boolean has(String name) {
@@ -150,30 +159,29 @@ public final class Message {
   }
 
   public Longs numbers(String name) {
-    JsonNode list = list(name);
-    Longs column = new Longs(list.size());
-    list.forEach(item -> column.add(number(item, name)));
-    return column;
+    return column(name, Longs.class);
   }
 
   public Longs numbers(String name, int size) {
-    requireSize(name, size);
-    return numbers(name);
-  }
-
-  public Values values(String name, int size) {
-    requireSize(name, size);
-    Values column = new Values(size);
-    for (JsonNode item : list(name)) {
-      column.add(item.isNull() ? null : text(item, name).getBytes(ISO_8859_1));
-    }
+    Longs column = numbers(name);
+    requireSize(name, column.size(), size);
     return column;
   }
 
-  void requireSize(String name, int size) {
-    if (list(name).size() != size) {
-      throw garbled(name + " has " + list(name).size() + " entries, not " + size);
+  public Values values(String name, int size) {
+    Values column = column(name, Values.class);
+    requireSize(name, column.size(), size);
+    return column;
+  }
+
+  static void requireSize(String name, int size, int wanted) {
+    if (size != wanted) {
+      throw garbled(name + " has " + size + " entries, not " + wanted);
     }
+  }
+
+  private <T> T column(String name, Class<T> type) {
+    return type.cast(((POJONode) field(name, JsonNode::isPojo, "a list")).getPojo());
   }
 
   private JsonNode list(String name) {
