@@ -1,4 +1,4 @@
 package io.ledgerwatch.audit;
 
 /** Why a run is not a pass: a short stable code, and a sentence. */
-public record Reason(String code, String text) {}
+public record Reason(ReasonCode code, String text) {}

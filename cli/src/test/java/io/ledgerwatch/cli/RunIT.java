@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.ledgerwatch.audit.Reason;
+import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.report.AppliedFault;
 import io.ledgerwatch.report.Report;
 import io.ledgerwatch.wire.Json;
@@ -114,7 +115,9 @@ class RunIT {
       launcher.process().destroy();
       assertThat(launcher.status()).isEqualTo(3);
     }
-    assertThat(Report.read(run).reasons()).extracting(Reason::code).contains("interrupted");
+    assertThat(Report.read(run).reasons())
+        .extracting(Reason::code)
+        .contains(ReasonCode.INTERRUPTED);
     assertThat(Program.processesOf(run)).isEmpty();
   }
 
@@ -124,6 +127,6 @@ class RunIT {
     assertThat(Program.run(dir, SMALL + lateBug).status()).isEqualTo(3);
     assertThat(Report.read(dir.resolve("run")).reasons())
         .extracting(Reason::code)
-        .containsExactly("bug-never-struck");
+        .containsExactly(ReasonCode.BUG_NEVER_STRUCK);
   }
 }

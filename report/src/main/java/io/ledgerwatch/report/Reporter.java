@@ -4,6 +4,7 @@ import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Counts;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Reason;
+import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Verdict;
 import java.time.Duration;
@@ -34,10 +35,8 @@ public final class Reporter {
 
   private static final int MAX_REMARKS = 20;
 
-  static final String VIOLATION = "violation";
-
   private static final Reason UNFINISHED =
-      new Reason("unfinished", "The run has not reached a verdict.");
+      new Reason(ReasonCode.UNFINISHED, "The run has not reached a verdict.");
 
   private final Setup setup;
   private final InstantSource clock;
@@ -269,9 +268,9 @@ public final class Reporter {
 
   private static List<Reason> withViolations(List<Reason> reasons, List<Violation> violations) {
     List<Reason> all = new ArrayList<>();
-    violations.forEach(violation -> all.add(new Reason(VIOLATION, violation.summary())));
+    violations.forEach(violation -> all.add(new Reason(ReasonCode.VIOLATION, violation.summary())));
     reasons.stream()
-        .filter(reason -> !reason.equals(UNFINISHED) && !reason.code().equals(VIOLATION))
+        .filter(reason -> !reason.equals(UNFINISHED) && reason.code() != ReasonCode.VIOLATION)
         .forEach(all::add);
     return all;
   }

@@ -1,6 +1,7 @@
 package io.ledgerwatch.report;
 
 import io.ledgerwatch.audit.Reason;
+import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -59,7 +60,7 @@ public final class Summary {
     for (Reason reason : report.reasons()) {
       if (reason.text().startsWith(headline(report))) {
         reason.text().lines().skip(1).forEach(lines::add);
-      } else if (!reason.code().equals(Reporter.VIOLATION)) {
+      } else if (reason.code() != ReasonCode.VIOLATION) {
         lines.add("  " + reason.code() + ": " + reason.text());
       }
     }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Reason;
+import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -22,7 +23,9 @@ class LiveViewsTest {
   void aLogGetsPlainLinesAndTheViolationOnce() {
     FakeRun run = new FakeRun(terminal(false));
     run.reporter.fault(new AppliedFault(1, "kill", List.of("log-2"), 1000, null, ""));
-    run.pauses = List.of(new RunState.Pause(1000, 500, new Reason("log", "No quorum."), true));
+    run.pauses =
+        List.of(
+            new RunState.Pause(1000, 500, new Reason(ReasonCode.QUORUM_LOST, "No quorum."), true));
     run.second(100).second(100);
     run.findings = List.of(FakeRun.finding("a", 90L, "Torn.\033[2J", "100"));
     String explanation = Words.printable(run.second(100).latest.violations().get(0).text());

@@ -3,13 +3,14 @@ package io.ledgerwatch.report;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Reason;
+import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Verdict;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ReporterTest {
-  private static final Reason INTERRUPTED = new Reason("interrupted", "Interrupted.");
+  private static final Reason INTERRUPTED = new Reason(ReasonCode.INTERRUPTED, "Interrupted.");
   private static final RunState.Ending PASSED = new RunState.Ending(Verdict.PASS, List.of());
   private final FakeRun run = new FakeRun();
 
@@ -38,7 +39,7 @@ class ReporterTest {
   void aRunWithNoEndingIsInconclusive() {
     Report last = run.second(100).reporter.finish(List.of());
     assertThat(last.exitStatus()).isEqualTo(3);
-    assertThat(last.reasons()).extracting(Reason::code).containsExactly("unfinished");
+    assertThat(last.reasons()).extracting(Reason::code).containsExactly(ReasonCode.UNFINISHED);
   }
 
   @Test
@@ -51,7 +52,9 @@ class ReporterTest {
     Report last = run.second(0).reporter.finish(List.of(INTERRUPTED));
 
     assertThat(last.exitStatus()).isEqualTo(1);
-    assertThat(last.reasons()).extracting(Reason::code).containsExactly("violation", "interrupted");
+    assertThat(last.reasons())
+        .extracting(Reason::code)
+        .containsExactly(ReasonCode.VIOLATION, ReasonCode.INTERRUPTED);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.ledgerwatch.cli.launch;
 
 import io.ledgerwatch.audit.Reason;
+import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.Plan.PlannedBug;
@@ -59,8 +60,8 @@ final class BugPlanter {
       if (isBug(bug)) {
         reasons.add(
             strikes.stream().anyMatch(strike -> strike.arming() == arming)
-                ? new Reason("bug-missed", name + " struck, and was missed.")
-                : new Reason("bug-never-struck", name + " never struck."));
+                ? new Reason(ReasonCode.BUG_MISSED, name + " struck, and was missed.")
+                : new Reason(ReasonCode.BUG_NEVER_STRUCK, name + " never struck."));
       }
     }
     return reasons;

@@ -2,6 +2,7 @@ package io.ledgerwatch.cli.launch;
 
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Reason;
+import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.plan.Plan;
@@ -89,7 +90,8 @@ public final class Collector {
       objections.addAll(BugPlanter.unfound(plan, strikes));
     }
     if (state.map(RunState::ending).isEmpty()) {
-      objections.add(new Reason("unfinished", "None of these folders holds the end of the run."));
+      objections.add(
+          new Reason(ReasonCode.UNFINISHED, "None of these folders holds the end of the run."));
     }
     Report report = reporter.finish(objections);
     evidence.write(findings);

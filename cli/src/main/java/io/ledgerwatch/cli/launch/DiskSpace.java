@@ -1,6 +1,7 @@
 package io.ledgerwatch.cli.launch;
 
 import io.ledgerwatch.audit.Reason;
+import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.plan.Units;
 import io.ledgerwatch.cli.plan.UsageException;
@@ -13,8 +14,6 @@ import java.util.SplittableRandom;
 
 /** Watches the disk of a run's folder, and holds back room on it for the verdict and evidence. */
 final class DiskSpace {
-  static final String CODE = "disk-full";
-
   private static final long FULL_BYTES = Units.MB;
   private static final long RESERVE_BYTES = 8 * Units.MB;
 
@@ -50,7 +49,8 @@ final class DiskSpace {
   }
 
   Optional<Reason> shortage() {
-    return Optional.of(new Reason(CODE, "The disk of " + folder.root() + " was full."))
+    return Optional.of(
+            new Reason(ReasonCode.DISK_FULL, "The disk of " + folder.root() + " was full."))
         .filter(reason -> wasFull);
   }
 

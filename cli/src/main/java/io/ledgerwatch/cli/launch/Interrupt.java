@@ -1,6 +1,7 @@
 package io.ledgerwatch.cli.launch;
 
 import io.ledgerwatch.audit.Reason;
+import io.ledgerwatch.audit.ReasonCode;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -8,7 +9,7 @@ import java.util.function.IntSupplier;
 
 /** Turns a signal into an orderly end, with the run's own exit status rather than the JVM's. */
 final class Interrupt implements AutoCloseable {
-  static final Reason REASON = new Reason("interrupted", "The run was interrupted.");
+  static final Reason REASON = new Reason(ReasonCode.INTERRUPTED, "The run was interrupted.");
 
   private static final Duration TO_WIND_DOWN = Duration.ofSeconds(10);
 

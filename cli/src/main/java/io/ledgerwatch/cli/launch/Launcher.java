@@ -2,6 +2,7 @@ package io.ledgerwatch.cli.launch;
 
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.audit.Reason;
+import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.cli.Main;
 import io.ledgerwatch.cli.node.RunFolder;
@@ -28,11 +29,9 @@ import org.slf4j.LoggerFactory;
 
 /** Runs a plan to its verdict: all of it, or one host's part of a fleet. */
 public final class Launcher {
-  static final String INTERNAL_ERROR = "internal-error";
-  static final String FAULT_FAILED = "fault-failed";
-
   /** Reasons against a pass that only one host of a fleet may know of. */
-  static final Set<String> OF_ONE_HOST = Set.of(INTERNAL_ERROR, FAULT_FAILED);
+  static final Set<ReasonCode> OF_ONE_HOST =
+      Set.of(ReasonCode.INTERNAL_ERROR, ReasonCode.FAULT_FAILED);
 
   private static final Logger LOG = LoggerFactory.getLogger(Launcher.class);
 
@@ -92,10 +91,10 @@ public final class Launcher {
       throw refusal;
     } catch (StoreException e) {
       objections.add(
-          new Reason("store-unavailable", "The store cannot be used: " + e.getMessage()));
+          new Reason(ReasonCode.STORE_UNAVAILABLE, "The store cannot be used: " + e.getMessage()));
     } catch (Throwable failure) {
       LOG.error("The launcher failed", failure);
-      objections.add(new Reason(INTERNAL_ERROR, "The launcher failed: " + failure));
+      objections.add(new Reason(ReasonCode.INTERNAL_ERROR, "The launcher failed: " + failure));
     }
     Report report = conclude(deployment, objections);
     if (report.verdict() == Verdict.PASS && !files.written()) {
@@ -151,7 +150,8 @@ public final class Launcher {
     if (!plan.store().hosted() && !Files.exists(deployment.folder().claimed())) {
       if (!claimed(deployment, observer, interrupt)) {
         String text = "The first host, which claims the store's prefix, has not started.";
-        return List.of(interrupt.happened() ? Interrupt.REASON : new Reason("no-leader", text));
+        return List.of(
+            interrupt.happened() ? Interrupt.REASON : new Reason(ReasonCode.NO_LEADER, text));
       }
       RunFolder.replaceDurably(deployment.folder().claimed(), "");
     }
@@ -167,7 +167,7 @@ public final class Launcher {
       deployment
           .real()
           .flatMap(RealStore::identify)
-          .ifPresent(why -> objections.add(new Reason("wrong-endpoints", why + ".")));
+          .ifPresent(why -> objections.add(new Reason(ReasonCode.WRONG_ENDPOINTS, why + ".")));
       reporter().coverage(Covered.by(deployment));
     }
     if (watch.ended() && deployment.site().host() != null) {
@@ -222,7 +222,7 @@ public final class Launcher {
     earlier.ifPresent(reporter::resume);
     earlier.stream()
         .flatMap(report -> report.reasons().stream())
-        .filter(reason -> reason.code().equals(FAULT_FAILED))
+        .filter(reason -> reason.code() == ReasonCode.FAULT_FAILED)
         .forEach(reporter::cause);
   }
 

@@ -1,6 +1,7 @@
 package io.ledgerwatch.cli.launch;
 
 import io.ledgerwatch.audit.Reason;
+import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.plan.Node;
 import io.ledgerwatch.cli.process.NodeProcess;
@@ -16,8 +17,6 @@ import java.util.stream.Collectors;
 
 /** Notices members of a throwaway cluster that die though nothing killed them. */
 final class StoreCrashes {
-  static final String CODE = "store-crashed";
-
   private static final int LINES_SEARCHED = 4000;
   private static final int LINES_QUOTED = 5;
 
@@ -43,7 +42,8 @@ final class StoreCrashes {
           && crash.isPresent()
           && told.add(process.pid())) {
         String text = "The store crashed, with no fault to kill it: " + crash.get();
-        reasons.add(new Reason(CODE, text + logEnd(supervisor.folder(), process)));
+        reasons.add(
+            new Reason(ReasonCode.STORE_CRASHED, text + logEnd(supervisor.folder(), process)));
       }
     }
     return reasons;
@@ -56,7 +56,7 @@ final class StoreCrashes {
         .map(
             process ->
                 new Reason(
-                    CODE,
+                    ReasonCode.STORE_CRASHED,
                     "%s refused its damaged files, and too few others were well to replace it.%s"
                         .formatted(process.node().name(), logEnd(supervisor.folder(), process))))
         .toList();

@@ -2,6 +2,7 @@ package io.ledgerwatch.cli.launch;
 
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Reason;
+import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.cli.fault.Injector;
@@ -160,7 +161,7 @@ final class Watch {
   }
 
   private void faultFailed(String sentence) {
-    reporter.cause(new Reason(Launcher.FAULT_FAILED, sentence));
+    reporter.cause(new Reason(ReasonCode.FAULT_FAILED, sentence));
   }
 
   private Optional<Reason> step(Injector injector) {
@@ -202,7 +203,7 @@ final class Watch {
   }
 
   private Optional<Reason> crash() {
-    return supervisor.crash().map(text -> new Reason(Launcher.INTERNAL_ERROR, text));
+    return supervisor.crash().map(text -> new Reason(ReasonCode.INTERNAL_ERROR, text));
   }
 
   private void take(RunState polled, Injector injector) {
@@ -259,7 +260,7 @@ final class Watch {
     if (!site.watchesClosely()) {
       return List.of(
           new Reason(
-              "bug-planted",
+              ReasonCode.BUG_PLANTED,
               "A planted bug was not found. The first host, or `collect`, says if it struck."));
     }
     List<Strike> strikes = new ArrayList<>(planter.strikes());

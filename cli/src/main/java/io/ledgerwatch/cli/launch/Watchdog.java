@@ -1,6 +1,7 @@
 package io.ledgerwatch.cli.launch;
 
 import io.ledgerwatch.audit.Reason;
+import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.report.Words;
@@ -77,7 +78,7 @@ final class Watchdog {
     return nowNanos - movedAtNanos > stallLimit.toNanos()
         ? Optional.of(
             new Reason(
-                "stalled",
+                ReasonCode.STALLED,
                 "The run has made no progress for " + Words.span(stallLimit.toMillis()) + "."))
         : Optional.empty();
   }
@@ -86,12 +87,12 @@ final class Watchdog {
     String span = Words.span(silenceLimit.toMillis());
     if (led == null || nowNanos - ledAtNanos > recent.toNanos()) {
       return new Reason(
-          "no-leader",
+          ReasonCode.NO_LEADER,
           "For %s no auditor that reaches the store has answered: the store, or the harness, is down or cut off."
               .formatted(span));
     }
     return new Reason(
-        "store-unavailable",
+        ReasonCode.STORE_UNAVAILABLE,
         String.format(
             Locale.ROOT,
             "For %s the store has committed nothing for any auditor, though %s is up and trying."

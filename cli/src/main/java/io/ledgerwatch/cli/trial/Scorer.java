@@ -3,6 +3,7 @@ package io.ledgerwatch.cli.trial;
 import static java.util.stream.Collectors.groupingBy;
 
 import io.ledgerwatch.audit.Reason;
+import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.hosted.Strike;
@@ -24,6 +25,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Holds one finished run against what was planted in it. */
 final class Scorer {
+  /** Reasons that a run has only because a bug was planted in it. */
+  private static final Set<ReasonCode> OF_PLANTING =
+      Set.of(ReasonCode.BUG_PLANTED, ReasonCode.BUG_MISSED, ReasonCode.BUG_NEVER_STRUCK);
+
   private static final Duration TO_REPORT = Duration.ofSeconds(30);
   private static final Duration TO_NAME = Duration.ofMinutes(5);
   private static final Comparator<Strike> EARLIEST =
@@ -102,7 +107,7 @@ final class Scorer {
       note(Grade.BROKEN, "exit status " + exitStatus + " for " + report.verdict());
     }
     report.reasons().stream()
-        .filter(reason -> reason.code().equals("internal-error"))
+        .filter(reason -> reason.code() == ReasonCode.INTERNAL_ERROR)
         .forEach(reason -> note(Grade.BROKEN, reason.text()));
   }
 
@@ -118,7 +123,7 @@ final class Scorer {
 
   private void inconclusive(List<Strike> firsts) {
     // The launcher's reasons about a bug stand alone exactly when the checks gave a pass.
-    boolean checksPassed = report.reasons().stream().allMatch(r -> r.code().startsWith("bug-"));
+    boolean checksPassed = report.reasons().stream().allMatch(r -> OF_PLANTING.contains(r.code()));
     for (Strike strike : firsts) {
       if (checksPassed || verifiedPast(strike)) {
         note(Grade.MISSED, describe(strike) + " passed the checks");

@@ -3,6 +3,7 @@ package io.ledgerwatch.cli.launch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Reason;
+import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.cli.plan.PlanFile;
 import java.time.Duration;
@@ -18,14 +19,14 @@ class WatchdogTest {
     watchdog.saw(States.of(phase, reachesStore), TimeUnit.SECONDS.toNanos(second));
   }
 
-  private Optional<String> at(long second) {
+  private Optional<ReasonCode> at(long second) {
     return watchdog.exhausted(TimeUnit.SECONDS.toNanos(second)).map(Reason::code);
   }
 
   @Test
   void nodesGetTimeToStartButNotForEver() {
     assertThat(at(60)).isEmpty();
-    assertThat(at(70)).contains("no-leader");
+    assertThat(at(70)).contains(ReasonCode.NO_LEADER);
   }
 
   @Test
@@ -33,7 +34,7 @@ class WatchdogTest {
     see(10, RunState.Phase.LOAD, true);
     see(15, RunState.Phase.LOAD, false);
     assertThat(at(15)).isEmpty();
-    assertThat(at(20)).contains("no-leader");
+    assertThat(at(20)).contains(ReasonCode.NO_LEADER);
   }
 
   @Test
@@ -43,7 +44,7 @@ class WatchdogTest {
       watchdog.saw(state, TimeUnit.SECONDS.toNanos(second));
     }
     Reason reason = watchdog.exhausted(TimeUnit.SECONDS.toNanos(19)).orElseThrow();
-    assertThat(reason.code()).isEqualTo("store-unavailable");
+    assertThat(reason.code()).isEqualTo(ReasonCode.STORE_UNAVAILABLE);
     assertThat(reason.text()).contains("version 1400", "1,200 transfers");
   }
 
@@ -53,13 +54,13 @@ class WatchdogTest {
       RunState state = States.of(RunState.Phase.LOAD, second == 10, Math.min(second, 12) * 1000);
       watchdog.saw(state, TimeUnit.SECONDS.toNanos(second));
     }
-    assertThat(at(19)).contains("no-leader");
+    assertThat(at(19)).contains(ReasonCode.NO_LEADER);
   }
 
   @Test
   void anOpeningThatNeverCompletesEndsTheRun() {
     see(1, RunState.Phase.OPENING, true);
     see(700, RunState.Phase.OPENING, true);
-    assertThat(at(700)).contains("stalled");
+    assertThat(at(700)).contains(ReasonCode.STALLED);
   }
 }

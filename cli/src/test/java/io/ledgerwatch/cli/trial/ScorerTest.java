@@ -7,6 +7,7 @@ import io.ledgerwatch.audit.Counts;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.ReadCounts;
 import io.ledgerwatch.audit.Reason;
+import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.cli.plan.PlanFile;
@@ -23,7 +24,8 @@ import org.junit.jupiter.api.Test;
 /** A judge that called everything right would make every trial worthless. */
 class ScorerTest {
   private static final Instant VISIBLE = Instant.parse("2027-01-05T02:00:00Z");
-  private static final Reason NO_QUORUM = new Reason("log-quorum", "The log lost its quorum.");
+  private static final Reason NO_QUORUM =
+      new Reason(ReasonCode.QUORUM_LOST, "The log lost its quorum.");
 
   private PlanFile plan = PlanFile.quick();
   private final List<Strike> strikes = new ArrayList<>();
@@ -161,7 +163,7 @@ class ScorerTest {
   void aStrikeThatTheChecksPassedIsMissed() {
     strike(0, 50L, "primary");
     assertThat(judged()).isEqualTo(Grade.FALSE_PASS);
-    objections = List.of(new Reason("bug-missed", "Missed."));
+    objections = List.of(new Reason(ReasonCode.BUG_MISSED, "Missed."));
     assertThat(judged()).isEqualTo(Grade.MISSED);
     ending = new RunState.Ending(Verdict.INCONCLUSIVE, List.of(NO_QUORUM));
     assertThat(judged()).isEqualTo(Grade.INCONCLUSIVE);
@@ -174,7 +176,7 @@ class ScorerTest {
     exitStatus = 1;
     assertThat(judged()).isEqualTo(Grade.BROKEN);
     exitStatus = null;
-    objections = List.of(new Reason("internal-error", "A node crashed."));
+    objections = List.of(new Reason(ReasonCode.INTERNAL_ERROR, "A node crashed."));
     assertThat(judged()).isEqualTo(Grade.BROKEN);
   }
 

@@ -4,6 +4,7 @@ import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Reason;
+import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.Tally;
 import io.ledgerwatch.audit.capture.Layout;
 import io.ledgerwatch.audit.capture.PieceTally;
@@ -101,7 +102,7 @@ final class Checks {
     if (!wasAway) {
       keeper.ruleOutPass(
           new Reason(
-              "history-lost",
+              ReasonCode.HISTORY_LOST,
               "%s no longer has versions that the audit needs, after %d: %s"
                   .formatted(copy, windows.position(last), trouble)));
     }

@@ -2,6 +2,7 @@ package io.ledgerwatch.harness.facts;
 
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Reason;
+import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.evidence.Evidence;
 import io.ledgerwatch.audit.judge.Exhibit;
@@ -135,7 +136,7 @@ public final class FactKeeper {
 
   /** Notes why the run cannot pass, though the store is not to blame. */
   public void ruleOutPass(Reason reason) {
-    if (facts.obstacles().stream().noneMatch(known -> known.code().equals(reason.code()))) {
+    if (facts.obstacles().stream().noneMatch(known -> known.code() == reason.code())) {
       LOG.warn("The run cannot pass: {}", reason.text());
       learn(Facts.of(List.of(), List.of(reason), null, List.of()));
     }
@@ -148,7 +149,7 @@ public final class FactKeeper {
           "The %s check failed at version %d, and no search has shown the cause."
               .formatted(check.name().toLowerCase(Locale.ROOT), position);
       LOG.warn("The {} check failed at version {}", check, position);
-      learn(Facts.of(List.of(), List.of(), new Reason("unexplained", text), List.of()));
+      learn(Facts.of(List.of(), List.of(), new Reason(ReasonCode.UNEXPLAINED, text), List.of()));
     }
   }
 

@@ -3,6 +3,7 @@ package io.ledgerwatch.harness.facts;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Reason;
+import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState.Ending;
 import io.ledgerwatch.audit.RunState.Phase;
 import io.ledgerwatch.audit.Verdict;
@@ -59,7 +60,7 @@ public record Facts(
   Facts merge(Judge judge, Facts other) {
     List<Reason> allObstacles = new ArrayList<>(obstacles);
     other.obstacles.stream()
-        .filter(one -> obstacles.stream().noneMatch(known -> known.code().equals(one.code())))
+        .filter(one -> obstacles.stream().noneMatch(known -> known.code() == one.code()))
         .forEach(allObstacles::add);
     boolean theirEnding =
         ending == null
@@ -135,7 +136,7 @@ public record Facts(
     }
     if (!findings.isEmpty()) {
       Stream<Reason> violations =
-          findings.stream().map(one -> new Reason("violation", one.summary()));
+          findings.stream().map(one -> new Reason(ReasonCode.VIOLATION, one.summary()));
       return new Ending(Verdict.FAIL, Stream.concat(violations, obstacles.stream()).toList());
     }
     return suspicion == null

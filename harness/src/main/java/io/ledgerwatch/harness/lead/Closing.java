@@ -2,6 +2,7 @@ package io.ledgerwatch.harness.lead;
 
 import io.ledgerwatch.audit.Counts;
 import io.ledgerwatch.audit.Reason;
+import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState.Ending;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Verdict;
@@ -165,12 +166,13 @@ final class Closing {
     List<Reason> gaps = new ArrayList<>();
     if (counts.unknown() > 0) {
       gaps.add(
-          new Reason("unknown-outcomes", counts.unknown() + " outcomes could not be settled."));
+          new Reason(
+              ReasonCode.UNKNOWN_OUTCOMES, counts.unknown() + " outcomes could not be settled."));
     }
     if (counts.committed() != verified) {
       gaps.add(
           new Reason(
-              "records-lost",
+              ReasonCode.RECORDS_LOST,
               "The log counts %d committed transfers, and the audit verified %d."
                   .formatted(counts.committed(), verified)));
     }
@@ -178,7 +180,7 @@ final class Closing {
     if (counts.committed() < needed) {
       gaps.add(
           new Reason(
-              "too-little-load",
+              ReasonCode.TOO_LITTLE_LOAD,
               String.format(
                   Locale.ROOT,
                   "%,d transfers committed, and a pass needs %,.0f. All of them were verified.",
@@ -192,7 +194,7 @@ final class Closing {
     List<Long> atRisk = log.status().repliesAtRisk();
     if (logIsClosed() && !atRisk.isEmpty()) {
       return new Reason(
-          "replies-lost",
+          ReasonCode.REPLIES_LOST,
           "What the store told the workers of %d streams, such as %s, may have been lost with both the log and their disks."
               .formatted(atRisk.size(), Streams.name(atRisk.get(0))));
     }
@@ -201,7 +203,7 @@ final class Closing {
       waitingFor = searches.idle() ? "the intent log" : "the search that a failed check began";
     }
     return new Reason(
-        "closing-incomplete",
+        ReasonCode.CLOSING_INCOMPLETE,
         "The closing audit could not finish. Every check had passed through version %d; it waited for %s."
             .formatted(audit.progress().position(), waitingFor));
   }

@@ -3,6 +3,7 @@ package io.ledgerwatch.harness.lead;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.ReadCounts;
 import io.ledgerwatch.audit.Reason;
+import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState.Ending;
 import io.ledgerwatch.audit.RunState.Phase;
 import io.ledgerwatch.audit.Verdict;
@@ -321,7 +322,7 @@ public final class Leader {
   }
 
   private void endUnopened(String why) {
-    end(new Ending(Verdict.INCONCLUSIVE, List.of(new Reason("opening-incomplete", why))));
+    end(new Ending(Verdict.INCONCLUSIVE, List.of(new Reason(ReasonCode.OPENING_INCOMPLETE, why))));
   }
 
   private void end(Ending ending) {

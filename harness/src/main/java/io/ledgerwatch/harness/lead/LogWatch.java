@@ -2,6 +2,7 @@ package io.ledgerwatch.harness.lead;
 
 import io.ledgerwatch.audit.Counts;
 import io.ledgerwatch.audit.Reason;
+import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.log.LedgerKeeper;
 import io.ledgerwatch.harness.log.LedgerKeeper.LogStatus;
@@ -69,7 +70,7 @@ final class LogWatch {
     }
 
     if (!answer.losses().isEmpty()) {
-      keeper.ruleOutPass(new Reason("records-lost", answer.losses().get(0)));
+      keeper.ruleOutPass(new Reason(ReasonCode.RECORDS_LOST, answer.losses().get(0)));
     }
   }
 }

@@ -1,6 +1,7 @@
 package io.ledgerwatch.harness.lead;
 
 import io.ledgerwatch.audit.Reason;
+import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.check.AuditStatus;
 import io.ledgerwatch.wire.Loop;
@@ -46,21 +47,23 @@ final class Pacing {
     // A store that is out of room for history commits nothing either, and that is the cause.
     if (pin.full()) {
       return new Reason(
-          "history-budget",
+          ReasonCode.HISTORY_BUDGET,
           "The store's budget for history is nearly used" + heldBy(audit) + pin.trouble());
     }
     if (!heartbeats.reachesStore()) {
-      return new Reason("store-unavailable", "The store commits nothing." + pin.trouble());
+      return new Reason(ReasonCode.STORE_UNAVAILABLE, "The store commits nothing." + pin.trouble());
     }
     if (workers.able() == 0 && (!isNew() || pausedAlready)) {
       return workers.up() == 0
-          ? new Reason("load-lost", "No worker node is up.")
+          ? new Reason(ReasonCode.LOAD_LOST, "No worker node is up.")
           : new Reason(
-              "quorum-lost", "No worker can reach both the store and two log nodes of a group.");
+              ReasonCode.QUORUM_LOST,
+              "No worker can reach both the store and two log nodes of a group.");
     }
     if (audit.backlogNanos() > MAX_BACKLOG_NANOS
         || audit.lagNanos() > MAX_LAG.plus(spec.auditDelay()).toNanos()) {
-      return new Reason("audit-behind", "The audit is too far behind the load" + heldBy(audit));
+      return new Reason(
+          ReasonCode.AUDIT_BEHIND, "The audit is too far behind the load" + heldBy(audit));
     }
     return null;
   }

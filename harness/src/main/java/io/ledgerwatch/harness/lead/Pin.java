@@ -3,6 +3,7 @@ package io.ledgerwatch.harness.lead;
 import io.ledgerwatch.api.Pins;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.audit.Reason;
+import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Progress;
 import io.ledgerwatch.wire.Loop;
@@ -90,7 +91,8 @@ final class Pin {
             full = used > (full ? ROOMY : FULL);
           } else if (StoreException.of(error).kind() == StoreException.Kind.COLLECTED) {
             keeper.ruleOutPass(
-                new Reason("history-lost", "The store has dropped pinned history: " + failure));
+                new Reason(
+                    ReasonCode.HISTORY_LOST, "The store has dropped pinned history: " + failure));
           }
         });
   }

@@ -4,6 +4,7 @@ import io.ledgerwatch.audit.Dispute;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Ledger;
 import io.ledgerwatch.audit.Reason;
+import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.capture.Layout;
 import io.ledgerwatch.audit.judge.Coverage;
@@ -151,7 +152,7 @@ public final class Searches {
       if (keeper.facts().filings().isEmpty()) {
         keeper.ruleOutPass(
             new Reason(
-                "records-lost",
+                ReasonCode.RECORDS_LOST,
                 "The log and the store's history differ after version %d, and no rows show that the store is wrong."
                     .formatted(audit.progress().position())));
       }

@@ -7,6 +7,7 @@ import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Counts;
 import io.ledgerwatch.audit.ReadCounts;
 import io.ledgerwatch.audit.Reason;
+import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.audit.judge.Exhibit;
@@ -65,7 +66,7 @@ class FactKeeperTest {
 
     RunState.Ending ending = keeper.all().state(true).ending();
     assertThat(ending.verdict()).isEqualTo(Verdict.INCONCLUSIVE);
-    assertThat(ending.reasons()).extracting(Reason::code).containsExactly("unexplained");
+    assertThat(ending.reasons()).extracting(Reason::code).containsExactly(ReasonCode.UNEXPLAINED);
   }
 
   private FactKeeper keeper(String node) {

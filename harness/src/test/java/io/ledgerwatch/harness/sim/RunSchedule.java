@@ -3,6 +3,7 @@ package io.ledgerwatch.harness.sim;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Reason;
+import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.audit.evidence.Evidence;
@@ -157,7 +158,7 @@ abstract class RunSchedule extends Schedule {
         && report.ending().reasons().stream()
             .map(Reason::code)
             .toList()
-            .equals(List.of("replies-lost"));
+            .equals(List.of(ReasonCode.REPLIES_LOST));
   }
 
   final void requireEarned(RunState pass) {
