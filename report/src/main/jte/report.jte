@@ -41,7 +41,7 @@
     !{var telling = new Telling(report, report.violations().get(0));}
   <h1><span id="verdict">${report.verdict().name()}</span> ${telling.opening()}</h1>
     @for(var reason : report.reasons())
-  <p class="reason">${telling.named(reason.text())}</p>
+  <p class="reason">${telling.retold(reason.text())}</p>
     @endfor
   <dl class="scope">
     @for(var line : telling.facts())

@@ -8,7 +8,7 @@
 @param Violation violation
 !{var telling = new Telling(page.report(), violation);}
 <section class="violation">
-  <h2>${violation.kind()} ${violation.where()}</h2>
+  <h2>${violation.kind()} ${telling.where()}</h2>
   <dl class="figures small">
     @if(violation.firstBadCommit() != null)
     <div><dt>${violation.firstProven() ? "first bad commit" : "bad commit, not proven the first"}</dt><dd class="commit">${violation.firstBadCommit()}</dd></div>
@@ -19,7 +19,7 @@
     <div><dt>no commit to blame; right through</dt><dd>${violation.goodThrough()}</dd></div>
     <div><dt>wrong at</dt><dd>${violation.badAt()}</dd></div>
     @endif
-    @if(violation.lost() != null)
+    @if(violation.lost() != null && violation.lost().transfers() > 0)
     <div><dt>acknowledged transfers lost</dt><dd class="lost">${violation.lost().exact() ? "" : "at least "}${Words.count(violation.lost().transfers())}, which moved ${Words.count(violation.lost().amount())}</dd></div>
     @endif
     <div><dt>copies blamed</dt><dd>${telling.named(String.join(", ", violation.copies()))}</dd></div>
@@ -31,7 +31,7 @@
     @if(!violation.accounts().isEmpty())
     !{var copies = page.copiesRead(violation);}
     <div>
-      <h3>Balances at version ${violation.badAt()}</h3>
+      <h3>Balances at version ${telling.label(violation.badAt())}</h3>
       <table class="accounts">
         <tr>
           <th class="number">account</th><th class="number">expected</th>
@@ -68,7 +68,7 @@
           <td class="number">${transfer.from()}</td>
           <td class="number">${transfer.to()}</td>
           <td class="number">${transfer.amount()}</td>
-          <td>${Words.name(transfer.outcome())}${transfer.version() == null ? "" : " at " + transfer.version()}</td>
+          <td>${Words.name(transfer.outcome())}${transfer.version() == null ? "" : " at " + telling.label(transfer.version())}</td>
         </tr>
         @endfor
       </table>

@@ -86,7 +86,7 @@ public record Page(Report report) {
       case CONTINUITY -> "Each snapshot is the one before plus the history between them.";
       case AGREEMENT -> "The copies are the same at the same version.";
       case LEDGER -> "The store's receipts match the intents and outcomes in the log.";
-      case PROBE -> "Reads at the newest and the oldest kept version match the copy's history.";
+      case PROBE -> "What workers and auditors read, all through the run, matches the history.";
       case HEARTBEAT -> "Each heartbeat builds on the last one that was acknowledged.";
     };
   }

@@ -16,10 +16,14 @@ final class Positions {
   void add(RunState state) {
     long version = state.verifiedThrough().values().stream().min(Long::compare).orElse(0L);
     // After a loss the store may give the same versions out again.
-    if (state.loadStartedAt() == null || version == 0 || !state.findings().isEmpty()) {
+    if (version == 0 || !state.findings().isEmpty()) {
       return;
     }
-    millisByVersion.putIfAbsent(version, state.elapsedMillis() - state.gauges().auditLagMillis());
+    millisByVersion.putIfAbsent(
+        version,
+        state.loadStartedAt() == null
+            ? 0
+            : state.elapsedMillis() - state.gauges().auditLagMillis());
     if (millisByVersion.size() > MOST) {
       List<Long> versions = List.copyOf(millisByVersion.keySet());
       for (int i = 1; i < MOST / 2; i += 2) {
@@ -28,15 +32,21 @@ final class Positions {
     }
   }
 
-  /** When a commit was made that is known to have existed by {@code knownMillis}. */
-  Optional<Story.Bounds> when(long commit, long knownMillis) {
-    Map.Entry<Long, Long> before = millisByVersion.lowerEntry(commit);
-    if (before == null) {
+  /** When a violation's commit was made, or else when the store went from right to wrong. */
+  Optional<Story.Bounds> when(Violation violation, long reportedMillis) {
+    String commit = violation.firstBadCommit();
+    long bad = Long.parseLong(commit == null ? violation.badAt() : commit);
+    long good = commit == null ? Long.parseLong(violation.goodThrough()) : bad - 1;
+    Map.Entry<Long, Long> before = millisByVersion.floorEntry(good);
+    // No transfer is older than the load, but another commit may be.
+    if (before == null && (commit == null || violation.transfers().isEmpty())) {
       return Optional.empty();
     }
-    Map.Entry<Long, Long> after = millisByVersion.ceilingEntry(commit);
-    long latest = after == null ? knownMillis : after.getValue();
-    return Optional.of(new Story.Bounds(before.getValue(), latest))
+    Map.Entry<Long, Long> after = millisByVersion.ceilingEntry(bad);
+    return Optional.of(
+            new Story.Bounds(
+                before == null ? 0 : before.getValue(),
+                after == null ? reportedMillis : after.getValue()))
         .filter(bounds -> bounds.afterMillis() <= bounds.beforeMillis());
   }
 }

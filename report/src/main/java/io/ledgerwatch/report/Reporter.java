@@ -1,5 +1,6 @@
 package io.ledgerwatch.report;
 
+import java.util.Objects;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Counts;
 import io.ledgerwatch.audit.Finding;
@@ -79,6 +80,9 @@ public final class Reporter {
   /** Goes on from an earlier report of the same run: its timeline, faults, pauses and peaks. */
   public synchronized void resume(Report earlier) {
     chronicle.resume(earlier);
+    LongFunction<String> asked = label;
+    Map<String, String> labels = earlier.story().labels();
+    label = version -> Objects.requireNonNullElseGet(labels.get(Long.toString(version)), () -> asked.apply(version));
     timeline.resume(earlier.timeline());
     earlier.faults().forEach(fault -> keep(faults, fault.number(), fault));
     earlier.pauses().forEach(pause -> keep(pauses, pause.atMillis(), pause));
@@ -98,7 +102,9 @@ public final class Reporter {
 
   /** Takes the way in which the store's own tools print a position. */
   public synchronized void labels(LongFunction<String> storesOwn) {
-    label = storesOwn;
+    // An adapter may have to ask a program for it, and a report is built several times a second.
+    Map<Long, String> asked = new HashMap<>();
+    label = version -> asked.computeIfAbsent(version, storesOwn::apply);
   }
 
   /** Takes something that the reader should know, and that is no reason against a pass. */
@@ -255,7 +261,7 @@ public final class Reporter {
         faultsApplied,
         faults(),
         List.copyOf(pauses.values()),
-        chronicle.story(known.loadStartedAt(), violations),
+        chronicle.story(known.loadStartedAt(), violations, label),
         peaks,
         setup.plan(),
         timeline.samples());

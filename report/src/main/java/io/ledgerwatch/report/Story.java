@@ -7,11 +7,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the launcher saw of the store. Times count from the start of load.
  *
- * @param commits by a violation's id, when its first bad commit was made, where that is known
+ * @param commits by a violation's id, when its first bad commit was made or its bounds were passed,
+ *     where that is known
+ * @param labels the versions that the violations speak of, as the store prints them if that differs
  * @param logLines what the members logged around the first violation
  */
-public record Story(List<Lead> leaders, Map<String, Bounds> commits, List<LogLine> logLines) {
-  public static final Story NONE = new Story(List.of(), Map.of(), List.of());
+public record Story(
+    List<Lead> leaders,
+    Map<String, Bounds> commits,
+    Map<String, String> labels,
+    List<LogLine> logLines) {
+  public static final Story NONE = new Story(List.of(), Map.of(), Map.of(), List.of());
 
   /**
    * A stretch in which the store gave one answer whenever it was asked who leads.

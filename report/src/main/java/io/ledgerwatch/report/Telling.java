@@ -1,5 +1,6 @@
 package io.ledgerwatch.report;
 
+import io.ledgerwatch.audit.Finding;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -18,6 +19,7 @@ import java.util.stream.Collectors;
 /** Tells a violation as a person would: what, when, who led, and what went on around it. */
 public record Telling(Report report, Violation violation) {
   private static final long BEFORE_MILLIS = 60_000;
+  private static final int FAULTS_AT_EACH_END = 2;
   private static final Pattern WORD = Pattern.compile("[\\w-]+");
   private static final DateTimeFormatter TIME =
       DateTimeFormatter.ofPattern("HH:mm:ss.S", Locale.ROOT).withZone(ZoneOffset.UTC);
@@ -31,40 +33,50 @@ public record Telling(Report report, Violation violation) {
 
   /** What happened, with the commit as the store prints it, and its time. */
   public String opening() {
-    String what =
-        violation.lost() == null
-            ? named(violation.summary().split("(?<=\\.) ", 2)[0])
-            : "The store lost %s%s %s that it had acknowledged."
-                .formatted(
-                    violation.lost().exact() ? "" : "at least ",
-                    Words.count(violation.lost().transfers()),
-                    violation.lost().transfers() == 1 ? "transfer" : "transfers");
+    String when =
+        made().map(this::during).orElse("and was noticed at " + time(reportedMillis()) + " UTC");
     if (violation.firstBadCommit() == null) {
-      return "%s It happened %s, and was noticed at %s UTC."
-          .formatted(what, violation.where(), TIME.format(violation.reportedAt()));
+      return "%s It happened %s, %s.".formatted(what(), where(), when);
     }
-    return "%s %s is %s, %s."
+    return "%s %s is %s, %s%s."
         .formatted(
-            what.replace(", at version " + violation.firstBadCommit() + ",", ","),
+            what(),
             violation.firstProven() ? "The first bad commit" : "The earliest bad commit found",
             violation.commitLabel(),
-            made()
-                .map(bounds -> "made " + during(bounds))
-                .orElse("noticed at " + TIME.format(violation.reportedAt()) + " UTC"));
+            made().isPresent() ? "made " : "",
+            when);
+  }
+
+  /** The commit, or else the bounds as the store prints them. */
+  public String where() {
+    return violation.firstBadCommit() != null
+        ? violation.where()
+        : "between versions " + label(violation.goodThrough()) + " and " + label(violation.badAt());
+  }
+
+  /** A version as the store prints it. */
+  public String label(String version) {
+    return report.story().labels().getOrDefault(version, version);
+  }
+
+  /** A reason, with members and versions as the store's own people know them. */
+  public String retold(String reason) {
+    return Violation.VERSION
+        .matcher(named(reason))
+        .replaceAll(version -> Matcher.quoteReplacement(label(version.group())));
   }
 
   /** The facts that a developer of the store asks for first. */
   public List<Scope.Line> facts() {
     List<Scope.Line> lines = new ArrayList<>();
-    if (violation.firstBadCommit() != null) {
-      lines.add(new Scope.Line("leader then", leader()));
+    List<String> leaders = leaders();
+    if (!leaders.isEmpty()) {
+      lines.add(
+          new Scope.Line(
+              "leader then",
+              String.join(", then ", leaders) + "; a reply does not say which member sent it"));
     }
-    List<Page.Event> faults = events().stream().filter(e -> e.kind().equals("fault")).toList();
-    if (!faults.isEmpty()) {
-      Page.Event last = faults.get(faults.size() - 1);
-      String lead = Words.span(reportedMillis() - last.fromMillis());
-      lines.add(new Scope.Line("last fault", last.text() + ", " + lead + " before the alarm"));
-    }
+    faults().ifPresent(lines::add);
     String releases =
         report.coverage().members().stream()
             .map(Coverage.Member::release)
@@ -101,14 +113,15 @@ public record Telling(Report report, Violation violation) {
   /** Faults, pauses, leaders, the commit, the alarm and the members' log lines, in order. */
   public List<Row> timeline() {
     List<Row> rows = new ArrayList<>();
-    for (Page.Event event : events()) {
+    long end = reportedMillis() + Chronicle.MARGIN_MILLIS;
+    for (Page.Event event : Page.latest(events(fromMillis(), end))) {
       String length =
           event.open()
-              ? ", not ended"
-              : ", for " + Words.span(event.toMillis() - event.fromMillis());
+              ? " (not ended)"
+              : " (for " + Words.span(event.toMillis() - event.fromMillis()) + ")";
       rows.add(new Row(event.fromMillis(), event.kind(), event.kind(), event.text() + length));
     }
-    for (Story.Lead lead : Page.latest(leads(fromMillis(), Long.MAX_VALUE))) {
+    for (Story.Lead lead : Page.latest(leads(fromMillis(), end))) {
       String text =
           lead.node() == null
               ? "the store names no leader"
@@ -118,7 +131,12 @@ public record Telling(Report report, Violation violation) {
     made()
         .ifPresent(
             bounds -> {
-              String text = violation.commitLabel() + " is made " + during(bounds);
+              String what =
+                  violation.firstBadCommit() == null
+                      ? "the store goes from %s to %s"
+                          .formatted(label(violation.goodThrough()), label(violation.badAt()))
+                      : violation.commitLabel() + " is made";
+              String text = what + " " + during(bounds);
               rows.add(new Row(bounds.afterMillis(), "alarm", "commit", text));
             });
     rows.add(new Row(reportedMillis(), "alarm", "alarm", violation.kind() + " is reported"));
@@ -148,18 +166,55 @@ public record Telling(Report report, Violation violation) {
                         .orElse(word.group())));
   }
 
-  /** Replies do not say who sent them, so the leader is all that can be told. */
-  private String leader() {
-    List<String> nodes =
-        made().stream()
-            .flatMap(bounds -> leads(bounds.afterMillis(), bounds.beforeMillis()).stream())
-            .map(Story.Lead::node)
-            .filter(Objects::nonNull)
-            .distinct()
-            .map(this::node)
-            .toList();
-    return (nodes.isEmpty() ? "not known" : String.join(", then ", nodes) + ", at about that time")
-        + "; which member sent the acknowledgement is not recorded";
+  private String what() {
+    Finding.Lost lost = violation.lost();
+    if (lost == null) {
+      return named(violation.summary().split("(?<=\\.) ", 2)[0])
+          .replaceFirst(", at version [0-9]+,", ",");
+    }
+    // With no transfer known to be gone, what is gone is a heartbeat.
+    return lost.transfers() == 0
+        ? "The store lost a commit that it had acknowledged."
+        : "The store lost %s%s %s that it had acknowledged."
+            .formatted(
+                lost.exact() ? "" : "at least ",
+                Words.count(lost.transfers()),
+                lost.transfers() == 1 ? "transfer" : "transfers");
+  }
+
+  /** An alarm can wait until the store is back, so the fault just before it may be innocent. */
+  private Optional<Scope.Line> faults() {
+    List<String> since = faultsFrom(made().map(Story.Bounds::afterMillis).orElse(fromMillis()));
+    if (since.isEmpty()) {
+      return faultsFrom(fromMillis()).stream()
+          .reduce((earlier, later) -> later)
+          .map(last -> new Scope.Line("fault before", last));
+    }
+    int left = since.size() - 2 * FAULTS_AT_EACH_END;
+    if (left > 1) {
+      since.subList(FAULTS_AT_EACH_END, FAULTS_AT_EACH_END + left).clear();
+      since.add(FAULTS_AT_EACH_END, left + " more");
+    }
+    return Optional.of(
+        new Scope.Line(
+            made().isPresent() ? "faults from then on" : "faults", String.join("; ", since)));
+  }
+
+  private List<String> faultsFrom(long millis) {
+    return events(millis, reportedMillis()).stream()
+        .filter(event -> event.kind().equals("fault"))
+        .map(fault -> fault.text() + " at " + time(fault.fromMillis()))
+        .collect(Collectors.toCollection(ArrayList::new));
+  }
+
+  private List<String> leaders() {
+    return made().stream()
+        .flatMap(bounds -> leads(bounds.afterMillis(), bounds.beforeMillis()).stream())
+        .map(Story.Lead::node)
+        .filter(Objects::nonNull)
+        .distinct()
+        .map(this::node)
+        .toList();
   }
 
   /** Those seen in that time, and on either side of it where a change fell between two answers. */
@@ -180,12 +235,11 @@ public record Telling(Report report, Violation violation) {
     return report.coverage().members().stream()
         .filter(member -> member.node().equals(name))
         .map(
-            member ->
-                "%s (%s, %s)"
-                    .formatted(
-                        name,
-                        member.copy(),
-                        Objects.requireNonNullElse(member.identity(), member.endpoint())))
+            member -> {
+              String own = Objects.requireNonNullElse(member.identity(), name);
+              return "%s (%s, %s)"
+                  .formatted(name, member.copy(), own.equals(name) ? member.endpoint() : own);
+            })
         .findFirst()
         .orElse(name);
   }
@@ -196,12 +250,9 @@ public record Telling(Report report, Violation violation) {
     return (from.equals(to) ? "at about " + to : "between about " + from + " and " + to) + " UTC";
   }
 
-  private List<Page.Event> events() {
-    return Page.latest(
-        new Page(report)
-            .events().stream()
-                .filter(e -> e.fromMillis() <= reportedMillis() && e.toMillis() >= fromMillis())
-                .toList());
+  private List<Page.Event> events(long from, long to) {
+    return new Page(report)
+        .events().stream().filter(e -> e.fromMillis() <= to && e.toMillis() >= from).toList();
   }
 
   private long fromMillis() {

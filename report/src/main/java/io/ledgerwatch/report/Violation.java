@@ -11,6 +11,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongFunction;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +47,11 @@ public record Violation(
     List<String> steps,
     List<String> lookups,
     Finding.@Nullable Lost lost) {
+
+  /** Finds the versions in a summary, such as both of "went back from version 9 to 7". */
+  static final Pattern VERSION =
+      Pattern.compile(
+          "(?<=version |earlier than |was told |version [0-9]{1,19}( to | there, and ))[0-9]+");
 
   /** By first bad commit; where none is to blame, by the first version known to be wrong. */
   static final Comparator<Violation> ORDER =
@@ -108,6 +116,18 @@ public record Violation(
             + firstBadCommit
             + (firstBadCommit.equals(commitLabel) ? "" : " (" + commitLabel + ")")
         : "between versions " + goodThrough + " and " + badAt;
+  }
+
+  /** The versions that its page speaks of. */
+  Stream<Long> versions() {
+    return Stream.of(
+            Stream.of(goodThrough, badAt, Objects.requireNonNullElse(firstBadCommit, badAt)),
+            transfers.stream().map(Transfer::version).filter(Objects::nonNull),
+            VERSION.matcher(summary).results().map(MatchResult::group))
+        .flatMap(texts -> texts)
+        .map(BigInteger::new)
+        .filter(number -> number.signum() > 0 && number.bitLength() < Long.SIZE)
+        .map(BigInteger::longValue);
   }
 
   /** One line: what, on which copies, and where. */

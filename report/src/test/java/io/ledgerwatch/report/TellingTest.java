@@ -2,8 +2,11 @@ package io.ledgerwatch.report;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ledgerwatch.audit.Check;
+import io.ledgerwatch.audit.Finding;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.jsoup.Jsoup;
@@ -51,7 +54,8 @@ class TellingTest {
                 + " made between about 02:00:11.7 and 02:00:12.7 UTC.");
     assertThat(page.select("header dl").text())
         .contains(
-            "member-3 (replica-2, m3), at about",
+            "leader then member-3 (replica-2, m3);",
+            "faults from then on kill member-3 at 02:00:15.0",
             "Db 7; Ledgerwatch 1.0",
             "fsync = off",
             "not flushed")
@@ -65,14 +69,70 @@ class TellingTest {
 
   @Test
   void aTimeThatIsNotKnownIsNotGuessed() throws IOException {
-    Document page = failAt(50);
-    assertThat(page.select("h1").text()).endsWith("0/32, noticed at 02:00:27.0 UTC.");
-    assertThat(page.select("header dl").text()).contains("leader then not known");
+    run = new FakeRun(new ReportFiles(dir));
+    run.findings = List.of(FakeRun.finding("a", null, SUMMARY, "100"));
+    assertThat(finish().select("h1").text())
+        .endsWith("between versions 499 and 500, and was noticed at 02:00:27.0 UTC.");
+    assertThat(finish().select("header dl").text()).doesNotContain("leader");
+  }
+
+  @Test
+  void aTransferBeforeTheFirstReadingIsNoOlderThanTheLoad() throws IOException {
+    assertThat(failAt(50).select("h1").text())
+        .endsWith("0/32, made between about 02:00:07.0 and 02:00:07.7 UTC.");
+  }
+
+  @Test
+  void aLostHeartbeatIsToldWithTheFaultThatCameFirst() throws IOException {
+    for (int second = 9; second < 15; second++) {
+      run.reporter.fault(
+          new AppliedFault(second, "pause", List.of("m" + second), second * 1000L, 16_000L, ""));
+    }
+    Instant alarm = FakeRun.START.plusSeconds(20);
+    run.findings =
+        List.of(
+            new Finding(
+                "a",
+                "lost-history",
+                Check.HEARTBEAT,
+                "History went back from version 600 to no earlier than 500.",
+                List.of("replica-2"),
+                null,
+                false,
+                500,
+                600,
+                1,
+                List.of(),
+                List.of(),
+                List.of(),
+                alarm,
+                alarm,
+                List.of(),
+                new Finding.Lost(0, 0, true)));
+    Document page = finish();
+
+    assertThat(page.select("h1").text())
+        .isEqualTo(
+            "FAIL The store lost a commit that it had acknowledged. It happened between versions"
+                + " 0/1f4 and 0/258, between about 02:00:11.7 and 02:00:12.7 UTC.");
+    assertThat(page.select("header").text())
+        .contains(
+            "from version 0/258 to no earlier than 0/1f4.",
+            "kill member-3 at 02:00:15.0; pause m9 at 02:00:16.0; 3 more; pause m13 at");
+  }
+
+  @Test
+  void aLogOfJsonShowsItsMessages() throws IOException {
+    log(9, "{\"t\":\"noon\",\"msg\":\"Starting rollback\",\"to\":5}");
+    log(9, "\tat a line that goes on");
+    assertThat(failAt(550).select(".is-log td:eq(2)").eachText())
+        .containsExactly("\"Starting rollback\",\"to\":5}");
   }
 
   @Test
   void chatterDoesNotCrowdOutARollback() throws IOException {
-    for (int i = 0; i < 3000; i++) {
+    log(6, "Election won");
+    for (int i = 0; i < 6000; i++) {
       log(7, "slow query " + i + " of " + "x".repeat(i % 50));
     }
     log(9, "Rollback began " + "y".repeat(100_000));
@@ -80,7 +140,7 @@ class TellingTest {
     failAt(550);
 
     List<String> lines = run.latest.story().logLines().stream().map(Story.LogLine::text).toList();
-    assertThat(lines).hasSize(Chronicle.LINES_SHOWN);
+    assertThat(lines).hasSize(MemberLog.LINES_SHOWN).startsWith("Election won");
     assertThat(lines.get(lines.size() - 1)).startsWith("Rollback began").hasSizeLessThan(500);
   }
 
@@ -100,6 +160,10 @@ class TellingTest {
 
   private Document failAt(long commit) throws IOException {
     run.findings = List.of(FakeRun.finding("a", commit, SUMMARY, "100"));
+    return finish();
+  }
+
+  private Document finish() throws IOException {
     run.second(100).reporter.finish(List.of());
     return Jsoup.parse(dir.resolve("report.html"));
   }

@@ -169,7 +169,6 @@ final class LocalEtcd implements LocalCluster {
     // etcd 3.4 copies a buffer for each transaction, sized for its largest batch.
     flags.put("backend-batch-limit", "500");
     flags.put("logger", "zap");
-    flags.put("log-level", "error");
     settings
         .settings()
         .forEach(

@@ -125,7 +125,10 @@ final class Writeup {
     Finding.Lost lost = fault.lost();
     if (lost != null
         && fault.kind() == Kind.LOST_HISTORY
-        && (lost.exact() || lost.transfers() > 0)) {
+        && lost.transfers() == 0
+        && lost.exact()) {
+      sentences.add("No transfer was among them, only Ledgerwatch's heartbeats.");
+    } else if (lost != null && fault.kind() == Kind.LOST_HISTORY && lost.transfers() > 0) {
       sentences.add(
           String.format(
               Locale.ROOT,

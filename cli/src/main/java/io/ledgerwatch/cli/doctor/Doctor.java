@@ -88,7 +88,7 @@ public final class Doctor {
     List<String> lines = new ArrayList<>();
     lines.add(
         bank.copies().stream().anyMatch(CheckedCopy::hasHistory)
-            ? "A run gets all five checks: total, commits, continuity, agreement and ledger."
+            ? "A run gets every check: total, commits, continuity, agreement, ledger, probe and heartbeat."
             : "With no row history, a run gets the snapshot checks and point reads only. It may miss damage that heals, and cannot always prove which bad commit was first.");
     say(
         lines,

@@ -57,7 +57,7 @@ class TutorialIT {
 
   @Test
   void theAdapterKeepsTheContractAndItsRunPasses() {
-    assertThat(output).contains("The contract holds", "all five checks");
+    assertThat(output).contains("The contract holds", "A run gets every check");
     assertThat(dir.resolve("run/report.json"))
         .content()
         .containsPattern("\"verdict\" ?: ?\"pass\"");
