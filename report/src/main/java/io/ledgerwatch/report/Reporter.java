@@ -1,6 +1,5 @@
 package io.ledgerwatch.report;
 
-import java.util.Objects;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Counts;
 import io.ledgerwatch.audit.Finding;
@@ -18,6 +17,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -82,7 +82,10 @@ public final class Reporter {
     chronicle.resume(earlier);
     LongFunction<String> asked = label;
     Map<String, String> labels = earlier.story().labels();
-    label = version -> Objects.requireNonNullElseGet(labels.get(Long.toString(version)), () -> asked.apply(version));
+    label =
+        version ->
+            Objects.requireNonNullElseGet(
+                labels.get(Long.toString(version)), () -> asked.apply(version));
     timeline.resume(earlier.timeline());
     earlier.faults().forEach(fault -> keep(faults, fault.number(), fault));
     earlier.pauses().forEach(pause -> keep(pauses, pause.atMillis(), pause));
