@@ -105,6 +105,10 @@ public final class EtcdAdapter implements StoreAdapter {
               + needs.history().toSeconds()
               + " s of history, the run may end as inconclusive");
     }
+    if (!LocalEtcd.syncs(settings)) {
+      warnings.add(
+          "unsafe-no-fsync is on: a loss of power can undo commits that were acknowledged");
+    }
     if (options.trustProgress()) {
       warnings.add("trust_progress is on: the follower may skip commits that etcd did deliver");
     }

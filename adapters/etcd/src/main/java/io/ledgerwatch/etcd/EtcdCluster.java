@@ -40,9 +40,9 @@ record EtcdCluster(StoreSettings settings, List<EtcdConnection> members) impleme
 
   /** A deposed leader may not know it yet, so the latest term counts. */
   OptionalInt leader() {
-    return Pool.askEach(members, EtcdConnection::health).entrySet().stream()
-        .filter(member -> member.getValue().term().isPresent())
-        .max(Comparator.comparingLong(member -> member.getValue().term().getAsLong()))
+    return Pool.askEach(members, EtcdConnection::leadingTerm).entrySet().stream()
+        .filter(member -> member.getValue().isPresent())
+        .max(Comparator.comparingLong(member -> member.getValue().getAsLong()))
         .map(member -> OptionalInt.of(member.getKey()))
         .orElse(OptionalInt.empty());
   }

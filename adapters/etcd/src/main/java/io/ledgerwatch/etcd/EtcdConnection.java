@@ -34,11 +34,13 @@ import io.ledgerwatch.api.kit.Replies;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
@@ -147,20 +149,27 @@ final class EtcdConnection implements AutoCloseable {
   }
 
   Health health() {
-    Health now;
+    Health now = health(this::firstMetrics);
+    health = now;
+    return now;
+  }
+
+  /** The term in which it leads. The page of metrics is long, and this is asked every second. */
+  OptionalLong leadingTerm() {
+    return health(() -> new EtcdMetrics("")).term();
+  }
+
+  private Health health(Supplier<EtcdMetrics> forQuota) {
     try {
-      now =
-          Health.of(
-              call(MaintenanceGrpc.getStatusMethod(), StatusRequest.getDefaultInstance(), QUICK),
-              this::firstMetrics);
+      return Health.of(
+          call(MaintenanceGrpc.getStatusMethod(), StatusRequest.getDefaultInstance(), QUICK),
+          forQuota);
     } catch (StoreException e) {
       if (code(e) != Status.Code.PERMISSION_DENIED) {
         throw e;
       }
-      now = Health.of(EtcdMetrics.of(endpoint, tls));
+      return Health.of(EtcdMetrics.of(endpoint, tls));
     }
-    health = now;
-    return now;
   }
 
   /** The channel, logged in if need be. */

@@ -45,6 +45,10 @@ final class LocalEtcd implements LocalCluster {
         .ifPresent(release -> release.require(EtcdCluster.LOWEST, binary));
   }
 
+  static boolean syncs(StoreSettings settings) {
+    return flags(settings).getOrDefault("unsafe-no-fsync", "false").matches("(?i)false|f|0");
+  }
+
   static long quota(StoreSettings settings) {
     String bytes = flags(settings).getOrDefault(QUOTA, "");
     return bytes.matches("[1-9][0-9]{0,17}") ? Long.parseLong(bytes) : Quota.DEFAULT_BYTES;

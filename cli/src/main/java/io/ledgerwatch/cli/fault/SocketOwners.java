@@ -1,6 +1,7 @@
 package io.ledgerwatch.cli.fault;
 
 import io.ledgerwatch.cli.node.RunFolder;
+import io.ledgerwatch.cli.process.Descendants;
 import io.ledgerwatch.wire.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -67,7 +68,8 @@ public final class SocketOwners {
       String name = node.get("name").asString();
       boolean ours = node.get("side").asString().equals("harness");
       ProcessHandle.of(node.get("pid").asLong()).stream()
-          .flatMap(root -> Stream.concat(Stream.of(root), ours ? Stream.of() : root.descendants()))
+          .flatMap(
+              root -> Stream.concat(Stream.of(root), ours ? Stream.of() : Descendants.of(root)))
           .forEach(process -> openFiles(process).forEach(file -> nodeByFile.put(file, name)));
     }
     Map<String, String> found = new HashMap<>();

@@ -23,6 +23,9 @@ final class FaultDraw {
   /** After a move has ended, a store gets between one and two of these to itself. */
   private static final long REST_MILLIS = 2500;
 
+  /** No fault begins this close to the end: one that waits for a leader would miss the run. */
+  private static final long TAIL_MILLIS = 5000;
+
   private final Plan base;
   private final List<Move> moves = new ArrayList<>();
   private final List<String> leftOut = new ArrayList<>();
@@ -59,18 +62,18 @@ final class FaultDraw {
     SplittableRandom random = new SplittableRandom(seed);
     PlanFile file = file(seed);
     int faults = base.faults().size();
-    long duration = base.duration().toMillis();
-    for (long at = Math.min(FIRST_MILLIS + random.nextLong(FIRST_MILLIS), duration / 2);
-        at < duration; ) {
+    long whole = base.duration().toMillis();
+    long end = whole - Math.min(TAIL_MILLIS, whole / 3);
+    for (long at = Math.min(FIRST_MILLIS + random.nextLong(FIRST_MILLIS), end / 2); at < end; ) {
       Move move = moves.get(random.nextInt(moves.size()));
       double stretch = 0.75 + random.nextDouble() / 2;
-      if (at + last(move, Step::after, stretch) < duration || faults == base.faults().size()) {
+      if (at + last(move, Step::after, stretch) < end || faults == base.faults().size()) {
         file =
             with(
                 file,
                 faults,
                 move,
-                Math.min(at, Math.max(0, duration - 1 - last(move, Step::after, stretch))),
+                Math.min(at, Math.max(0, end - 1 - last(move, Step::after, stretch))),
                 stretch);
         faults += move.steps().size();
       }

@@ -21,6 +21,9 @@ public final class Clocks {
           "/usr/lib",
           "/usr/local/lib");
 
+  private static final String ELSEWHERE =
+      "; run it on machines of its own, and shift their clocks with store.commands.clock";
+
   private Clocks() {}
 
   /** What this machine lacks, if it cannot shift the clock of this program. */
@@ -30,10 +33,17 @@ public final class Clocks {
     }
     if (holds(program, " Go buildinf:")) {
       return Optional.of(
-          "a program that asks the C library for the time, and " + program + " is written in Go");
+          "a program that asks the C library for the time, and "
+              + program
+              + " is written in Go"
+              + ELSEWHERE);
     }
     // That allocator calls the library as it starts, which calls the allocator: a deadlock.
-    return Optional.of("a program that starts under libfaketime, and " + program + " uses tcmalloc")
+    return Optional.of(
+            "a program that starts under libfaketime, and "
+                + program
+                + " uses tcmalloc"
+                + ELSEWHERE)
         .filter(text -> holds(program, "TCMALLOC_"));
   }
 

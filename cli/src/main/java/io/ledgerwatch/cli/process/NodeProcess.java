@@ -196,7 +196,7 @@ public final class NodeProcess {
     if (handle != null && handle.isAlive()) {
       seen.add(handle);
       if (node.role() == Node.Role.MEMBER) {
-        handle.descendants().forEach(seen::add);
+        Descendants.of(handle).forEach(seen::add);
       }
     }
     return known();

@@ -29,7 +29,7 @@ class PlansTest {
           .isNotEmpty()
           .allSatisfy(
               fault -> {
-                assertThat(fault.at()).isLessThan(plan.duration());
+                assertThat(fault.at()).isLessThan(plan.duration().minusSeconds(5));
                 assertThat(fault.length()).isNotNull();
                 assertThat(fault.effect().action())
                     .isNotIn(Action.WIPE, Action.RESTORE, Action.CORRUPT, Action.CLOCK);
