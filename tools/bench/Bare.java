@@ -1,0 +1,138 @@
+import io.ledgerwatch.api.Commits;
+import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.api.LatestRows;
+import io.ledgerwatch.api.Store;
+import io.ledgerwatch.api.Transactions;
+import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.Intents;
+import io.ledgerwatch.audit.Receipt;
+import io.ledgerwatch.cli.launch.Deployment;
+import io.ledgerwatch.cli.plan.Plan;
+import io.ledgerwatch.cli.plan.PlanFile;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * A client that commits a plan's transfers through its adapter, as fast as it can. It has no log,
+ * no audit and no follower. Arguments: PLAN FOLDER CLIENTS TRANSFERS_PER_READ [KEY=VALUE]...
+ */
+public final class Bare {
+  private final Store store;
+  private final Intents intents;
+  private final int perRead;
+  private final LongAdder committed = new LongAdder();
+
+  private Bare(Store store, Bank bank, int perRead) {
+    this.store = store;
+    this.intents = new Intents(bank);
+    this.perRead = perRead;
+  }
+
+  public static void main(String[] args) throws Exception {
+    PlanFile file = PlanFile.read(Path.of(args[0]));
+    for (String setting : List.of(args).subList(4, args.length)) {
+      file = file.set(setting);
+    }
+    Plan plan = file.plan();
+    try (Deployment cluster = Deployment.storeOnly(plan, Path.of(args[1]), 0);
+        Store store = cluster.openStore()) {
+      // Ledgerwatch's own follower is the only child that runs Java.
+      ProcessHandle.current()
+          .descendants()
+          .filter(child -> child.info().command().orElse("").endsWith("/java"))
+          .forEach(ProcessHandle::destroyForcibly);
+      store.fill(plan.bank().keys(), text(plan.bank().total() / plan.bank().accounts())).join();
+      new Bare(store, plan.bank(), Integer.parseInt(args[3]))
+          .measure(Integer.parseInt(args[2]), plan.duration());
+    }
+    System.exit(0);
+  }
+
+  private void measure(int clients, Duration duration) throws InterruptedException {
+    long clientBefore = cpuMillis(Stream.of(ProcessHandle.current()));
+    long storeBefore = cpuMillis(ProcessHandle.current().descendants());
+    long end = System.nanoTime() + duration.toNanos();
+    List<Thread> threads =
+        IntStream.range(0, clients).mapToObj(id -> new Thread(() -> work(id, end))).toList();
+    threads.forEach(Thread::start);
+    Thread.sleep(duration.toMillis());
+    System.out.printf(
+        "{\"per_second\": %d, \"client_cpu_millis\": %d, \"store_cpu_millis\": %d}%n",
+        committed.sum() * 1000 / duration.toMillis(),
+        cpuMillis(Stream.of(ProcessHandle.current())) - clientBefore,
+        cpuMillis(ProcessHandle.current().descendants()) - storeBefore);
+    for (Thread thread : threads) {
+      thread.join();
+    }
+  }
+
+  private void work(int client, long end) {
+    for (long sequence = 0; System.nanoTime() - end < 0; sequence += perRead) {
+      List<Receipt> transfers = new ArrayList<>();
+      LongStream.Builder keys = LongStream.builder();
+      Set<Long> taken = new HashSet<>();
+      for (int i = 0; i < perRead; i++) {
+        Receipt transfer = intents.draw(client, sequence + i);
+        if (taken.add(transfer.from()) && taken.add(transfer.to())) {
+          transfers.add(transfer);
+          keys.add(transfer.from()).add(transfer.to());
+          keys.add(Keys.of(Keys.RECEIPTS, (long) client * perRead + i));
+        }
+      }
+      try {
+        commit(transfers, keys.build().toArray());
+      } catch (CompletionException failedRead) {
+        System.err.println(failedRead.getMessage());
+      }
+    }
+  }
+
+  private void commit(List<Receipt> transfers, long[] keys) {
+    LatestRows read = store.readLatest(keys).join();
+    Transactions batch = new Transactions(keys.length);
+    for (int i = 0; i < transfers.size(); i++) {
+      Receipt transfer = transfers.get(i);
+      long left = balance(read, 3 * i) - transfer.amount();
+      if (left >= 0) {
+        byte[][] values = {
+          text(left), text(balance(read, 3 * i + 1) + transfer.amount()), text(transfer.text())
+        };
+        for (int leg = 0; leg < 3; leg++) {
+          batch.write(keys[3 * i + leg], read, 3 * i + leg, values[leg], values[leg].length);
+        }
+        batch.end();
+      }
+    }
+    Commits answers = store.commit(batch).join();
+    for (int i = 0; i < answers.size(); i++) {
+      Commits.Status status = answers.status(i);
+      if (status == Commits.Status.COMMITTED || status == Commits.Status.COMMITTED_BY) {
+        committed.increment();
+      }
+    }
+  }
+
+  private static long balance(LatestRows read, int row) {
+    return Long.parseLong(new String(read.values().get(row), StandardCharsets.UTF_8));
+  }
+
+  private static byte[] text(Object value) {
+    return value.toString().getBytes(StandardCharsets.UTF_8);
+  }
+
+  private static long cpuMillis(Stream<ProcessHandle> processes) {
+    return processes
+        .mapToLong(process -> process.info().totalCpuDuration().orElse(Duration.ZERO).toMillis())
+        .sum();
+  }
+}
