@@ -13,6 +13,7 @@ import io.ledgerwatch.cli.command.ReplayCommand;
 import io.ledgerwatch.cli.command.RunCommand;
 import io.ledgerwatch.cli.command.StatusCommand;
 import io.ledgerwatch.cli.hunt.ShrinkCommand;
+import io.ledgerwatch.cli.plan.ExitStatus;
 import io.ledgerwatch.cli.plan.UsageException;
 import io.ledgerwatch.cli.trial.CampaignCommand;
 import io.ledgerwatch.cli.trial.DemoCommand;
@@ -32,8 +33,8 @@ import picocli.CommandLine.ScopeType;
     mixinStandardHelpOptions = true,
     usageHelpAutoWidth = true,
     versionProvider = Main.Version.class,
-    exitCodeOnInvalidInput = Main.BAD_USAGE,
-    exitCodeOnExecutionException = Main.INCONCLUSIVE,
+    exitCodeOnInvalidInput = ExitStatus.BAD_USAGE,
+    exitCodeOnExecutionException = ExitStatus.INCONCLUSIVE,
     description =
         "Tells whether a replicated database loses, duplicates or corrupts money, and names the"
             + " commit.",
@@ -58,13 +59,10 @@ import picocli.CommandLine.ScopeType;
       HelpCommand.class,
     })
 public final class Main {
-  public static final int BAD_USAGE = 2;
-  public static final int INCONCLUSIVE = 3;
-
   private Main() {}
 
   public static void main(String[] args) {
-    int status = INCONCLUSIVE;
+    int status = ExitStatus.INCONCLUSIVE;
     try {
       status = commandLine().execute(args);
     } catch (Throwable failure) {
@@ -81,10 +79,10 @@ public final class Main {
             (failure, command, parsed) -> {
               if (failure instanceof UsageException) {
                 command.getErr().println("ledgerwatch: " + failure.getMessage());
-                return BAD_USAGE;
+                return ExitStatus.BAD_USAGE;
               }
               reportCrash(failure);
-              return INCONCLUSIVE;
+              return ExitStatus.INCONCLUSIVE;
             });
   }
 

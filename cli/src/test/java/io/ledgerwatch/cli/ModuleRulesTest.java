@@ -100,6 +100,15 @@ class ModuleRulesTest {
   }
 
   @Test
+  void thePackagesOfTheCommandLineHaveNoCycle() {
+    slices()
+        .matching("io.ledgerwatch.(**)")
+        .should()
+        .beFreeOfCycles()
+        .check(ALL.that(resideInAPackage(of("cli"))));
+  }
+
+  @Test
   void theAdapterInterfaceNeedsOnlyJava() {
     classes()
         .that()

@@ -20,7 +20,7 @@ public record Program(Process process, Path stdout, Path stderr) implements Auto
   /** Starts it in a folder. The words of the command line are split at spaces. */
   public static Program start(Path dir, String words) throws IOException {
     List<String> command =
-        Jvm.command(Main.class, List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC"));
+        Jvm.command(Main.class.getName(), List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC"));
     command.addAll(List.of(words.split(" ", -1)));
     Path stdout = Files.createTempFile(dir, "out", ".txt");
     Path stderr = Files.createTempFile(dir, "err", ".txt");

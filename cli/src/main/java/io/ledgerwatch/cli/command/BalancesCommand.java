@@ -2,11 +2,10 @@ package io.ledgerwatch.cli.command;
 
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreException;
-import io.ledgerwatch.cli.Main;
-import io.ledgerwatch.cli.adapter.AdapterLoader;
 import io.ledgerwatch.cli.node.RunConnection;
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.node.Wiring;
+import io.ledgerwatch.cli.plan.ExitStatus;
 import io.ledgerwatch.cli.plan.Spelling;
 import io.ledgerwatch.cli.plan.UsageException;
 import io.ledgerwatch.report.Words;
@@ -58,7 +57,7 @@ public final class BalancesCommand implements Callable<Integer> {
     RunFolder folder = new RunFolder(dir);
     Wiring wiring = Wiring.read(folder);
     if (!Files.exists(folder.running())
-        && (AdapterLoader.hosted(wiring.kind()).isPresent() || wiring.settings().owned())) {
+        && (wiring.settings().endpoints().isEmpty() || wiring.settings().owned())) {
       throw new UsageException("the run in " + dir + " has ended, and its store with it");
     }
     if (version != null && version < 0) {
@@ -71,10 +70,7 @@ public final class BalancesCommand implements Callable<Integer> {
         throw new UsageException("--copy " + copy + ": " + Spelling.hint(copy, store.copies()));
       }
       long at = version == null ? store.newest(copy).join() : version;
-      // Some real stores take a pin as leave to collect all below it, which only the run may give.
-      if (wiring.hostedStore().isPresent()) {
-        store.pins().orElseThrow().pin("balances-" + at, at, HOLD).join();
-      }
+      connection.hold(store, "balances-" + at, at, HOLD);
       lines.read(store, copy, at);
       System.err.println("version " + at);
       lines.print(BulkOutput.standardOutput());
@@ -84,7 +80,7 @@ public final class BalancesCommand implements Callable<Integer> {
       System.err.printf(
           "ledgerwatch: %s cannot be read (%s): %s%n",
           copy, Words.name(failure.kind()).replace('_', ' '), failure.getMessage());
-      return Main.INCONCLUSIVE;
+      return ExitStatus.INCONCLUSIVE;
     } catch (IOException e) {
       throw new UsageException("cannot write the lines: " + e.getMessage(), e);
     }

@@ -61,7 +61,7 @@ public final class CheckCommand implements Runnable {
         System.out.println("With fewer than three hosts, nodes that back each other up share one.");
       }
     }
-    if (!plan.store().hosted()) {
+    if (plan.store().traits().hasEndpoints()) {
       System.out.println("The members of " + plan.store().kind() + " are not counted.");
     }
   }

@@ -1,10 +1,10 @@
 package io.ledgerwatch.cli.command;
 
 import io.ledgerwatch.cli.doctor.Signal;
-import io.ledgerwatch.cli.launch.Followers;
-import io.ledgerwatch.cli.launch.RealStore;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.UsageException;
+import io.ledgerwatch.cli.store.ExternalStore;
+import io.ledgerwatch.cli.store.Followers;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -29,12 +29,12 @@ public final class CleanCommand implements Runnable {
     // A removal that is cut short may leave the prefix held, so a signal waits for it.
     try (Signal signal = new Signal()) {
       if (!store.endpoints().isEmpty()) {
-        RealStore.remove(store);
+        ExternalStore.remove(store);
       }
       plan.followers().forEach(follower -> Followers.release(store, follower));
       System.out.println("Nothing of Ledgerwatch's is left under \"" + store.prefix() + "\".");
       if (!store.endpoints().isEmpty() && !signal.came()) {
-        RealStore.remains(store).forEach(System.out::println);
+        ExternalStore.remains(store).forEach(System.out::println);
       }
     }
   }

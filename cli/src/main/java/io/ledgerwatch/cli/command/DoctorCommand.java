@@ -4,9 +4,9 @@ import io.ledgerwatch.api.Store;
 import io.ledgerwatch.cli.doctor.Doctor;
 import io.ledgerwatch.cli.doctor.Signal;
 import io.ledgerwatch.cli.launch.Deployment;
-import io.ledgerwatch.cli.launch.RealStore;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.UsageException;
+import io.ledgerwatch.cli.store.ExternalStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -84,7 +84,7 @@ public final class DoctorCommand implements Callable<Integer> {
       return healthy;
     } finally {
       if (!plan.store().endpoints().isEmpty()) {
-        RealStore.remove(plan.store());
+        ExternalStore.remove(plan.store());
       }
     }
   }

@@ -87,7 +87,7 @@ public final class RunCommand implements Callable<Integer> {
     if (host != null && out == null) {
       throw new UsageException("--host needs --out DIR, so that the host can rejoin from it");
     }
-    if (keepStore && plan.fleet() != null && plan.store().hosted()) {
+    if (keepStore && plan.fleet() != null && plan.store().endpoints().isEmpty()) {
       throw new UsageException("--keep-store is for a run on one machine");
     }
     Path dir = out == null ? newFolder() : out;

@@ -93,7 +93,7 @@ final class FaultDraw {
 
   private PlanFile with(PlanFile plan, int index, Move move, long at, double stretch) {
     PlanFile file = plan;
-    String members = base.store().hosted() ? "commit" : "member";
+    String members = base.store().traits().writers().label();
     for (int i = 0; i < move.steps().size(); i++) {
       Step step = move.steps().get(i);
       String fault = "faults." + (index + i) + ".";

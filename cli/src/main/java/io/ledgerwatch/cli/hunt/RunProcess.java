@@ -1,6 +1,5 @@
 package io.ledgerwatch.cli.hunt;
 
-import io.ledgerwatch.cli.Main;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.process.Jvm;
 import io.ledgerwatch.report.Report;
@@ -19,6 +18,9 @@ import org.apache.commons.io.file.PathUtils;
  * itself. Its folder, its plan and what it printed lie side by side in {@code parent}.
  */
 public record RunProcess(Path parent, String name, Plan plan) {
+  /** By name, as in the start script: it is another program to this one. */
+  private static final String MAIN_CLASS = "io.ledgerwatch.cli.Main";
+
   /** Beyond the plan's own times: start-up on a busy machine, and the promised time to name. */
   private static final Duration GRACE = Duration.ofMinutes(8);
 
@@ -42,7 +44,7 @@ public record RunProcess(Path parent, String name, Plan plan) {
     Files.writeString(planFile(), plan.toToml());
     List<String> command =
         Jvm.command(
-            Main.class,
+            MAIN_CLASS,
             List.of("-Xmx1g", "-Xms16m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"));
     command.addAll(List.of("run", "--out=" + folder(), "--", planFile().toString()));
     Process process =

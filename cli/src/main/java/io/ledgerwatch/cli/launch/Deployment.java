@@ -4,7 +4,6 @@ import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.audit.copy.Copies;
 import io.ledgerwatch.cli.fault.Equipment;
-import io.ledgerwatch.cli.fault.HostedControl;
 import io.ledgerwatch.cli.fault.StoreControl;
 import io.ledgerwatch.cli.node.RunConnection;
 import io.ledgerwatch.cli.node.RunFolder;
@@ -21,7 +20,10 @@ import io.ledgerwatch.cli.process.Jvm;
 import io.ledgerwatch.cli.process.NodeProcess;
 import io.ledgerwatch.cli.process.Ports;
 import io.ledgerwatch.cli.process.Supervisor;
-import io.ledgerwatch.hosted.HostedStore;
+import io.ledgerwatch.cli.store.Adapters;
+import io.ledgerwatch.cli.store.Followers;
+import io.ledgerwatch.cli.store.Identities;
+import io.ledgerwatch.cli.store.RunStore;
 import io.ledgerwatch.wire.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -46,7 +48,7 @@ public final class Deployment implements AutoCloseable {
   private final RunFolder folder;
   private final Ports ports = new Ports();
   private final Site site;
-  private final @Nullable RealStore real;
+  private final RunStore store;
   private final boolean rejoined;
   private final Supervisor supervisor;
   private final Equipment equipment;
@@ -54,7 +56,7 @@ public final class Deployment implements AutoCloseable {
   private List<Follower> followers;
   private int storeCopies;
   private Topology topology;
-  private List<String> copies;
+  private List<String> copies = List.of();
   private @Nullable RunConnection connection;
   private boolean releasing;
 
@@ -65,13 +67,11 @@ public final class Deployment implements AutoCloseable {
     Preflight.checkPlan(plan);
     space = new DiskSpace(folder);
     site = Site.of(plan, host, ports);
-    real = plan.store().hosted() ? null : new RealStore(plan, folder, ports);
-    equipment = Preflight.checkFaults(plan, real, true);
+    store = RunStore.of(plan, folder, ports);
+    equipment = Preflight.checkFaults(plan, store, true);
     topology = equipment.topology();
-    followers =
-        Stream.concat(real().flatMap(RealStore::follower).stream(), plan.followers().stream())
-            .toList();
-    copies = plan.hostedStore().map(HostedStore::copies).orElse(List.of());
+    followers = Stream.concat(store.follower().stream(), plan.followers().stream()).toList();
+
     if (!Files.exists(folder.state())) {
       site.checkPorts();
     }
@@ -103,18 +103,14 @@ public final class Deployment implements AutoCloseable {
   /** Starts a throwaway cluster if there is one, learns the store's copies, and wires the nodes. */
   void connect() throws IOException {
     Map<String, Address> addresses = new LinkedHashMap<>(site.addresses());
-    if (real != null) {
-      real.start(equipment, supervisor);
-      try (Store store = real.open()) {
-        copies = new ArrayList<>(store.copies());
-        storeCopies = copies.size();
-        if (store.changeStream().isPresent() && !topology.names(Role.FOLLOWER).isEmpty()) {
-          copies.add(Follower.DEFAULT_NAME);
-        } else {
-          topology = topology.without(Role.FOLLOWER);
-          addresses.remove(Topology.FOLLOWER);
-        }
-      }
+    RunStore.Started started = store.start(equipment, supervisor);
+    copies = new ArrayList<>(started.copies());
+    storeCopies = copies.size();
+    if (started.feedsFollower() && !topology.names(Role.FOLLOWER).isEmpty()) {
+      copies.add(Follower.DEFAULT_NAME);
+    } else {
+      topology = topology.without(Role.FOLLOWER);
+      Topology.of(plan).names(Role.FOLLOWER).forEach(addresses::remove);
     }
     for (int i = 0; i < plan.faults().size(); i++) {
       if (topology.candidates(plan.faults().get(i).target()).isEmpty()) {
@@ -133,9 +129,9 @@ public final class Deployment implements AutoCloseable {
     Wiring wiring =
         new Wiring(
             topology.spec(plan),
-            real == null ? plan.size() : null,
+            plan.size(),
             plan.store().kind(),
-            real == null ? plan.store().settings() : real.settings(),
+            store.settings(),
             followers,
             plan.store().jars(),
             plan.store().history(),
@@ -148,16 +144,14 @@ public final class Deployment implements AutoCloseable {
     if (fleet == null) {
       Secret.create(folder);
     }
-    if (real == null && !rejoined) {
-      Files.createFile(folder.planted());
-    }
+
     try {
       connection = RunConnection.client(folder, wiring);
     } catch (UncheckedIOException | IllegalArgumentException e) {
       throw new UsageException("fleet: " + e.getMessage(), e);
     }
-    try (Store store = openStore()) {
-      Optional<String> refusal = Copies.refusal(store);
+    try (Store opened = openStore()) {
+      Optional<String> refusal = Copies.refusal(opened);
       if (refusal.isPresent()) {
         throw new UsageException(
             (plan.store().history() ? "store: " : "store.history: ") + refusal.get());
@@ -168,25 +162,24 @@ public final class Deployment implements AutoCloseable {
   private void refuseIfStoreItself(Follower follower) {
     StoreSettings settings = follower.settings();
     String subject = Adapters.subject(follower);
-    if (real != null
-        && settings.prefix().equals(real.settings().prefix())
-        && settings.options().equals(real.settings().options())
+    if (!store.members().isEmpty()
+        && settings.prefix().equals(store.settings().prefix())
+        && settings.options().equals(store.settings().options())
         && Identities.overlap(
-            real.members(),
+            store.members(),
             Adapters.asking(
                 subject, () -> Adapters.of(plan.store(), follower).members(settings)))) {
       throw new UsageException(subject + " is the store itself, under the same prefix");
     }
   }
 
-  /** Empties a real store's prefix for this run, and gives the adapter's warnings. */
+  /** Empties the store's prefix for this run, and gives the adapter's warnings. */
   List<String> claim() {
     return claim(plan.bank().accounts());
   }
 
   private List<String> claim(long accounts) {
-    List<String> warnings =
-        real == null ? List.of() : real.claim(plan.needs().withAccounts(accounts));
+    List<String> warnings = store.claim(plan.needs().withAccounts(accounts));
     releasing = plan.fleet() == null;
     followers.forEach(follower -> Followers.claim(plan.store(), follower));
     return warnings;
@@ -210,14 +203,12 @@ public final class Deployment implements AutoCloseable {
     supervisor.start(processes);
   }
 
-  Optional<RealStore> real() {
-    return Optional.ofNullable(real);
+  RunStore store() {
+    return store;
   }
 
   StoreControl control() {
-    return real == null
-        ? new HostedControl(plan.hostedStore().orElseThrow(), connection().network(), supervisor)
-        : real;
+    return store.control(connection().network(), supervisor);
   }
 
   /** Those that Ledgerwatch only reads. */
@@ -250,7 +241,7 @@ public final class Deployment implements AutoCloseable {
     return topology;
   }
 
-  /** Those of a real store are known only after {@link #connect}. */
+  /** Known only after {@link #connect}. */
   List<String> copies() {
     return copies;
   }
@@ -270,19 +261,15 @@ public final class Deployment implements AutoCloseable {
   @Override
   public void close() throws IOException {
     try (ports;
-        real;
+        store;
         supervisor) {
-      if (real != null) {
-        real.stopTending();
-      }
+      store.stopTending();
       if (connection != null) {
         connection.close();
       }
     } finally {
-      if (real != null && releasing) {
-        real.release();
-      }
       if (releasing) {
+        store.release();
         Followers.releaseAll(plan.store(), followers);
       }
     }

@@ -5,6 +5,7 @@ import io.ledgerwatch.audit.evidence.EvidenceFile;
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.process.Shell;
+import io.ledgerwatch.cli.store.Lookups;
 import io.ledgerwatch.report.Coverage;
 import io.ledgerwatch.report.Page;
 import io.ledgerwatch.report.Report;

@@ -4,10 +4,11 @@ import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.Verdict;
-import io.ledgerwatch.cli.Main;
 import io.ledgerwatch.cli.node.RunFolder;
+import io.ledgerwatch.cli.plan.ExitStatus;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.UsageException;
+import io.ledgerwatch.cli.store.RunStore;
 import io.ledgerwatch.harness.auditor.RunObserver;
 import io.ledgerwatch.report.Report;
 import io.ledgerwatch.report.ReportFiles;
@@ -122,11 +123,8 @@ public final class Launcher {
   private void keep(Deployment deployment, List<Reason> objections, Interrupt interrupt) {
     deployment.supervisor().stop(node -> node.role().harness());
     conclude(deployment, objections);
-    String where =
-        deployment
-            .real()
-            .map(real -> " at " + String.join(", ", real.settings().endpoints()))
-            .orElse("");
+    List<String> endpoints = deployment.store().settings().endpoints();
+    String where = endpoints.isEmpty() ? "" : " at " + String.join(", ", endpoints);
     reporter().note("The store stays up%s until you interrupt this command.".formatted(where));
     while (!interrupt.happened()) {
       interrupt.sleep(Duration.ofSeconds(1));
@@ -136,18 +134,17 @@ public final class Launcher {
 
   private List<Reason> conduct(Deployment deployment, Interrupt interrupt) throws IOException {
     earlier = deployment.rejoined() ? Collector.readReport(deployment.folder()) : Optional.empty();
-    // A report exists from the start, but a real store names its copies only once it is up.
+    // A report exists from the start, but a store names its copies only once it is up.
     startReport(deployment);
     deployment.space().reserve();
     deployment.connect();
     startReport(deployment);
-    reporter().coverage(Covered.by(deployment));
-    deployment
-        .real()
-        .ifPresent(real -> reporter().labels(at -> real.adapter().label(real.settings(), at)));
+    reporter().coverage(Coverages.by(deployment));
+    RunStore store = deployment.store();
+    reporter().labels(at -> store.adapter().label(store.settings(), at));
     RunObserver observer =
         new RunObserver(deployment.topology().spec(plan), deployment.connection().network());
-    if (!plan.store().hosted() && !Files.exists(deployment.folder().claimed())) {
+    if (store.needsClaim() && !Files.exists(deployment.folder().claimed())) {
       if (!claimed(deployment, observer, interrupt)) {
         String text = "The first host, which claims the store's prefix, has not started.";
         return List.of(
@@ -164,11 +161,10 @@ public final class Launcher {
     }
     if (watch.passed()) {
       // A member that did not answer at the start has answered since.
-      deployment
-          .real()
-          .flatMap(RealStore::identify)
+      store
+          .identify()
           .ifPresent(why -> objections.add(new Reason(ReasonCode.WRONG_ENDPOINTS, why + ".")));
-      reporter().coverage(Covered.by(deployment));
+      reporter().coverage(Coverages.by(deployment));
     }
     if (watch.ended() && deployment.site().host() != null) {
       deployment.endFleetRun();
@@ -233,7 +229,7 @@ public final class Launcher {
   private int interrupted() {
     Reporter started = reporter;
     return started == null
-        ? Main.INCONCLUSIVE
+        ? ExitStatus.INCONCLUSIVE
         : started.finish(List.of(Interrupt.REASON)).exitStatus();
   }
 }

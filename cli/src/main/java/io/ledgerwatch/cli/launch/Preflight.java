@@ -11,6 +11,8 @@ import io.ledgerwatch.cli.plan.Units;
 import io.ledgerwatch.cli.plan.UsageException;
 import io.ledgerwatch.cli.process.Jvm;
 import io.ledgerwatch.cli.process.Ports;
+import io.ledgerwatch.cli.store.Adapters;
+import io.ledgerwatch.cli.store.RunStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
@@ -18,7 +20,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /** Refuses a plan that is well formed and still cannot run. */
 public final class Preflight {
@@ -30,11 +31,8 @@ public final class Preflight {
   public static void check(Plan plan) {
     checkPlan(plan);
     try (Ports ports = new Ports();
-        RealStore real =
-            plan.store().hosted()
-                ? null
-                : new RealStore(plan, new RunFolder(Path.of("runs", "check")), ports)) {
-      checkFaults(plan, real, plan.fleet() == null);
+        RunStore store = RunStore.of(plan, new RunFolder(Path.of("runs", "check")), ports)) {
+      checkFaults(plan, store, plan.fleet() == null);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -45,8 +43,8 @@ public final class Preflight {
    *
    * @param here whether the nodes will run on this machine
    */
-  static Equipment checkFaults(Plan plan, @Nullable RealStore real, boolean here) {
-    Topology topology = real == null ? Topology.of(plan) : real.topology();
+  static Equipment checkFaults(Plan plan, RunStore store, boolean here) {
+    Topology topology = store.topology();
     for (int i = 0; i < plan.faults().size(); i++) {
       Optional<String> objection = topology.objection(plan.faults().get(i), plan);
       if (objection.isPresent()) {
@@ -57,9 +55,7 @@ public final class Preflight {
     if (here) {
       equipment.check(
           node ->
-              real != null && node.role() == Node.Role.MEMBER
-                  ? real.program(node)
-                  : Optional.of(Jvm.program()));
+              node.role() == Node.Role.MEMBER ? store.program(node) : Optional.of(Jvm.program()));
     }
     return equipment;
   }

@@ -10,6 +10,10 @@ import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.process.Meter;
 import io.ledgerwatch.cli.process.NodeProcess;
 import io.ledgerwatch.cli.process.Supervisor;
+import io.ledgerwatch.cli.store.BugPlanter;
+import io.ledgerwatch.cli.store.Lookups;
+import io.ledgerwatch.cli.store.RunStore;
+import io.ledgerwatch.cli.store.StoreCrashes;
 import io.ledgerwatch.harness.auditor.RunObserver;
 import io.ledgerwatch.hosted.Strike;
 import io.ledgerwatch.report.Reporter;
@@ -74,11 +78,10 @@ final class Watch {
     supervisor = deployment.supervisor();
     onDisk = new Survivors(List.of(deployment.folder()));
     planter = new BugPlanter(plan, deployment.connection().network());
+    RunStore store = deployment.store();
     Optional<Lookups> lookups =
-        deployment
-            .real()
-            .filter(real -> keepStore || !real.settings().owned())
-            .map(real -> new Lookups(real.adapter(), real.settings()));
+        Optional.of(new Lookups(store.adapter(), store.settings()))
+            .filter(any -> keepStore || !store.settings().owned());
     evidence = new EvidenceWriter(deployment.folder(), plan, reporter, lookups);
     hook = new ViolationHook(site.first() ? plan.hooks().onViolation() : null, deployment.folder());
     crashes = new StoreCrashes(supervisor);

@@ -45,7 +45,7 @@ final class Watchdog {
     recent = GRACE.plus(pollPeriod.multipliedBy(2));
     silenceUnderLoad = maxPause.plus(recent);
     silenceLimit = maxPause.plus(plan.fleet() == null || loadBegan ? START_UP : FLEET_START_UP);
-    long slowestFill = plan.bank().accounts() / (plan.store().hosted() ? 200_000 : 2_000);
+    long slowestFill = plan.bank().accounts() / plan.store().traits().speed().slowestFill();
     stallLimit =
         maxPause.plus(FLEET_START_UP).plus(plan.harness().auditDelay()).plusSeconds(slowestFill);
     workingAtNanos = nowNanos;

@@ -16,6 +16,7 @@ import io.ledgerwatch.wire.SocketNetwork;
 import java.net.BindException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
@@ -50,6 +51,16 @@ public final class RunConnection implements AutoCloseable {
   /** Opens the store with all of its copies, but not the followers that the user feeds. */
   public Store openStore() {
     return openStore(UnaryOperator.identity());
+  }
+
+  /**
+   * Keeps a version readable for a while, where that is harmless. Some external stores take a pin
+   * as leave to collect all below it, which only the run may give.
+   */
+  public void hold(Store store, String name, long version, Duration lease) {
+    wiring
+        .hostedStore()
+        .ifPresent(hosted -> store.pins().orElseThrow().pin(name, version, lease).join());
   }
 
   /**

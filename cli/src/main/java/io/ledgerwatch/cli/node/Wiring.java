@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * All that the nodes of a run are told. It has nothing about bugs or faults, and no secret.
  *
- * @param size null unless the store is hosted
+ * @param size which only a hosted store is told. A saved run may have none
  * @param followers the downstream systems that Ledgerwatch only reads
  * @param history whether the store's row history is used
  * @param addresses of every node that Ledgerwatch itself implements

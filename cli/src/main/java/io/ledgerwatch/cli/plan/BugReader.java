@@ -1,8 +1,6 @@
 package io.ledgerwatch.cli.plan;
 
-import io.ledgerwatch.cli.adapter.AdapterLoader;
 import io.ledgerwatch.cli.plan.Plan.PlannedBug;
-import io.ledgerwatch.hosted.HostedAdapter;
 import io.ledgerwatch.hosted.HostedStore;
 import io.ledgerwatch.hosted.Switch;
 import java.time.Duration;
@@ -17,8 +15,7 @@ final class BugReader {
 
   static List<PlannedBug> bugs(PlanTable root, Plan.Store store) {
     List<PlanTable> tables = root.tables("bugs");
-    List<Switch> switches =
-        AdapterLoader.hosted(store.kind()).map(HostedAdapter::switches).orElse(List.of());
+    List<Switch> switches = store.traits().switches();
     if (!tables.isEmpty() && switches.isEmpty()) {
       throw root.error("bugs", "only the " + Plan.Store.DEFAULT_KIND + " store has bugs to plant");
     }
@@ -29,7 +26,7 @@ final class BugReader {
   static void check(PlanTable root, Plan plan) {
     Optional<HostedStore> store;
     try {
-      store = plan.hostedStore();
+      store = plan.store().traits().plantable(plan);
     } catch (IllegalArgumentException refusal) {
       throw root.table("store").error("options", String.valueOf(refusal.getMessage()));
     }

@@ -36,7 +36,7 @@ final class FaultReader {
                 .formatted(Units.timeText(fault.at()), Units.timeText(plan.duration())));
       }
       // Only its adapter knows the members of a throwaway cluster, so the launcher checks those.
-      if (plan.store().hosted() || !plan.store().endpoints().isEmpty()) {
+      if (!plan.store().throwaway()) {
         Topology.of(plan)
             .objection(fault, plan)
             .ifPresent(

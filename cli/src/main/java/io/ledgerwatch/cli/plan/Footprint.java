@@ -15,7 +15,6 @@ public record Footprint(long maxHeapBytes, long youngBytes, long liveBytes, long
   /** With what is outside the heap, this keeps a node under 4 GB. */
   private static final long HEAP_CEILING = 3 * GB;
 
-  private static final long FLAT_OUT_RATE = 600_000;
   private static final long RATE_PER_CORE = 25_000;
   private static final long ACCOUNT_BYTES = 24;
   private static final long HISTORY_BYTES_PER_TRANSFER = 100;
@@ -42,7 +41,7 @@ public record Footprint(long maxHeapBytes, long youngBytes, long liveBytes, long
    * the work that the auditors of a sharded store share.
    */
   public static Effort effort(Plan plan, Node node) {
-    boolean alone = node.role() == Node.Role.AUDITOR && !plan.store().hosted();
+    boolean alone = node.role() == Node.Role.AUDITOR && plan.store().traits().speed().oneFeed();
     return alone && rate(plan) > RATE_PER_CORE ? Effort.FLAT_OUT : effort(plan);
   }
 
@@ -105,7 +104,8 @@ public record Footprint(long maxHeapBytes, long youngBytes, long liveBytes, long
         fleet == null
             ? Runtime.getRuntime().availableProcessors()
             : (long) fleet.cores() * fleet.hosts().size();
-    long max = plan.store().hosted() ? Math.min(FLAT_OUT_RATE, cores * RATE_PER_CORE) : 10_000;
+    StoreKind.Speed speed = plan.store().traits().speed();
+    long max = Math.min(speed.topRate(), cores * speed.topRatePerCore());
     return plan.load().rate() == 0 ? max : plan.load().rate();
   }
 }

@@ -4,7 +4,6 @@ import io.ledgerwatch.api.StoreAdapter;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.Style;
 import io.ledgerwatch.audit.Bank;
-import io.ledgerwatch.cli.adapter.AdapterLoader;
 import io.ledgerwatch.hosted.HostedAdapter;
 import io.ledgerwatch.hosted.HostedStore;
 import io.ledgerwatch.hosted.Switch;
@@ -12,7 +11,6 @@ import io.ledgerwatch.wire.Tls;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -44,12 +42,6 @@ public record Plan(
   public StoreAdapter.Needs needs() {
     return new StoreAdapter.Needs(
         bank.accounts(), load.rate(), duration, harness.auditDelay().plus(pass.maxPause()));
-  }
-
-  /** The store, if its nodes are processes of this program. */
-  public Optional<HostedStore> hostedStore() {
-    return AdapterLoader.hosted(store.kind)
-        .map(adapter -> adapter.layOut(store.settings(), size()));
   }
 
   public HostedAdapter.Size size() {
@@ -111,9 +103,13 @@ public record Plan(
       Map<String, String> commands) {
     public static final String DEFAULT_KIND = "reference";
 
-    /** Whether its nodes are processes of this program. */
-    public boolean hosted() {
-      return AdapterLoader.hosted(kind).isPresent();
+    public StoreKind traits() {
+      return StoreKind.named(kind);
+    }
+
+    /** Whether the run starts a throwaway cluster for it. */
+    public boolean throwaway() {
+      return traits().hasEndpoints() && endpoints.isEmpty();
     }
 
     /** What the adapter is told. A throwaway cluster has no endpoints until it is laid out. */

@@ -60,7 +60,7 @@ final class PlanReader {
     Plan.Store store =
         StoreReader.store(
             storeTable, style(loadTable), shards, sizing.gateways(harness.workerNodes()));
-    if (fleet != null && !store.hosted() && store.endpoints().isEmpty()) {
+    if (fleet != null && store.throwaway()) {
       throw storeTable.error("endpoints", "is missing; a fleet starts no throwaway cluster");
     }
     Plan plan =

@@ -92,13 +92,7 @@ final class PlanTree {
 
   private static void store(ObjectNode to, Plan.Store store) {
     to.put("kind", store.kind());
-    if (store.hosted()) {
-      to.put("shards", store.shards())
-          .put("gateways", store.gateways())
-          .put("history_budget", Units.sizeText(store.historyBudgetBytes()));
-    } else {
-      to.put("prefix", store.prefix());
-    }
+    store.traits().write(store, to);
     to.put("history", store.history());
     store.endpoints().forEach(endpoint -> to.withArrayProperty("endpoints").add(endpoint));
     store.jars().forEach(jar -> to.withArrayProperty("jars").add(jar));

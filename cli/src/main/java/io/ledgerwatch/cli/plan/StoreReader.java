@@ -2,7 +2,6 @@ package io.ledgerwatch.cli.plan;
 
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.Style;
-import io.ledgerwatch.cli.adapter.AdapterLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -30,7 +29,7 @@ final class StoreReader {
         "settings",
         "commands");
     String kind = table.name("kind", Plan.Store.DEFAULT_KIND);
-    if (AdapterLoader.hosted(kind).isPresent()) {
+    if (!StoreKind.named(kind).hasEndpoints()) {
       table.forbid("the " + kind + " store is started by the run; set store.kind", "endpoints");
     }
     List<String> endpoints = endpoints(table);
@@ -91,12 +90,12 @@ final class StoreReader {
         throw table.expected("name", "up to 40 letters, digits, dots, hyphens and underscores");
       }
       if (name.matches("primary|replica-\\d+")
-          || (store.hosted() && name.equals(Follower.DEFAULT_NAME))
+          || store.traits().reserves(name)
           || followers.stream().anyMatch(other -> other.name().equals(name))) {
         throw table.error("name", "another copy is named \"" + name + "\"");
       }
       String kind = table.name("kind", "");
-      if (AdapterLoader.hosted(kind).isPresent()) {
+      if (!StoreKind.named(kind).hasEndpoints()) {
         throw table.expected("kind", "the name of an adapter");
       }
       List<String> endpoints = endpoints(table);

@@ -2,7 +2,6 @@ package io.ledgerwatch.cli.plan;
 
 import io.ledgerwatch.cli.plan.Node.Role;
 import io.ledgerwatch.harness.RunSpec;
-import io.ledgerwatch.hosted.HostedStore;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -28,18 +27,7 @@ public record Topology(List<Node> nodes) {
     nodes.addAll(numbered(Role.AUDITOR, harness.auditors(), i -> "auditor" + i / 3));
     nodes.addAll(numbered(Role.LOG, harness.logGroups() * 3, i -> "log" + i / 3));
     nodes.addAll(numbered(Role.WORKER, harness.workerNodes(), i -> "worker" + i / 3));
-    Optional<HostedStore> hosted = plan.hostedStore();
-    if (hosted.isPresent()) {
-      for (HostedStore.Part part : hosted.get().nodes()) {
-        nodes.add(
-            new Node(part.name(), Role.valueOf(part.job().name()), part.label(), part.group()));
-      }
-    } else {
-      boolean named =
-          plan.followers().stream().anyMatch(each -> each.name().equals(Follower.DEFAULT_NAME));
-      nodes.addAll(numbered(Role.FOLLOWER, named ? 0 : 1, i -> "follower"));
-      nodes.addAll(numbered(Role.MEMBER, members, i -> "member"));
-    }
+    nodes.addAll(plan.store().traits().nodes(plan, members));
     return new Topology(List.copyOf(nodes));
   }
 
@@ -112,7 +100,9 @@ public record Topology(List<Node> nodes) {
           "\"" + fault.target() + "\" is not in this run; " + Spelling.hint(fault.target(), valid));
     }
     Plan.Store store = plan.store();
-    if (plan.fleet() != null && store.hosted() && fault.target().equals(Plan.Fault.STORE_LEADER)) {
+    if (plan.fleet() != null
+        && store.endpoints().isEmpty()
+        && fault.target().equals(Plan.Fault.STORE_LEADER)) {
       return Optional.of("the hosts of a fleet would each find another leader; name a commit node");
     }
     if (store.endpoints().isEmpty() || hit.stream().noneMatch(node -> node.role() == Role.MEMBER)) {
@@ -129,7 +119,7 @@ public record Topology(List<Node> nodes) {
         .map(verb -> "a fault on a cluster that you run needs store.commands." + verb);
   }
 
-  private static List<Node> numbered(Role role, int count, IntFunction<String> group) {
+  static List<Node> numbered(Role role, int count, IntFunction<String> group) {
     return IntStream.range(0, count)
         .mapToObj(i -> new Node(role.label() + "-" + (i + 1), role, role.label(), group.apply(i)))
         .toList();

@@ -22,11 +22,11 @@ public final class Jvm {
   }
 
   /** Runs a main class, on this JVM's runtime and class path, from any working folder. */
-  public static List<String> command(Class<?> main, List<String> flags) {
+  public static List<String> command(String mainClass, List<String> flags) {
     List<String> command = new ArrayList<>();
     command.add(program().toString());
     command.addAll(flags);
-    command.addAll(List.of("-XX:-UsePerfData", "-cp", classPath(), main.getName()));
+    command.addAll(List.of("-XX:-UsePerfData", "-cp", classPath(), mainClass));
     return command;
   }
 
@@ -57,7 +57,7 @@ public final class Jvm {
     } else {
       flags.add("-XX:CICompilerCount=2");
     }
-    List<String> command = command(NodeMain.class, flags);
+    List<String> command = command(NodeMain.class.getName(), flags);
     command.addAll(List.of(folder.root().toString(), node.role().name(), node.name()));
     return command;
   }

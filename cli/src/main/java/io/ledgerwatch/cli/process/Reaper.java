@@ -35,7 +35,7 @@ public final class Reaper implements AutoCloseable {
     }
     reap(folder);
     List<String> command = new ArrayList<>(List.of("/bin/sh", "-c", WAIT, "ledgerwatch-reaper"));
-    command.addAll(Jvm.command(Reaper.class, List.of("-Xmx32m", "-XX:+UseSerialGC")));
+    command.addAll(Jvm.command(Reaper.class.getName(), List.of("-Xmx32m", "-XX:+UseSerialGC")));
     command.add(folder.root().toString());
     shell =
         new ProcessBuilder(command)

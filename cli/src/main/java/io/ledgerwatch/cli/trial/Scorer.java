@@ -237,10 +237,7 @@ final class Scorer {
 
   private Set<String> struck(Strike strike) {
     Set<String> copies =
-        new HashSet<>(
-            strike.copy() == null
-                ? plan.hostedStore().orElseThrow().copies()
-                : List.of(strike.copy()));
+        new HashSet<>(strike.copy() == null ? Subject.copies(plan) : List.of(strike.copy()));
     if (strike.lost() != null) {
       copies.removeAll(strike.lost().keptOn());
     }

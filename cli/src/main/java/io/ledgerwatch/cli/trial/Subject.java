@@ -1,6 +1,7 @@
 package io.ledgerwatch.cli.trial;
 
 import io.ledgerwatch.cli.adapter.AdapterLoader;
+import io.ledgerwatch.cli.plan.HostedKind;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.PlanFile;
 import io.ledgerwatch.cli.plan.Spelling;
@@ -68,5 +69,9 @@ final class Subject {
 
   private static Stream<Switch> tried() {
     return ADAPTER.switches().stream().filter(each -> each.listing() != Switch.Listing.NOWHERE);
+  }
+
+  static List<String> copies(Plan plan) {
+    return new HostedKind(ADAPTER).layOut(plan).copies();
   }
 }

@@ -18,7 +18,7 @@ import java.util.Set;
 /** One run to be judged, its exit status included. */
 record Trial(String name, Plan plan) {
   List<String> copies() {
-    return plan.hostedStore().orElseThrow().copies();
+    return Subject.copies(plan);
   }
 
   /** Runs in a new folder under {@code parent}, printing to a file beside it. */

@@ -14,6 +14,7 @@ import io.ledgerwatch.cli.process.NodeProcess;
 import io.ledgerwatch.cli.process.Shell;
 import io.ledgerwatch.cli.process.SlowDisk;
 import io.ledgerwatch.cli.process.Supervisor;
+import io.ledgerwatch.cli.store.HostedControl;
 import io.ledgerwatch.report.AppliedFault;
 import java.io.IOException;
 import java.math.BigInteger;

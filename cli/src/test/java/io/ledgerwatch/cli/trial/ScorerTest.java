@@ -221,10 +221,7 @@ class ScorerTest {
     Reporter reporter =
         new Reporter(
             new Reporter.Setup(
-                plan.plan().toTree(),
-                Duration.ofSeconds(10),
-                15,
-                plan.plan().hostedStore().orElseThrow().copies()),
+                plan.plan().toTree(), Duration.ofSeconds(10), 15, Subject.copies(plan.plan())),
             () -> VISIBLE,
             List.of());
     reporter.state(

@@ -1,4 +1,4 @@
-package io.ledgerwatch.cli.launch;
+package io.ledgerwatch.cli.store;
 
 import io.ledgerwatch.api.StoreAdapter;
 import io.ledgerwatch.api.StoreSettings;
@@ -9,10 +9,10 @@ import java.util.Objects;
 import java.util.stream.Collectors;
 
 /** Commands that show a finding's rows with a store's own tools. */
-record Lookups(StoreAdapter adapter, StoreSettings settings) {
+public record Lookups(StoreAdapter adapter, StoreSettings settings) {
   private static final int MOST = 6;
 
-  List<String> of(Finding finding) {
+  public List<String> of(Finding finding) {
     long version = Objects.requireNonNullElse(finding.firstBadCommit(), finding.badAt());
     return finding.accounts().stream()
         .flatMap(

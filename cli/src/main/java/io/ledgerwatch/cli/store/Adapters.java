@@ -1,4 +1,4 @@
-package io.ledgerwatch.cli.launch;
+package io.ledgerwatch.cli.store;
 
 import io.ledgerwatch.api.LocalCluster;
 import io.ledgerwatch.api.StoreAdapter;
@@ -17,26 +17,23 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** Finds a plan's adapters, and turns their refusals into messages for the user. */
-final class Adapters {
+public final class Adapters {
   private Adapters() {}
 
-  static StoreAdapter of(Plan.Store store) {
+  public static StoreAdapter of(Plan.Store store) {
     return asking("store", () -> loader(store).adapter(store.kind()));
   }
 
-  static StoreAdapter of(Plan.Store store, Follower follower) {
+  public static StoreAdapter of(Plan.Store store, Follower follower) {
     return asking(subject(follower), () -> loader(store).adapter(follower.kind()));
   }
 
   /** Refuses a plan for all that its adapters can tell without a connection. */
-  static void validate(Plan plan) {
+  public static void validate(Plan plan) {
     Plan.Store store = plan.store();
     StoreAdapter adapter = of(store);
     checkStyle(store, adapter.styles());
     telling("store", () -> adapter.validate(store.settings(), plan.needs()));
-    if (!store.hosted()) {
-      checkFaults(plan, adapter);
-    }
     // Ledgerwatch writes nothing to a follower, so no quota of its can be too small for the run.
     StoreAdapter.Needs nothing = new StoreAdapter.Needs(2, 1, Duration.ZERO, Duration.ZERO);
     for (Follower follower : plan.followers()) {
@@ -45,12 +42,12 @@ final class Adapters {
     }
   }
 
-  static String subject(Follower follower) {
+  public static String subject(Follower follower) {
     return "the follower \"" + follower.name() + "\"";
   }
 
   /** An adapter refuses a plan with an illegal argument. */
-  static <T> T asking(String subject, Supplier<T> question) {
+  public static <T> T asking(String subject, Supplier<T> question) {
     try {
       return question.get();
     } catch (IllegalArgumentException refusal) {
@@ -78,7 +75,7 @@ final class Adapters {
     }
   }
 
-  private static void checkFaults(Plan plan, StoreAdapter adapter) {
+  static void checkFaults(Plan plan, StoreAdapter adapter) {
     for (int i = 0; i < plan.faults().size(); i++) {
       Plan.Fault fault = plan.faults().get(i);
       if (fault.target().equals(Plan.Fault.STORE_LEADER)

@@ -1,4 +1,4 @@
-package io.ledgerwatch.cli.launch;
+package io.ledgerwatch.cli.store;
 
 import io.ledgerwatch.api.LocalCluster;
 import io.ledgerwatch.api.LocalCluster.Member;
@@ -35,8 +35,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A cluster of a real store that lives as long as the run does. */
-final class Throwaway implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(Throwaway.class);
+final class ThrowawayCluster implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ThrowawayCluster.class);
   private static final long TEND_MILLIS = 500;
 
   private final Plan plan;
@@ -49,7 +49,7 @@ final class Throwaway implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(Threads.daemons("tend"));
 
   /** Lays the cluster out, and starts nothing. */
-  Throwaway(Plan plan, StoreAdapter adapter, RunFolder folder, Ports ports) {
+  ThrowawayCluster(Plan plan, StoreAdapter adapter, RunFolder folder, Ports ports) {
     this.plan = plan;
     this.folder = folder;
     cluster =
@@ -129,7 +129,6 @@ final class Throwaway implements AutoCloseable {
     cluster.failover(settings);
   }
 
-  /** Comes before the members are stopped, which would otherwise look like a crash to mend. */
   void stopTending() {
     operator.shutdownNow();
   }

@@ -1,4 +1,4 @@
-package io.ledgerwatch.cli.launch;
+package io.ledgerwatch.cli.store;
 
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
@@ -16,20 +16,20 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Arms the plan's bugs in its store, and sees to it that such a run never passes. */
-final class BugPlanter {
+public final class BugPlanter {
   private final List<PlannedBug> bugs;
   private final Optional<HostedStore> store;
   private final Network network;
   private final Map<Integer, CompletableFuture<Void>> orders = new HashMap<>();
 
-  BugPlanter(Plan plan, Network network) {
+  public BugPlanter(Plan plan, Network network) {
     bugs = plan.bugs();
-    store = plan.hostedStore();
+    store = plan.store().traits().plantable(plan);
     this.network = network;
   }
 
   /** Arms each bug whose time has come, again and again until the store has taken the order. */
-  void arm(RunState.Phase phase, long loadMillis) {
+  public void arm(RunState.Phase phase, long loadMillis) {
     for (int id = 0; id < bugs.size() && phase == RunState.Phase.LOAD; id++) {
       PlannedBug bug = bugs.get(id);
       CompletableFuture<Void> order = orders.get(id);
@@ -41,17 +41,17 @@ final class BugPlanter {
   }
 
   /** The strikes that the store's live nodes know of. */
-  List<Strike> strikes() {
+  public List<Strike> strikes() {
     return store.orElseThrow().strikes(network).join();
   }
 
   /** Whether the plan has a bug, and not just controls. */
-  static boolean plants(Plan plan) {
+  public static boolean plants(Plan plan) {
     return plan.bugs().stream().anyMatch(BugPlanter::isBug);
   }
 
   /** For a run that found nothing: a reason against a pass for each planted bug. */
-  static List<Reason> unfound(Plan plan, List<Strike> strikes) {
+  public static List<Reason> unfound(Plan plan, List<Strike> strikes) {
     List<Reason> reasons = new ArrayList<>();
     for (int id = 0; id < plan.bugs().size(); id++) {
       PlannedBug bug = plan.bugs().get(id);

@@ -1,11 +1,11 @@
-package io.ledgerwatch.cli.launch;
+package io.ledgerwatch.cli.store;
 
 import io.ledgerwatch.api.MemberInfo;
 import java.util.List;
 import java.util.Optional;
 
 /** Sees to it that the copies of a run are different members of one cluster. */
-final class Identities {
+public final class Identities {
   private Identities() {}
 
   /** Why these endpoints cannot be compared with each other, if they cannot. */
@@ -29,7 +29,7 @@ final class Identities {
   }
 
   /** Whether one server answers in both lists. */
-  static boolean overlap(List<MemberInfo> some, List<MemberInfo> others) {
+  public static boolean overlap(List<MemberInfo> some, List<MemberInfo> others) {
     return some.stream()
         .anyMatch(
             one ->

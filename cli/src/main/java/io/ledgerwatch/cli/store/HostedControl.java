@@ -1,5 +1,6 @@
-package io.ledgerwatch.cli.fault;
+package io.ledgerwatch.cli.store;
 
+import io.ledgerwatch.cli.fault.StoreControl;
 import io.ledgerwatch.cli.process.NodeProcess;
 import io.ledgerwatch.cli.process.Shell;
 import io.ledgerwatch.cli.process.Supervisor;

@@ -3,6 +3,7 @@ package io.ledgerwatch.cli.launch;
 import io.ledgerwatch.api.MemberInfo;
 import io.ledgerwatch.cli.plan.Follower;
 import io.ledgerwatch.cli.plan.Node;
+import io.ledgerwatch.cli.store.RunStore;
 import io.ledgerwatch.report.Coverage;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,30 +12,28 @@ import java.util.Objects;
 import java.util.Optional;
 
 /** Says what stands behind each copy's name, for the report. */
-final class Covered {
-  private Covered() {}
+final class Coverages {
+  private Coverages() {}
 
   static Coverage by(Deployment deployment) {
     List<Coverage.Member> members = new ArrayList<>();
     List<Coverage.Follower> followers = new ArrayList<>();
-    RealStore real = deployment.real().orElse(null);
-    if (real != null) {
-      List<String> endpoints = real.settings().endpoints();
-      for (int i = 0; i < Math.min(endpoints.size(), deployment.storeCopies()); i++) {
-        String endpoint = endpoints.get(i);
-        Optional<MemberInfo> info =
-            real.members().stream().filter(each -> each.endpoint().equals(endpoint)).findFirst();
-        members.add(
-            new Coverage.Member(
-                deployment.copies().get(i),
-                Node.memberName(i),
-                endpoint,
-                info.map(MemberInfo::identity).orElse(null),
-                info.map(MemberInfo::release).orElse(null),
-                info.map(MemberInfo::settings).orElse(Map.of())));
-      }
+    RunStore store = deployment.store();
+    List<String> endpoints = store.settings().endpoints();
+    for (int i = 0; i < Math.min(endpoints.size(), deployment.storeCopies()); i++) {
+      String endpoint = endpoints.get(i);
+      Optional<MemberInfo> info =
+          store.members().stream().filter(each -> each.endpoint().equals(endpoint)).findFirst();
+      members.add(
+          new Coverage.Member(
+              deployment.copies().get(i),
+              Node.memberName(i),
+              endpoint,
+              info.map(MemberInfo::identity).orElse(null),
+              info.map(MemberInfo::release).orElse(null),
+              info.map(MemberInfo::settings).orElse(Map.of())));
     }
-    if (real == null) {
+    if (deployment.copies().subList(0, deployment.storeCopies()).contains(Follower.DEFAULT_NAME)) {
       followers.add(new Coverage.Follower(Follower.DEFAULT_NAME, Coverage.Feeder.STORE, List.of()));
     } else if (!deployment.topology().names(Node.Role.FOLLOWER).isEmpty()) {
       followers.add(
@@ -46,7 +45,7 @@ final class Covered {
       followers.add(
           new Coverage.Follower(follower.name(), feeder, follower.settings().endpoints()));
     }
-    String release = Covered.class.getPackage().getImplementationVersion();
+    String release = Coverages.class.getPackage().getImplementationVersion();
     return new Coverage(Objects.requireNonNullElse(release, "unreleased"), members, followers);
   }
 }

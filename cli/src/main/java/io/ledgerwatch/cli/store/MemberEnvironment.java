@@ -1,4 +1,4 @@
-package io.ledgerwatch.cli.launch;
+package io.ledgerwatch.cli.store;
 
 import java.util.List;
 import java.util.Locale;

@@ -1,4 +1,4 @@
-package io.ledgerwatch.cli.launch;
+package io.ledgerwatch.cli.store;
 
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
@@ -16,7 +16,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** Notices members of a throwaway cluster that die though nothing killed them. */
-final class StoreCrashes {
+public final class StoreCrashes {
   private static final int LINES_SEARCHED = 4000;
   private static final int LINES_QUOTED = 5;
 
@@ -29,12 +29,12 @@ final class StoreCrashes {
   private final Supervisor supervisor;
   private final Set<Long> told = new HashSet<>();
 
-  StoreCrashes(Supervisor supervisor) {
+  public StoreCrashes(Supervisor supervisor) {
     this.supervisor = supervisor;
   }
 
   /** A reason for each crash since the last call. */
-  List<Reason> news() {
+  public List<Reason> news() {
     List<Reason> reasons = new ArrayList<>();
     for (NodeProcess process : supervisor.nodes()) {
       Optional<String> crash = process.crash();
@@ -50,7 +50,7 @@ final class StoreCrashes {
   }
 
   /** At the end: the nodes that refused damaged files, and that it was not safe to empty. */
-  List<Reason> leftDown() {
+  public List<Reason> leftDown() {
     return supervisor.nodes().stream()
         .filter(NodeProcess::refusedDamage)
         .map(

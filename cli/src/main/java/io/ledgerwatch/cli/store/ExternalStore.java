@@ -1,4 +1,4 @@
-package io.ledgerwatch.cli.launch;
+package io.ledgerwatch.cli.store;
 
 import io.ledgerwatch.api.MemberInfo;
 import io.ledgerwatch.api.Store;
@@ -15,6 +15,7 @@ import io.ledgerwatch.cli.plan.Topology;
 import io.ledgerwatch.cli.plan.UsageException;
 import io.ledgerwatch.cli.process.Ports;
 import io.ledgerwatch.cli.process.Supervisor;
+import io.ledgerwatch.wire.Network;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -26,24 +27,30 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A store behind an adapter: the user's own cluster, or a throwaway one that the run starts. */
-public final class RealStore implements StoreControl, AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(RealStore.class);
+/**
+ * A store that is a program of its own: the user's own cluster, or a throwaway one that the run
+ * starts.
+ */
+public final class ExternalStore implements RunStore, StoreControl {
+  private static final Logger LOG = LoggerFactory.getLogger(ExternalStore.class);
 
   private final Plan plan;
   private final StoreAdapter adapter;
-  private final @Nullable Throwaway throwaway;
+  private final @Nullable ThrowawayCluster throwaway;
   private final StoreSettings settings;
 
   /** By endpoint, as each first answered. */
   private final Map<String, MemberInfo> members = new LinkedHashMap<>();
 
   /** Lays a throwaway cluster out, and starts nothing. */
-  RealStore(Plan plan, RunFolder folder, Ports ports) {
+  ExternalStore(Plan plan, RunFolder folder, Ports ports) {
     this.plan = plan;
     adapter = Adapters.of(plan.store());
+    Adapters.checkFaults(plan, adapter);
     throwaway =
-        plan.store().endpoints().isEmpty() ? new Throwaway(plan, adapter, folder, ports) : null;
+        plan.store().endpoints().isEmpty()
+            ? new ThrowawayCluster(plan, adapter, folder, ports)
+            : null;
     settings = throwaway == null ? plan.store().settings() : throwaway.settings();
     if (follower().isPresent()
         && plan.followers().stream().anyMatch(each -> each.name().equals(Follower.DEFAULT_NAME))) {
@@ -62,33 +69,37 @@ public final class RealStore implements StoreControl, AutoCloseable {
     return Adapters.asking("store", () -> Adapters.of(store).remains(store.settings()));
   }
 
-  StoreAdapter adapter() {
+  @Override
+  public StoreAdapter adapter() {
     return adapter;
   }
 
-  StoreSettings settings() {
+  @Override
+  public StoreSettings settings() {
     return settings;
   }
 
-  Topology topology() {
+  @Override
+  public Topology topology() {
     Topology topology = Topology.of(plan, settings.endpoints().size());
     return follower().isEmpty() ? topology : topology.withStoresFollower();
   }
 
-  /** A throwaway cluster's own follower, if it has one. */
-  Optional<Follower> follower() {
+  @Override
+  public Optional<Follower> follower() {
     return Optional.ofNullable(throwaway)
-        .flatMap(Throwaway::follower)
+        .flatMap(ThrowawayCluster::follower)
         .map(own -> new Follower(Follower.DEFAULT_NAME, plan.store().kind(), own));
   }
 
-  /** The program of a member, if the run starts it. */
-  Optional<Path> program(Node member) {
+  @Override
+  public Optional<Path> program(Node member) {
     return Optional.ofNullable(throwaway).flatMap(cluster -> cluster.program(member));
   }
 
   /** Starts a throwaway cluster, and refuses endpoints that are not one cluster's members. */
-  void start(Equipment equipment, Supervisor supervisor) throws IOException {
+  @Override
+  public Started start(Equipment equipment, Supervisor supervisor) throws IOException {
     if (throwaway != null) {
       throwaway.start(equipment, supervisor);
     }
@@ -96,10 +107,13 @@ public final class RealStore implements StoreControl, AutoCloseable {
     if (objection.isPresent()) {
       throw new UsageException("store.endpoints: " + objection.get());
     }
+    try (Store store = Adapters.asking("store", () -> adapter.open(settings))) {
+      return new Started(List.copyOf(store.copies()), store.changeStream().isPresent());
+    }
   }
 
-  /** Asks who they are, unless all have said, and tells why they cannot be compared if so. */
-  Optional<String> identify() {
+  @Override
+  public Optional<String> identify() {
     if (members.size() < settings.endpoints().size()) {
       Adapters.asking("store", () -> adapter.members(settings))
           .forEach(member -> members.putIfAbsent(member.endpoint(), member));
@@ -107,21 +121,23 @@ public final class RealStore implements StoreControl, AutoCloseable {
     return Identities.objection(members());
   }
 
-  List<MemberInfo> members() {
+  @Override
+  public List<MemberInfo> members() {
     return List.copyOf(members.values());
   }
 
-  Store open() {
-    return Adapters.asking("store", () -> adapter.open(settings));
+  @Override
+  public boolean needsClaim() {
+    return true;
   }
 
-  /** Takes the prefix for this run, which empties it, and gives the adapter's warnings. */
-  List<String> claim(StoreAdapter.Needs needs) {
-    return Adapters.asking("store", () -> adapter.claim(settings, needs));
+  @Override
+  public StoreControl control(Network network, Supervisor supervisor) {
+    return this;
   }
 
-  /** Lets a later run have the prefix. A failure here has no bearing on this run's verdict. */
-  void release() {
+  @Override
+  public void release() {
     try {
       if (throwaway == null) {
         adapter.release(settings);
@@ -141,7 +157,8 @@ public final class RealStore implements StoreControl, AutoCloseable {
     Objects.requireNonNull(throwaway, "a user's cluster fails over by a command").failover();
   }
 
-  void stopTending() {
+  @Override
+  public void stopTending() {
     if (throwaway != null) {
       throwaway.stopTending();
     }

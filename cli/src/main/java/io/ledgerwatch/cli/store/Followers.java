@@ -1,4 +1,4 @@
-package io.ledgerwatch.cli.launch;
+package io.ledgerwatch.cli.store;
 
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.cli.plan.Follower;
@@ -14,7 +14,7 @@ public final class Followers {
 
   private Followers() {}
 
-  static Follower examined(Plan.Store store, Follower follower) {
+  public static Follower examined(Plan.Store store, Follower follower) {
     return new Follower(
         follower.name(),
         follower.kind(),
@@ -24,7 +24,7 @@ public final class Followers {
         follower.ordered());
   }
 
-  static void claim(Plan.Store store, Follower follower) {
+  public static void claim(Plan.Store store, Follower follower) {
     Adapters.telling(
         Adapters.subject(follower),
         () -> Adapters.of(store, follower).claimFollower(follower.settings()));
@@ -37,7 +37,7 @@ public final class Followers {
   }
 
   /** A failure here has no bearing on the run's verdict. */
-  static void releaseAll(Plan.Store store, List<Follower> followers) {
+  public static void releaseAll(Plan.Store store, List<Follower> followers) {
     for (Follower follower : followers) {
       try {
         release(store, follower);
