@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ledgerwatch.api.Commits.Status;
+import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.postgresql.Bank.Change;
 import java.nio.file.Path;
@@ -71,6 +72,16 @@ class ThrowawayClusterTest {
           .cause()
           .extracting(cause -> ((StoreException) cause).kind())
           .isEqualTo(StoreException.Kind.COLLECTED);
+
+      // Members that are all emptied form a new cluster, also while a client keeps writing.
+      for (int member = 0; member < SUBSCRIBER; member++) {
+        cluster.wipe(member);
+      }
+      for (int member = 0; member < SUBSCRIBER; member++) {
+        cluster.start(member);
+      }
+      bank.insist(Keys.of(Keys.MARKERS, 0), "1");
+      assertThat(bank.latest(1)).isNull();
     }
   }
 }

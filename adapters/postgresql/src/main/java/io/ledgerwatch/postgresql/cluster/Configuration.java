@@ -95,12 +95,11 @@ final class Configuration {
   }
 
   /** What a new server is given before its first start, one statement a line. */
-  static String firstStatements(SchemaNames layout, boolean mayLogIn) {
+  static String firstStatements(SchemaNames layout) {
     String database = SchemaNames.quote(layout.database());
-    return "CREATE ROLE %s REPLICATION %s\n%sGRANT CREATE ON DATABASE %s TO %1$s"
+    return "CREATE ROLE %s REPLICATION NOLOGIN\n%sGRANT CREATE ON DATABASE %s TO %1$s"
         .formatted(
             PostgresServer.DEFAULT_USER,
-            mayLogIn ? "LOGIN" : "NOLOGIN",
             layout.database().equals("postgres") ? "" : "CREATE DATABASE " + database + "\n",
             database);
   }

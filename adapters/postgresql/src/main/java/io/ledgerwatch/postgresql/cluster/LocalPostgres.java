@@ -90,7 +90,7 @@ public final class LocalPostgres implements LocalCluster {
     for (ManagedServer.Place place : places) {
       ManagedServer node = new ManagedServer(place, folder, settings);
       boolean member = members.size() < MEMBERS;
-      folder.write(place.name() + ".sql", Configuration.firstStatements(layout, member));
+      folder.write(place.name() + ".sql", Configuration.firstStatements(layout));
       if (member) {
         node.follow(null);
         members.add(node);

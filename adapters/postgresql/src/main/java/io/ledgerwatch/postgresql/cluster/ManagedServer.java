@@ -94,6 +94,21 @@ final class ManagedServer {
     }
   }
 
+  /** Whether the run's role may log in. On a new database it may not, until {@link #admitRun}. */
+  boolean admitsRun() {
+    String query = "SELECT 1 FROM pg_roles WHERE rolname = ? AND rolcanlogin";
+    return asSuperuser
+        .call(PostgresServer.QUICK, on -> Sql.text(on, query, PostgresServer.DEFAULT_USER))
+        .isPresent();
+  }
+
+  void admitRun() {
+    String statements = "BEGIN; SET LOCAL synchronous_commit = local; ALTER ROLE %s LOGIN; COMMIT";
+    asSuperuser.run(
+        PostgresServer.USUAL,
+        on -> Sql.execute(on, statements.formatted(PostgresServer.DEFAULT_USER)));
+  }
+
   /** Its data counts no longer. Its next orders stop its server, and say where to get new data. */
   synchronized void discardData() {
     generation++;

@@ -48,7 +48,7 @@ final class PostgresOperator {
   private String electedStart = "";
   private volatile @Nullable ManagedServer primary;
 
-  /** {@code ready} does whatever a new primary needs before anyone follows it. */
+  /** {@code ready} does whatever a new primary needs before the subscriber follows it. */
   PostgresOperator(
       List<ManagedServer> members,
       Control control,
@@ -158,12 +158,13 @@ final class PostgresOperator {
               }
               Sql.text(connection, "SELECT pg_current_wal_lsn()"); // Fails on a standby.
             });
+    // The standbys come first. Clients write already, and making a slot waits for their commits.
+    members.forEach(member -> member.follow(member.equals(winner) ? null : winner));
+    states().forEach(ManagedServer::reload);
     ready.accept(winner);
     primary = winner;
     notStreamingSince.clear();
-    members.forEach(member -> member.follow(member.equals(winner) ? null : winner));
     control.write(Control.PRIMARY, Integer.toString(winner.front()));
-    members.forEach(member -> member.state().ifPresent(member::reload));
   }
 
   private void detachAll() {

@@ -101,17 +101,22 @@ final class RunningCluster {
     }
   }
 
-  /** Gives a new primary the bank, if it is a new database, and whichever slots it lacks. */
+  /**
+   * Gives a new primary the bank, if it is a new database, and whichever slots it lacks. Only then
+   * may the run log in: its first commit would wait for a standby, which is cloned with the slots,
+   * and making a slot would wait for that commit.
+   */
   private void ready(ManagedServer primary) {
+    boolean isNew = !primary.admitsRun();
     primary
-        .asRun()
+        .asSuperuser()
         .run(
             PostgresServer.USUAL,
             connection -> {
-              boolean isNew = Sql.text(connection, "SELECT 1 FROM pg_publication").isEmpty();
               if (isNew) {
                 PostgresSchema schema = new PostgresSchema(layout);
                 schema.begin(connection);
+                Sql.execute(connection, "SET LOCAL ROLE " + PostgresServer.DEFAULT_USER);
                 schema.create(connection);
                 Sql.execute(connection, "SET LOCAL synchronous_commit = local; COMMIT");
               }
@@ -126,5 +131,8 @@ final class RunningCluster {
                 fed.create();
               }
             });
+    if (isNew) {
+      primary.admitRun();
+    }
   }
 }

@@ -29,12 +29,10 @@ record Subscriber(ManagedServer node, int gatePort) {
 
   /** Subscribes if it is new. The run's role may log in only once it has all its rows. */
   void tend(ManagedServer primary) {
-    PostgresServer own = node.asSuperuser();
-    String ready = "SELECT 1 FROM pg_roles WHERE rolname = ? AND rolcanlogin";
-    if (own.call(PostgresServer.QUICK, on -> Sql.text(on, ready, PostgresServer.DEFAULT_USER))
-        .isPresent()) {
+    if (node.admitsRun()) {
       return;
     }
+    PostgresServer own = node.asSuperuser();
     own.run(
         PostgresServer.SLOW,
         to -> {
@@ -42,8 +40,8 @@ record Subscriber(ManagedServer node, int gatePort) {
             subscribe(primary.asRun(), to);
           }
           Slot.of(own.layout()).ensure(to);
-          Sql.execute(to, "ALTER ROLE " + PostgresServer.DEFAULT_USER + " LOGIN");
         });
+    node.admitRun();
   }
 
   private void subscribe(PostgresServer primary, Connection to) throws SQLException {
