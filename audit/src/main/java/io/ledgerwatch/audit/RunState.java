@@ -58,28 +58,6 @@ public record RunState(
     }
   }
 
-  /** The same state with other findings. */
-  public RunState with(List<Finding> others) {
-    return new RunState(
-        leader,
-        reachesStore,
-        phase,
-        loadStartedAt,
-        elapsedMillis,
-        loadMillis,
-        counts,
-        unanswered,
-        verifiedThrough,
-        checkedThrough,
-        verifiedTransfers,
-        reads,
-        others,
-        pauses,
-        notChecked,
-        gauges,
-        ending);
-  }
-
   /** The stages of a run, in order. */
   public enum Phase {
     OPENING,

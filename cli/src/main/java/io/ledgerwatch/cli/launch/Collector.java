@@ -12,6 +12,7 @@ import io.ledgerwatch.cli.plan.UsageException;
 import io.ledgerwatch.cli.store.Adapters;
 import io.ledgerwatch.cli.store.BugPlanter;
 import io.ledgerwatch.cli.store.Lookups;
+import io.ledgerwatch.harness.facts.Saved;
 import io.ledgerwatch.hosted.Strike;
 import io.ledgerwatch.report.Report;
 import io.ledgerwatch.report.ReportFiles;
@@ -50,8 +51,8 @@ public final class Collector {
     RunFolder out = new RunFolder(dir);
     FolderClaim.take(out, plan, null);
 
-    Survivors survivors = new Survivors(folders);
-    Optional<RunState> state = survivors.state();
+    Optional<Saved> saved = Survivors.load(folders);
+    Optional<RunState> state = saved.map(all -> all.state(false));
     List<Finding> findings = state.map(RunState::findings).orElse(List.of());
     Optional<Report> fullest =
         reports.stream().max(Comparator.comparingLong(r -> r.progress().elapsedMillis()));
@@ -79,8 +80,8 @@ public final class Collector {
             .map(store -> new Lookups(Adapters.of(store), store.settings()));
     lookups.ifPresent(store -> reporter.labels(at -> store.adapter().label(store.settings(), at)));
     EvidenceWriter evidence = new EvidenceWriter(out, plan, reporter, lookups);
-    evidence.recover(findings, survivors);
-    evidence.write(findings);
+
+    saved.ifPresent(all -> evidence.write(findings, all::evidence));
 
     List<Strike> strikes = mergePlanted(folders, out);
     List<Reason> objections = new ArrayList<>();
@@ -97,7 +98,7 @@ public final class Collector {
           new Reason(ReasonCode.UNFINISHED, "None of these folders holds the end of the run."));
     }
     Report report = reporter.finish(objections);
-    evidence.write(findings);
+    saved.ifPresent(all -> evidence.write(findings, all::evidence));
     return report;
   }
 

@@ -18,8 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,13 +32,9 @@ final class EvidenceWriter {
   private final Secrets secrets;
   private final Reporter reporter;
   private final Optional<Lookups> lookups;
-  private final Map<String, Fetch> fetches = new HashMap<>();
-  private final Map<String, String> texts = new HashMap<>();
   private List<Object> written = List.of();
   private int files;
   private boolean warned;
-
-  private record Fetch(Finding finding, CompletableFuture<Optional<String>> text) {}
 
   /** There are lookups only where the store outlives the run. */
   EvidenceWriter(RunFolder folder, Plan plan, Reporter reporter, Optional<Lookups> lookups) {
@@ -50,66 +45,35 @@ final class EvidenceWriter {
     this.reporter = reporter;
   }
 
-  /** Asks for the evidence of each finding that is new or has changed. It does not wait. */
-  void fetch(List<Finding> findings, Function<String, CompletableFuture<Optional<String>>> source) {
-    for (Finding finding : findings) {
-      Fetch last = fetches.get(finding.id());
-      if (last == null || (last.text.isDone() && !(last.finding.equals(finding) && take(last)))) {
-        fetches.put(finding.id(), new Fetch(finding, source.apply(finding.id())));
-      }
-    }
-    List<String> ids = findings.stream().map(Finding::id).toList();
-    fetches.keySet().retainAll(ids);
-    texts.keySet().retainAll(ids);
-  }
-
-  boolean fetching() {
-    return fetches.values().stream().anyMatch(fetch -> !fetch.text.isDone());
-  }
-
-  /** Takes what no node has handed over from the disks of the nodes. */
-  void recover(List<Finding> findings, Survivors survivors) {
-    fetches.values().forEach(this::take);
-    for (Finding finding : findings) {
-      if (!texts.containsKey(finding.id())) {
-        survivors.evidence(finding.id()).ifPresent(text -> texts.put(finding.id(), text));
-      }
-    }
-  }
-
-  /** Writes what has arrived. On a full disk it tries again at the next call. */
-  void write(List<Finding> findings) {
-    fetches.values().forEach(this::take);
-    List<Finding> ordered = findings.stream().sorted(Finding.ORDER).toList();
-    if (texts.isEmpty()) {
+  /**
+   * Writes the files if anything has changed. On a full disk it tries again at the next call.
+   *
+   * @param evidence gives the text of each finding, in the same order
+   */
+  void write(List<Finding> findings, Supplier<List<String>> evidence) {
+    if (findings.isEmpty()) {
       return;
     }
     Report report = reporter.current();
-    List<Object> wanted =
-        List.of(
-            ordered.stream().map(Finding::id).toList(),
-            Map.copyOf(texts),
-            report.faults(),
-            report.ended());
+    List<Object> wanted = List.of(findings, report.faults(), report.ended());
     if (wanted.equals(written)) {
       return;
     }
+    List<String> texts = evidence.get();
     Map<String, String> context = context(report);
     try {
-      for (int i = 0; i < Math.max(files, ordered.size()); i++) {
+      for (int i = 0; i < Math.max(files, findings.size()); i++) {
         String path = "evidence/violation-" + (i + 1) + ".zip";
-        String text = i < ordered.size() ? texts.get(ordered.get(i).id()) : null;
-        if (text == null) {
+        if (i >= findings.size()) {
           Files.deleteIfExists(folder.root().resolve(path));
         } else {
-          EvidenceFile.write(folder.root().resolve(path), text, context);
-          Survivors.keepEvidence(folder, ordered.get(i).id(), text);
-          Finding finding = ordered.get(i);
+          EvidenceFile.write(folder.root().resolve(path), texts.get(i), context);
+          Finding finding = findings.get(i);
           reporter.evidence(
               finding.id(), path, lookups.map(each -> each.of(finding)).orElse(List.of()));
         }
       }
-      files = ordered.size();
+      files = findings.size();
       written = wanted;
     } catch (IOException e) {
       if (!warned) {
@@ -135,11 +99,5 @@ final class EvidenceWriter {
     }
     context.replaceAll((name, text) -> secrets.hide(text));
     return context;
-  }
-
-  private boolean take(Fetch fetch) {
-    Optional<String> text = fetch.text.getNow(Optional.empty());
-    text.ifPresent(json -> texts.put(fetch.finding.id(), json));
-    return text.isPresent();
   }
 }

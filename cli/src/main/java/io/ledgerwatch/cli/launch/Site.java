@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  * @param host its name in the fleet; null for a run on one machine
  * @param nodes those that it starts, less the members of a real store
  * @param first whether it does what only one launcher may do
- * @param watchesClosely whether it polls often, arms bugs and fetches evidence. In a large fleet
- *     only a few do, or the launchers would load the auditors more than the run does
+ * @param watchesClosely whether it polls often and arms bugs. In a large fleet only a few do, or
+ *     the launchers would load the auditors more than the run does
  * @param linger how long its nodes stay up after the end, so that every host can learn of it
  */
 record Site(

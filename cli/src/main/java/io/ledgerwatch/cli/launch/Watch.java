@@ -14,7 +14,9 @@ import io.ledgerwatch.cli.store.BugPlanter;
 import io.ledgerwatch.cli.store.Lookups;
 import io.ledgerwatch.cli.store.RunStore;
 import io.ledgerwatch.cli.store.StoreCrashes;
+import io.ledgerwatch.harness.facts.Saved;
 import io.ledgerwatch.harness.auditor.RunObserver;
+import io.ledgerwatch.harness.auditor.RunObserver.Known;
 import io.ledgerwatch.hosted.Strike;
 import io.ledgerwatch.report.Reporter;
 import java.io.IOException;
@@ -27,14 +29,11 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The launcher's loop while the nodes run. It never waits for a node, so faults come on time. */
 final class Watch {
-  private static final Logger LOG = LoggerFactory.getLogger(Watch.class);
+
   private static final Duration TICK = Duration.ofMillis(25);
-  private static final Duration LAST_FETCH = Duration.ofSeconds(8);
 
   private final Deployment deployment;
   private final Plan plan;
@@ -43,7 +42,7 @@ final class Watch {
   private final RunObserver observer;
   private final Reporter reporter;
   private final Interrupt interrupt;
-  private final Survivors onDisk;
+
   private final BugPlanter planter;
   private final EvidenceWriter evidence;
   private final Watchdog watchdog;
@@ -55,8 +54,8 @@ final class Watch {
   private final Pace checks = new Pace(Duration.ofMillis(200));
   private final Pace readings = new Pace(Duration.ofSeconds(1));
 
-  private @Nullable CompletableFuture<Optional<RunState>> poll;
-  private final KnownState known = new KnownState();
+  private @Nullable CompletableFuture<Optional<Known>> poll;
+  private Optional<Known> known = Optional.empty();
 
   /** When load first started, on this machine's monotonic clock, which no skew affects. */
   private @Nullable Long originNanos;
@@ -76,7 +75,7 @@ final class Watch {
     plan = deployment.plan();
     site = deployment.site();
     supervisor = deployment.supervisor();
-    onDisk = new Survivors(List.of(deployment.folder()));
+
     planter = new BugPlanter(plan, deployment.connection().network());
     RunStore store = deployment.store();
     Optional<Lookups> lookups =
@@ -85,14 +84,14 @@ final class Watch {
     evidence = new EvidenceWriter(deployment.folder(), plan, reporter, lookups);
     hook = new ViolationHook(site.first() ? plan.hooks().onViolation() : null, deployment.folder());
     crashes = new StoreCrashes(supervisor);
-    Optional<RunState> before = deployment.rejoined() ? onDisk.state() : Optional.empty();
-    before.ifPresent(known::takeKept);
-    known.state().ifPresent(reporter::state);
+    if (deployment.rejoined()) {
+      onDisk().ifPresent(kept -> know(observer.recall(kept)));
+    }
     watchdog =
         new Watchdog(
             plan,
             site.pollPeriod(),
-            before.map(RunState::loadStartedAt).isPresent(),
+            state().map(RunState::loadStartedAt).isPresent(),
             System.nanoTime());
     polls = new Pace(site.pollPeriod());
   }
@@ -132,10 +131,10 @@ final class Watch {
       hook.start();
     }
     hook.await().ifPresent(reporter::warn);
-    if (known.findings().isEmpty() && BugPlanter.plants(plan)) {
+    if (!failed() && BugPlanter.plants(plan)) {
       objections.addAll(unfoundBugs());
     }
-    RunState state = known.state().orElse(null);
+    RunState state = state().orElse(null);
     if (state != null && !supervisor.nodes().isEmpty()) {
       UsageTable.lines(meter.byRole(), site.host() == null ? state.verifiedTransfers() : 0)
           .forEach(reporter::note);
@@ -145,22 +144,33 @@ final class Watch {
 
   /** Whether the harness itself has ended the run. */
   boolean ended() {
-    return known.state().map(RunState::ending).isPresent();
+    return state().map(RunState::ending).isPresent();
   }
 
   /** Whether the harness found nothing against a pass. */
   boolean passed() {
-    return known.state().map(RunState::ending).map(RunState.Ending::verdict).orElse(null)
-        == Verdict.PASS;
+    return state().map(RunState::ending).map(RunState.Ending::verdict).orElse(null) == Verdict.PASS;
   }
 
   boolean failed() {
-    return !known.findings().isEmpty();
+    return !findings().isEmpty();
   }
 
-  /** For when there is room on a disk that was full. */
+  /** It writes only what has changed, or did not fit on the disk before. */
   void writeEvidence() {
-    evidence.write(known.findings());
+    known.ifPresent(now -> evidence.write(now.state().findings(), now.saved()::evidence));
+  }
+
+  private Optional<RunState> state() {
+    return known.map(Known::state);
+  }
+
+  private List<Finding> findings() {
+    return state().map(RunState::findings).orElse(List.of());
+  }
+
+  private Optional<Saved> onDisk() {
+    return Survivors.load(List.of(deployment.folder()));
   }
 
   private void faultFailed(String sentence) {
@@ -176,7 +186,7 @@ final class Watch {
       poll = null;
       reporter.publish();
     }
-    RunState state = known.state().orElse(null);
+    RunState state = state().orElse(null);
     if (state != null && originNanos != null && !ended()) {
       injector.advance(
           TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - originNanos),
@@ -194,9 +204,8 @@ final class Watch {
     }
     supervisor.refresh();
     reporter.nodesDown(down(injector));
-    boolean arrived = !evidence.fetching();
-    evidence.write(known.findings());
-    if (failed() && arrived) {
+    if (failed()) {
+      writeEvidence();
       reporter.publish();
       hook.start();
     }
@@ -209,15 +218,15 @@ final class Watch {
     return supervisor.crash().map(text -> new Reason(ReasonCode.INTERNAL_ERROR, text));
   }
 
-  private void take(RunState polled, Injector injector) {
+  private void take(Known latest, Injector injector) {
     long now = System.nanoTime();
+    RunState polled = latest.state();
     watchdog.saw(polled, now);
-    boolean news = known.takePolled(polled);
-    RunState state = known.state().orElseThrow();
-    reporter.state(state);
-    if (news) {
-      keep(state);
+    if (state().map(RunState::phase).orElse(null) != polled.phase()
+        || !findings().equals(polled.findings())) {
+      Survivors.keep(deployment.folder(), latest.saved());
     }
+    know(latest);
     if (polled.loadStartedAt() != null && (originNanos != null || polled.reachesStore())) {
       long origin = now - TimeUnit.MILLISECONDS.toNanos(polled.elapsedMillis());
       if (originNanos == null && site.host() != null && !ended()) {
@@ -228,35 +237,20 @@ final class Watch {
     }
     if (site.watchesClosely()) {
       planter.arm(polled.phase(), polled.loadMillis());
-      evidence.fetch(known.findings(), observer::evidence);
     }
   }
 
-  private void keep(RunState latest) {
-    try {
-      Survivors.keepState(deployment.folder(), latest);
-    } catch (IOException e) {
-      LOG.debug("The nodes keep the state too", e);
-    }
+  private void know(Known latest) {
+    known = Optional.of(latest);
+    reporter.state(latest.state());
   }
 
-  /** A finding may be on a disk though no poll brought it, if its node died or was cut off. */
+  /** A fault may be on a disk though no poll brought it, if its node died or was cut off. */
   private void gatherEvidence() {
-    onDisk.state().filter(kept -> !kept.findings().isEmpty()).ifPresent(known::takeKept);
-    known.state().ifPresent(reporter::state);
-    List<Finding> findings = known.findings();
-    if (site.watchesClosely()) {
-      long deadline = System.nanoTime() + LAST_FETCH.toNanos();
-      // The first round may have been asked before a finding last changed.
-      for (int round = 0; round < 2; round++) {
-        evidence.fetch(findings, observer::evidence);
-        while (evidence.fetching() && System.nanoTime() - deadline < 0 && !interrupt.happened()) {
-          interrupt.sleep(TICK);
-        }
-      }
-    }
-    evidence.recover(findings, onDisk);
-    evidence.write(findings);
+    onDisk()
+        .filter(kept -> !kept.facts().filings().isEmpty())
+        .ifPresent(kept -> know(observer.recall(kept)));
+    writeEvidence();
   }
 
   private List<Reason> unfoundBugs() throws IOException {

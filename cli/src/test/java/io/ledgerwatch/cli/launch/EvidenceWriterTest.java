@@ -20,7 +20,6 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -79,11 +78,11 @@ class EvidenceWriterTest {
                 List.of(),
                 null));
     EvidenceWriter writer = new EvidenceWriter(folder, plan, reporter, Optional.empty());
-    writer.fetch(findings, id -> CompletableFuture.completedFuture(Optional.of("{}")));
-    writer.write(findings);
+
+    writer.write(findings, () -> List.of("{}"));
     reporter.warn(leak);
     reporter.finish(List.of());
-    writer.write(findings);
+    writer.write(findings, () -> List.of("{}"));
 
     try (FileSystem zip = FileSystems.newFileSystem(dir.resolve("evidence/violation-1.zip"))) {
       for (String name : List.of("report.json", "report.html", "logs/member-1.log")) {

@@ -120,14 +120,7 @@ public final class AuditorNode {
     tickedAt = loop.nanoTime();
     serve(LeaderUpdate.METHOD, (from, body) -> hear(from, body.json(LeaderUpdate.class)));
     serve(WorkerLink.CHECK_IN, (from, body) -> checkIn(from, body.json(Load.Status.class)));
-    serve(RunObserver.STATE, (from, body) -> state());
-    serve(
-        RunObserver.EVIDENCE,
-        (from, body) ->
-            keeper
-                .all()
-                .evidence(body.text())
-                .orElseThrow(() -> CallException.refusal(0, "no such finding")));
+    serve(RunObserver.STATE, (from, body) -> answer(body.json(Facts.Digest.class)));
     if (rank >= 0) {
       loop.every(TICK, this::tick);
       loop.every(PROBE, this::probeStore);
@@ -144,6 +137,11 @@ public final class AuditorNode {
   /** The run as this node knows it. */
   public RunState state() {
     return keeper.all().state(hearsWorkingLeader());
+  }
+
+  private RunObserver.Answer answer(Facts.Digest theirs) {
+    return new RunObserver.Answer(
+        network.self(), keeper.all().with(keeper.facts().beyond(theirs)), hearsWorkingLeader());
   }
 
   private void serve(Method method, BiFunction<String, In, Object> answer) {
@@ -233,6 +231,9 @@ public final class AuditorNode {
 
   private void lead(long now) {
     LOG.info("Leading, from heartbeat {}", keeper.facts().verifiedWindow());
+    if (heard == null) {
+      reads.nobodyReadSince(keeper.lastSavedBeforeStart());
+    }
     Scope scope = new Scope(loop);
     Auditors auditors =
         new Auditors(scope, network, new Layout(tools.store(), spec.bank()), roster.auditors());

@@ -15,6 +15,7 @@ import io.ledgerwatch.harness.reads.Readers;
 import io.ledgerwatch.wire.Loop;
 import io.ledgerwatch.wire.Network;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,7 @@ final class ReadLink {
   private final FactKeeper keeper;
   private volatile boolean opened;
   private volatile @Nullable Readers readers;
+  private ReadCounts outage = ReadCounts.ZERO;
 
   /** Takes the store as its adapter gives it. */
   ReadLink(Loop loop, Store store, FactKeeper keeper) {
@@ -55,7 +57,18 @@ final class ReadLink {
 
   ReadCounts counts() {
     Readers started = readers;
-    return started == null ? ReadCounts.ZERO : started.counts();
+    return started == null ? outage : started.counts().plus(outage);
+  }
+
+  /**
+   * Readers remember in memory when each partition last answered. If they all went down together,
+   * only a node's disk can tell for how long.
+   */
+  void nobodyReadSince(Instant then) {
+    if (keeper.facts().clock().loadStartedAt() != null) {
+      long millis = Duration.between(then, keeper.now()).toMillis();
+      outage = new ReadCounts(0, 0, millis, store.copies().get(0));
+    }
   }
 
   /** Reads that go on are filed again, at the place where they were first filed. */

@@ -3,113 +3,111 @@ package io.ledgerwatch.harness.auditor;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.harness.Roster;
 import io.ledgerwatch.harness.RunSpec;
-import io.ledgerwatch.harness.facts.FactFiles;
-import io.ledgerwatch.harness.facts.FactKeeper;
+import io.ledgerwatch.harness.facts.Facts;
+import io.ledgerwatch.harness.facts.Saved;
 import io.ledgerwatch.wire.Method;
 import io.ledgerwatch.wire.Network;
 import io.ledgerwatch.wire.Out;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Watches a run from outside, through whichever auditors are up. Its futures do not fail. */
+/**
+ * Watches a run from outside, through whichever auditors are up. Auditors may be out of date, and two
+ * may lead, so it keeps the raw faults of every answer and works the findings out itself. Its
+ * futures do not fail.
+ */
 public final class RunObserver {
   static final Method STATE = new Method("audit.state");
-  static final Method EVIDENCE = new Method("audit.evidence");
-  private static final Duration EVIDENCE_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration TIMEOUT = Duration.ofMillis(500);
-  private static final Comparator<RunState> FURTHER =
-      Comparator.<RunState, Boolean>comparing(state -> !state.findings().isEmpty())
-          .thenComparing(state -> state.ending() != null)
-          .thenComparing(RunState::reachesStore)
-          // Not before those: a node that is cut off may list an entry that has been taken back.
-          .thenComparingInt(state -> state.findings().size())
-          .thenComparing(RunState::phase)
-          .thenComparingLong(RunState::loadMillis);
 
-  private record Answer(String auditor, RunState state) {}
+  /** Exhibits can be large, so after a poll with no answer at all, the next one waits longer. */
+  private static final Duration LONG_TIMEOUT = Duration.ofSeconds(3);
+
+  private static final Comparator<Answer> FURTHER =
+      Comparator.<Answer, Boolean>comparing(answer -> answer.saved().facts().ending() != null)
+          .thenComparing(Answer::reachesStore)
+          .thenComparing(answer -> answer.saved().facts().phase())
+          .thenComparingLong(answer -> answer.saved().facts().clock().loadMillis());
+
+  /** What an auditor knows, less the exhibits if the observer has the same. */
+  record Answer(String auditor, Saved saved, boolean reachesStore) {}
+
+  /** All that the observer has heard, and the state that follows from it. */
+  public record Known(Saved saved, RunState state) {}
 
   private final Network network;
   private final List<String> contacts;
-  private final List<String> candidates;
   private volatile String contact;
+  private volatile Duration timeout = TIMEOUT;
+  private volatile @Nullable Saved known;
 
   public RunObserver(RunSpec spec, Network network) {
     this.network = network;
-    Roster roster = Roster.of(spec);
-    contacts = roster.contacts(network.self().hashCode());
-    candidates = roster.candidates();
+    contacts = Roster.of(spec).contacts(network.self().hashCode());
     contact = contacts.get(0);
   }
 
-  /** The run as some nodes last saved it in their data folders. */
-  public static Optional<RunState> kept(List<Path> dataDirs) {
-    return load(dataDirs).map(saved -> saved.state(false));
-  }
-
-  public static Optional<String> keptEvidence(List<Path> dataDirs, String findingId) {
-    return load(dataDirs).flatMap(saved -> saved.evidence(findingId));
-  }
-
-  /** The state of the run, or nothing if no auditor answers. */
-  public CompletableFuture<Optional<RunState>> poll() {
+  /** The run as it is known after one more question, or nothing if no auditor answers. */
+  public CompletableFuture<Optional<Known>> poll() {
     return ask(contact)
         .thenCompose(
             first ->
-                first.filter(answer -> answer.state().reachesStore()).isPresent()
-                    ? CompletableFuture.completedFuture(first)
-                    : askAll())
+                first.filter(Answer::reachesStore).isPresent()
+                    ? CompletableFuture.completedFuture(first.stream().toList())
+                    : askAll()
+                        .thenApply(all -> Stream.concat(first.stream(), all.stream()).toList()))
         .thenApply(
-            best -> {
-              best.ifPresent(answer -> contact = answer.auditor());
-              return best.map(Answer::state);
+            answers -> {
+              timeout = answers.isEmpty() ? LONG_TIMEOUT : TIMEOUT;
+              return answers.stream().max(FURTHER).map(best -> take(best, answers));
             });
   }
 
-  /** A finding's evidence, from the first node that has it. */
-  public CompletableFuture<Optional<String>> evidence(String findingId) {
-    CompletableFuture<Optional<String>> found = evidence(contact, findingId);
-    for (String auditor : candidates) {
-      found =
-          found.thenCompose(
-              text ->
-                  text.isPresent()
-                      ? CompletableFuture.completedFuture(text)
-                      : evidence(auditor, findingId));
-    }
-    return found;
+  /** Adds what was read from disks, which may be older than any answer. */
+  public synchronized Known recall(Saved kept) {
+    Saved before = known;
+    return know(before == null ? kept : before.withFaultsOf(kept), false);
   }
 
-  private CompletableFuture<Optional<String>> evidence(String auditor, String findingId) {
-    return network
-        .call(auditor, EVIDENCE, new Out().text(findingId), EVIDENCE_TIMEOUT)
-        .handle((reply, failure) -> Optional.ofNullable(reply).map(in -> in.json(String.class)));
+  private synchronized Known take(Answer best, List<Answer> all) {
+    contact = best.auditor();
+    Saved before = known;
+    // An auditor that has just restarted may tell of an earlier stage than the run has reached.
+    Saved stage =
+        before != null
+                && !best.reachesStore()
+                && best.saved().facts().phase().compareTo(before.facts().phase()) < 0
+            ? before
+            : best.saved();
+    return know(
+        Stream.concat(Stream.ofNullable(before), all.stream().map(Answer::saved))
+            .reduce(stage, Saved::withFaultsOf),
+        best.reachesStore());
   }
 
-  private CompletableFuture<Optional<Answer>> askAll() {
+  private Known know(Saved saved, boolean reachesStore) {
+    known = saved;
+    return new Known(saved, saved.state(reachesStore));
+  }
+
+  private CompletableFuture<List<Answer>> askAll() {
     List<CompletableFuture<Optional<Answer>>> asked = contacts.stream().map(this::ask).toList();
     return CompletableFuture.allOf(asked.toArray(CompletableFuture[]::new))
-        .thenApply(
-            done ->
-                asked.stream()
-                    .flatMap(answer -> answer.join().stream())
-                    .max(Comparator.comparing(Answer::state, FURTHER)));
+        .thenApply(done -> asked.stream().flatMap(answer -> answer.join().stream()).toList());
   }
 
   private CompletableFuture<Optional<Answer>> ask(String auditor) {
+    Saved before = known;
+    Facts facts = before == null ? Facts.NONE : before.facts();
+    // The audit's progress is large, and of no use to an observer.
+    Facts.Digest digest = new Facts.Digest(Long.MAX_VALUE, facts.digest().filings());
     return network
-        .call(auditor, STATE, new Out(), TIMEOUT)
-        .handle(
-            (reply, failure) ->
-                Optional.ofNullable(reply).map(in -> new Answer(auditor, in.json(RunState.class))));
-  }
-
-  private static Optional<FactKeeper.Saved> load(List<Path> dataDirs) {
-    return dataDirs.stream()
-        .flatMap(dir -> new FactFiles(dir, Runnable::run).load().stream())
-        .reduce(FactKeeper.Saved::merge);
+        .call(auditor, STATE, new Out().json(digest), timeout)
+        .handle((reply, failure) -> Optional.ofNullable(reply).map(in -> in.json(Answer.class)));
   }
 }

@@ -36,13 +36,13 @@ public final class FactFiles implements FactKeeper.Shelf {
   }
 
   @Override
-  public Optional<FactKeeper.Saved> load() {
+  public Optional<Saved> load() {
     try {
       byte[] bytes = Files.readAllBytes(file);
       if (isDamaged(bytes)) {
         throw new IOException("it does not match its checksum");
       }
-      return Optional.of(Json.MAPPER.readValue(bytes, FactKeeper.Saved.class));
+      return Optional.of(Json.MAPPER.readValue(bytes, Saved.class));
     } catch (NoSuchFileException e) {
       return Optional.empty();
     } catch (IOException | JacksonException e) {
@@ -52,7 +52,7 @@ public final class FactFiles implements FactKeeper.Shelf {
   }
 
   @Override
-  public CompletableFuture<Boolean> save(FactKeeper.Saved saved) {
+  public CompletableFuture<Boolean> save(Saved saved) {
     return CompletableFuture.supplyAsync(
         () -> write(withChecksum(Json.MAPPER.writeValueAsBytes(saved))), writer);
   }

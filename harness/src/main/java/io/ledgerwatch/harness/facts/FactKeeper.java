@@ -7,7 +7,6 @@ import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.evidence.Evidence;
 import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.audit.judge.Filing;
-import io.ledgerwatch.audit.judge.Grouping;
 import io.ledgerwatch.audit.judge.Judge;
 import io.ledgerwatch.audit.judge.Setting;
 import io.ledgerwatch.wire.Loop;
@@ -36,38 +35,6 @@ public final class FactKeeper {
     CompletableFuture<Boolean> save(Saved saved);
   }
 
-  /** All that a node keeps. */
-  public record Saved(Setting setting, Facts facts, LeaderView view) {
-    /** The facts of both, with the view of the one that got further. */
-    public Saved merge(Saved other) {
-      boolean further =
-          facts.phase() != other.facts.phase()
-              ? facts.phase().compareTo(other.facts.phase()) > 0
-              : facts.clock().later(other.facts.clock()).equals(facts.clock());
-      return new Saved(
-          setting, facts.merge(new Judge(setting), other.facts), further ? view : other.view);
-    }
-
-    public RunState state(boolean reachesStore) {
-      return view.state(
-          facts, entries().stream().map(Grouping.Entry::finding).toList(), reachesStore);
-    }
-
-    /** A finding's evidence, as JSON text. */
-    public Optional<String> evidence(String findingId) {
-      return entries().stream()
-          .filter(entry -> entry.finding().id().equals(findingId))
-          .findFirst()
-          .map(entry -> Evidence.of(setting, facts.coverage(), entry).toJson());
-    }
-
-    private List<Grouping.Entry> entries() {
-      return facts.filings().isEmpty()
-          ? List.of()
-          : Grouping.entries(new Judge(setting), facts.filings(), facts.coverage());
-    }
-  }
-
   private final Loop loop;
   private final Judge judge;
   private final Shelf shelf;
@@ -76,13 +43,16 @@ public final class FactKeeper {
   private Facts facts;
   private LeaderView view;
   private boolean saving;
+  private final Instant loadedFrom;
 
   public FactKeeper(Loop loop, Setting setting, Shelf shelf, Clock wallClock) {
     this.loop = loop;
     this.judge = new Judge(setting);
     this.shelf = shelf;
     this.wallClock = wallClock;
-    Saved loaded = shelf.load().orElse(new Saved(setting, Facts.NONE, LeaderView.NONE));
+    Saved loaded =
+        shelf.load().orElse(new Saved(setting, Facts.NONE, LeaderView.NONE, wallClock.instant()));
+    loadedFrom = loaded.at();
     saved = loaded.facts();
     facts = saved;
     view = loaded.view();
@@ -105,7 +75,12 @@ public final class FactKeeper {
   }
 
   public Saved all() {
-    return new Saved(judge.setting(), facts, view);
+    return new Saved(judge.setting(), facts, view, now());
+  }
+
+  /** When the last life of this node last saved its facts, or else when this one began. */
+  public Instant lastSavedBeforeStart() {
+    return loadedFrom;
   }
 
   /** The progress on this node's disk. */

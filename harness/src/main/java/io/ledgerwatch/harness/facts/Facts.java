@@ -115,6 +115,21 @@ public record Facts(
         ending);
   }
 
+  /** Only what speaks against the store. */
+  Facts faults() {
+    return new Facts(
+        Phase.OPENING,
+        RunClock.ZERO,
+        Heartbeat.NONE,
+        null,
+        filings,
+        coverage,
+        List.of(),
+        suspicion,
+        List.of(),
+        null);
+  }
+
   /**
    * The ordinal of the heartbeat through which every check has passed; 0 before the opening has.
    */

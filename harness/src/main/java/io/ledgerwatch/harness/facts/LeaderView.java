@@ -19,6 +19,7 @@ public record LeaderView(
     long unanswered,
     Map<String, Long> verifiedThrough,
     Map<Check, Long> checkedThrough,
+    long verifiedTransfers,
     ReadCounts reads,
     List<String> notChecked,
     Gauges gauges) {
@@ -29,12 +30,13 @@ public record LeaderView(
           0,
           Map.of(),
           Map.of(),
+          0,
           ReadCounts.ZERO,
           List.of(),
           new Gauges(Map.of(), 0, 0, 0, 0, Waits.NONE));
 
   RunState state(Facts facts, List<Finding> findings, boolean reachesStore) {
-    Progress progress = facts.progress();
+
     Stream<String> unexamined =
         findings.stream().flatMap(one -> Explanation.unexamined(one).stream());
     return new RunState(
@@ -48,7 +50,7 @@ public record LeaderView(
         unanswered,
         verifiedThrough,
         checkedThrough,
-        progress == null ? 0 : progress.join().transfers(),
+        verifiedTransfers,
         reads,
         findings,
         facts.clock().pauses(),

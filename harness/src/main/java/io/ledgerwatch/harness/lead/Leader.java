@@ -160,7 +160,11 @@ public final class Leader {
     if (keeper.facts().phase() != Phase.ENDED) {
       keeper.see(
           viewer.view(
-              self, keeper.view(), work == null ? null : work.audit.standing(), closing != null));
+              self,
+              keeper.view(),
+              keeper.facts().progress(),
+              work == null ? null : work.audit.standing(),
+              closing != null));
     }
   }
 

@@ -6,6 +6,7 @@ import io.ledgerwatch.audit.capture.Layout;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.check.AuditStatus;
 import io.ledgerwatch.harness.facts.LeaderView;
+import io.ledgerwatch.harness.facts.Progress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,7 +22,13 @@ record Viewer(
     HeardWorkers workers,
     LogWatch log,
     Supplier<ReadCounts> reads) {
-  LeaderView view(String self, LeaderView before, @Nullable AuditStatus audit, boolean closing) {
+  LeaderView view(
+      String self,
+      LeaderView before,
+      @Nullable Progress progress,
+      @Nullable AuditStatus audit,
+      boolean closing) {
+    long verified = progress == null ? 0 : progress.join().transfers();
     List<String> gaps = notChecked(closing);
     if (audit == null) {
       return new LeaderView(
@@ -30,6 +37,7 @@ record Viewer(
           before.unanswered(),
           Map.of(),
           Map.of(),
+          verified,
           before.reads(),
           gaps,
           before.gauges());
@@ -49,6 +57,7 @@ record Viewer(
         log.status().whole() ? log.status().unanswered() : unanswered,
         audit.verifiedThrough(),
         audit.checkedThrough(),
+        verified,
         before.reads().max(reads.get().plus(new ReadCounts(0, workers.readsNotJudged(), 0, ""))),
         gaps,
         gauges);

@@ -59,16 +59,19 @@ final class Coverage {
     counts = counts.plus(new ReadCounts(0, 1, 0, copy));
   }
 
-  /** Takes the word of a node that is reading the area. */
-  void heard(Word word) {
-    remind(word.counts());
-    unbrokenSince = loop.nanoTime() - word.unbrokenNanos();
-    long at = loop.nanoTime() - word.unreadNanos();
-    Arrays.setAll(readAt, i -> at - readAt[i] > 0 ? at : readAt[i]);
+  /** Takes the word of a node that is reading the area. Its times count only if it is fresh. */
+  void heard(Word word, boolean fresh) {
+    counts = counts.max(word.counts());
+    if (fresh) {
+      unbrokenSince = loop.nanoTime() - word.unbrokenNanos();
+      long at = loop.nanoTime() - word.unreadNanos();
+      Arrays.setAll(readAt, i -> at - readAt[i] > 0 ? at : readAt[i]);
+    }
   }
 
-  void remind(ReadCounts known) {
-    counts = counts.max(known);
+  /** Takes the word of any node, which may have seen the area read while this one was away. */
+  void remind(Word word) {
+    heard(word, word.unreadNanos() < LONG_WAIT.toNanos() && word.unbrokenNanos() > loop.nanoTime() - unbrokenSince + LONG_WAIT.toNanos());
   }
 
   /** Whether any partition has answered this node since this was last asked. */

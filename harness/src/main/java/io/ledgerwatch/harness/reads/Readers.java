@@ -40,6 +40,7 @@ public final class Readers {
   private final Consumer<WrongReads> sink;
   private final List<Turn> turns = new ArrayList<>();
   private long tickedAt;
+ private long wokeAt;
   private volatile ReadCounts counts = ReadCounts.ZERO;
 
   /**
@@ -65,7 +66,8 @@ public final class Readers {
     this.opened = opened;
     this.sink = sink;
     tickedAt = loop.nanoTime();
-    network.serve(
+ wokeAt = tickedAt - BEAT.toNanos();
+ network.serve(
         BEATS,
         (caller, body) -> {
           Turn.Beat[] beats = body.json(Turn.Beat[].class);
@@ -80,12 +82,17 @@ public final class Readers {
     return counts;
   }
 
-  private void tick() {
+  private void noticePause() {
     long now = loop.nanoTime();
     if (now - tickedAt > 2 * BEAT.toNanos()) {
+      wokeAt = now;
       turns.forEach(Turn::wokeUp);
     }
     tickedAt = now;
+  }
+
+  private void tick() {
+    noticePause();
     if (opened.getAsBoolean()) {
       turns().forEach(Turn::tick);
     }
@@ -111,7 +118,7 @@ public final class Readers {
     return order;
   }
 
-  private void beat() {
+  private void beat() { noticePause();
     if (!opened.getAsBoolean()) {
       return;
     }
@@ -129,7 +136,7 @@ public final class Readers {
               network.call(node, BEATS, body, BEAT),
               (reply, lost) -> {
                 if (lost == null) {
-                  ReadCounts[] known = reply.json(ReadCounts[].class);
+                  Coverage.Word[] known = reply.json(Coverage.Word[].class);
                   for (int i = 0; i < known.length; i++) {
                     turns.get(beats.get(i).area()).remind(known[i]);
                   }
@@ -141,9 +148,12 @@ public final class Readers {
   }
 
   /**
-   * Gives back the counts of these areas, for a sender that has been restarted and lost its own.
+   * Gives back what this node knew of these areas, for a sender that was restarted or paused. A beat
+   * that comes just after a pause may have lain in the socket all through it.
    */
-  private List<ReadCounts> heard(String node, Turn.Beat[] beats) {
-    return Arrays.stream(beats).map(beat -> turns().get(beat.area()).heard(node, beat)).toList();
+  private List<Coverage.Word> heard(String node, Turn.Beat[] beats) {
+    noticePause();
+    boolean fresh = tickedAt - wokeAt >= BEAT.toNanos();
+    return Arrays.stream(beats).map(beat -> turns().get(beat.area()).heard(node, beat, fresh)).toList();
   }
 }

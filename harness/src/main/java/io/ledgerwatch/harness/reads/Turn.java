@@ -84,19 +84,19 @@ final class Turn {
     waitingSince = loop.nanoTime();
   }
 
-  /** Takes a beat, and returns the counts that this node now has. */
-  ReadCounts heard(String node, Beat beat) {
-    coverage.heard(beat.coverage());
+  /** Takes a beat, and returns what this node knew before it. */
+  Coverage.Word heard(String node, Beat beat, boolean fresh) {
+    Coverage.Word before = coverage.word();
+    coverage.heard(beat.coverage(), fresh);
     heardAt = loop.nanoTime();
     heard = beat;
     if (order.indexOf(node) < rank) {
       reader = null;
       waitingSince = heardAt;
     }
-    return coverage.counts();
-  }
+    return before; }
 
-  void remind(ReadCounts known) {
+ void remind(Coverage.Word known) {
     coverage.remind(known);
   }
 
@@ -107,6 +107,8 @@ final class Turn {
   }
 
   ReadCounts counts() {
-    return reader == null ? coverage.counts() : coverage.countsNow();
+    // Just after a pause, this node has not heard yet whether others read meanwhile.
+    boolean knowsTheWait = reader != null && loop.nanoTime() - waitingSince >= SILENCE_NANOS;
+    return knowsTheWait ? coverage.countsNow() : coverage.counts();
   }
 }

@@ -10,14 +10,15 @@ import io.ledgerwatch.audit.judge.Setting;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class FactFilesTest {
-  private static final FactKeeper.Saved SAVED =
-      new FactKeeper.Saved(
+  private static final Saved SAVED =
+      new Saved(
           new Setting(new Bank(7, 3, 301, 0, 5), List.of("primary"), false, true),
           Facts.of(
               new Progress(
@@ -26,7 +27,8 @@ class FactFilesTest {
                   Map.of("primary", 3858L),
                   new Tally(1, 2, 3),
                   Join.State.opening(7))),
-          LeaderView.NONE);
+          LeaderView.NONE,
+          Instant.EPOCH);
 
   @TempDir Path dir;
 

@@ -84,6 +84,7 @@ class FactKeeperTest {
         0,
         Map.of(),
         Map.of(),
+        0,
         ReadCounts.ZERO,
         List.of(),
         LeaderView.NONE.gauges());

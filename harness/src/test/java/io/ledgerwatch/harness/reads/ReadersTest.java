@@ -249,6 +249,20 @@ class ReadersTest {
   }
 
   @Test
+  void beatsThatWaitedInAPausedNodesSocketDoNotCoverItsPause() {
+    start(1, CopyKind.MEMBER, false);
+    run(1000);
+    spec.auditors().forEach(auditor -> world.node(auditor).pause());
+    run(1000);
+    readers.keySet().stream().filter(node -> !spec.auditors().contains(node)).forEach(node -> world.node(node).kill());
+    run(3000);
+    spec.auditors().forEach(auditor -> world.node(auditor).resume());
+    run(1500);
+
+    assertThat(readers.get("auditor-1").counts().longestUnreadMillis()).isBetween(3000L, 4500L);
+  }
+
+  @Test
   void everyNodeKnowsTheCountsAndAPausedOneDoesNotAddItsPause() {
     start(1, CopyKind.MEMBER, false);
     for (String auditor : spec.auditors()) {

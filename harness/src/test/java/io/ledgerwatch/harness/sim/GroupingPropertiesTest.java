@@ -12,7 +12,7 @@ import io.ledgerwatch.audit.judge.Filings;
 import io.ledgerwatch.audit.judge.Grouping;
 import io.ledgerwatch.audit.judge.Judge;
 import io.ledgerwatch.audit.judge.Setting;
-import io.ledgerwatch.harness.facts.FactKeeper;
+import io.ledgerwatch.harness.facts.Saved;
 import io.ledgerwatch.harness.sim.store.Cluster;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -146,7 +146,7 @@ class GroupingPropertiesTest {
         List.of(BugSchedule::new, TwoBugsSchedule::new, AbsentCopySchedule::new, LossSchedule::new);
     RunSchedule run = kinds.get((int) (seed % kinds.size())).apply(seed);
     run.play();
-    FactKeeper.Saved last = run.everSaved.stream().reduce(FactKeeper.Saved::merge).orElseThrow();
+    Saved last = run.everSaved.stream().reduce(Saved::merge).orElseThrow();
     List<Filing> filings =
         run.everSaved.stream()
             .flatMap(saved -> saved.facts().filings().stream())

@@ -1,7 +1,6 @@
 package io.ledgerwatch.harness.sim;
 
 import io.ledgerwatch.api.Store;
-import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState;
@@ -14,6 +13,7 @@ import io.ledgerwatch.harness.auditor.AuditorNode;
 import io.ledgerwatch.harness.auditor.RunObserver;
 import io.ledgerwatch.harness.auditor.WorkerLink;
 import io.ledgerwatch.harness.facts.FactKeeper;
+import io.ledgerwatch.harness.facts.Saved;
 import io.ledgerwatch.harness.log.reader.LogKeeper;
 import io.ledgerwatch.harness.sim.Broken.Invariant;
 import io.ledgerwatch.harness.sim.store.Cluster;
@@ -50,7 +50,7 @@ abstract class RunSchedule extends Schedule {
 
   final Set<Mode> modes;
   final Cluster cluster;
-  final List<FactKeeper.Saved> everSaved = new ArrayList<>();
+  final List<Saved> everSaved = new ArrayList<>();
 
   /** Whether harness faults strike, besides what the subclass does. */
   boolean troubled = world.chance(0.6);
@@ -59,7 +59,7 @@ abstract class RunSchedule extends Schedule {
   boolean reading = world.chance(0.3);
 
   private final Map<String, AuditorNode> members = new TreeMap<>();
-  private final Map<String, FactKeeper.Saved> shelves = new HashMap<>();
+  private final Map<String, Saved> shelves = new HashMap<>();
   private final Set<String> forgotten = new HashSet<>();
   private final List<Cue> cues = new ArrayList<>();
   private final InstantSource time = () -> Instant.EPOCH.plusNanos(world.nowNanos());
@@ -107,7 +107,7 @@ abstract class RunSchedule extends Schedule {
     // Requests that are still on their way must change nothing.
     world.run(Duration.ofNanos(Math.max(0, faults.endsAt() - world.nowNanos())).plus(LOOK));
     ended.forEach(this::judge);
-    await(launcher.poll()).ifPresent(last -> last.findings().forEach(one -> replay(launcher, one)));
+    await(launcher.poll()).ifPresent(last -> last.saved().evidence().forEach(this::replay));
   }
 
   /** Runs an action once load has run for some time, unless the closing has begun by then. */
@@ -249,20 +249,16 @@ abstract class RunSchedule extends Schedule {
     }
   }
 
-  private void replay(RunObserver launcher, Finding finding) {
-    await(launcher.evidence(finding.id()))
-        .ifPresent(
-            json -> {
-              try {
-                Replay replay = Replay.of(Evidence.parse(json));
-                if (!replay.findings().equals(List.of(replay.reported()))) {
-                  throw new Broken(Invariant.REPLAYS, replay.toString());
-                }
-                world.mark("replayed");
-              } catch (UnreadableEvidenceException e) {
-                throw new Broken(Invariant.REPLAYS, e + ", from " + e.getCause());
-              }
-            });
+  private void replay(String evidence) {
+    try {
+      Replay replay = Replay.of(Evidence.parse(evidence));
+      if (!replay.findings().equals(List.of(replay.reported()))) {
+        throw new Broken(Invariant.REPLAYS, replay.toString());
+      }
+      world.mark("replayed");
+    } catch (UnreadableEvidenceException e) {
+      throw new Broken(Invariant.REPLAYS, e + ", from " + e.getCause());
+    }
   }
 
   private <T> T await(CompletableFuture<T> answer) {
@@ -279,12 +275,12 @@ abstract class RunSchedule extends Schedule {
     }
 
     @Override
-    public Optional<FactKeeper.Saved> load() {
+    public Optional<Saved> load() {
       return Optional.ofNullable(shelves.get(node.self()));
     }
 
     @Override
-    public CompletableFuture<Boolean> save(FactKeeper.Saved saved) {
+    public CompletableFuture<Boolean> save(Saved saved) {
       CompletableFuture<Boolean> done = new CompletableFuture<>();
       node.schedule(
           Duration.ofNanos(world.nanosBetween(1, 30)),

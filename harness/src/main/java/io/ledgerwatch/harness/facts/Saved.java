@@ -1,0 +1,52 @@
+package io.ledgerwatch.harness.facts;
+
+import io.ledgerwatch.audit.RunState;
+import io.ledgerwatch.audit.evidence.Evidence;
+import io.ledgerwatch.audit.judge.Grouping;
+import io.ledgerwatch.audit.judge.Judge;
+import io.ledgerwatch.audit.judge.Setting;
+import java.time.Instant;
+import java.util.List;
+
+/**
+ * All that a node or a launcher knows of a run. The findings and their evidence follow from it.
+ *
+ * @param at by the clock of the node that knew it
+ */
+public record Saved(Setting setting, Facts facts, LeaderView view, Instant at) {
+  /** The facts of both, with the view of the one that got further. */
+  public Saved merge(Saved other) {
+    boolean further =
+        facts.phase() != other.facts.phase()
+            ? facts.phase().compareTo(other.facts.phase()) > 0
+            : facts.clock().later(other.facts.clock()).equals(facts.clock());
+    return (further ? this : other).with(facts.merge(new Judge(setting), other.facts));
+  }
+
+  /** This stage of the run, with whatever the other has seen of faults too. */
+  public Saved withFaultsOf(Saved other) {
+    return with(facts.merge(new Judge(setting), other.facts.faults()));
+  }
+
+  public Saved with(Facts others) {
+    return new Saved(setting, others, view, at);
+  }
+
+  public RunState state(boolean reachesStore) {
+    return view.state(
+        facts, entries().stream().map(Grouping.Entry::finding).toList(), reachesStore);
+  }
+
+  /** The evidence of each finding as JSON text, in the order of the findings. */
+  public List<String> evidence() {
+    return entries().stream()
+        .map(entry -> Evidence.of(setting, facts.coverage(), entry).toJson())
+        .toList();
+  }
+
+  private List<Grouping.Entry> entries() {
+    return facts.filings().isEmpty()
+        ? List.of()
+        : Grouping.entries(new Judge(setting), facts.filings(), facts.coverage());
+  }
+}
