@@ -17,6 +17,7 @@ import io.ledgerwatch.cli.store.StoreCrashes;
 import io.ledgerwatch.harness.facts.Saved;
 import io.ledgerwatch.harness.auditor.RunObserver;
 import io.ledgerwatch.harness.auditor.RunObserver.Known;
+import io.ledgerwatch.harness.facts.Saved;
 import io.ledgerwatch.hosted.Strike;
 import io.ledgerwatch.report.Reporter;
 import java.io.IOException;

@@ -17,8 +17,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Watches a run from outside, through whichever auditors are up. Auditors may be out of date, and two
- * may lead, so it keeps the raw faults of every answer and works the findings out itself. Its
+ * Watches a run from outside, through whichever auditors are up. Auditors may be out of date, and
+ * two may lead, so it keeps the raw faults of every answer and works the findings out itself. Its
  * futures do not fail.
  */
 public final class RunObserver {

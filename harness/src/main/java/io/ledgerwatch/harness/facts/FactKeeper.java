@@ -3,8 +3,6 @@ package io.ledgerwatch.harness.facts;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
-import io.ledgerwatch.audit.RunState;
-import io.ledgerwatch.audit.evidence.Evidence;
 import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.audit.judge.Filing;
 import io.ledgerwatch.audit.judge.Judge;

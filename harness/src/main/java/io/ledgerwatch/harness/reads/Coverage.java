@@ -71,7 +71,10 @@ final class Coverage {
 
   /** Takes the word of any node, which may have seen the area read while this one was away. */
   void remind(Word word) {
-    heard(word, word.unreadNanos() < LONG_WAIT.toNanos() && word.unbrokenNanos() > loop.nanoTime() - unbrokenSince + LONG_WAIT.toNanos());
+    heard(
+        word,
+        word.unreadNanos() < LONG_WAIT.toNanos()
+            && word.unbrokenNanos() > loop.nanoTime() - unbrokenSince + LONG_WAIT.toNanos());
   }
 
   /** Whether any partition has answered this node since this was last asked. */

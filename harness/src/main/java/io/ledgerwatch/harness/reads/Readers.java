@@ -40,7 +40,7 @@ public final class Readers {
   private final Consumer<WrongReads> sink;
   private final List<Turn> turns = new ArrayList<>();
   private long tickedAt;
- private long wokeAt;
+  private long wokeAt;
   private volatile ReadCounts counts = ReadCounts.ZERO;
 
   /**
@@ -66,8 +66,8 @@ public final class Readers {
     this.opened = opened;
     this.sink = sink;
     tickedAt = loop.nanoTime();
- wokeAt = tickedAt - BEAT.toNanos();
- network.serve(
+    wokeAt = tickedAt - BEAT.toNanos();
+    network.serve(
         BEATS,
         (caller, body) -> {
           Turn.Beat[] beats = body.json(Turn.Beat[].class);
@@ -118,7 +118,8 @@ public final class Readers {
     return order;
   }
 
-  private void beat() { noticePause();
+  private void beat() {
+    noticePause();
     if (!opened.getAsBoolean()) {
       return;
     }
@@ -148,12 +149,14 @@ public final class Readers {
   }
 
   /**
-   * Gives back what this node knew of these areas, for a sender that was restarted or paused. A beat
-   * that comes just after a pause may have lain in the socket all through it.
+   * Gives back what this node knew of these areas, for a sender that was restarted or paused. A
+   * beat that comes just after a pause may have lain in the socket all through it.
    */
   private List<Coverage.Word> heard(String node, Turn.Beat[] beats) {
     noticePause();
     boolean fresh = tickedAt - wokeAt >= BEAT.toNanos();
-    return Arrays.stream(beats).map(beat -> turns().get(beat.area()).heard(node, beat, fresh)).toList();
+    return Arrays.stream(beats)
+        .map(beat -> turns().get(beat.area()).heard(node, beat, fresh))
+        .toList();
   }
 }

@@ -94,9 +94,10 @@ final class Turn {
       reader = null;
       waitingSince = heardAt;
     }
-    return before; }
+    return before;
+  }
 
- void remind(Coverage.Word known) {
+  void remind(Coverage.Word known) {
     coverage.remind(known);
   }
 

@@ -254,7 +254,9 @@ class ReadersTest {
     run(1000);
     spec.auditors().forEach(auditor -> world.node(auditor).pause());
     run(1000);
-    readers.keySet().stream().filter(node -> !spec.auditors().contains(node)).forEach(node -> world.node(node).kill());
+    readers.keySet().stream()
+        .filter(node -> !spec.auditors().contains(node))
+        .forEach(node -> world.node(node).kill());
     run(3000);
     spec.auditors().forEach(auditor -> world.node(auditor).resume());
     run(1500);
