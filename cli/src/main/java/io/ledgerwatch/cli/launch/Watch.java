@@ -14,7 +14,6 @@ import io.ledgerwatch.cli.store.BugPlanter;
 import io.ledgerwatch.cli.store.Lookups;
 import io.ledgerwatch.cli.store.RunStore;
 import io.ledgerwatch.cli.store.StoreCrashes;
-import io.ledgerwatch.harness.facts.Saved;
 import io.ledgerwatch.harness.auditor.RunObserver;
 import io.ledgerwatch.harness.auditor.RunObserver.Known;
 import io.ledgerwatch.harness.facts.Saved;
