@@ -20,7 +20,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Ties an auditor's facts to its readers, and files the wrong reads that they and workers find. */
-final class ReadLink {
+final class ReadLink implements Readers.Listener {
   private static final Duration PERIOD = Duration.ofMillis(50);
 
   private final Loop loop;
@@ -42,17 +42,19 @@ final class ReadLink {
     loop.every(
         PERIOD,
         () -> opened = keeper.facts().progress() != null && keeper.facts().phase() != Phase.ENDED);
-    own.execute(
-        () ->
-            readers =
-                new Readers(
-                    spec,
-                    nodes,
-                    network,
-                    own,
-                    store,
-                    () -> opened,
-                    found -> loop.execute(() -> file(found))));
+    own.execute(() -> readers = new Readers(spec, nodes, network, own, store, () -> opened, this));
+  }
+
+  @Override
+  public void wrong(WrongReads found) {
+    loop.execute(() -> file(found));
+  }
+
+  @Override
+  public void strained(String copy) {
+    String text =
+        "At times the machines were too busy to read back every row that was written on %s, so a commit that was hidden only briefly may have been missed there.";
+    loop.execute(() -> keeper.skipped(text.formatted(copy)));
   }
 
   ReadCounts counts() {

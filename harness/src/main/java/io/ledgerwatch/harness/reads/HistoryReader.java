@@ -32,7 +32,7 @@ final class HistoryReader implements Reader {
   private final Area area;
   private final Answers copy;
   private final Loop loop;
-  private final Slices slices;
+  private final Strain strain;
   private final Coverage coverage;
   private final Lists lists;
   private final List<PartitionReader> partitions = new ArrayList<>();
@@ -51,14 +51,15 @@ final class HistoryReader implements Reader {
       Loop loop,
       Suspects suspects,
       Coverage coverage,
+      Strain strain,
       long position) {
     this.area = area;
     this.copy = copy;
     this.loop = loop;
     this.coverage = coverage;
     this.position = position;
-    slices = new Slices(spec);
-    lists = new Lists(loop, suspects, slices.mostChanges());
+    this.strain = strain;
+    lists = new Lists(loop, suspects, new Slices(spec, false).mostChanges());
     steppedAt = loop.nanoTime();
     for (KeyRange range : area.partitions()) {
       int number = partitions.size();
@@ -103,14 +104,17 @@ final class HistoryReader implements Reader {
     }
     long after = position;
     long step = steps++;
+    Slices slices = strain.slices();
+    long startedAt = steppedAt;
     loop.when(
-        list(step, after, newest),
+        list(slices, step, after, newest),
         (listed, failure) -> {
           stepping = false;
           if (failure == null) {
-            take(listed, after, newest);
+            strain.stepped(listed.stream().mapToInt(Answers::count).sum(), startedAt);
+            take(slices, listed, after, newest);
             if (area.wholeCopy() && slices.areWhole()) {
-              lists.check(listed, () -> list(step, after, newest));
+              lists.check(listed, () -> list(slices, step, after, newest));
             }
             if (overdue) {
               step();
@@ -121,7 +125,8 @@ final class HistoryReader implements Reader {
         });
   }
 
-  private CompletableFuture<List<List<Changes>>> list(long step, long after, long through) {
+  private CompletableFuture<List<List<Changes>>> list(
+      Slices slices, long step, long after, long through) {
     List<CompletableFuture<List<Changes>>> calls =
         area.partitions().stream()
             .map(
@@ -131,7 +136,7 @@ final class HistoryReader implements Reader {
         .thenApply(done -> calls.stream().map(CompletableFuture::join).toList());
   }
 
-  private void take(List<List<Changes>> listed, long after, long through) {
+  private void take(Slices slices, List<List<Changes>> listed, long after, long through) {
     if (listed.stream().mapToInt(Answers::count).sum() > 1) {
       long now = loop.nanoTime();
       lastSteps.removeIf(step -> now - step.at() > READ_AGAIN_NANOS);

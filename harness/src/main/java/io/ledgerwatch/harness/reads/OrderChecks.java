@@ -28,7 +28,7 @@ final class OrderChecks {
 
   OrderChecks(RunSpec spec, Loop loop, Store store, IntFunction<Suspects> suspects) {
     this.loop = loop;
-    everySlot = new Slices(spec).areWhole();
+    everySlot = new Slices(spec, false).areWhole();
     for (int i = 0; i < store.copies().size(); i++) {
       Answers copy = new Answers(store, store.copies().get(i));
       CopyKind kind = store.kind(copy.copy());

@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
@@ -31,13 +30,21 @@ public final class Readers {
 
   private static final Method BEATS = new Method("reads.beat");
 
+  /** Is called on the readers' loop. */
+  public interface Listener {
+    void wrong(WrongReads found);
+
+    /** The reader of this copy could not keep up, and reads only a part of the rows for a while. */
+    default void strained(String copy) {}
+  }
+
   private final RunSpec spec;
   private final List<String> nodes;
   private final Network network;
   private final Loop loop;
   private final Store store;
   private final BooleanSupplier opened;
-  private final Consumer<WrongReads> sink;
+  private final Listener listener;
   private final List<Turn> turns = new ArrayList<>();
   private long tickedAt;
   private long wokeAt;
@@ -57,14 +64,14 @@ public final class Readers {
       Loop loop,
       Store store,
       BooleanSupplier opened,
-      Consumer<WrongReads> sink) {
+      Listener listener) {
     this.spec = spec;
     this.nodes = nodes;
     this.network = network;
     this.loop = loop;
     this.store = store;
     this.opened = opened;
-    this.sink = sink;
+    this.listener = listener;
     tickedAt = loop.nanoTime();
     wokeAt = tickedAt - BEAT.toNanos();
     network.serve(
@@ -103,7 +110,8 @@ public final class Readers {
       for (Area area : Area.of(store)) {
         // A copy that applies rows one at a time may show anything, unless its history says what.
         if (store.kind(area.copy()).atomic() || new Answers(store, area.copy()).hasOwnPast()) {
-          turns.add(new Turn(spec, area, order(turns.size()), network.self(), loop, store, sink));
+          turns.add(
+              new Turn(spec, area, order(turns.size()), network.self(), loop, store, listener));
         }
       }
     }

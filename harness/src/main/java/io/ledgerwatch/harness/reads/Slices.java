@@ -24,9 +24,11 @@ final class Slices {
   private final KeyRange accounts;
   private final KeyRange slots;
 
-  Slices(RunSpec spec) {
+  /** A reader that is {@code strained} reads no more than at top speed. */
+  Slices(RunSpec spec, boolean strained) {
     long wanted = (spec.rate() - 1) / FULL_RATE + 1;
-    count = spec.rate() == 0 ? AT_TOP_SPEED : (int) Math.min(wanted * wanted, AT_TOP_SPEED);
+    count =
+        spec.rate() == 0 || strained ? AT_TOP_SPEED : (int) Math.min(wanted * wanted, AT_TOP_SPEED);
     mostChanges =
         count > 1 ? LEAST_CHANGES : (int) Math.max(LEAST_CHANGES, CHANGES_PER_RATE * spec.rate());
     accounts = spec.bank().keys();

@@ -2,14 +2,12 @@ package io.ledgerwatch.harness.reads;
 
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.ReadCounts;
-import io.ledgerwatch.audit.WrongReads;
 import io.ledgerwatch.audit.WrongReads.Row;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.wire.Loop;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +32,7 @@ final class Turn {
   private final int rank;
   private final Coverage coverage;
   private final Suspects suspects;
+  private final Strain strain;
   private @Nullable Reader reader;
   private long waitingSince;
   private long heardAt;
@@ -46,7 +45,7 @@ final class Turn {
       String self,
       Loop loop,
       Store store,
-      Consumer<WrongReads> sink) {
+      Readers.Listener listener) {
     this.spec = spec;
     this.area = area;
     this.loop = loop;
@@ -54,7 +53,8 @@ final class Turn {
     copy = new Answers(store, area.copy());
     rank = order.indexOf(self);
     coverage = new Coverage(area.copy(), area.partitions().size(), loop);
-    suspects = new Suspects(area.copy(), loop, sink, coverage::notJudged);
+    suspects = new Suspects(area.copy(), loop, listener::wrong, coverage::notJudged);
+    strain = new Strain(spec, loop, () -> listener.strained(area.copy()));
     waitingSince = loop.nanoTime();
   }
 
@@ -73,10 +73,10 @@ final class Turn {
       return new PlainReader(spec.bank(), area, copy, loop, suspects, coverage);
     }
     if (last == null) {
-      return new HistoryReader(spec, area, copy, loop, suspects, coverage, 0);
+      return new HistoryReader(spec, area, copy, loop, suspects, coverage, strain, 0);
     }
     last.suspects().forEach(row -> suspects.suspect(row, new HistoryQuestion(copy, row)));
-    return new HistoryReader(spec, area, copy, loop, suspects, coverage, last.position());
+    return new HistoryReader(spec, area, copy, loop, suspects, coverage, strain, last.position());
   }
 
   /** After a pause of this node, the beats that it has missed are still on their way. */
