@@ -6,6 +6,7 @@ import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState.Ending;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Verdict;
+import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.check.Audit;
 import io.ledgerwatch.harness.check.AuditStatus;
@@ -138,7 +139,8 @@ final class Closing {
     if (!facts.clean() && explained && searches.knowsLosses() && (forked || examined)) {
       return Optional.of(inconclusive(List.of()));
     }
-    Duration patience = facts.clean() || !searches.idle() ? longest() : LOST_CAUSE_WAIT;
+    Duration patience =
+        facts.clean() || !searches.idle() || isCountingALoss() ? longest() : LOST_CAUSE_WAIT;
     // Each new leader starts over, which looks like headway, so the whole closing has a limit too.
     if (facts.clock().stalledMillis() > patience.toMillis()
         || facts.clock().waitedMillis() > PATIENCES_IN_ALL * longest().toMillis()) {
@@ -146,6 +148,12 @@ final class Closing {
           inconclusive(examined && !facts.clean() ? List.of() : List.of(stalled(audit, searches))));
     }
     return Optional.empty();
+  }
+
+  /** The count needs the log and the store, and is worth waiting for them to come back. */
+  private boolean isCountingALoss() {
+    return keeper.facts().filings().stream()
+        .anyMatch(filing -> filing.exhibit() instanceof Exhibit.Loss loss && !loss.lost().exact());
   }
 
   private Duration longest() {
