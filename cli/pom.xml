@@ -208,16 +208,29 @@
       </plugin>
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
-        <configuration>
-          <!-- Each test starts a cluster of its own, which wants about eight cores. -->
-          <forkCount>0.125C</forkCount>
-        </configuration>
         <executions>
+          <!-- Each of these tests starts a run of its own, which wants up to four cores. -->
           <execution>
+            <id>side-by-side</id>
+            <goals>
+              <goal>integration-test</goal>
+            </goals>
+            <configuration>
+              <excludedGroups>whole-machine</excludedGroups>
+              <forkCount>0.25C</forkCount>
+              <runOrder>alphabetical</runOrder>
+            </configuration>
+          </execution>
+          <!-- These start as many runs as the machine has room for. -->
+          <execution>
+            <id>alone</id>
             <goals>
               <goal>integration-test</goal>
               <goal>verify</goal>
             </goals>
+            <configuration>
+              <groups>whole-machine</groups>
+            </configuration>
           </execution>
         </executions>
       </plugin>

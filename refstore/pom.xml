@@ -41,4 +41,16 @@
       <scope>runtime</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- These tests spend most of their time waiting for elections. -->
+          <forkCount>0.125C</forkCount>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

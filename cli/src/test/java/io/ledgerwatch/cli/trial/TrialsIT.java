@@ -1,4 +1,5 @@
 package io.ledgerwatch.cli.trial;
+import org.junit.jupiter.api.Tag;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,6 +13,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Whole runs on real processes. A machine with room for few at once runs a part of them. */
+@Tag("whole-machine")
 class TrialsIT {
   private static final int JOBS = new Jobs().count();
   private static final boolean WHOLE = JOBS >= 4;
