@@ -34,7 +34,9 @@ public record Roster(List<String> auditors, List<String> standIns, List<String> 
     return all;
   }
 
-  /** The few auditors that a node asks for the leader's word, in order. Nodes spread over them. */
+  /**
+   * The few auditors that a node asks for the leader's orders, in order. Nodes spread over them.
+   */
   public List<String> contacts(int spread) {
     return IntStream.range(0, 2 + candidates.size())
         .mapToObj(

@@ -105,10 +105,6 @@ public enum Bug {
     return Arrays.stream(values()).filter(bug -> bug.label().equals(label)).findFirst();
   }
 
-  public static List<Bug> ofKind(Kind kind) {
-    return Arrays.stream(values()).filter(bug -> bug.kind == kind).toList();
-  }
-
   /** Its name in plans and reports, such as {@code lost-update}. */
   public String label() {
     return name().toLowerCase(Locale.ROOT).replace('_', '-');

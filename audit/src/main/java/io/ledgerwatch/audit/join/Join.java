@@ -172,7 +172,7 @@ public final class Join {
         stream.endsAt(intentsOf.getOrDefault(stream.stream, 0L), window);
         if (!intentsOf.containsKey(stream.stream) && stream.floor() == stream.end()) {
           streams.remove(stream.stream);
-          // One with no intent may only be in the middle of opening.
+          // A stream with no intent yet may just be opening, so it does not count as retired.
           if (stream.end() > 0) {
             retired.put(stream.stream, joined);
           }

@@ -91,7 +91,7 @@ final class StreamJoin {
     return new Join.Floor(floor, shown.toLongArray());
   }
 
-  /** Takes the log's word, which arrived after this many heartbeats had been sent. */
+  /** Takes the log's answer, which arrived after this many heartbeats had been sent. */
   void take(Outcomes page, int heartbeats) {
     long pageEnd = page.first() + page.states().length;
     for (long sequence = Math.max(firm, page.first()); sequence < pageEnd; sequence++) {

@@ -1,6 +1,6 @@
 package io.ledgerwatch.cli.doctor;
 
-import static io.ledgerwatch.cli.doctor.Breach.require;
+import static io.ledgerwatch.cli.doctor.ContractBreach.require;
 
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.CopyKind;

@@ -1,6 +1,6 @@
 package io.ledgerwatch.cli.doctor;
 
-import static io.ledgerwatch.cli.doctor.Breach.require;
+import static io.ledgerwatch.cli.doctor.ContractBreach.require;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.ledgerwatch.api.Commits;
@@ -58,9 +58,10 @@ final class CheckedStore {
     } catch (ExecutionException e) {
       throw e.getCause() instanceof StoreException known
           ? known
-          : new Breach("a call failed with " + e.getCause() + ", which is no StoreException");
+          : new ContractBreach(
+              "a call failed with " + e.getCause() + ", which is no StoreException");
     } catch (TimeoutException e) {
-      throw new Breach("a call did not complete within " + patience.toSeconds() + " s");
+      throw new ContractBreach("a call did not complete within " + patience.toSeconds() + " s");
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new IllegalStateException("interrupted", e);
@@ -114,7 +115,7 @@ final class CheckedStore {
           try {
             check.run();
             return true;
-          } catch (Breach e) {
+          } catch (ContractBreach e) {
             throw new StoreException(
                 StoreException.Kind.NOT_YET, String.valueOf(e.getMessage()), e);
           }
@@ -162,7 +163,8 @@ final class CheckedStore {
     try {
       answers = once(store.commit(batch));
     } catch (StoreException e) {
-      throw new Breach("commit failed, where it must answer \"unknown\": " + e.getMessage());
+      throw new ContractBreach(
+          "commit failed, where it must answer \"unknown\": " + e.getMessage());
     }
     require(
         answers.size() == batch.size(),

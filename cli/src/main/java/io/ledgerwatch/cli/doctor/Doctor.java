@@ -142,7 +142,7 @@ public final class Doctor {
       result = new Result(name, Status.OK, check.get());
     } catch (CancellationException stopped) {
       throw stopped;
-    } catch (Breach | StoreException e) {
+    } catch (ContractBreach | StoreException e) {
       result = new Result(name, Status.FAILED, String.valueOf(e.getMessage()));
     } catch (RuntimeException e) {
       result = new Result(name, Status.FAILED, "the adapter threw " + e);

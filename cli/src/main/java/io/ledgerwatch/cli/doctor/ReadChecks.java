@@ -1,8 +1,8 @@
 package io.ledgerwatch.cli.doctor;
 
-import static io.ledgerwatch.cli.doctor.Breach.require;
 import static io.ledgerwatch.cli.doctor.CheckSteps.ACCOUNTS;
 import static io.ledgerwatch.cli.doctor.CheckSteps.slot;
+import static io.ledgerwatch.cli.doctor.ContractBreach.require;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.ledgerwatch.api.KeyRange;

@@ -1,8 +1,8 @@
 package io.ledgerwatch.cli.doctor;
 
-import static io.ledgerwatch.cli.doctor.Breach.require;
 import static io.ledgerwatch.cli.doctor.CheckSteps.ACCOUNTS;
 import static io.ledgerwatch.cli.doctor.CheckSteps.slot;
+import static io.ledgerwatch.cli.doctor.ContractBreach.require;
 
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Promise;
@@ -218,7 +218,7 @@ final class VersionChecks {
   private void requireNotYet(String what, CompletableFuture<?> call) {
     try {
       patient.once(call);
-      throw new Breach(what + " succeeded at a version that does not exist yet");
+      throw new ContractBreach(what + " succeeded at a version that does not exist yet");
     } catch (StoreException e) {
       require(
           e.kind() == StoreException.Kind.NOT_YET,

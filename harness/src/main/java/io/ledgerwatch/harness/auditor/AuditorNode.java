@@ -41,7 +41,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * An auditor or a stand-in. It reads the pieces that it is handed, keeps the facts, passes the
- * leader's word on to workers and launchers, and leads when nobody else does.
+ * leader's orders on to workers and launchers, and leads when nobody else does.
  */
 public final class AuditorNode {
   private static final Logger LOG = LoggerFactory.getLogger(AuditorNode.class);

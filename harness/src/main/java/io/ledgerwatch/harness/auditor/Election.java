@@ -66,7 +66,7 @@ final class Election {
     return true;
   }
 
-  /** Whether the leader is in doubt, so that this node should see if it can reach the store. */
+  /** Whether the leader may have failed, so that this node should see if it can reach the store. */
   boolean suspectsLeader() {
     return loop.nanoTime() - heardWorkingAt > SUSPECT_NANOS;
   }

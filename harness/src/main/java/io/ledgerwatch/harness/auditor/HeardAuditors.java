@@ -16,7 +16,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
-/** The auditors as a leader hears of them, through their replies to its beats. */
+/** The auditors as a leader hears of them, through their replies to its updates. */
 final class HeardAuditors {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
   private static final long SILENCE_NANOS = Duration.ofMillis(800).toNanos();
@@ -37,7 +37,7 @@ final class HeardAuditors {
     this.roster = roster;
   }
 
-  /** Sends every auditor, this node included, a beat that is made for what it has. */
+  /** Sends every auditor, this node included, an update with the facts that it lacks. */
   void send(Function<Facts.Digest, LeaderUpdate> beat, Consumer<LeaderUpdate.Reply> replied) {
     Map<Facts.Digest, Out> bodies = new HashMap<>();
     for (String auditor : roster.all()) {

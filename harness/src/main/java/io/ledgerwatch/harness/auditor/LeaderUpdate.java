@@ -35,7 +35,7 @@ record LeaderUpdate(
    * @param facts its own, less the large parts that the leader has
    * @param lastView null until the run has ended
    * @param savedWindow the progress on its disk
-   * @param workers the worker nodes that have checked in with it since the last beat
+   * @param workers the worker nodes that have checked in with it since the last update
    */
   record Reply(
       Facts facts,

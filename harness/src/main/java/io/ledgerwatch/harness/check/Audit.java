@@ -106,7 +106,7 @@ public final class Audit {
     return new AuditStatus(scope, windows, copies, ledger, checks, delayNanos);
   }
 
-  /** Takes the heartbeats of the leader before. */
+  /** Ends windows at the heartbeats that the previous leader sent and did not verify. */
   public void inherit(List<WindowEnd> marks) {
     for (WindowEnd mark : marks) {
       add(
@@ -127,7 +127,7 @@ public final class Audit {
     return add(new Window(heartbeat, now, sent, needsSnapshot || due));
   }
 
-  /** Stops auditing behind: the load is over. */
+  /** Stops waiting out the plan's audit delay, once the load is over. */
   public void hurry() {
     delayNanos = 0;
   }

@@ -41,7 +41,8 @@ public final class AuditStatus {
   }
 
   /**
-   * Whether the snapshots from a window on have been dealt with, and none of them will do.
+   * Whether a new snapshot must be ordered: every one from this window on has been checked, and
+   * some copy was missing from it.
    *
    * @param toVerify whether all copies must have it at one heartbeat
    */

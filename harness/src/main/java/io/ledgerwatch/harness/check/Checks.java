@@ -95,8 +95,8 @@ final class Checks {
   }
 
   /**
-   * A copy that was replaced starts anew. One that stayed up has broken its promise to keep
-   * history.
+   * Rules out a pass if a copy dropped history though it stayed up. One that was away may have been
+   * replaced, and is audited from its new start.
    */
   void lostHistory(String copy, Window last, boolean wasAway, String trouble) {
     if (!wasAway) {

@@ -199,7 +199,8 @@ final class CopyAudit {
         unsnapped.isEmpty()
             ? checked.markedAt
             : Math.min(checked.markedAt, unsnapped.element().markedAt);
-    // A copy that stays up and loses each new start as well keeps too little; it was not replaced.
+    // A copy can be replaced without ever being seen down, so a few such losses are excused. One
+    // that loses its history again and again simply keeps too little.
     boolean unwatched =
         (inGap || checked.histories.isEmpty() || checks.historyCanMove(copy))
             && ++startsLost <= STARTS_FORGIVEN;

@@ -5,7 +5,7 @@ import io.ledgerwatch.audit.Ledger;
 import io.ledgerwatch.audit.capture.Layout;
 import io.ledgerwatch.audit.capture.Receipts;
 import io.ledgerwatch.audit.join.Join;
-import io.ledgerwatch.audit.join.Past;
+import io.ledgerwatch.audit.join.RecentReceipts;
 import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.facts.FactKeeper;
@@ -42,7 +42,7 @@ public final class LedgerAudit {
   private final IntSupplier heartbeatsSent;
   private final Runnable moved;
   private final Join join;
-  private final Past past;
+  private final RecentReceipts past;
   private final Set<String> failedCopies = new HashSet<>();
   private long polledAt;
   private long polledWindow;
@@ -68,7 +68,7 @@ public final class LedgerAudit {
     this.moved = moved;
     join = new Join(keeper.judge().setting().bank(), from.window(), from.join());
     past =
-        new Past(
+        new RecentReceipts(
             auditors.layout().repliesHavePositions() ? 0 : PAST_RECEIPTS,
             from.join().transfers() == 0);
     polledAt = loop.nanoTime() - POLL_NANOS;
@@ -78,7 +78,7 @@ public final class LedgerAudit {
     return join;
   }
 
-  public Past past() {
+  public RecentReceipts past() {
     return past;
   }
 
@@ -186,8 +186,8 @@ public final class LedgerAudit {
   }
 
   /**
-   * These are not passed on as facts: the next leader meets them again, unless this one is out of
-   * date.
+   * Marks the windows with receipts that the log contradicts. They are not shared as facts, since
+   * this leader may be out of date; if they are real, the next leader finds them too.
    */
   private void noteSuspects() {
     for (Window window : windows.unverified()) {

@@ -31,7 +31,9 @@ final class MissingHeartbeats {
   }
 
   /**
-   * Given the copy's newest position, with no heartbeat below it: where to put one, if anywhere.
+   * Takes the newest position of a copy that shows no new heartbeat. Once the copy has kept
+   * committing past the position where others have one, gives that heartbeat and position; else
+   * nothing.
    */
   Map<Heartbeat, Long> standIn(long newest) {
     Map<Heartbeat, Long> passed = windows.lastPassedBy(copy, found, newest);

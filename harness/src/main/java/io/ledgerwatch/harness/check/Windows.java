@@ -74,8 +74,8 @@ public final class Windows {
   }
 
   /**
-   * The last heartbeat above an ordinal that a copy should have shown by its newest position, going
-   * by another copy that promises the same positions; and where that one has it.
+   * The last heartbeat above an ordinal that a copy has passed without showing it, with its
+   * position. That is known only from another copy, and only if both promise the same positions.
    */
   Map<Heartbeat, Long> lastPassedBy(String copy, long ordinal, long newest) {
     for (Window window : all.tailMap(ordinal, false).descendingMap().values()) {

@@ -68,7 +68,7 @@ final class Closing {
   }
 
   /** Present if a heartbeat sent now should be the last; to be handed to {@link #mark}. */
-  OptionalLong wantedMarker() {
+  OptionalLong wantedLastHeartbeat() {
     boolean wanted =
         logIsClosed()
             ? recorded() != recordedAtLast
@@ -77,9 +77,9 @@ final class Closing {
     return wanted ? OptionalLong.of(recorded()) : OptionalLong.empty();
   }
 
-  /** Takes a heartbeat, with what {@link #wantedMarker} said when it was sent. */
+  /** Takes a heartbeat, with what {@link #wantedLastHeartbeat} said when it was sent. */
   void mark(Audit audit, Heartbeats.Acknowledged beat, OptionalLong wanted) {
-    boolean isLast = wanted.isPresent() && wanted.equals(wantedMarker());
+    boolean isLast = wanted.isPresent() && wanted.equals(wantedLastHeartbeat());
     // A copy that lacks the last heartbeat, or has a gap there, needs another snapshot after it.
     boolean again =
         last > 0
@@ -92,7 +92,7 @@ final class Closing {
     }
   }
 
-  void forgetMarker() {
+  void forgetLastHeartbeat() {
     last = 0;
     recordedAtLast = -1;
   }

@@ -97,7 +97,8 @@ public final class Heartbeats {
         Heartbeat.KEY,
         read -> {
           Heartbeat builtOn = Heartbeat.read(read.values(), 0);
-          // The floor of an abandoned history would hide how much of it survived.
+          // After the store went back, our floor is a position in the history that it lost. Writing
+          // that would hide how far back it went.
           Heartbeat next =
               builtOn.next(random.nextLong(), builtOn.lacks(known) || fork() != null ? 0 : floor);
           builtOnAndNext[0] = builtOn;
@@ -162,8 +163,8 @@ public final class Heartbeats {
   }
 
   /**
-   * Transfers read where heartbeats do. If the store does not say where that is, it may be
-   * anywhere.
+   * Notes which copy answered the read before a heartbeat, since workers read there too. If the
+   * store does not say which, every candidate is noted.
    */
   private void noteSource(LatestRows read) {
     List<String> copies = store.copies();

@@ -50,8 +50,9 @@ public final class Leader {
   private static final long STUCK_MILLIS = 3000;
 
   /**
-   * How long a new leader holds its backlog. By then its rivals have heard it and stepped down, and
-   * it knows who is up. Otherwise each of them reads all of it alone, at the load's expense.
+   * How long a new leader waits before it reads the unverified windows. By then other would-be
+   * leaders have stepped down, and it knows which auditors are up. Without the wait each would read
+   * all those windows alone, and slow the load.
    */
   private static final Duration SETTLING_IN = Duration.ofMillis(600);
 
@@ -81,7 +82,7 @@ public final class Leader {
   private long headway;
   private long savedTwice;
 
-  /** Takes over, with the marks of the last beat that this node heard. */
+  /** Takes over, with the unverified heartbeats of the last update that this node heard. */
   public Leader(
       Scope scope,
       RunSpec spec,
@@ -108,7 +109,9 @@ public final class Leader {
     scope.every(ROUND.multipliedBy(slowdown), this::round);
   }
 
-  /** Takes the workers' word, and the window of the newest progress that two nodes have on disk. */
+  /**
+   * Takes the workers' statuses, and the window of the newest progress that two nodes have on disk.
+   */
   public void hear(Map<String, Load.Status> statuses, long savedOnTwo) {
     statuses.forEach(workers::hear);
     savedTwice = savedOnTwo;
@@ -172,7 +175,7 @@ public final class Leader {
     if (keeper.facts().phase() == Phase.ENDED) {
       return;
     }
-    OptionalLong last = closing == null ? OptionalLong.empty() : closing.wantedMarker();
+    OptionalLong last = closing == null ? OptionalLong.empty() : closing.wantedLastHeartbeat();
     Work sender = work;
     heartbeats.send(
         sender == null ? 0 : sender.audit.windows().latestPosition(),
@@ -304,7 +307,7 @@ public final class Leader {
               new Searches(
                   auditors, tools.ledger(), audit, keeper, spec.slots(), tools.slowWork()));
       if (closing != null) {
-        closing.forgetMarker();
+        closing.forgetLastHeartbeat();
       }
     }
     return work;

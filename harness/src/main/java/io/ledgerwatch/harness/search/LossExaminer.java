@@ -17,7 +17,7 @@ import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.capture.Layout;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.join.Join;
-import io.ledgerwatch.audit.join.Past;
+import io.ledgerwatch.audit.join.RecentReceipts;
 import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.audit.judge.Exhibit.Slot;
 import io.ledgerwatch.audit.judge.Text;
@@ -299,8 +299,9 @@ final class LossExaminer {
   private CompletableFuture<Optional<Found>> find(
       CompletableFuture<Ledger.Loss> counted, Map<Long, long[]> reached, Due due) {
     Predicate<TransferId> isLost = isLost(reached);
-    // The past may reach beyond the position at which the slots were read.
-    Optional<Past.Place> seen =
+    // The kept receipts may be newer than the read of the slots, so only those that were due by
+    // then count.
+    Optional<RecentReceipts.Place> seen =
         audit
             .ledger()
             .past()
@@ -309,7 +310,8 @@ final class LossExaminer {
                     id.sequence() < due.decided.getOrDefault(id.stream(), Long.MAX_VALUE)
                         && isLost.test(id));
     List<TransferId> wanted =
-        Stream.concat(seen.stream().map(Past.Place::id), due.overdue.stream().filter(isLost))
+        Stream.concat(
+                seen.stream().map(RecentReceipts.Place::id), due.overdue.stream().filter(isLost))
             .limit(MAX_CANDIDATES)
             .toList();
     return counted.thenCombineAsync(
@@ -327,7 +329,7 @@ final class LossExaminer {
           ToLongFunction<Transfer> position =
               one ->
                   seen.filter(place -> place.id().equals(TransferId.of(one)))
-                      .map(Past.Place::position)
+                      .map(RecentReceipts.Place::position)
                       .orElse(one.version());
           List<Transfer> told = lost.values().stream().filter(one -> !one.settled()).toList();
           long amount = told.stream().mapToLong(Transfer::amount).sum();

@@ -33,8 +33,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Has every failed check examined, and examined again when there is more to see: a copy that has
- * returned, or an outcome that has been settled. What is owed follows from the audit's windows, so
- * a new leader, who reads the same windows, carries on.
+ * returned, or an outcome that has been settled. The searches still to do follow from the audit's
+ * windows, so a new leader, who reads the same windows, carries on with them.
  */
 public final class Searches {
   /** Later windows hold mostly the effects of the first faults. */

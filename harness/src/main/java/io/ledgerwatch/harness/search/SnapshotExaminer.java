@@ -146,7 +146,7 @@ final class SnapshotExaminer {
         || !auditors.layout().members().contains(base.copy)) {
       return CompletableFuture.completedFuture(rows);
     }
-    Bridge bridge = new Bridge(loop, auditors, windows, start, end, base.copy);
+    GapExaminer bridge = new GapExaminer(loop, auditors, windows, start, end, base.copy);
     return Futures.all(rows.stream().map(bridge::explain).toList());
   }
 

@@ -72,7 +72,10 @@ final class WindowExaminer {
   /** For each window, the transfers on which its copies differed. */
   private final NavigableMap<Long, Set<TransferId>> differing = new TreeMap<>();
 
-  /** For each copy, the windows about which it has given two answers. Neither is built on. */
+  /**
+   * For each copy, the windows about which it has given two answers. Later searches rely on neither
+   * answer.
+   */
   private final Map<String, NavigableSet<Long>> withdrawn = new HashMap<>();
 
   /** For each window that was examined, where every copy has its heartbeat. */
@@ -234,8 +237,8 @@ final class WindowExaminer {
                     ? "Asked the blamed copies again, and none took its answer back."
                     : "Asked the blamed copies again, and not all of them answered.");
     listings.forEach(listing -> withdrawn(listing.copy()).add(end.ordinal()));
-    // A copy that lists its commits names the first that is misnumbered. Of others, only this is
-    // known.
+    // A copy that lists its commits shows which one is the first misnumbered. For any other, the
+    // positions of its heartbeats are the only evidence.
     Exhibit numbering = numbering(start, end, copy -> !layout.listsCommits(copy));
     if (listings.isEmpty()) {
       numberings.put(end.ordinal(), numbering(start, end, copy -> true));

@@ -12,9 +12,9 @@ import org.agrona.collections.Long2LongHashMap;
  * Turns a round's intents into one read, and that read into transactions.
  *
  * <p>Of two transfers that build on the same read of an account, only one can commit. So the later
- * one is chained to the earlier, or else left out. The first in each round is sent as a plain
- * rival: at a low rate rounds seldom overlap, and the store would then never have a conflict to get
- * wrong.
+ * one is chained to the earlier, or else left out. The first such transfer in each round is sent
+ * unchained, so that it conflicts: at a low rate rounds seldom overlap, and the store would then
+ * never have a conflict to get wrong.
  */
 final class Batch {
   static final int NONE = -1;

@@ -25,7 +25,7 @@ final class Pipeline {
   private final SlotWatch slots;
   private final WorkerReads reads;
   private final UnknownOutcomes unknowns;
-  private final WorkerStatus vitals;
+  private final WorkerHealth health;
   private final Intents intents;
   private final Long2LongHashMap accounts = new Long2LongHashMap(Batch.NONE);
   private final List<Round> logging = new ArrayList<>();
@@ -40,7 +40,7 @@ final class Pipeline {
       ReplyBook book,
       SlotWatch slots,
       WorkerReads reads,
-      WorkerStatus vitals) {
+      WorkerHealth health) {
     this.spec = spec;
     this.loop = loop;
     this.store = store;
@@ -49,8 +49,8 @@ final class Pipeline {
     this.book = book;
     this.slots = slots;
     this.reads = reads;
-    this.vitals = vitals;
-    this.unknowns = new UnknownOutcomes(loop, new Fencer(spec, store, loop), slots, pacer, vitals);
+    this.health = health;
+    this.unknowns = new UnknownOutcomes(loop, new Fencer(spec, store, loop), slots, pacer, health);
     this.intents = new Intents(spec.bank());
   }
 
@@ -91,7 +91,8 @@ final class Pipeline {
     }
     pacer.started(round.drawnAt(), round.size());
     logging.add(round);
-    // Before the log has them, so that a book with fewer intents than the log is an old one.
+    // The reply file learns of intents before the log does. So a file that knows fewer intents than
+    // the log is out of date, and may lack replies.
     book.drew(round.parts().stream().map(part -> part.stream.progress()).toList());
     for (Round.Part part : round.parts()) {
       loop.when(
@@ -118,7 +119,7 @@ final class Pipeline {
         store.readLatest(keys),
         (read, failure) -> {
           if (failure == null && read.size() == keys.length) {
-            vitals.storeAnswered();
+            health.storeAnswered();
             send(round, read, readAt);
             reads.saw(keys, read);
           } else {
@@ -182,6 +183,6 @@ final class Pipeline {
     for (Round.Part part : round.parts()) {
       loop.when(part.stream.sync(), (ignored, failure) -> startRounds());
     }
-    vitals.waited(loop.nanoTime() - round.drawnAt(), round.size() - round.inDoubt());
+    health.waited(loop.nanoTime() - round.drawnAt(), round.size() - round.inDoubt());
   }
 }

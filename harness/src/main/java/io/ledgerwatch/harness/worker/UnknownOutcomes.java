@@ -22,7 +22,10 @@ final class UnknownOutcomes {
   private static final Duration FIRST_RETRY = Duration.ofMillis(10);
   private static final int MAX_DOUBLINGS = 5;
 
-  /** A stream with a doubt this old falls silent, so that an auditor takes it over. */
+  /**
+   * A stream with an outcome that is unknown for this long falls silent, so that an auditor takes
+   * it over.
+   */
   private static final long GIVE_UP_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   /** A transfer whose outcome is unknown. */
@@ -36,17 +39,17 @@ final class UnknownOutcomes {
   private final Fencer fencer;
   private final SlotWatch slots;
   private final Pacer pacer;
-  private final WorkerStatus vitals;
+  private final WorkerHealth health;
   private final List<Unknown> open = new ArrayList<>();
   private boolean busy;
   private int fruitlessTries;
 
-  UnknownOutcomes(Loop loop, Fencer fencer, SlotWatch slots, Pacer pacer, WorkerStatus vitals) {
+  UnknownOutcomes(Loop loop, Fencer fencer, SlotWatch slots, Pacer pacer, WorkerHealth health) {
     this.loop = loop;
     this.fencer = fencer;
     this.slots = slots;
     this.pacer = pacer;
-    this.vitals = vitals;
+    this.health = health;
   }
 
   void add(Unknown unknown) {
@@ -108,7 +111,7 @@ final class UnknownOutcomes {
 
   private void resolve(Unknown unknown, Transfer settlement) {
     unknown.stream().settled(unknown.sequence(), settlement.outcome(), settlement.version());
-    vitals.waited(loop.nanoTime() - unknown.drawnAt(), 1);
+    health.waited(loop.nanoTime() - unknown.drawnAt(), 1);
     if (settlement.outcome() == Outcome.ABORTED) {
       pacer.abortedAfterAll();
     }

@@ -22,7 +22,7 @@ public final class Workers implements Load {
   private final HandIns handIns;
   private final WorkerStreams streams;
   private final Pacer pacer;
-  private final WorkerStatus vitals;
+  private final WorkerHealth health;
   private final SlotWatch slots;
   private final WorkerReads reads;
   private final Pipeline pipeline;
@@ -42,14 +42,14 @@ public final class Workers implements Load {
             spec.workerNodes().size(),
             store.takesChains(),
             loop.nanoTime());
-    vitals = new WorkerStatus(loop);
+    health = new WorkerHealth(loop);
     slots = new SlotWatch(loop, store);
     reads = new WorkerReads(spec, loop, store);
-    pipeline = new Pipeline(spec, loop, store, streams, pacer, book, slots, reads, vitals);
+    pipeline = new Pipeline(spec, loop, store, streams, pacer, book, slots, reads, health);
     loop.every(TICK, this::tick);
     loop.every(TICK, slots::tick);
     loop.every(KEEP_ALIVE, streams::keepAlive);
-    loop.every(PERIOD, vitals::endPeriod);
+    loop.every(PERIOD, health::endPeriod);
     loop.every(PERIOD, book::tidy);
   }
 
@@ -73,8 +73,8 @@ public final class Workers implements Load {
   @Override
   public Status status() {
     return new Status(
-        streams.hasOpenStream() && vitals.reachesStore(),
-        vitals.waits(),
+        streams.hasOpenStream() && health.reachesStore(),
+        health.waits(),
         handIns.arePending() || streams.isClosing(),
         slots.isBehind(),
         reads.notJudged(),
@@ -93,7 +93,7 @@ public final class Workers implements Load {
 
   /** Finds out whether the store is within reach, when no round does. */
   private void probeStore() {
-    if (probing || vitals.storeSilentNanos() < PROBE_NANOS) {
+    if (probing || health.storeSilentNanos() < PROBE_NANOS) {
       return;
     }
     probing = true;
@@ -102,7 +102,7 @@ public final class Workers implements Load {
         (ignored, failure) -> {
           probing = false;
           if (failure == null) {
-            vitals.storeAnswered();
+            health.storeAnswered();
           }
         });
   }

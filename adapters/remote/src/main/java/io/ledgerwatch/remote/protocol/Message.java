@@ -35,7 +35,7 @@ public final class Message {
       JsonMapper.builder()
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .disable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-          .addModule(new SimpleModule().addSerializer(Values.class, new Columns()))
+          .addModule(new SimpleModule().addSerializer(Values.class, new JsonColumns()))
           .build();
 
   private final ObjectNode fields;
@@ -55,7 +55,7 @@ public final class Message {
       }
       Message message = new Message();
       for (String name = in.nextName(); name != null; name = in.nextName()) {
-        Object column = in.nextToken() == JsonToken.START_ARRAY ? Columns.read(name, in) : null;
+        Object column = in.nextToken() == JsonToken.START_ARRAY ? JsonColumns.read(name, in) : null;
         if (column == null) {
           message.fields.set(name, JSON.readTree(in));
         } else {

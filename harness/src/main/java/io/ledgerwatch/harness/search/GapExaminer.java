@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param start the copy's last snapshot before the gap
  * @param end the snapshot that has the wrong row
  */
-record Bridge(
+record GapExaminer(
     Loop loop, Auditors auditors, Windows windows, Window start, Window end, String sound) {
   private static final Duration LIMIT = Duration.ofSeconds(3);
 

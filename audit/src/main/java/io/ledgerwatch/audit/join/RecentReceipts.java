@@ -12,7 +12,7 @@ import java.util.function.Predicate;
  * The receipts of the latest windows. Where replies carry no position, only these can say where a
  * commit was before the store lost it.
  */
-public final class Past {
+public final class RecentReceipts {
   private final long budget;
   private final Deque<List<Receipts>> windows = new ArrayDeque<>();
   private long size;
@@ -22,7 +22,7 @@ public final class Past {
   public record Place(TransferId id, long position) {}
 
   /** Keeps about {@code budget} receipts; {@code fromTheStart} if none came before the first. */
-  public Past(long budget, boolean fromTheStart) {
+  public RecentReceipts(long budget, boolean fromTheStart) {
     this.budget = budget;
     this.fromTheStart = fromTheStart;
   }

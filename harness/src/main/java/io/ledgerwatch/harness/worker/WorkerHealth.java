@@ -6,7 +6,7 @@ import java.util.concurrent.TimeUnit;
 import org.HdrHistogram.Histogram;
 
 /** What a worker node has seen that the lead auditor asks about. */
-final class WorkerStatus {
+final class WorkerHealth {
   private static final int SIGNIFICANT_DIGITS = 2;
 
   /** A store that keeps every read waiting for this long is as good as out of reach. */
@@ -17,7 +17,7 @@ final class WorkerStatus {
   private RunState.Waits waits = RunState.Waits.NONE;
   private long answeredAt;
 
-  WorkerStatus(Loop loop) {
+  WorkerHealth(Loop loop) {
     this.loop = loop;
     answeredAt = loop.nanoTime() - MAX_SILENCE_NANOS;
   }

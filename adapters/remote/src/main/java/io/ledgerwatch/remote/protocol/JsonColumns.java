@@ -16,7 +16,7 @@ import tools.jackson.databind.ValueSerializer;
  * Reads and writes the long lists of a message with no object for each entry. At the full load,
  * millions of entries pass each second.
  */
-final class Columns extends ValueSerializer<Values> {
+final class JsonColumns extends ValueSerializer<Values> {
   private static final Set<String> NUMBERS =
       Set.of(
           "keys",
