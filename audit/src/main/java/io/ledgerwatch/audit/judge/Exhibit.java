@@ -220,8 +220,15 @@ public sealed interface Exhibit {
    *
    * @param after with {@code through}, where the first of them was. For a copy with positions of
    *     its own, these are only the members' positions of about that time
+   * @param missed the position of the acknowledged commit that they lacked, once history has shown
+   *     it
    */
-  record Reads(WrongReads reads, long after, long through) implements Exhibit {
+  record Reads(WrongReads reads, long after, long through, @Nullable Long missed)
+      implements Exhibit {
+    public Reads(WrongReads reads, long after, long through) {
+      this(reads, after, through, null);
+    }
+
     @Override
     public String subject() {
       return reads.subject();
@@ -229,7 +236,7 @@ public sealed interface Exhibit {
 
     @Override
     public long fullness() {
-      return reads.reads();
+      return reads.reads() + (missed == null ? 0 : Integer.MAX_VALUE);
     }
   }
 

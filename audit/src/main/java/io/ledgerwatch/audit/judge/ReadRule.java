@@ -11,7 +11,10 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Two answers about one row cannot both be right. Nothing stored is blamed, and no commit. */
+/**
+ * Two answers about one row cannot both be right. Nothing stored is blamed, and no commit but one
+ * that a read lacked.
+ */
 final class ReadRule {
   private ReadRule() {}
 
@@ -32,7 +35,7 @@ final class ReadRule {
             copies,
             copies,
             Fault.Blame.UNPROVEN,
-            null,
+            exhibit.missed(),
             exhibit.after(),
             exhibit.through(),
             List.of(),

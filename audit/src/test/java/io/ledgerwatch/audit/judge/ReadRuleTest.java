@@ -44,6 +44,14 @@ class ReadRuleTest {
   }
 
   @Test
+  void theCommitThatAReadLackedOutranksBoundsHoweverManyReadsThoseHave() {
+    Row row = new Row(How.ACKNOWLEDGEMENT, 1, 0, "7", "100");
+    Exhibit named = new Exhibit.Reads(new WrongReads("b", 1, 0, List.of(row)), 232, 233, 233L);
+    Exhibit rough = new Exhibit.Reads(new WrongReads("b", 90, 500, List.of(row)), 48, 49);
+    assertThat(findings(rough, named)).extracting(Finding::firstBadCommit).containsExactly(233L);
+  }
+
+  @Test
   void twoAnswersThatAgreeProveNothing() {
     assertThat(findings(reads("b", 10, 1, "100"))).isEmpty();
   }

@@ -3,10 +3,12 @@ package io.ledgerwatch.cli.store;
 import io.ledgerwatch.api.StoreAdapter;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.audit.Finding;
+import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.report.Words;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Commands that show a finding's rows with a store's own tools. */
 public record Lookups(StoreAdapter adapter, StoreSettings settings) {
@@ -14,12 +16,17 @@ public record Lookups(StoreAdapter adapter, StoreSettings settings) {
 
   public List<String> of(Finding finding) {
     long version = Objects.requireNonNullElse(finding.firstBadCommit(), finding.badAt());
-    return finding.accounts().stream()
+    // A commit that is missing leaves no wrong account, so its transfer's are shown.
+    Stream<Long> accounts =
+        finding.accounts().isEmpty()
+            ? finding.transfers().stream().map(Transfer::from)
+            : finding.accounts().stream().map(Finding.Account::account);
+    return accounts
         .flatMap(
-            wrong ->
+            account ->
                 finding.copies().stream()
-                    .flatMap(
-                        copy -> adapter.lookup(settings, copy, version, wrong.account()).stream()))
+                    .flatMap(copy -> adapter.lookup(settings, copy, version, account).stream()))
+        .distinct()
         .limit(MOST)
         .map(words -> words.stream().map(Words::argument).collect(Collectors.joining(" ")))
         .toList();

@@ -81,11 +81,11 @@ final class ReadLink implements Readers.Listener {
             .map(filing -> (Exhibit.Reads) filing.exhibit())
             .findFirst()
             .orElse(null);
-    if (earlier == null || earlier.fullness() < found.reads()) {
+    if (earlier == null || earlier.reads().reads() < found.reads()) {
       Exhibit exhibit =
           earlier == null
               ? placed(found)
-              : new Exhibit.Reads(found, earlier.after(), earlier.through());
+              : new Exhibit.Reads(found, earlier.after(), earlier.through(), earlier.missed());
       keeper.file(List.of(exhibit), Check.PROBE, keeper.now(), List.of());
     }
   }

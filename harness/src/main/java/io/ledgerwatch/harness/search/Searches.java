@@ -67,6 +67,7 @@ public final class Searches {
   private final WindowExaminer histories;
   private final SnapshotExaminer snapshots;
   private final LossExaminer losses;
+  private final MissedCommits missed;
   private final Map<Subject, Done> done = new HashMap<>();
   private final Set<Subject> running = new HashSet<>();
   private @Nullable Instant contradictedSince;
@@ -88,6 +89,7 @@ public final class Searches {
     histories = new WindowExaminer(auditors, ledger, audit, keeper, slowWork);
     snapshots = new SnapshotExaminer(auditors, audit, keeper, slowWork);
     losses = new LossExaminer(auditors, ledger, audit, keeper, slots);
+    missed = new MissedCommits(auditors, audit, keeper);
   }
 
   /** To be called as a heartbeat is about to be sent. The result takes it once it has its value. */
@@ -97,7 +99,7 @@ public final class Searches {
 
   /** Whether nothing is left to examine, for now. */
   public boolean idle() {
-    return running.isEmpty() && (forked ? losses.hasLooked() : owed().isEmpty());
+    return running.isEmpty() && missed.idle() && (forked ? losses.hasLooked() : owed().isEmpty());
   }
 
   /** Whether the slots have been held against a closed log. */
@@ -136,6 +138,7 @@ public final class Searches {
     // Once history has gone back, positions are used again and no window can be read.
     if (!forked) {
       owed().stream().filter(this::mayStart).forEachOrdered(this::start);
+      missed.advance();
     }
     if (!forked && idle() && losses.hasLooked() && !keeper.facts().filings().isEmpty()) {
       Map<String, Long> examined = new TreeMap<>();
