@@ -142,9 +142,11 @@ public final class Options {
         .filter(text -> !text.isEmpty());
   }
 
+  /** A file is read as {@link #login} reads it: without a byte order mark or a Windows line end. */
   private String inShell(String name) {
+    String read = "\"$(sed \"1s/^$(printf \"\\357\\273\\277\")//\" <\"%s\" | tr -d \"\\r\")\"";
     return text(name + "_file")
-        .map(path -> "\"$(tr -d \"\\r\" <\"" + path.replaceAll("[\"$`\\\\]", "\\\\$0") + "\")\"")
+        .map(path -> read.formatted(path.replaceAll("[\"$`\\\\]", "\\\\$0")))
         .orElse("\"$" + variableName(name) + "\"");
   }
 
