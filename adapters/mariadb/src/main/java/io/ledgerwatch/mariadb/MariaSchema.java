@@ -26,7 +26,7 @@ record MariaSchema(Database database) {
     List<String> foreign = tables(connection, false);
     if (!foreign.isEmpty()) {
       throw new IllegalArgumentException(
-          "the database %s holds a table that Ledgerwatch did not make, %s; choose another store.prefix"
+          "the database %s holds data that Ledgerwatch did not write, such as the table %s; choose another store.prefix"
               .formatted(database.quoted(), foreign.get(0).replaceAll("\\p{Cntrl}", "?")));
     }
     createDatabase(connection);
