@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A server's row history, served from feeds that stay open. The audit asks for consecutive windows,
@@ -24,9 +23,6 @@ import org.jspecify.annotations.Nullable;
 public final class StreamedHistory implements AutoCloseable {
   static final int MAX_CHANGES = 200_000;
 
-  /** With one feed, a read below the cache costs every other reader its place, so keep more. */
-  static final int MAX_CHANGES_OF_ONE_FEED = 1_000_000;
-
   /** About what a cached change costs in memory. */
   private static final int CHANGE_BYTES = 80;
 
@@ -36,26 +32,25 @@ public final class StreamedHistory implements AutoCloseable {
 
   private final String name;
   private final FeedSource source;
-  private final boolean oneFeed;
+
   private final int largestCache;
 
   /** The least recently used comes first. */
   private final List<Tail> tails = new ArrayList<>();
 
-  private @Nullable Tail lastStarted;
   private String branch = "";
   private long highest;
 
-  private StreamedHistory(String name, FeedSource source, boolean oneFeed, int largestCache) {
+  private StreamedHistory(String name, FeedSource source, int largestCache) {
     this.name = name;
     this.source = source;
-    this.oneFeed = oneFeed;
+
     this.largestCache = largestCache;
   }
 
   /** A read of an old window gets a feed of its own. */
   public static StreamedHistory of(String name, FeedSource source) {
-    return new StreamedHistory(name, source, false, MAX_CHANGES);
+    return new StreamedHistory(name, source, MAX_CHANGES);
   }
 
   /**
@@ -64,15 +59,7 @@ public final class StreamedHistory implements AutoCloseable {
    */
   public static StreamedHistory ofCostlyFeeds(String name, FeedSource source) {
     long changes = Math.min(1 << 24, Runtime.getRuntime().maxMemory() / 4 / CHANGE_BYTES);
-    return new StreamedHistory(name, source, false, (int) Math.max(changes, MAX_CHANGES));
-  }
-
-  /**
-   * For a source that allows one open feed, such as a replication slot. A read of a window that has
-   * left the cache closes the feed and opens it again there.
-   */
-  public static StreamedHistory ofOneFeed(String name, FeedSource source) {
-    return new StreamedHistory(name, source, true, MAX_CHANGES_OF_ONE_FEED);
+    return new StreamedHistory(name, source, (int) Math.max(changes, MAX_CHANGES));
   }
 
   /** Does what {@link io.ledgerwatch.api.RowHistory#changes} describes, and blocks meanwhile. */
@@ -147,7 +134,7 @@ public final class StreamedHistory implements AutoCloseable {
       tails.removeIf(Tail::ended);
       Optional<Tail> serving =
           tails.stream()
-              .filter(open -> oneFeed ? open.reachesBack(after) : open.isNear(after))
+              .filter(open -> open.isNear(after))
               .max(Comparator.comparingLong(Tail::complete));
       if (serving.isPresent() || makeRoom()) {
         Tail tail = serving.orElseGet(() -> start(after));
@@ -164,19 +151,16 @@ public final class StreamedHistory implements AutoCloseable {
   }
 
   private boolean makeRoom() {
-    int most = oneFeed ? 1 : MAX_FEEDS;
-    if (tails.size() >= most) {
+
+    if (tails.size() >= MAX_FEEDS) {
       idle().stream().findFirst().ifPresent(this::drop);
     }
-    return tails.size() < most;
+    return tails.size() < MAX_FEEDS;
   }
 
   private Tail start(long after) {
     boolean taken = tails.stream().anyMatch(open -> open.maxChanges() == largestCache);
-    lastStarted =
-        Tail.start(
-            name, source, after, taken ? MAX_CHANGES : largestCache, oneFeed ? lastStarted : null);
-    return lastStarted;
+    return Tail.start(name, source, after, taken ? MAX_CHANGES : largestCache);
   }
 
   private synchronized void release(Tail tail) {

@@ -11,7 +11,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +39,7 @@ final class Tail {
 
   private final int maxChanges;
   private final long startedAt = System.nanoTime();
-  private final CountDownLatch feedClosed = new CountDownLatch(1);
+
   private long start;
   private long complete;
   private long readThrough;
@@ -64,12 +63,11 @@ final class Tail {
     readThrough = after;
   }
 
-  /** Opens a feed, but not before that of {@code previous} is closed. */
-  static Tail start(
-      String name, FeedSource source, long after, int maxChanges, @Nullable Tail previous) {
+  /** Opens a feed, on a thread of its own. */
+  static Tail start(String name, FeedSource source, long after, int maxChanges) {
     Tail tail = new Tail(after, maxChanges);
-    CountDownLatch free = previous == null ? new CountDownLatch(0) : previous.feedClosed;
-    Pool.daemon(name + "-history", () -> tail.pump(source, after, free)).start();
+
+    Pool.daemon(name + "-history", () -> tail.pump(source, after)).start();
     return tail;
   }
 
@@ -81,7 +79,7 @@ final class Tail {
     return startedAt - nanoTime >= 0;
   }
 
-  synchronized boolean reachesBack(long after) {
+  private boolean reachesBack(long after) {
     return start <= after;
   }
 
@@ -160,16 +158,14 @@ final class Tail {
     return last;
   }
 
-  private void pump(FeedSource source, long after, CountDownLatch free) {
+  private void pump(FeedSource source, long after) {
     try {
-      free.await();
+
       if (!ended()) {
         read(source.feed(after));
       }
-    } catch (InterruptedException | RuntimeException e) {
+    } catch (RuntimeException e) {
       stop(StoreException.of(e));
-    } finally {
-      feedClosed.countDown();
     }
   }
 

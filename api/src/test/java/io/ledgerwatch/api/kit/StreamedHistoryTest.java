@@ -44,16 +44,6 @@ class StreamedHistoryTest {
   }
 
   @Test
-  void aSourceThatAllowsOneFeedNeverHasTwo() throws Exception {
-    history = StreamedHistory.ofOneFeed("test", server);
-    for (long after : new long[] {5_000_000, 100, 3_000_000, 2_500_000, 200}) {
-      assertThat(values(KeyRange.ALL, after, after + 50)).hasSize(50);
-    }
-    assertThat(server.mostOpen).hasValue(1);
-    assertThat(server.opened).hasValue(3);
-  }
-
-  @Test
   void aFeedThatBreaksWhileItWaitsForTheReadersTakesItsCacheAlong() throws Exception {
     assertThat(values(KeyRange.ALL, 0, 10)).containsOnly(0);
     await().until(() -> server.idled);
@@ -109,7 +99,7 @@ class StreamedHistoryTest {
   private static final class Server implements FeedSource {
     final AtomicInteger opened = new AtomicInteger();
     final AtomicInteger open = new AtomicInteger();
-    final AtomicInteger mostOpen = new AtomicInteger();
+
     volatile long newest = FAR;
     volatile int restores;
     volatile boolean breaks;
@@ -135,7 +125,7 @@ class StreamedHistoryTest {
     @Override
     public Feed feed(long after) {
       opened.incrementAndGet();
-      mostOpen.accumulateAndGet(open.incrementAndGet(), Math::max);
+      open.incrementAndGet();
       byte[] value = {(byte) restores};
       return new Feed() {
         private long complete = after;
