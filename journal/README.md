@@ -54,6 +54,7 @@ figures are of that code. [The manual](../README.md#manual) describes today's pr
 | [Node start-up](node-start-up.md) | What fifteen JVMs cost, and which options help. | Revised by [light runs](light-runs.md). |
 | [Light runs](light-runs.md) | Small plans compile earlier. | |
 | [A fleet with no coordinator](fleet-without-a-coordinator.md) | Placement and faults follow from the plan alone. | |
+| [Hunting](hunting.md) | A campaign draws moves of faults that meet at a bad moment, and a failure is shrunk by running it again. | |
 | [The report's timeline](report-timeline.md) | Neighbouring samples merge, and keep their worst readings. | |
 
 ## The reference store
@@ -76,6 +77,7 @@ figures are of that code. [The manual](../README.md#manual) describes today's pr
 |---|---|---|
 | [The campaign](campaign.md) | One judge holds each report against what was planted. | |
 | [The seeded simulation](seeded-simulation.md) | The real classes run on a simulated clock, network and disks. | |
+| [Simulating whole runs](whole-run-simulation.md) | The real audit runs in the simulation, against a store that records what it did. | |
 | [The promise check](independent-promise-check.md) | The promises are checked from outside, with none of the harness's code. | |
 
 ## Measurements
@@ -84,6 +86,7 @@ These were made with the audit that [one audit](one-audit.md) replaced. [Perform
 
 | entry | question |
 |---|---|
+| [The figures of release 0.1.0](figures-of-0.1.0.md) | How fast was the first release, how soon did it name a bug, and what did it miss? |
 | [The first run](first-run.md) | What did the first whole version do, and how fast? |
 | [Throughput](throughput.md) | What limits the top rate? |
 | [Fleet scaling](fleet-scaling.md) | How does a fleet scale, and where does it stop? |
