@@ -61,7 +61,7 @@ def _try(options: argparse.Namespace, scenario: Scenario) -> Result:
         return Result(scenario.name, trace, ["?"] * len(CHECKS), "it could not be checked")
     idle = [] if run.report["violations"] else ["3", "4"]
     idle += [] if run.loss.commits else ["lost"]
-    idle += [] if run.passed and scenario.reads_the_past else ["reads"]
+    idle += [] if run.passed else ["reads"]
     cells = ["NO" if broken[column] else "-" if column in idle else "ok" for column in broken]
     return Result(scenario.name, broken, cells, _summary(run))
 

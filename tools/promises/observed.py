@@ -28,6 +28,8 @@ class Observed:
     backup_at: float = 0  # when the store's folders were copied
     went_back_at: float = 0  # when the store was about to start on what was left of them
     kept_version: int = -1  # where its commit log then ended, if it is the reference store
+    tampered_at: float = 0  # when a balance was about to be set with the store's own client
+    tampered_version: int = 0  # that commit's position, by the store's own tools
 
     def save(self, folder: Path) -> None:
         (folder / "record/observed.json").write_text(json.dumps(asdict(self), indent=1))

@@ -7,11 +7,13 @@ import signal
 import subprocess
 import threading
 import time
+import tomllib
 from contextlib import suppress
 from pathlib import Path
 from typing import Any, Callable
 
 import commit_log
+import own_tools
 import small_disks
 from observed import Observed
 from scenarios import Step
@@ -56,10 +58,6 @@ class Outside:
         self.leader = ""  # the lead auditor when a step last stopped or killed it
 
     def take(self, step: Step) -> None:
-        if step.action == "lie":
-            (self.folder / "record/lie").mkdir(exist_ok=True)
-            (self.folder / "record/lie" / step.nodes).touch()
-            return
         self.nodes = self._read_nodes()
         if "leader" in step.nodes.split() and step.action in ("kill", "stop"):
             report = json.loads((self.folder / "report.json").read_text())
@@ -166,6 +164,20 @@ class Outside:
 
     def free(self, name: str) -> None:
         small_disks.free(self.folder, name)
+
+    def misread(self, copy: str) -> None:
+        """Has Liar.java blank this copy's reads from now, and notes when that was."""
+        self.lie(f"reads.{copy}.{int(time.time() * 1000)}")
+        self.lie(f"reads.{copy}")
+
+    def lie(self, what: str) -> None:
+        (self.folder / "record/lie").mkdir(exist_ok=True)
+        (self.folder / "record/lie" / what).touch()
+
+    def tamper(self, name: str) -> None:
+        kind = tomllib.loads((self.folder / "plan.toml").read_text())["store"]["kind"]
+        self.observed.tampered_at = time.time()
+        self.observed.tampered_version = own_tools.tamper(kind, self.nodes[name])
 
     def interrupt(self, name: str) -> None:
         self._signal(name, signal.SIGTERM)

@@ -1,9 +1,15 @@
-"""Reads a real store's balances with its own client, so that no adapter stands in between."""
+"""Reads and writes a real store with its own client, so that no adapter stands in between."""
 
+import json
+import re
 import subprocess
+from pathlib import Path
+from typing import Any
 
 COMMAND_SECONDS = 20
 ETCD_ACCOUNTS = "ledgerwatch/account/"
+TAMPERED_ACCOUNT = 7
+TAMPERED_BALANCE = 1_000_000  # more than the whole bank has
 
 
 def _output(*command: str) -> str:
@@ -21,9 +27,40 @@ def _etcd(address: str) -> list[str]:
 
 
 def _postgresql(address: str) -> list[str]:
-    query = "SELECT id, balance FROM ledgerwatch.account ORDER BY id"
+    return _psql(address, "SELECT id, balance FROM ledgerwatch.account ORDER BY id")
+
+
+def _psql(address: str, *queries: str) -> list[str]:
     url = f"postgresql://postgres@{address}/postgres"
-    return _output("psql", "-XAtq", "-F,", url, "-c", query).split()
+    options = (f"--command={query}" for query in queries)
+    return _output("psql", "-XAtq", "-F,", "-vON_ERROR_STOP=1", url, *options).split()
+
+
+def _tamper_with_etcd(member: Any) -> int:
+    row = f"{ETCD_ACCOUNTS}{TAMPERED_ACCOUNT:010}", str(TAMPERED_BALANCE)
+    answer = _output("etcdctl", f"--endpoints={member['address']}", "put", "-wjson", *row)
+    return int(json.loads(answer)["header"]["revision"])
+
+
+def _tamper_with_postgresql(member: Any) -> int:
+    start, transaction, end = _psql(
+        member["address"],
+        "SELECT pg_current_wal_flush_lsn()",
+        f"UPDATE ledgerwatch.account SET balance = {TAMPERED_BALANCE}"
+        f" WHERE id = {TAMPERED_ACCOUNT} RETURNING xmin",
+        "SELECT pg_current_wal_flush_lsn()",
+    )
+    data = Path(member["data_dir"], "data")
+    waldump = Path((data / "postmaster.opts").read_text().split()[0]).with_name("pg_waldump")
+    wal = f"--path={data}/pg_wal"
+    records = _output(str(waldump), wal, "-t2", f"-s{start}", f"-e{end}", f"-x{transaction}")
+    ((high, low),) = re.findall(r"lsn: (\w+)/(\w+),.*desc: COMMIT", records)
+    return int(high, 16) << 32 | int(low, 16)
+
+
+def tamper(kind: str, member: Any) -> int:
+    """Sets one balance through a member of nodes.json, and returns the commit's position."""
+    return {"etcd": _tamper_with_etcd, "postgresql": _tamper_with_postgresql}[kind](member)
 
 
 def balances(kind: str, address: str) -> list[str]:

@@ -48,6 +48,7 @@ class Run:
         self.loss = truth.loss(self.record, self.observed)
         self.lost = {sent.id for sent in self.loss.transfers}
         self.strikes = truth.planted(folder, COPIES) + truth.lies(folder) + self._went_back()
+        self.strikes += truth.tampered(self.observed, COPIES)
 
     def _went_back(self) -> list[Strike]:
         if not self.loss.commits:

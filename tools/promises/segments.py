@@ -154,7 +154,7 @@ def read_log(folder: Path) -> Log:
     """Joins the pieces of every segment that the recorder kept."""
     log = Log()
     parts: dict[int, set[tuple[int, bytes]]] = {}
-    for file in sorted(folder.glob("*.segment")):
+    for file in sorted(filter(Path.exists, folder.glob("*.segment"))):
         log.pieces[file.name] = []
         for piece, records in _pieces(file.read_bytes()):
             log.pieces[file.name].append(piece)

@@ -115,6 +115,12 @@ class Pass(Doctored):
         self.edit(CALLS, "changes replica-1 OK", "changes replica-1 COLLECTED")
         self.breaks("5", "unread")
 
+    def test_gap_that_the_copy_never_had(self) -> None:
+        self.scenario = replace(self.scenario, replaced=("replica-1",))
+        self.edit(CALLS, r"^\d+ changes replica-1 .*\n", "")
+        self.put(REPORT, "not_checked", ["replica-1 had no history from version 0 to 99999999"])
+        self.breaks("5", "unread")
+
     def test_last_commits_unverified(self) -> None:
         self.put(REPORT, "verified_through.follower", str(self.honest.commits[0][0]))
         self.breaks("5", "a pass with follower verified through")
@@ -204,6 +210,10 @@ class Fail(Doctored):
     def test_wrong_commit(self) -> None:
         self.put(REPORT, "violations.0.first_bad_commit", "1")
         self.breaks("3", "commit 1 is named")
+
+    def test_wrong_reads_of_no_stated_length(self) -> None:
+        self.scenario = replace(self.scenario, wrong_millis=1000)
+        self.breaks("3", "reads were wrong for 1000 ms")
 
     def test_wrong_copies(self) -> None:
         self.put(REPORT, "violations.0.copies", ["follower"])

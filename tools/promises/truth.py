@@ -55,6 +55,11 @@ def lies(folder: Path) -> list[Strike]:
     ]
 
 
+def tampered(seen: Observed, copies: tuple[str, ...]) -> list[Strike]:
+    strike = Strike("tampered", copies, seen.tampered_version, seen.tampered_at, True)
+    return [strike] if seen.tampered_version else []
+
+
 def loss(record: Record, seen: Observed) -> Loss:
     def gone(version: int, told_at: float) -> bool:
         return version > seen.kept_version and seen.backup_at < told_at < seen.went_back_at

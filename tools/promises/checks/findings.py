@@ -1,5 +1,6 @@
 """The finding against the fault that there really was."""
 
+import re
 from typing import Any, Iterator
 
 from run import FOREVER, Run, listed
@@ -7,6 +8,7 @@ from truth import Strike, instant
 
 REPORT_SECONDS = 30
 NAME_SECONDS = 300
+ANSWER_SLACK_MILLIS = 500  # between a wrong answer and the reader noting it
 
 
 def named_in_time(run: Run) -> Iterator[str]:
@@ -19,6 +21,8 @@ def named_in_time(run: Run) -> Iterator[str]:
     strike, violation = run.strikes[0], violations[0]
     if run.scenario.kind and violation["kind"] != run.scenario.kind:
         yield f"it is called {violation['kind']}, and is a {run.scenario.kind}"
+    if run.scenario.wrong_millis:
+        yield from _says_how_long(run.scenario.wrong_millis, " ".join(violation["explanation"]))
     if run.unseen and not violation["first_bad_commit"]:
         yield from _bounded(strike, violation)
         return
@@ -43,6 +47,14 @@ def named_in_time(run: Run) -> Iterator[str]:
         bank.advance(strike.commit)
         if [version for version, _ in bank.stale] != [strike.commit]:
             yield f"the record does not show {commit} as the first lost update"
+
+
+def _says_how_long(millis: int, text: str) -> Iterator[str]:
+    said = re.search(r"wrong for at least ([\d,]+) ms|One read of .* was wrong", text)
+    if not said or int((said[1] or "0").replace(",", "")) > millis + ANSWER_SLACK_MILLIS:
+        yield f"reads were wrong for {millis} ms, and the finding says: {text}"
+    if "stored" in text:
+        yield f"nothing wrong was stored, and the finding says: {text}"
 
 
 def _bounded(strike: Strike, violation: Any) -> Iterator[str]:

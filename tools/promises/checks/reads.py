@@ -111,14 +111,22 @@ def _history_read(run: Run) -> Iterator[str]:
 
 
 def _admitted_gaps(run: Run, copy: str) -> list[tuple[int, int]]:
+    """Stretches that the report names, and of which the copy really said that it had lost some."""
+    if copy not in run.scenario.replaced:
+        return []
     pattern = rf"{copy} had no history from version (\d+) to (\d+)"
-    gaps = re.findall(pattern, " ".join(run.report["not_checked"]))
-    return [(int(after), int(end)) for after, end in gaps if copy in run.scenario.replaced]
+    named = re.findall(pattern, " ".join(run.report["not_checked"]))
+    refused = [r for r in run.audit_reads if (r.copy, r.result) == (copy, "COLLECTED")]
+    return [
+        (int(after), int(end))
+        for after, end in named
+        if any(read.after <= int(end) and int(after) <= read.version for read in refused)
+    ]
 
 
 def reading_told_truly(run: Run) -> Iterator[str]:
     """No partition can have been read while no probe of its copy was answered."""
-    if not run.passed or not run.scenario.reads_the_past:
+    if not run.passed:
         return
     start = instant(run.report["load_started_at"])
     end = max(sent.sent_at for sent in run.record.transfers)

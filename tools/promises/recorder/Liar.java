@@ -8,8 +8,10 @@ import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Longs;
 import io.ledgerwatch.api.RowHistory;
 import io.ledgerwatch.api.Rows;
+import io.ledgerwatch.api.Snapshots;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.Transactions;
+import io.ledgerwatch.api.Values;
 import java.io.File;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -23,11 +25,15 @@ import java.util.stream.IntStream;
  * it with an empty file {@code lie/WHAT.COPY}, where WHAT is {@code scan}, {@code leg} or {@code
  * receipt}. The process that can rename that file to {@code lie/WHAT.COPY.MILLIS} tells the lie.
  *
+ * <p>For a second after the file {@code lie/reads.COPY} was made, reads of single rows on that copy
+ * find no account.
+ *
  * <p>While there is a file {@code lie/replies}, every fifth answer to a commit is lost on its way.
  * That is legal, and gives unknown outcomes on a store that has no switch for them.
  */
 final class Liar extends ForwardingStore {
   private static final int ANSWERS_FOR_EACH_LOST = 5;
+  private static final long BLANK_MILLIS = 1000;
 
   private final File lies;
   private final AtomicLong batches = new AtomicLong();
@@ -49,6 +55,41 @@ final class Liar extends ForwardingStore {
   public CompletableFuture<Void> scan(
       String copy, long version, KeyRange range, Consumer<Rows> pages) {
     return super.scan(copy, version, range, page -> pages.accept(shortened(page, copy)));
+  }
+
+  @Override
+  public CompletableFuture<Rows> read(String copy, long version, long[] keys) {
+    return super.read(copy, version, keys).thenApply(rows -> blanked(rows, copy));
+  }
+
+  @Override
+  public Optional<Snapshots> snapshots() {
+    return super.snapshots().map(real -> copy -> real.open(copy).thenApply(one -> lying(one, copy)));
+  }
+
+  private Snapshots.Snapshot lying(Snapshots.Snapshot snapshot, String copy) {
+    return new ForwardingSnapshot(snapshot) {
+      @Override
+      public CompletableFuture<Rows> read(long[] keys) {
+        return super.read(keys).thenApply(rows -> blanked(rows, copy));
+      }
+    };
+  }
+
+  private Rows blanked(Rows rows, String copy) {
+    long since = new File(lies, "reads." + copy).lastModified();
+    if (System.currentTimeMillis() - since >= BLANK_MILLIS) {
+      return rows;
+    }
+    Values shown = new Values(rows.size());
+    for (int i = 0; i < rows.size(); i++) {
+      if (Keys.table(rows.keys().get(i)) == Keys.ACCOUNTS) {
+        shown.addAbsent();
+      } else {
+        shown.add(rows.values(), i);
+      }
+    }
+    return new Rows(rows.version(), rows.keys(), shown);
   }
 
   @Override

@@ -52,8 +52,14 @@ final class LogDisks {
       Path disk = record.resolve("disks").resolve(node);
       Path folder = Files.isDirectory(disk) ? disk : record;
       Path link = folder.resolve(node + "." + inode + "." + segment.getFileName());
-      if (lengths.putIfAbsent(link.toFile(), 0L) == null) {
+      if (lengths.putIfAbsent(link.toFile(), 0L) != null) {
+        return;
+      }
+      if (Files.getAttribute(folder, "unix:dev").equals(Files.getAttribute(segment, "unix:dev"))) {
         Files.createLink(link, segment);
+      } else {
+        // A disk that loses power. What it had not synced must be gone from the record too.
+        Files.createSymbolicLink(link, segment);
       }
     } catch (NoSuchFileException | FileAlreadyExistsException expected) {
       // The folder is being wiped, or another process has made the link.

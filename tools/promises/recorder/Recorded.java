@@ -108,15 +108,13 @@ final class Recorded extends ForwardingStore {
   }
 
   private Snapshots.Snapshot recorded(Snapshots.Snapshot snapshot, String copy, long askedAt) {
-    return new Snapshots.Snapshot() {
-      @Override
-      public boolean isPrefix() {
-        return snapshot.isPrefix();
-      }
-
+    return new ForwardingSnapshot(snapshot) {
       @Override
       public CompletableFuture<Rows> read(long[] keys) {
-        return snapshot.read(keys);
+        String call = Recorder.isProbe() ? "probe" : "read";
+        return super.read(keys)
+            .whenComplete(
+                (rows, failure) -> ended(call, copy, 0, 0, KeyRange.ALL, new Seen(0), failure));
       }
 
       @Override
@@ -127,11 +125,6 @@ final class Recorded extends ForwardingStore {
             .scan(range, watched.andThen(pages))
             .whenComplete(
                 (done, failure) -> ended("present", copy, 0, askedAt, range, seen, failure));
-      }
-
-      @Override
-      public void close() {
-        snapshot.close();
       }
     };
   }

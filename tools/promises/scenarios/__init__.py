@@ -7,6 +7,7 @@ from .drawing import drawn
 from .failures import FAILURES, crash
 from .hot import HOT
 from .moments import MOMENTS
+from .reading import READING
 from .real import REAL
 from .shape import BASE, Scenario, Step, steps
 from .waking import WAKING
@@ -14,7 +15,7 @@ from .waking import WAKING
 __all__ = ["ALL", "BASE", "QUICK", "SHORT", "Scenario", "Step", "crash", "drawn", "steps"]
 
 ALL = [*HOT, *MOMENTS, *WAKING, *DISKS, *COMBINED, *CLEAN, *LOSSES, *BUGS, *PLAIN]
-ALL += [*FAILURES, *REAL, FULL_LOAD]
+ALL += [*FAILURES, *READING, *REAL, FULL_LOAD]
 
 
 def _named(names: str) -> list[Scenario]:

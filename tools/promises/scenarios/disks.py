@@ -2,7 +2,7 @@
 
 from dataclasses import replace
 
-from .shape import Scenario, bug, caught, lost, steps
+from .shape import Scenario, bug, caught, fault, lost, steps
 
 _AUDITORS = "auditor-1 auditor-2 auditor-3"
 
@@ -45,7 +45,25 @@ def _full(name: str, nodes: str, seconds: int, duration: int, pause: str = "") -
     )
 
 
+# The workers die too, or they would give the log back what it had dropped.
+POWER_LOST = Scenario(
+    "power-lost",
+    "pass",
+    {
+        "faults": [
+            fault(at, action, target, 1)
+            for at in (3, 16)
+            for action, target in (
+                ("kill", "worker"),
+                *(("power-loss", target) for target in ("log", "store", "auditor")),
+            )
+        ],
+        "duration": 20,
+    },
+)
+
 DISKS = [
+    POWER_LOST,
     _damaged("torn", "tear"),
     _damaged("rotten", "rot"),
     Scenario(

@@ -2,10 +2,15 @@
 
 from dataclasses import replace
 
+from .disks import POWER_LOST
 from .failures import went_back
+from .reading import BLANK_READS
 from .shape import Scenario, fault, lost, steps
 
 _MEMBERS = ("primary", "replica-1", "replica-2")
+# Only a backup of members that are down tells us, with no help, which commits it has.
+_BACK_UP = "2 kill member; 0.5 back_up member; 0 start member; 0 await commit"
+_RESTORE = "0 restore member; 0.5 survey member; 0 start member"
 
 
 def _on(store: str, scenario: Scenario) -> Scenario:
@@ -13,22 +18,24 @@ def _on(store: str, scenario: Scenario) -> Scenario:
     return replace(scenario, name=f"{store}-{scenario.name}", plan=plan)
 
 
+_LEADERS_FAIL = Scenario(
+    "leaders-fail",
+    "pass",
+    {
+        "duration": 24,
+        "faults": [
+            fault(1, "kill", "store-leader", 3),
+            fault(8, "pause", "store-leader", 5),
+            fault(16, "partition", "store-leader", 5),
+        ],
+    },
+    steps("0 lie replies"),
+    needs_unknowns=True,
+    replaced=_MEMBERS,
+)
+
 _ON_BOTH = [
-    Scenario(
-        "leaders-fail",
-        "pass",
-        {
-            "duration": 24,
-            "faults": [
-                fault(1, "kill", "store-leader", 3),
-                fault(8, "pause", "store-leader", 5),
-                fault(16, "partition", "store-leader", 5),
-            ],
-        },
-        steps("0 lie replies"),
-        needs_unknowns=True,
-        replaced=_MEMBERS,
-    ),
+    _LEADERS_FAIL,
     Scenario(
         "harness-fails",
         "pass",
@@ -59,23 +66,37 @@ _ON_BOTH = [
         replaced=_MEMBERS,
     ),
     lost("quorum-lost", "store-unavailable no-leader", "3 kill member-1 member-2 member-3"),
-]
-
-_ON_ETCD = [
+    replace(POWER_LOST, replaced=_MEMBERS),
+    Scenario(
+        "workers-wake-to-replies",
+        "pass",
+        {"duration": 8},
+        steps("2 stop member; 0.4 stop worker; 0 resume member; 13 resume worker"),
+        replaced=_MEMBERS,
+    ),
+    BLANK_READS,
+    Scenario("tampered", "fail", {"duration": 20}, steps("2 tamper member-1"), kind="stray-write"),
     went_back(
         "wiped",
         "2 kill member; 0 empty member; 0 survey member; 0 start member",
         {},
         kept_on=("follower",),
     ),
-    # Only a backup of members that are down tells us, with no help, which commits it has.
     went_back(
         "restored",
-        "2 kill member; 0.5 back_up member; 0 start member; 0 await commit; 3 kill member;"
-        "0 restore member; 0.5 survey member; 0 start member",
+        f"{_BACK_UP}; 3 kill member; {_RESTORE}",
         {},
         kept_on=("follower",),
     ),
+    went_back(
+        "restored-as-log-and-workers-crash",
+        f"{_BACK_UP}; 3 crash log; 0.05 kill worker member; 0 bury log; {_RESTORE} log worker",
+        {},
+        kept_on=("follower",),
+    ),
+]
+
+_ON_ETCD = [
     Scenario(
         "one-scan-row-dropped",
         "fail",
@@ -85,7 +106,14 @@ _ON_ETCD = [
     ),
 ]
 
+_ON_POSTGRESQL = [
+    replace(
+        _LEADERS_FAIL, name=f"leaders-fail-{style}", plan=_LEADERS_FAIL.plan | {"load.style": style}
+    )
+    for style in ("locking", "relative")
+]
+
 REAL = [
     *(_on("etcd", scenario) for scenario in _ON_BOTH + _ON_ETCD),
-    *(_on("postgresql", scenario) for scenario in _ON_BOTH),
+    *(_on("postgresql", scenario) for scenario in _ON_BOTH + _ON_POSTGRESQL),
 ]

@@ -46,6 +46,7 @@ class Scenario:
     needs_pause: str = ""  # the reason for which load must have paused
     loses_records: bool = False  # more log disks are lost than the log is built to bear
     kind: str = ""  # of the finding
+    wrong_millis: int = 0  # for which reads were wrong, if the finding must say for how long
     kept_on: tuple[str, ...] = ()  # copies that keep what the others lose
     replaced: tuple[str, ...] = ()  # copies that may lack a stretch of history, if the report says
     loses_struck_copy: bool = False

@@ -21,6 +21,7 @@ public final class DiskWitness {
   private final Set<List<Long>> settlements = new HashSet<>();
   private final Set<List<Long>> acknowledgements = new HashSet<>();
   private final Set<Long> sealed = new HashSet<>();
+  private boolean fromLogNode;
   private boolean begun;
   private boolean begunLate;
 
@@ -76,7 +77,7 @@ public final class DiskWitness {
     // What a writer sends after a seal reaches the disk, but the node does not take it.
     if (transfer.outcome() == Outcome.COMMITTED
         && !transfer.settled()
-        && !sealed.contains(transfer.stream())) {
+        && (fromLogNode || !sealed.contains(transfer.stream()))) {
       acknowledgements.add(idOf(transfer));
     }
   }
@@ -97,6 +98,7 @@ public final class DiskWitness {
       closure.replies().values().forEach(outcomes);
       closure.settlements().values().forEach(settled -> settlements.add(idOf(settled)));
     } else if (entry instanceof LogEntry.Piece piece) {
+      fromLogNode = piece.copy();
       Decoder decoder =
           streams.computeIfAbsent(
               piece.stream(), id -> new Decoder(id, Cursor.START, this::logged));

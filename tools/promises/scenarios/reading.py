@@ -1,0 +1,42 @@
+"""Reads that are wrong for one second, and the legal modes that resemble faults."""
+
+from typing import Any
+
+from .shape import Scenario, bug, fault, steps
+
+
+def _wrong_reads(name: str, copy: str, plan: dict[str, Any]) -> Scenario:
+    plan = plan | {"duration": 20, "store.shards": 2, "bugs": [bug(name, 3, copy=copy)]}
+    return Scenario(f"{name}-on-{copy}", "fail", plan, kind="wrong-read", wrong_millis=1000)
+
+
+BLANK_READS = Scenario(
+    "blank-reads",
+    "fail",
+    {"duration": 12},
+    steps("2 misread replica-1"),
+    kind="wrong-read",
+    wrong_millis=1000,
+)
+
+READING = [
+    _wrong_reads("empty-reads", "follower", {"store.options.timestamps": True}),
+    _wrong_reads("outdated-reads", "replica-2", {"faults": [fault(3, "kill", "leader")]}),
+    _wrong_reads("hidden-commit", "replica-1", {}),
+    _wrong_reads("stale-reads", "primary", {"store.options.fresh_reads": True}),
+    Scenario(
+        "failover-with-timestamps-and-fresh-reads",
+        "pass",
+        {
+            "store.options.timestamps": True,
+            "store.options.fresh_reads": True,
+            "faults": [fault(2, "kill", "store-leader", 2), fault(6, "pause", "primary", 2)],
+        },
+    ),
+    Scenario(
+        "untold-rollback",
+        "pass",
+        {"duration": 8, "bugs": [bug("untold-rollback", 2)]},
+        needs_unknowns=True,
+    ),
+]
