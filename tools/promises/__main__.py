@@ -68,7 +68,7 @@ def _try(options: argparse.Namespace, scenario: Scenario) -> Result:
 
 def _row(name: str, cells: list[str], summary: str) -> None:
     columns = (cell.ljust(max(2, len(check[0]))) for cell, check in zip(cells, CHECKS))
-    print(f"{name:44}{' '.join(columns)} {summary}".rstrip(), flush=True)
+    print(f"{name:46}{' '.join(columns)} {summary}".rstrip(), flush=True)
 
 
 def _options() -> argparse.Namespace:
