@@ -116,7 +116,8 @@ def _admitted_gaps(run: Run, copy: str) -> list[tuple[int, int]]:
         return []
     pattern = rf"{copy} had no history from version (\d+) to (\d+)"
     named = re.findall(pattern, " ".join(run.report["not_checked"]))
-    refused = [r for r in run.audit_reads if (r.copy, r.result) == (copy, "COLLECTED")]
+    asked = (read for read in run.audit_reads if (read.call, read.copy) == ("changes", copy))
+    refused = [read for read in asked if read.result == "COLLECTED"]
     return [
         (int(after), int(end))
         for after, end in named
