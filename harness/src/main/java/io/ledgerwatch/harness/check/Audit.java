@@ -49,6 +49,7 @@ public final class Audit {
 
   private Progress progress;
   private long snapshotMarkedAt;
+  private long lastCommon;
   private long delayNanos;
 
   public Audit(
@@ -75,7 +76,9 @@ public final class Audit {
     for (String copy : layout.copies()) {
       Function<Runnable, CopyReader> readers =
           collected -> new CopyReader(scope, auditors, copy, spec.auditors().size(), collected);
-      copies.put(copy, new CopyAudit(scope, windows, checks, copy, readers, this::advance));
+      boolean oldReads = layout.kind(copy).oldReads();
+      copies.put(
+          copy, new CopyAudit(scope, windows, checks, copy, oldReads, readers, this::advance));
     }
     ledger =
         new LedgerAudit(scope, log, auditors, windows, keeper, from, heartbeatsSent, this::advance);
@@ -114,7 +117,8 @@ public final class Audit {
               mark.heartbeat(),
               scope.nanoTime() - Duration.ofMillis(mark.ageMillis()).toNanos(),
               0,
-              mark.snapshot()));
+              mark.snapshot()),
+          false);
     }
   }
 
@@ -124,7 +128,7 @@ public final class Audit {
     boolean due =
         now - snapshotMarkedAt >= snapshotPeriodNanos
             && !copies.values().stream().allMatch(CopyAudit::owesSnapshot);
-    return add(new Window(heartbeat, now, sent, needsSnapshot || due));
+    return add(new Window(heartbeat, now, sent, needsSnapshot || due), needsSnapshot);
   }
 
   /** Stops waiting out the plan's audit delay, once the load is over. */
@@ -185,21 +189,25 @@ public final class Audit {
     return released;
   }
 
-  private boolean add(Window window) {
+  /** One common snapshot is owed at a time, so a copy that is slow or away runs up no debt. */
+  private boolean add(Window window, boolean common) {
     boolean later =
         window.ordinal() > (delayed.isEmpty() ? windows.last() : delayed.getLast()).ordinal();
     if (later) {
       delayed.add(window);
+      window.common = common || (window.snapshot && lastCommon <= checkedThrough());
+      lastCommon = window.common ? window.ordinal() : lastCommon;
       snapshotMarkedAt = window.snapshot ? window.markedAt : snapshotMarkedAt;
     }
     return later;
   }
 
+  private long checkedThrough() {
+    return copies.values().stream().mapToLong(CopyAudit::checkedThrough).min().orElseThrow();
+  }
+
   private void verify() {
-    long checked =
-        Math.min(
-            ledger.join().cleared(),
-            copies.values().stream().mapToLong(CopyAudit::checkedThrough).min().orElseThrow());
+    long checked = Math.min(ledger.join().cleared(), checkedThrough());
     Window end =
         windows.reach(
             window -> window.isSound() && window.ordinal() <= checked,

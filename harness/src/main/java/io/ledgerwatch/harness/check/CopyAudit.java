@@ -40,6 +40,7 @@ final class CopyAudit {
   private final Windows windows;
   private final Checks checks;
   private final String copy;
+  private final boolean oldReads;
   private final Function<Runnable, CopyReader> readers;
   private final Runnable moved;
   private final Deque<Stretch> unchecked = new ArrayDeque<>();
@@ -53,6 +54,7 @@ final class CopyAudit {
   private @Nullable Heartbeat anchor;
   private boolean finding;
   private boolean inGap;
+  private boolean unsnappedGap;
   private int startsLost;
   private Window checked;
   private @Nullable TalliedRead nextSnapshot;
@@ -64,12 +66,14 @@ final class CopyAudit {
       Windows windows,
       Checks checks,
       String copy,
+      boolean oldReads,
       Function<Runnable, CopyReader> readers,
       Runnable moved) {
     this.loop = loop;
     this.windows = windows;
     this.checks = checks;
     this.copy = copy;
+    this.oldReads = oldReads;
     this.readers = readers;
     this.moved = moved;
     checked = windows.verified();
@@ -119,6 +123,10 @@ final class CopyAudit {
       snapping = false;
     }
     if (!snapping && !unsnapped.isEmpty()) {
+      // Without old reads, each snapshot that is owed would be the same present rows, rolled back.
+      while (!oldReads && unsnapped.size() > 1 && !unsnapped.element().common) {
+        unsnapped.remove();
+      }
       snap(unsnapped.element());
     }
     if (!finding && windows.last().ordinal() > found) {
@@ -147,6 +155,9 @@ final class CopyAudit {
         window.positions.put(copy, own);
         if (window.snapshot) {
           unsnapped.add(window);
+          // The first snapshot after a gap can be held only against the others'.
+          window.common |= unsnappedGap;
+          unsnappedGap = false;
         }
         startsLost = inGap ? startsLost : 0;
         inGap = false;
@@ -218,6 +229,7 @@ final class CopyAudit {
     nextSnapshot = null;
     snapping = false;
     inGap = true;
+    unsnappedGap = true;
     finding = true;
     found = checked.ordinal();
     anchor = null;

@@ -26,6 +26,9 @@ public final class Window {
 
   final boolean snapshot;
 
+  /** Whether every copy must take that snapshot, so that they can be compared and verified here. */
+  boolean common;
+
   /** The heartbeat's position on each copy that has shown it. */
   final Map<String, Long> positions = new HashMap<>();
 

@@ -68,6 +68,11 @@ class RunSimulationTest {
   }
 
   @Test
+  void aCopyWithoutOldReadsMakesUpNoSnapshotsThatWouldShowTheSameRows() {
+    assertThat(Schedules.requireAllHold(4, LongAbsenceSchedule::new)).containsKey("caught up");
+  }
+
+  @Test
   void killingEachLeaderHidesNoBug() {
     assertThat(Schedules.requireAllHold(40, LeaderChurnSchedule::new))
         .containsKeys("new leader", "proven first");

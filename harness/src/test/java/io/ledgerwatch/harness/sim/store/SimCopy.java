@@ -52,6 +52,7 @@ public final class SimCopy {
   private final Deque<Due> pending = new ArrayDeque<>();
   private long slip;
   private long collectedBelow;
+  private int accountScans;
   private long downUntil;
   private long stalledUntil;
   private int life;
@@ -161,7 +162,12 @@ public final class SimCopy {
     return page;
   }
 
+  public int accountScans() {
+    return accountScans;
+  }
+
   long[] keys(long position, KeyRange range) {
+    accountScans += range.contains(0) ? 1 : 0;
     return rows.subMap(range.from(), range.to()).keySet().stream()
         .filter(key -> value(key, position) != null)
         .mapToLong(key -> key)
