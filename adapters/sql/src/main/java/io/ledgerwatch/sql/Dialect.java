@@ -1,7 +1,9 @@
 package io.ledgerwatch.sql;
 
+import io.ledgerwatch.api.Rows;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.stream.Collectors;
@@ -29,5 +31,21 @@ public interface Dialect {
         Arrays.stream(ids)
             .mapToObj(Long::toString)
             .collect(Collectors.joining(",", select + " IN (", ")")));
+  }
+
+  /** Runs {@code select}, which gives a table's ids and values between two ids, in order. */
+  default Rows rows(Connection connection, SqlTable table, String select, long first, long last)
+      throws SQLException {
+    Rows rows = new Rows(0, 1024);
+    try (PreparedStatement query = connection.prepareStatement(select)) {
+      query.setLong(1, first);
+      query.setLong(2, last);
+      try (ResultSet row = query.executeQuery()) {
+        while (row.next()) {
+          rows.add(table.key(row.getLong(1)), SqlTable.value(row.getString(2)));
+        }
+      }
+    }
+    return rows;
   }
 }

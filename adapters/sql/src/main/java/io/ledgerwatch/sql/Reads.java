@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * Reads a run's rows on a connection. A table that is not there has no rows. A damaged server can
@@ -74,37 +75,44 @@ public record Reads(Dialect dialect) {
       throws SQLException {
     String sql = select(table) + " BETWEEN ? AND ? ORDER BY id LIMIT " + PAGE_ROWS;
     for (long from = range.from(); from < range.to(); ) {
-      Rows page = new Rows(0, 1024);
-      long last = from;
-      byte[] held = null;
-      int count = 0;
-      try (PreparedStatement query = connection.prepareStatement(sql)) {
-        query.setLong(1, Keys.index(from));
-        query.setLong(2, Keys.index(range.to() - 1));
-        try (ResultSet rows = query.executeQuery()) {
-          for (; rows.next(); count++) {
-            long key = table.key(rows.getLong(1));
-            byte[] value = SqlTable.value(rows.getString(2));
-            if (held != null && key != last) {
-              page.add(last, held);
-            }
-            held = held != null && key == last ? both(held, value) : value;
-            last = key;
-          }
-        }
+      Rows found = new Rows(0, 0);
+      try {
+        found = dialect.rows(connection, table, sql, Keys.index(from), Keys.index(range.to() - 1));
       } catch (SQLException e) {
         if (!dialect.lacksTable(connection, e)) {
           throw e;
         }
       }
       // A full page may have cut between two rows of one id, so the next page reads that id again.
-      boolean again = count == PAGE_ROWS && last > from;
-      if (held != null && !again) {
-        page.add(last, held);
-      }
-      pages.accept(page);
-      from = again ? last : count == PAGE_ROWS ? last + 1 : range.to();
+      from =
+          found.size() < PAGE_ROWS
+              ? range.to()
+              : Math.max(found.keys().get(PAGE_ROWS - 1), from + 1);
+      pages.accept(oneForEachKey(found, from));
     }
+  }
+
+  private static Rows oneForEachKey(Rows found, long below) {
+    Rows page = new Rows(0, found.size());
+    for (int i = 0; i < found.size() && found.keys().get(i) < below; i++) {
+      long key = found.keys().get(i);
+      int first = i;
+      while (i + 1 < found.size() && found.keys().get(i + 1) == key) {
+        i++;
+      }
+      if (i == first) {
+        page.keys().add(key);
+        page.values().add(found.values(), i);
+      } else {
+        page.add(
+            key,
+            IntStream.rangeClosed(first, i)
+                .mapToObj(found.values()::get)
+                .reduce(Reads::both)
+                .orElseThrow());
+      }
+    }
+    return page;
   }
 
   private void collectStrays(Connection connection, SqlTable table, Map<Long, byte[]> into)

@@ -2,6 +2,7 @@ package io.ledgerwatch.postgresql.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.sql.Dialect;
 import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlTable;
@@ -94,5 +95,11 @@ public record SchemaNames(String database, String schema) implements Dialect {
     PreparedStatement query = connection.prepareStatement(select + " = ANY(?)");
     query.setObject(1, ids);
     return query;
+  }
+
+  @Override
+  public Rows rows(Connection connection, SqlTable table, String select, long first, long last)
+      throws SQLException {
+    return PackedRows.read(connection, table, select, first, last);
   }
 }
