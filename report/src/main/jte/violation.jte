@@ -68,7 +68,7 @@
           <td class="number">${transfer.from()}</td>
           <td class="number">${transfer.to()}</td>
           <td class="number">${transfer.amount()}</td>
-          <td>${Words.name(transfer.outcome())}${transfer.version() == null ? "" : " at " + telling.label(transfer.version())}</td>
+          <td>${Words.name(transfer.outcome())}${transfer.version() == null ? "" : " at " + telling.label(transfer.version())}${telling.acknowledged(transfer.id()).map(reply -> ", " + reply).orElse("")}</td>
         </tr>
         @endfor
       </table>

@@ -16,12 +16,18 @@ public final class Commits {
     REFUSED
   }
 
+  /** What {@link #member} gives if the adapter has not said. */
+  public static final int NO_MEMBER = -1;
+
   private final Status[] statuses;
   private final long[] versions;
+  private final short[] members;
 
   public Commits(int transactions) {
     statuses = new Status[transactions];
     versions = new long[transactions];
+    members = new short[transactions];
+    Arrays.fill(members, (short) NO_MEMBER);
     Arrays.fill(statuses, Status.UNKNOWN);
   }
 
@@ -36,6 +42,16 @@ public final class Commits {
   /** The version of a committed transaction; 0 for the others. */
   public long version(int transaction) {
     return versions[transaction];
+  }
+
+  /** The index of the endpoint that a transaction was sent to, or {@link #NO_MEMBER}. */
+  public int member(int transaction) {
+    return members[transaction];
+  }
+
+  /** Optional. A report then names the member that acknowledged a bad commit. */
+  public void sentTo(int transaction, int endpoint) {
+    members[transaction] = (short) endpoint;
   }
 
   public void set(int transaction, Status status, long version) {

@@ -60,11 +60,10 @@ public final class HarnessNode implements AutoCloseable {
     loop.execute(
         () -> {
           QuorumLog log = new QuorumLog(spec, network, loop);
-          new WorkerLink(
-              spec,
-              network,
-              loop,
-              new Workers(spec, network.self(), loop, store, log, new ReplyFile(dataDir)));
+          Workers workers =
+              new Workers(spec, network.self(), loop, store, log, new ReplyFile(dataDir));
+          workers.acknowledgements().serve(network);
+          new WorkerLink(spec, network, loop, workers);
         });
   }
 

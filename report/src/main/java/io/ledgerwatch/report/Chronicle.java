@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,7 @@ public final class Chronicle {
   private final Deque<Story.Lead> leaders = new ArrayDeque<>();
 
   private final Map<String, MemberLog> logs = new TreeMap<>();
+  private final Map<String, Story.Acknowledged> acknowledged = new TreeMap<>();
   private Map<String, Story.Bounds> earlierCommits = Map.of();
 
   /** Takes the store's answer, at that time, to the question of who leads. */
@@ -44,6 +46,11 @@ public final class Chronicle {
     logs.computeIfAbsent(node, any -> new MemberLog()).add(at.toEpochMilli(), line);
   }
 
+  /** Takes the reply to a transfer that is part of a violation. */
+  public synchronized void acknowledged(String transfer, @Nullable String node, Instant at) {
+    acknowledged.put(transfer, new Story.Acknowledged(node, at.toEpochMilli()));
+  }
+
   synchronized void state(RunState state) {
     positions.add(state);
   }
@@ -54,6 +61,10 @@ public final class Chronicle {
       Story story = earlier.story();
       story.leaders().forEach(lead -> leaders.add(shifted(lead, start.toEpochMilli())));
       story.logLines().forEach(l -> logged(l.node(), start.plusMillis(l.atMillis()), l.text()));
+      story
+          .acknowledged()
+          .forEach(
+              (id, reply) -> acknowledged(id, reply.node(), start.plusMillis(reply.atMillis())));
       earlierCommits = story.commits();
     }
   }
@@ -65,8 +76,16 @@ public final class Chronicle {
     }
     long origin = loadStartedAt.toEpochMilli();
     Map<String, Story.Bounds> commits = new LinkedHashMap<>();
+    Map<String, Story.Acknowledged> replies = new TreeMap<>();
+    acknowledged.forEach(
+        (id, reply) ->
+            replies.put(id, new Story.Acknowledged(reply.node(), reply.atMillis() - origin)));
     for (Violation violation : violations) {
-      if (earlierCommits.containsKey(violation.id())) {
+      Optional<Story.Acknowledged> reply = violation.ownTransfer().map(replies::get);
+      if (reply.isPresent()) {
+        commits.put(
+            violation.id(), new Story.Bounds(reply.get().atMillis(), reply.get().atMillis()));
+      } else if (earlierCommits.containsKey(violation.id())) {
         commits.put(violation.id(), earlierCommits.get(violation.id()));
       } else {
         positions
@@ -93,7 +112,11 @@ public final class Chronicle {
         .forEach(version -> labels.put(version.toString(), label.apply(version)));
     labels.entrySet().removeIf(each -> each.getKey().equals(each.getValue()));
     return new Story(
-        leaders.stream().map(lead -> shifted(lead, -origin)).toList(), commits, labels, shown);
+        leaders.stream().map(lead -> shifted(lead, -origin)).toList(),
+        commits,
+        replies,
+        labels,
+        shown);
   }
 
   private static Story.Lead shifted(Story.Lead lead, long millis) {

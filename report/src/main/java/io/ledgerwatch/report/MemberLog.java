@@ -1,6 +1,7 @@
 package io.ledgerwatch.report;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
@@ -11,22 +12,25 @@ import java.util.stream.Stream;
 
 /** The latest lines of one member's log, from which a few are chosen for the page. */
 final class MemberLog {
-  static final int LINES_SHOWN = 8;
+  private static final int LINES_SHOWN = 8;
+
+  /** A member with little to tell is given this many lines of any rank. */
+  private static final int LINES_AT_LEAST = 2;
 
   private static final int LINES_KEPT = 3000;
-  private static final int LINE_LENGTH = 400;
+  private static final int LINE_LENGTH = 300;
   private static final Pattern NUMBERS = Pattern.compile("[0-9][0-9a-f]*");
 
   /** In a line of JSON, the fields before the message would take up most of the room. */
-  private static final Pattern JSON_HEAD = Pattern.compile("^\\{.{0,300}?\"msg\":");
+  private static final Pattern JSON_HEAD = Pattern.compile("^\\{.{0,600}\"msg\":");
 
   /** From the most telling: what was lost or who took over; other steps of a recovery; the rest. */
   private static final List<Pattern> RANKS =
       Stream.of(
-              "panic|corrupt|detected unclean|not properly shut|redo done|starting rollback|common point"
+              "panic|corrupt|detected unclean|not properly shut|redo done|starting rollback\\b|common point"
                   + "|truncating|diverged|became leader|election (won|succ)|stepping down"
                   + "|promote request|new timeline|recovered position|state transfer required",
-              "\\b(fatal|roll ?back|elected|became|transition|step.?down|promot|recover|redo|timeline"
+              "\\b(fatal|roll ?back\\b|elected|became|transition|step.?down|promot|recover|redo|timeline"
                   + "|shifting|restarting)",
               "")
           .map(words -> Pattern.compile(words, Pattern.CASE_INSENSITIVE))
@@ -64,12 +68,17 @@ final class MemberLog {
   /** The first line of each shape in that time, in order; if too many, the most telling. */
   List<Line> choose(long fromMillis, long toMillis) {
     Set<Integer> shapes = new HashSet<>();
-    return kept.stream()
-        .flatMap(Deque::stream)
-        .filter(line -> line.epochMillis >= fromMillis && line.epochMillis <= toMillis)
-        .filter(line -> shapes.add(line.shape))
-        .limit(LINES_SHOWN)
-        .sorted(Comparator.comparingLong(Line::number))
-        .toList();
+    List<Line> chosen = new ArrayList<>();
+    for (int rank = 0; rank < kept.size(); rank++) {
+      int room = (rank == kept.size() - 1 ? LINES_AT_LEAST : LINES_SHOWN) - chosen.size();
+      chosen.addAll(
+          kept.get(rank).stream()
+              .filter(line -> line.epochMillis >= fromMillis && line.epochMillis <= toMillis)
+              .filter(line -> shapes.add(line.shape))
+              .limit(Math.max(0, room))
+              .toList());
+    }
+    chosen.sort(Comparator.comparingLong(Line::number));
+    return chosen;
   }
 }

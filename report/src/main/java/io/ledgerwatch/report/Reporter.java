@@ -130,6 +130,10 @@ public final class Reporter {
     return chronicle;
   }
 
+  public synchronized List<Finding> findings() {
+    return findings;
+  }
+
   public synchronized List<AppliedFault> faults() {
     return List.copyOf(faults.values());
   }

@@ -9,15 +9,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param commits by a violation's id, when its first bad commit was made or its bounds were passed,
  *     where that is known
+ * @param acknowledged by the id of a transfer, where its worker still knew
  * @param labels the versions that the violations speak of, as the store prints them if that differs
  * @param logLines what the members logged around the first violation
  */
 public record Story(
     List<Lead> leaders,
     Map<String, Bounds> commits,
+    Map<String, Acknowledged> acknowledged,
     Map<String, String> labels,
     List<LogLine> logLines) {
-  public static final Story NONE = new Story(List.of(), Map.of(), Map.of(), List.of());
+  public static final Story NONE = new Story(List.of(), Map.of(), Map.of(), Map.of(), List.of());
 
   /**
    * A stretch in which the store gave one answer whenever it was asked who leads.
@@ -25,6 +27,13 @@ public record Story(
    * @param node null if it named nobody
    */
   public record Lead(@Nullable String node, long fromMillis, long toMillis) {}
+
+  /**
+   * The store's reply that a transfer had committed.
+   *
+   * @param node null if the adapter does not say which member it sent the transfer to
+   */
+  public record Acknowledged(@Nullable String node, long atMillis) {}
 
   /** The times between which something happened. */
   public record Bounds(long afterMillis, long beforeMillis) {}

@@ -33,18 +33,30 @@ public record Telling(Report report, Violation violation) {
 
   /** What happened, with the commit as the store prints it, and its time. */
   public String opening() {
-    String when =
-        made().map(this::during).orElse("and was noticed at " + time(reportedMillis()) + " UTC");
+    Optional<String> reply = violation.ownTransfer().flatMap(this::acknowledged);
+    String noticed = "and was noticed at " + time(reportedMillis()) + " UTC";
     if (violation.firstBadCommit() == null) {
-      return "%s It happened %s, %s.".formatted(what(), where(), when);
+      return reply.isPresent()
+          ? "%s The first was %s.".formatted(what(), reply.get())
+          : "%s It happened %s, %s."
+              .formatted(what(), where(), made().map(this::during).orElse(noticed));
     }
-    return "%s %s is %s, %s%s."
+    return "%s %s is %s, %s."
         .formatted(
             what(),
             violation.firstProven() ? "The first bad commit" : "The earliest bad commit found",
             violation.commitLabel(),
-            made().isPresent() ? "made " : "",
-            when);
+            reply.or(() -> made().map(bounds -> "made " + during(bounds))).orElse(noticed));
+  }
+
+  /** Who acknowledged a transfer and when, if that is known. */
+  public Optional<String> acknowledged(String transfer) {
+    return Optional.ofNullable(report.story().acknowledged().get(transfer))
+        .map(
+            reply ->
+                "acknowledged%s at %s UTC"
+                    .formatted(
+                        reply.node() == null ? "" : " by " + reply.node(), time(reply.atMillis())));
   }
 
   /** The commit, or else the bounds as the store prints them. */
@@ -71,10 +83,7 @@ public record Telling(Report report, Violation violation) {
     List<Scope.Line> lines = new ArrayList<>();
     List<String> leaders = leaders();
     if (!leaders.isEmpty()) {
-      lines.add(
-          new Scope.Line(
-              "leader then",
-              String.join(", then ", leaders) + "; a reply does not say which member sent it"));
+      lines.add(new Scope.Line("leader then", String.join(", then ", leaders)));
     }
     faults().ifPresent(lines::add);
     String releases =
@@ -130,15 +139,7 @@ public record Telling(Report report, Violation violation) {
     }
     made()
         .ifPresent(
-            bounds -> {
-              String what =
-                  violation.firstBadCommit() == null
-                      ? "the store goes from %s to %s"
-                          .formatted(label(violation.goodThrough()), label(violation.badAt()))
-                      : violation.commitLabel() + " is made";
-              String text = what + " " + during(bounds);
-              rows.add(new Row(bounds.afterMillis(), "alarm", "commit", text));
-            });
+            bounds -> rows.add(new Row(bounds.afterMillis(), "alarm", "commit", commit(bounds))));
     rows.add(new Row(reportedMillis(), "alarm", "alarm", violation.kind() + " is reported"));
     report.story().logLines().stream()
         .filter(line -> line.atMillis() >= fromMillis())
@@ -180,6 +181,15 @@ public record Telling(Report report, Violation violation) {
                 lost.exact() ? "" : "at least ",
                 Words.count(lost.transfers()),
                 lost.transfers() == 1 ? "transfer" : "transfers");
+  }
+
+  private String commit(Story.Bounds bounds) {
+    String name =
+        violation.firstBadCommit() != null
+            ? violation.commitLabel()
+            : violation.ownTransfer().map(id -> "transfer " + id).orElse("a commit " + where());
+    Optional<String> reply = violation.ownTransfer().flatMap(this::acknowledged);
+    return name + " is " + reply.orElse("made " + during(bounds));
   }
 
   /** An alarm can wait until the store is back, so the fault just before it may be innocent. */

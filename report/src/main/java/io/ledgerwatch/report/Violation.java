@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.LongFunction;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -116,6 +117,16 @@ public record Violation(
             + firstBadCommit
             + (firstBadCommit.equals(commitLabel) ? "" : " (" + commitLabel + ")")
         : "between versions " + goodThrough + " and " + badAt;
+  }
+
+  /** The id of the transfer that is the bad commit, or the first that was lost. */
+  Optional<String> ownTransfer() {
+    return transfers.stream()
+        .filter(
+            transfer ->
+                lost != null || (firstBadCommit != null && firstBadCommit.equals(transfer.version)))
+        .map(Transfer::id)
+        .findFirst();
   }
 
   /** The versions that its page speaks of. */

@@ -54,7 +54,7 @@ class TellingTest {
                 + " made between about 02:00:11.7 and 02:00:12.7 UTC.");
     assertThat(page.select("header dl").text())
         .contains(
-            "leader then member-3 (replica-2, m3);",
+            "leader then member-3 (replica-2, m3)",
             "faults from then on kill member-3 at 02:00:15.0",
             "Db 7; Ledgerwatch 1.0",
             "fsync = off",
@@ -64,6 +64,15 @@ class TellingTest {
         .containsExactly("leader", "commit", "fault", "member-3", "leader", "alarm");
     assertThat(page.select(".is-log").text()).endsWith("<script>became leader</script>");
     assertThat(page.select("script")).isEmpty();
+    assertThat(Report.read(dir)).isEqualTo(run.latest);
+  }
+
+  @Test
+  void aWorkersRecordNamesTheMemberAndTheMoment() throws IOException {
+    String transfer = FakeRun.finding("a", 550L, SUMMARY, "100").transfers().get(0).id();
+    run.reporter.chronicle().acknowledged(transfer, "member-2", FakeRun.START.plusMillis(5200));
+    assertThat(failAt(550).select("h1").text())
+        .endsWith("0/226, acknowledged by member-2 at 02:00:12.2 UTC.");
     assertThat(Report.read(dir)).isEqualTo(run.latest);
   }
 
@@ -140,7 +149,7 @@ class TellingTest {
     failAt(550);
 
     List<String> lines = run.latest.story().logLines().stream().map(Story.LogLine::text).toList();
-    assertThat(lines).hasSize(MemberLog.LINES_SHOWN).startsWith("Election won");
+    assertThat(lines).hasSize(2).startsWith("Election won");
     assertThat(lines.get(lines.size() - 1)).startsWith("Rollback began").hasSizeLessThan(500);
   }
 

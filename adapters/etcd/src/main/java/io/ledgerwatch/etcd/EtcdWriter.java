@@ -80,7 +80,12 @@ final class EtcdWriter implements Writer {
         request.addSuccess(KeySpace.put(key, ByteString.copyFrom(value)));
       }
     }
-    TxnResponse reply = transact(request.build());
+    TxnResponse reply =
+        onMember(
+            member -> {
+              into.sentTo(transaction, connections.indexOf(member));
+              return member.call(KVGrpc.getTxnMethod(), request.build(), EtcdConnection.QUICK);
+            });
     if (reply.getSucceeded()) {
       into.set(transaction, Commits.Status.COMMITTED, reply.getHeader().getRevision());
     } else {

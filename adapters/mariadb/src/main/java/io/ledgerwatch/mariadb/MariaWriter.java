@@ -75,7 +75,9 @@ final class MariaWriter implements AutoCloseable {
                 List<Statements.Step> steps = statements.of(batch, transaction);
                 boolean marker =
                     SqlTable.of(batch.keys().get(batch.firstWrite(transaction))) == SqlTable.MARKER;
-                nodes.next().call(connection -> attempt(connection, steps, marker, outcome));
+                Nodes.Node node = nodes.next();
+                answers.sentTo(transaction, node.index);
+                node.call(connection -> attempt(connection, steps, marker, outcome));
               });
     }
     return CompletableFuture.allOf(tries).handle((done, failure) -> answers);

@@ -149,6 +149,11 @@ final class Client implements AutoCloseable {
     return "ledgerwatch-" + Integer.toHexString(rows.getFullName().hashCode());
   }
 
+  /** The member that answered this thread's last command. */
+  static ServerAddress lastToAnswer() {
+    return Objects.requireNonNull(ANSWERED.get());
+  }
+
   /** Whether this connection's member is the one that the set knows by that address. */
   boolean reaches(ServerAddress server) {
     return driver.getClusterDescription().getServerDescriptions().stream()
@@ -223,7 +228,7 @@ final class Client implements AutoCloseable {
       while (true) {
         batch(cursor).forEach(document -> found.add(Documents.row(document)));
         if (cursor.getInt64("id").getValue() == 0) {
-          return new Found(found, at, Objects.requireNonNull(ANSWERED.get()));
+          return new Found(found, at, lastToAnswer());
         }
         cursor =
             run(session, rows.getDatabaseName(), getMore(cursor.getInt64("id")))

@@ -2,6 +2,7 @@ package io.ledgerwatch.mongodb;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.mongodb.ServerAddress;
 import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.LatestRows;
@@ -55,10 +56,7 @@ final class MongoWriter implements Writer {
             Documents.anyOf(names), names.size(), Client.readConcern(options.latestReads()));
     Map<String, byte[]> values = new HashMap<>();
     found.rows().forEach(row -> values.put(row.name(), row.value()));
-    OptionalInt source =
-        IntStream.range(0, members.size())
-            .filter(i -> members.get(i).reaches(found.server()))
-            .findFirst();
+    OptionalInt source = member(found.server());
     for (String name : names) {
       into.add(values.get(name), 0, 0);
       if (source.isPresent()) {
@@ -103,6 +101,7 @@ final class MongoWriter implements Writer {
             transaction,
             time.isPresent() ? Commits.Status.COMMITTED : Commits.Status.REFUSED,
             time.orElse(0));
+        member(Client.lastToAnswer()).ifPresent(index -> into.sentTo(transaction, index));
       }
     }
   }
@@ -130,6 +129,12 @@ final class MongoWriter implements Writer {
   public void close() {
     primary.close();
     members.forEach(Client::close);
+  }
+
+  private OptionalInt member(ServerAddress server) {
+    return IntStream.range(0, members.size())
+        .filter(i -> members.get(i).reaches(server))
+        .findFirst();
   }
 
   /** Writes the balance that was read plus the difference. False if that would be no balance. */

@@ -115,7 +115,9 @@ final class PrimaryWriter implements AutoCloseable {
   }
 
   private void send(Transactions batch, List<Integer> group, long deadline, Commits answers) {
-    PostgresServer primary = members.primary();
+    int index = members.primaryIndex();
+    PostgresServer primary = members.servers().get(index);
+    group.forEach(transaction -> answers.sentTo(transaction, index));
     for (int at = 0; at < group.size() && System.nanoTime() - deadline < 0; at += options.batch()) {
       RoundTrip trip =
           new RoundTrip(

@@ -1,8 +1,12 @@
 package io.ledgerwatch.cli.launch;
 
+import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.cli.fault.StoreControl;
 import io.ledgerwatch.cli.plan.Node;
+import io.ledgerwatch.harness.RunSpec;
+import io.ledgerwatch.harness.worker.Acknowledgements;
 import io.ledgerwatch.report.Chronicle;
+import io.ledgerwatch.report.Reporter;
 import io.ledgerwatch.wire.Threads;
 import java.io.IOException;
 import java.io.InputStream;
@@ -12,6 +16,9 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -19,27 +26,36 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Notes who leads the store and what its members log, on threads of its own. A line gets the time
- * at which it is read, which needs no store's format, and which a shifted clock does not change.
+ * Notes who leads the store, what its members log and who acknowledged a bad transfer, on threads
+ * of its own. A line gets the time at which it is read, which needs no store's format, and which a
+ * shifted clock does not change.
  */
 final class Chronicler implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Chronicler.class);
   private static final long LEADER_MILLIS = 1000;
   private static final long LOG_MILLIS = 100;
 
+  /** Of each finding. */
+  private static final int MOST_TRANSFERS = 8;
+
   /** For one member at one look. What it logged before that much is passed over. */
   private static final int MOST_BYTES = 256 << 10;
 
   private final Deployment deployment;
+  private final RunSpec spec;
+  private final Reporter reporter;
   private final Chronicle chronicle;
+  private final Set<TransferId> answered = ConcurrentHashMap.newKeySet();
   private final Secrets secrets;
   private final Map<String, Long> offsets = new HashMap<>();
   private final ScheduledExecutorService threads =
-      Executors.newScheduledThreadPool(2, Threads.daemons("chronicle"));
+      Executors.newScheduledThreadPool(3, Threads.daemons("chronicle"));
 
-  Chronicler(Deployment deployment, Chronicle chronicle) {
+  Chronicler(Deployment deployment, Reporter reporter) {
     this.deployment = deployment;
-    this.chronicle = chronicle;
+    this.reporter = reporter;
+    chronicle = reporter.chronicle();
+    spec = deployment.topology().spec(deployment.plan());
     secrets = new Secrets(deployment.plan(), deployment.folder(), System.getenv());
     for (String node : deployment.topology().names(Node.Role.MEMBER)) {
       offsets.put(node, deployment.folder().log(node).toFile().length());
@@ -49,12 +65,14 @@ final class Chronicler implements AutoCloseable {
       StoreControl store = deployment.control();
       every(LEADER_MILLIS, () -> askLeader(store));
     }
+    every(LEADER_MILLIS, this::askWorkers);
   }
 
   @Override
   public void close() {
     threads.shutdown();
     readLogs();
+    askWorkers();
   }
 
   private void every(long millis, Runnable task) {
@@ -69,6 +87,29 @@ final class Chronicler implements AutoCloseable {
     } catch (RuntimeException membersAreDown) {
       chronicle.leader(null, asked);
     }
+  }
+
+  private void askWorkers() {
+    reporter.findings().stream()
+        .flatMap(finding -> finding.transfers().stream().limit(MOST_TRANSFERS))
+        .map(TransferId::of)
+        .filter(id -> !answered.contains(id))
+        .map(
+            id ->
+                Acknowledgements.ask(spec, deployment.connection().network(), id)
+                    .thenAccept(answer -> answer.ifPresent(heard -> note(id, heard))))
+        .toList()
+        .forEach(CompletableFuture::join);
+  }
+
+  private void note(TransferId id, Acknowledgements.Heard heard) {
+    int members = deployment.store().settings().endpoints().size();
+    boolean named = heard.member() >= 0 && heard.member() < members;
+    chronicle.acknowledged(
+        id.toString(),
+        named ? Node.memberName(heard.member()) : null,
+        Instant.now().minus(heard.age()));
+    answered.add(id);
   }
 
   private synchronized void readLogs() {

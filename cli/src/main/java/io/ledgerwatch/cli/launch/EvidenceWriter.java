@@ -12,6 +12,7 @@ import io.ledgerwatch.report.Report;
 import io.ledgerwatch.report.ReportFiles;
 import io.ledgerwatch.report.ReportJson;
 import io.ledgerwatch.report.Reporter;
+import io.ledgerwatch.report.Story;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.HashMap;
@@ -19,13 +20,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Keeps one evidence file for each violation, numbered as the report orders them. */
 final class EvidenceWriter {
   private static final Logger LOG = LoggerFactory.getLogger(EvidenceWriter.class);
-  private static final int LOG_LINES = 2000;
+
+  /** Of all members together. At most half of what `replay` is willing to unpack. */
+  private static final int LOG_LINES = 16_000;
 
   private final RunFolder folder;
   private final Plan plan;
@@ -91,10 +95,16 @@ final class EvidenceWriter {
     context.put(
         Report.FILE, ReportJson.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(report));
     context.put(ReportFiles.HTML, new Page(report).html());
-    for (Coverage.Member member : report.coverage().members()) {
-      List<String> lines = Shell.lastLines(folder.log(member.node()), LOG_LINES);
+    List<String> nodes =
+        Stream.concat(
+                report.coverage().members().stream().map(Coverage.Member::node),
+                report.story().logLines().stream().map(Story.LogLine::node))
+            .distinct()
+            .toList();
+    for (String node : nodes) {
+      List<String> lines = Shell.lastLines(folder.log(node), LOG_LINES / nodes.size());
       if (!lines.isEmpty()) {
-        context.put("logs/" + member.node() + ".log", String.join("\n", lines) + "\n");
+        context.put("logs/" + node + ".log", String.join("\n", lines) + "\n");
       }
     }
     context.replaceAll((name, text) -> secrets.hide(text));

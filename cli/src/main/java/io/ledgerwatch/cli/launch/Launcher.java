@@ -155,7 +155,7 @@ public final class Launcher {
     deployment.start(node -> true);
     watch = new Watch(deployment, observer, reporter(), interrupt, keepStore);
     List<Reason> objections;
-    Chronicler chronicler = new Chronicler(deployment, reporter().chronicle());
+    Chronicler chronicler = new Chronicler(deployment, reporter());
     try (chronicler) {
       objections = watch.run();
     }

@@ -27,6 +27,7 @@ final class Pipeline {
   private final UnknownOutcomes unknowns;
   private final WorkerHealth health;
   private final Intents intents;
+  private final Acknowledgements acknowledgements;
   private final Long2LongHashMap accounts = new Long2LongHashMap(Batch.NONE);
   private final List<Round> logging = new ArrayList<>();
   private boolean alarmSet;
@@ -52,6 +53,11 @@ final class Pipeline {
     this.health = health;
     this.unknowns = new UnknownOutcomes(loop, new Fencer(spec, store, loop), slots, pacer, health);
     this.intents = new Intents(spec.bank());
+    this.acknowledgements = new Acknowledgements(loop);
+  }
+
+  Acknowledgements acknowledgements() {
+    return acknowledgements;
   }
 
   /** Moves on the rounds that wait for a stream that has stalled, and starts those that are due. */
@@ -154,6 +160,7 @@ final class Pipeline {
           if (failure != null) {
             throw new IllegalStateException("replies were not written down", failure);
           }
+          round.note(answers.join(), loop.nanoTime(), acknowledgements);
           reads.answered(batch, answers.join(), sentAt);
           finish(round, replies, readAt);
         });

@@ -107,6 +107,21 @@ final class Round {
     return replies;
   }
 
+  /** Notes which member acknowledged each transfer. */
+  void note(Commits answers, long now, Acknowledgements into) {
+    for (Part part : parts) {
+      short[] members = new short[part.end - part.first];
+      for (int i = part.first; i < part.end; i++) {
+        int transaction = batch.transaction(transfers[i]);
+        boolean acknowledged =
+            transaction != Batch.NONE && StreamReplies.code(answers, transaction) >= 0;
+        members[i - part.first] =
+            acknowledged ? (short) answers.member(transaction) : Acknowledgements.NONE;
+      }
+      into.add(part.stream.id(), intents[part.first].sequence(), members, now);
+    }
+  }
+
   /** Appends every outcome, and hands over the transfers that have no definite one. */
   void logOutcomes(List<StreamReplies> replies, UnknownOutcomes unknowns) {
     for (int p = 0; p < parts.size(); p++) {

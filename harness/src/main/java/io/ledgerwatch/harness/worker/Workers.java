@@ -81,6 +81,10 @@ public final class Workers implements Load {
         reads.found());
   }
 
+  public Acknowledgements acknowledgements() {
+    return pipeline.acknowledgements();
+  }
+
   private void tick() {
     if (stopped) {
       streams.retireAll();

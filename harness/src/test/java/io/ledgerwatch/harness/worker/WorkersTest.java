@@ -10,6 +10,7 @@ import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Streams;
+import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.log.StreamWriter.State;
 import io.ledgerwatch.harness.sim.SimNode;
@@ -22,8 +23,10 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -100,6 +103,48 @@ class WorkersTest {
     assertThat((double) log.count(Outcome.COMMITTED) / (20 * perSecond)).isBetween(0.99, 1.01);
     assertThat(batches).isLessThan(mostBatches + 10);
     assertThat(workers.status().waits().p99Micros()).isBetween(3_000L, 30_000L);
+  }
+
+  @Test
+  void onlyACommittedTransferHasAnAcknowledgement() {
+    RunSpec spec = Specs.of(new Bank(1, 8, 8000, 0.9, 5), 4, 200, 1, 2, 1);
+    start(
+        spec,
+        inner ->
+            new ForwardingStore(inner) {
+              @Override
+              public CompletableFuture<Commits> commit(Transactions batch) {
+                return inner
+                    .commit(batch)
+                    .thenApply(
+                        answers -> {
+                          IntStream.range(0, answers.size()).forEach(i -> answers.sentTo(i, 2));
+                          return answers;
+                        });
+              }
+            });
+    overruleFirstSlot(Commits.Status.REFUSED);
+    workers.acknowledgements().serve(node);
+    order(Mode.RUN, 1);
+    order(Mode.PAUSE, 4);
+
+    SimNode launcher = world.start("launcher");
+    MemoryLog.Writer stream = log.streams.get(1);
+    assertThat(stream.outcomes).contains(Outcome.COMMITTED, Outcome.ABORTED);
+    var answers =
+        IntStream.rangeClosed(0, stream.outcomes.size())
+            .mapToObj(i -> Acknowledgements.ask(spec, launcher, new TransferId(stream.stream(), i)))
+            .toList();
+    order(Mode.PAUSE, 1);
+    for (int i = 0; i < answers.size(); i++) {
+      boolean committed = i < stream.outcomes.size() && stream.outcomes.get(i) == Outcome.COMMITTED;
+      assertThat(
+              answers
+                  .get(i)
+                  .join()
+                  .map(heard -> List.of(heard.member(), (int) heard.age().toSeconds())))
+          .isEqualTo(committed ? Optional.of(List.of(2, 4)) : Optional.empty());
+    }
   }
 
   @Test

@@ -57,7 +57,12 @@ public final class Batches {
     long[] positions = new long[answers.size()];
     Arrays.setAll(outcomes, i -> OUTCOMES.get(answers.status(i)));
     Arrays.setAll(positions, answers::version);
-    return new Message().with("outcomes", outcomes).with("positions", positions);
+    int[] members = new int[answers.size()];
+    Arrays.setAll(members, answers::member);
+    return new Message()
+        .with("outcomes", outcomes)
+        .with("positions", positions)
+        .with("sent_to", members);
   }
 
   /** With {@code positioned}, every committed transaction must come with its position. */
@@ -77,6 +82,12 @@ public final class Batches {
         throw Message.garbled("a committed transaction has no position");
       }
       answers.set(i, status, committed ? positions.get(i) : 0);
+    }
+    if (message.has("sent_to")) {
+      Longs members = message.numbers("sent_to", size);
+      for (int i = 0; i < size; i++) {
+        answers.sentTo(i, (int) members.get(i));
+      }
     }
     return answers;
   }

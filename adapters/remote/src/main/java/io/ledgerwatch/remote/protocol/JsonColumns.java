@@ -25,6 +25,7 @@ final class JsonColumns extends ValueSerializer<Values> {
           "stamps",
           "written_at",
           "sources",
+          "sent_to",
           "read_at",
           "listen",
           "dial");
