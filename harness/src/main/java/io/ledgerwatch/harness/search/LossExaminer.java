@@ -2,13 +2,11 @@ package io.ledgerwatch.harness.search;
 
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
-import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Dispute;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Ledger;
-import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
@@ -17,31 +15,25 @@ import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.capture.Layout;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.join.Join;
-import io.ledgerwatch.audit.join.RecentReceipts;
 import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.audit.judge.Exhibit.Slot;
 import io.ledgerwatch.audit.judge.Text;
-import io.ledgerwatch.audit.search.RowSearch;
 import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.check.Audit;
 import io.ledgerwatch.harness.facts.FactKeeper;
+import io.ledgerwatch.harness.search.LossCount.Found;
+import io.ledgerwatch.harness.search.SlotReader.Due;
+import io.ledgerwatch.harness.search.SlotReader.Look;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,16 +42,9 @@ import org.jspecify.annotations.Nullable;
  * slots, held against the log, give exactly what is gone, however far back the store went.
  */
 final class LossExaminer {
-  private static final Duration LOOK_LIMIT = Duration.ofMillis(1500);
+
   private static final Duration SLOTS_LIMIT = Duration.ofSeconds(10);
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(300);
-  private static final int MAX_HEARTBEATS = 1024;
-  private static final int MAX_CANDIDATES = 4096;
-
-  /**
-   * What was known when a heartbeat was sent. A copy that shows the heartbeat must hold all of it.
-   */
-  private record Due(Map<Long, Long> decided, List<TransferId> overdue, Known known) {}
 
   /** What the rest of the audit knows. When it changes, the slots are looked at again. */
   record Known(
@@ -68,15 +53,6 @@ final class LossExaminer {
       boolean logClosed,
       boolean contradicted) {}
 
-  /**
-   * A copy at its newest position; {@code due} is null unless it shows one of this leader's
-   * heartbeats.
-   */
-  private record Look(String copy, long own, @Nullable Due due) {}
-
-  /** The first lost transfer on one copy, and the totals. */
-  private record Found(Transfer first, long position, Ledger.Loss totals) {}
-
   private final Loop loop;
   private final Auditors auditors;
   private final Layout layout;
@@ -84,7 +60,7 @@ final class LossExaminer {
   private final Audit audit;
   private final FactKeeper keeper;
   private final int slots;
-  private final Map<Heartbeat, Due> dueAt = new LinkedHashMap<>();
+  private final SlotReader reader;
   private @Nullable TransferId firstSeen;
   private boolean looked;
   private boolean looking;
@@ -99,6 +75,7 @@ final class LossExaminer {
     this.audit = audit;
     this.keeper = keeper;
     this.slots = slots;
+    reader = new SlotReader(loop, auditors, slots);
   }
 
   /** Whether some member's slots have been held against the log. */
@@ -117,23 +94,18 @@ final class LossExaminer {
     }
     Join join = audit.ledger().join();
     Due due = new Due(join.decided(), join.overdue(), known);
-    return heartbeat -> {
-      dueAt.put(heartbeat, due);
-      if (dueAt.size() > MAX_HEARTBEATS) {
-        dueAt.remove(dueAt.keySet().iterator().next());
-      }
-    };
+    return heartbeat -> reader.sent(heartbeat, due);
   }
 
   /** Nothing suggests a loss. */
   void rest() {
     known = null;
-    dueAt.clear();
+    reader.forget();
   }
 
   void advance(Known now, Instant since) {
     known = now;
-    if (!looking && !isComplete() && !dueAt.isEmpty()) {
+    if (!looking && !isComplete() && reader.hasSent()) {
       looking = true;
       loop.when(
           examine(now.fork, now.disputes, since),
@@ -146,13 +118,14 @@ final class LossExaminer {
 
   private CompletableFuture<Void> examine(
       Exhibit.@Nullable Fork fork, List<Dispute> disputes, Instant since) {
-    return Futures.some(loop, LOOK_LIMIT, layout.copies(), this::look)
+    return reader
+        .lookAtAll()
         .thenCompose(
             byCopy -> {
               List<Look> looks = List.copyOf(byCopy.values());
               List<Look> current =
                   looks.stream()
-                      .filter(look -> look.due != null && layout.members().contains(look.copy))
+                      .filter(look -> look.due() != null && layout.members().contains(look.copy()))
                       .toList();
               CompletableFuture<Boolean> done = CompletableFuture.completedFuture(false);
               for (Look look : current) {
@@ -174,46 +147,27 @@ final class LossExaminer {
             });
   }
 
-  private CompletableFuture<Look> look(String copy) {
-    return auditors
-        .newest(copy)
-        .thenCompose(
-            own ->
-                auditors
-                    .read(Piece.snapshot(copy, KeyRange.single(Heartbeat.KEY), own))
-                    .thenApply(
-                        capture -> {
-                          Rows marker = capture.rowsIn(KeyRange.ALL);
-                          return new Look(
-                              copy,
-                              own,
-                              marker.size() == 0
-                                  ? null
-                                  : dueAt.get(Heartbeat.read(marker.values(), 0)));
-                        }));
-  }
-
   /** Completes with false if what this member lacks is its own fault, or it cannot be read. */
   private CompletableFuture<Boolean> examine(
       Look member, List<Look> looks, Exhibit.@Nullable Fork fork, Instant since) {
-    Due due = Objects.requireNonNull(member.due);
+    Due due = Objects.requireNonNull(member.due());
     CompletableFuture<Capture> read =
-        auditors.read(Piece.snapshot(member.copy, KeyRange.table(Keys.RECEIPTS), member.own));
+        auditors.read(Piece.snapshot(member.copy(), KeyRange.table(Keys.RECEIPTS), member.own()));
     return Futures.within(loop, SLOTS_LIMIT, read)
         .thenCompose(
             capture -> {
               if (capture.isEmpty()) {
                 return CompletableFuture.completedFuture(false);
               }
-              Map<Long, long[]> reached = reached(capture.get());
-              CompletableFuture<Ledger.Loss> counted = ledger.lost(reached, due.decided);
-              return find(counted, reached, due)
-                  .thenCompose(found -> placed(found, isLost(reached), looks))
+              LossCount count = new LossCount(auditors, ledger, audit, slots, capture.get(), due);
+              return count
+                  .first(looks)
                   .thenCompose(
                       found -> {
                         looked = true;
                         if (found.isPresent()) {
-                          return slots(found.get().first, looks)
+                          return reader
+                              .slots(found.get().first(), looks)
                               .thenApply(
                                   views ->
                                       file(
@@ -225,14 +179,16 @@ final class LossExaminer {
                                           since));
                         }
                         boolean everyCopy =
-                            looks.stream().filter(look -> look.due != null).count()
+                            looks.stream().filter(look -> look.due() != null).count()
                                 == layout.copies().size();
                         completeFor =
-                            due.known.logClosed && (fork == null || everyCopy) ? due.known : null;
+                            due.known().logClosed() && (fork == null || everyCopy)
+                                ? due.known()
+                                : null;
                         if (fork != null) {
                           List<Slot> views =
                               looks.stream()
-                                  .map(look -> new Slot(look.copy, look.due != null, null))
+                                  .map(look -> new Slot(look.copy(), look.due() != null, null))
                                   .toList();
                           file(
                               new Exhibit.Loss(
@@ -242,7 +198,7 @@ final class LossExaminer {
                                   fork.builtOn().floor(),
                                   audit.windows().latestPosition(),
                                   new Finding.Lost(
-                                      0, 0, counted.join().exact() && due.known.logClosed),
+                                      0, 0, count.isExact() && due.known().logClosed()),
                                   views),
                               since);
                         }
@@ -254,126 +210,8 @@ final class LossExaminer {
   /** A position on the members that no lost commit can have begun after. */
   private long upperBound(List<Look> looks) {
     LongStream newest =
-        looks.stream().filter(look -> layout.hasMembersPositions(look.copy)).mapToLong(Look::own);
+        looks.stream().filter(look -> layout.hasMembersPositions(look.copy())).mapToLong(Look::own);
     return Math.max(audit.windows().latestPosition(), newest.max().orElse(0));
-  }
-
-  private Map<Long, long[]> reached(Capture capture) {
-    Map<Long, long[]> reached = new HashMap<>();
-    Rows rows = capture.rowsIn(KeyRange.table(Keys.RECEIPTS));
-    for (int i = 0; i < rows.size(); i++) {
-      long stream = Streams.ofSlotKey(rows.keys().get(i));
-      long slot = rows.keys().get(i) - Streams.slotKeys(stream).from();
-      if (slot < slots) {
-        reached.computeIfAbsent(stream, none -> new long[slots])[(int) slot] =
-            Receipt.reached(Receipt.read(rows.values(), i));
-      }
-    }
-    return reached;
-  }
-
-  private Predicate<TransferId> isLost(Map<Long, long[]> reached) {
-    return id -> {
-      long[] ring = reached.get(id.stream());
-      return ring == null || ring[(int) (id.sequence() % slots)] <= id.sequence();
-    };
-  }
-
-  /** Gives a position to a loss that has none, if a member's own log outlived its rows. */
-  private CompletableFuture<Optional<Found>> placed(
-      Optional<Found> found, Predicate<TransferId> isLost, List<Look> looks) {
-    if (found.isEmpty() || found.get().position != 0) {
-      return CompletableFuture.completedFuture(found);
-    }
-    Map<String, Long> newest = new LinkedHashMap<>();
-    looks.forEach(look -> newest.put(look.copy, look.own));
-    return new LastCommits(loop, auditors, ledger)
-        .first(audit.windows().verified(), newest, isLost)
-        .thenApply(
-            first ->
-                first
-                    .map(one -> new Found(one.transfer(), one.position(), found.get().totals))
-                    .or(() -> found));
-  }
-
-  private CompletableFuture<Optional<Found>> find(
-      CompletableFuture<Ledger.Loss> counted, Map<Long, long[]> reached, Due due) {
-    Predicate<TransferId> isLost = isLost(reached);
-    // The kept receipts may be newer than the read of the slots, so only those that were due by
-    // then count.
-    Optional<RecentReceipts.Place> seen =
-        audit
-            .ledger()
-            .past()
-            .firstLost(
-                id ->
-                    id.sequence() < due.decided.getOrDefault(id.stream(), Long.MAX_VALUE)
-                        && isLost.test(id));
-    List<TransferId> wanted =
-        Stream.concat(
-                seen.stream().map(RecentReceipts.Place::id), due.overdue.stream().filter(isLost))
-            .limit(MAX_CANDIDATES)
-            .toList();
-    return counted.thenCombineAsync(
-        ledger.transfers(TransferId.byStream(wanted)),
-        (loss, records) -> {
-          // With the log down, the workers' own records and late replies still show a part.
-          Map<TransferId, Transfer> lost = new LinkedHashMap<>();
-          Stream.of(
-                  loss.first().stream(),
-                  records.stream(),
-                  due.known.disputes.stream().map(Dispute::told))
-              .flatMap(some -> some)
-              .filter(one -> one.outcome() == Outcome.COMMITTED && isLost.test(TransferId.of(one)))
-              .forEach(one -> lost.putIfAbsent(TransferId.of(one), one));
-          ToLongFunction<Transfer> position =
-              one ->
-                  seen.filter(place -> place.id().equals(TransferId.of(one)))
-                      .map(RecentReceipts.Place::position)
-                      .orElse(one.version());
-          List<Transfer> told = lost.values().stream().filter(one -> !one.settled()).toList();
-          long amount = told.stream().mapToLong(Transfer::amount).sum();
-          Ledger.Loss totals =
-              told.size() > loss.transfers()
-                  ? new Ledger.Loss(told.size(), amount, told, loss.highest(), false)
-                  : loss;
-          return lost.values().stream()
-              .min(
-                  Comparator.comparingLong(
-                      one ->
-                          position.applyAsLong(one) == 0
-                              ? Long.MAX_VALUE
-                              : position.applyAsLong(one)))
-              .map(first -> new Found(first, position.applyAsLong(first), totals));
-        },
-        loop);
-  }
-
-  private CompletableFuture<List<Slot>> slots(Transfer transfer, List<Look> looks) {
-    long key = Streams.slotKey(transfer.stream(), transfer.sequence(), slots);
-    return Futures.some(
-            loop,
-            LOOK_LIMIT,
-            looks,
-            look -> auditors.read(Piece.snapshot(look.copy, KeyRange.single(key), look.own)))
-        .thenApply(
-            answers ->
-                answers.entrySet().stream()
-                    .map(
-                        answer ->
-                            new Slot(
-                                answer.getKey().copy,
-                                isCurrent(answer.getKey(), transfer),
-                                RowSearch.values(answer.getValue()).get(key)))
-                    .toList());
-  }
-
-  private static boolean isCurrent(Look look, Transfer transfer) {
-    TransferId id = TransferId.of(transfer);
-    Due due = look.due;
-    return due != null
-        && (id.sequence() < due.decided.getOrDefault(id.stream(), Long.MAX_VALUE)
-            || due.overdue.contains(id));
   }
 
   /** Files a loss of the whole store. What one copy lacks is left to the checks on its history. */
@@ -384,7 +222,7 @@ final class LossExaminer {
       long bound,
       Exhibit.@Nullable Fork fork,
       Instant since) {
-    Transfer first = found.first;
+    Transfer first = found.first();
     long key = Streams.slotKey(first.stream(), first.sequence(), slots);
     Predicate<Slot> holds =
         slot -> Receipt.reached(Text.receipt(key, slot.value())) > first.sequence();
@@ -402,23 +240,23 @@ final class LossExaminer {
             || TransferId.of(first).equals(firstSeen);
     firstSeen = TransferId.of(first);
     if (confirmed) {
-      Ledger.Loss totals = found.totals;
+      Ledger.Loss totals = found.totals();
       long verified =
-          Objects.requireNonNull(member.due).known.disputes.isEmpty()
+          Objects.requireNonNull(member.due()).known().disputes().isEmpty()
               ? audit.progress().position()
               : 0;
       // Only transfers whose outcomes were known are counted, and until the log closes more can
       // come.
-      boolean exact = totals.exact() && member.due.known.logClosed;
+      boolean exact = totals.exact() && Objects.requireNonNull(member.due()).known().logClosed();
       long after = fork == null ? verified : fork.builtOn().floor();
       long through =
           Math.max(
-              totals.highest(), found.position == 0 ? bound : audit.windows().latestPosition());
+              totals.highest(), found.position() == 0 ? bound : audit.windows().latestPosition());
       file(
           new Exhibit.Loss(
               fork,
               first,
-              found.position,
+              found.position(),
               after,
               through,
               new Finding.Lost(totals.transfers(), totals.amount(), exact),
@@ -427,7 +265,7 @@ final class LossExaminer {
       boolean everyCopy =
           views.stream().filter(slot -> slot.current() || holds.test(slot)).count()
               == layout.copies().size();
-      Known then = member.due.known;
+      Known then = Objects.requireNonNull(member.due()).known();
       completeFor = then.logClosed && everyCopy ? then : null;
     }
     return true;
@@ -453,7 +291,8 @@ final class LossExaminer {
             .filter(one -> one > 0)
             .findFirst()
             .orElse(0);
-    return slots(dispute.told(), looks)
+    return reader
+        .slots(dispute.told(), looks)
         .thenApply(
             views -> {
               Exhibit exhibit = new Exhibit.Disputed(dispute, position, upperBound(looks), views);

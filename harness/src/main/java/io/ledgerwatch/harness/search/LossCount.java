@@ -1,0 +1,157 @@
+package io.ledgerwatch.harness.search;
+
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.api.Rows;
+import io.ledgerwatch.audit.Dispute;
+import io.ledgerwatch.audit.Ledger;
+import io.ledgerwatch.audit.Outcome;
+import io.ledgerwatch.audit.Receipt;
+import io.ledgerwatch.audit.Streams;
+import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.TransferId;
+import io.ledgerwatch.audit.capture.Capture;
+import io.ledgerwatch.audit.join.RecentReceipts;
+import io.ledgerwatch.harness.capture.Auditors;
+import io.ledgerwatch.harness.check.Audit;
+import io.ledgerwatch.harness.search.SlotReader.Due;
+import io.ledgerwatch.harness.search.SlotReader.Look;
+import io.ledgerwatch.wire.Loop;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+
+/** One member's slots, held against the log: the first transfer that they lack, and the totals. */
+final class LossCount {
+  private static final int MAX_CANDIDATES = 4096;
+
+  /** The first lost transfer on one copy, and the totals. */
+  record Found(Transfer first, long position, Ledger.Loss totals) {}
+
+  private final Loop loop;
+  private final Auditors auditors;
+  private final Ledger ledger;
+  private final Audit audit;
+  private final int slots;
+  private final Due due;
+
+  /** For each stream, what each of its slots has {@link Receipt#reached}. */
+  private final Map<Long, long[]> reached;
+
+  private final CompletableFuture<Ledger.Loss> counted;
+
+  /** Asks the log to count what these slots lack. */
+  LossCount(Auditors auditors, Ledger ledger, Audit audit, int slots, Capture rows, Due due) {
+    this.loop = audit.scope();
+    this.auditors = auditors;
+    this.ledger = ledger;
+    this.audit = audit;
+    this.slots = slots;
+    this.due = due;
+    reached = reached(rows);
+    counted = ledger.lost(reached, due.decided());
+  }
+
+  /** Empty if nothing is lost. */
+  CompletableFuture<Optional<Found>> first(List<Look> looks) {
+    return find().thenCompose(found -> placed(found, looks));
+  }
+
+  /** Whether the log could count all of it. Ask only once {@link #first} has completed. */
+  boolean isExact() {
+    return counted.join().exact();
+  }
+
+  private Map<Long, long[]> reached(Capture capture) {
+    Map<Long, long[]> reached = new HashMap<>();
+    Rows rows = capture.rowsIn(KeyRange.table(Keys.RECEIPTS));
+    for (int i = 0; i < rows.size(); i++) {
+      long stream = Streams.ofSlotKey(rows.keys().get(i));
+      long slot = rows.keys().get(i) - Streams.slotKeys(stream).from();
+      if (slot < slots) {
+        reached.computeIfAbsent(stream, none -> new long[slots])[(int) slot] =
+            Receipt.reached(Receipt.read(rows.values(), i));
+      }
+    }
+    return reached;
+  }
+
+  private boolean isLost(TransferId id) {
+    long[] ring = reached.get(id.stream());
+    return ring == null || ring[(int) (id.sequence() % slots)] <= id.sequence();
+  }
+
+  /** Gives a position to a loss that has none, if a member's own log outlived its rows. */
+  private CompletableFuture<Optional<Found>> placed(Optional<Found> found, List<Look> looks) {
+    if (found.isEmpty() || found.get().position() != 0) {
+      return CompletableFuture.completedFuture(found);
+    }
+    Map<String, Long> newest = new LinkedHashMap<>();
+    looks.forEach(look -> newest.put(look.copy(), look.own()));
+    return new LastCommits(loop, auditors, ledger)
+        .first(audit.windows().verified(), newest, this::isLost)
+        .thenApply(
+            first ->
+                first
+                    .map(one -> new Found(one.transfer(), one.position(), found.get().totals()))
+                    .or(() -> found));
+  }
+
+  private CompletableFuture<Optional<Found>> find() {
+    // The kept receipts may be newer than the read of the slots, so only those that were due by
+    // then count.
+    Optional<RecentReceipts.Place> seen =
+        audit
+            .ledger()
+            .past()
+            .firstLost(
+                id ->
+                    id.sequence() < due.decided().getOrDefault(id.stream(), Long.MAX_VALUE)
+                        && isLost(id));
+    List<TransferId> wanted =
+        Stream.concat(
+                seen.stream().map(RecentReceipts.Place::id),
+                due.overdue().stream().filter(this::isLost))
+            .limit(MAX_CANDIDATES)
+            .toList();
+    return counted.thenCombineAsync(
+        ledger.transfers(TransferId.byStream(wanted)),
+        (loss, records) -> {
+          // With the log down, the workers' own records and late replies still show a part.
+          Map<TransferId, Transfer> lost = new LinkedHashMap<>();
+          Stream.of(
+                  loss.first().stream(),
+                  records.stream(),
+                  due.known().disputes().stream().map(Dispute::told))
+              .flatMap(some -> some)
+              .filter(one -> one.outcome() == Outcome.COMMITTED && isLost(TransferId.of(one)))
+              .forEach(one -> lost.putIfAbsent(TransferId.of(one), one));
+          ToLongFunction<Transfer> position =
+              one ->
+                  seen.filter(place -> place.id().equals(TransferId.of(one)))
+                      .map(RecentReceipts.Place::position)
+                      .orElse(one.version());
+          List<Transfer> told = lost.values().stream().filter(one -> !one.settled()).toList();
+          long amount = told.stream().mapToLong(Transfer::amount).sum();
+          Ledger.Loss totals =
+              told.size() > loss.transfers()
+                  ? new Ledger.Loss(told.size(), amount, told, loss.highest(), false)
+                  : loss;
+          return lost.values().stream()
+              .min(
+                  Comparator.comparingLong(
+                      one ->
+                          position.applyAsLong(one) == 0
+                              ? Long.MAX_VALUE
+                              : position.applyAsLong(one)))
+              .map(first -> new Found(first, position.applyAsLong(first), totals));
+        },
+        loop);
+  }
+}

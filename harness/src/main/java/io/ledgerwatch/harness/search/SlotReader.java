@@ -1,0 +1,115 @@
+package io.ledgerwatch.harness.search;
+
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.Rows;
+import io.ledgerwatch.audit.Heartbeat;
+import io.ledgerwatch.audit.Streams;
+import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.TransferId;
+import io.ledgerwatch.audit.capture.Piece;
+import io.ledgerwatch.audit.judge.Exhibit.Slot;
+import io.ledgerwatch.audit.search.RowSearch;
+import io.ledgerwatch.harness.Futures;
+import io.ledgerwatch.harness.capture.Auditors;
+import io.ledgerwatch.wire.Loop;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Reads single slots on the copies, and knows which transfers each copy must hold by now. */
+final class SlotReader {
+  private static final Duration LIMIT = Duration.ofMillis(1500);
+  private static final int MAX_HEARTBEATS = 1024;
+
+  /**
+   * What was known when a heartbeat was sent. A copy that shows the heartbeat must hold all of it.
+   */
+  record Due(Map<Long, Long> decided, List<TransferId> overdue, LossExaminer.Known known) {}
+
+  /**
+   * A copy at its newest position; {@code due} is null unless it shows one of this leader's
+   * heartbeats.
+   */
+  record Look(String copy, long own, @Nullable Due due) {}
+
+  private final Loop loop;
+  private final Auditors auditors;
+  private final int slots;
+  private final Map<Heartbeat, Due> dueAt = new LinkedHashMap<>();
+
+  SlotReader(Loop loop, Auditors auditors, int slots) {
+    this.loop = loop;
+    this.auditors = auditors;
+    this.slots = slots;
+  }
+
+  void sent(Heartbeat heartbeat, Due due) {
+    dueAt.put(heartbeat, due);
+    if (dueAt.size() > MAX_HEARTBEATS) {
+      dueAt.remove(dueAt.keySet().iterator().next());
+    }
+  }
+
+  boolean hasSent() {
+    return !dueAt.isEmpty();
+  }
+
+  void forget() {
+    dueAt.clear();
+  }
+
+  /** The copies that answer in time. */
+  CompletableFuture<Map<String, Look>> lookAtAll() {
+    return Futures.some(loop, LIMIT, auditors.layout().copies(), this::look);
+  }
+
+  /** A transfer's slot on each of these copies that answers in time. */
+  CompletableFuture<List<Slot>> slots(Transfer transfer, List<Look> looks) {
+    long key = Streams.slotKey(transfer.stream(), transfer.sequence(), slots);
+    return Futures.some(
+            loop,
+            LIMIT,
+            looks,
+            look -> auditors.read(Piece.snapshot(look.copy(), KeyRange.single(key), look.own())))
+        .thenApply(
+            answers ->
+                answers.entrySet().stream()
+                    .map(
+                        answer ->
+                            new Slot(
+                                answer.getKey().copy(),
+                                isCurrent(answer.getKey(), transfer),
+                                RowSearch.values(answer.getValue()).get(key)))
+                    .toList());
+  }
+
+  private CompletableFuture<Look> look(String copy) {
+    return auditors
+        .newest(copy)
+        .thenCompose(
+            own ->
+                auditors
+                    .read(Piece.snapshot(copy, KeyRange.single(Heartbeat.KEY), own))
+                    .thenApply(
+                        capture -> {
+                          Rows marker = capture.rowsIn(KeyRange.ALL);
+                          return new Look(
+                              copy,
+                              own,
+                              marker.size() == 0
+                                  ? null
+                                  : dueAt.get(Heartbeat.read(marker.values(), 0)));
+                        }));
+  }
+
+  private static boolean isCurrent(Look look, Transfer transfer) {
+    TransferId id = TransferId.of(transfer);
+    Due due = look.due();
+    return due != null
+        && (id.sequence() < due.decided().getOrDefault(id.stream(), Long.MAX_VALUE)
+            || due.overdue().contains(id));
+  }
+}
