@@ -117,10 +117,12 @@ def ledgerwatch(folder: Path, options: argparse.Namespace, settings: list[str]) 
     cluster.process.wait()
     report = cluster.read("report.json")
     transfers, used = report["transfers"], report["resources"]
+    paused = sum(pause["millis"] for pause in report["pauses"]) / 1000
     print(
         f"ledgerwatch: {report['verdict']}, {transfers['verified_per_second']} verified/s,"
         f" {transfers['per_second']} committed/s, {transfers['aborted']} aborted,"
-        f" {len(report['pauses'])} pauses, CPU seconds: harness"
+        f" {paused:.1f} s paused, {report['progress']['elapsed_millis'] / 1000:.1f} s in all,"
+        " CPU seconds: harness"
         f" {used['harness_cpu_millis'] // 1000}, store {used['store_cpu_millis'] // 1000}\n{seen}"
     )
     for reason in report["reasons"]:
