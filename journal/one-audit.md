@@ -48,6 +48,28 @@ A step is judged by its own copy's rows alone, and a transfer by where the copie
 copy's balance" and then traced the row. Now that only marks the fault as inherited. Its cause comes from the continuity check, which fails on the damaged
 copy at the next snapshot, and grouping puts the two together. The name `primary` appears in no rule: the copies that transfers read from are observed.
 
+## What capturing costs
+
+The first audit kept tallies and asked the store again for rows. A wrong read does not come twice, so now an auditor keeps the pages that it has tallied
+until the checks have cleared them. Both forms were run at top speed (`examples/benchmark.toml`, 30 s, 32 cores that ran nothing else), in turn, three
+times each. They differ in one line: with `CaptureServer`'s budget at 0, nothing is kept and every later question goes to the store.
+
+| form | verified a second | auditors' CPU seconds | auditors' memory |
+|---|---|---|---|
+| the first release | 692,905; 831,469; 850,487 | 84 to 89 | 1.9 to 2.2 GB |
+| tally, and ask again | 745,995; 816,861; 822,084 | 105 to 109 | 1.9 GB |
+| **keep the pages** | 788,942; 807,887; 780,595 | 110 to 112 | 3.4 to 3.6 GB |
+| the same with no constant reading | 768,742; 804,769; 809,914 | 96 to 97 | 3.5 to 3.8 GB |
+
+The guess was that keeping would cost speed, through the garbage collector. It costs memory; the rates overlap. Asking again loses evidence, so there is
+no trade to make.
+
+## The launcher holds facts too
+
+The launcher first chose between the findings of different nodes, by a rule on which node was better informed. A later finding from a second leader
+could replace an earlier one. It now merges raw exhibits as any node does, and works out the findings and their evidence itself. That removed the rule,
+the call that fetched evidence, and two kinds of file.
+
 ## What failed
 
 - The first selftest had two entries for `premature-snapshot` and `empty-reads`. The snapshot that had failed was the base for the next one, whose

@@ -34,6 +34,22 @@ At first these got only the check that each account has a balance, and a second 
 and a snapshot names no position. But a worker knows an order without either: a transfer that was acknowledged before another was sent
 comes first on every member, even on a PostgreSQL primary. So workers read their own recent slots on such members.
 
+That still left balances unjudged. The independent check made every point read on PostgreSQL give 424,242 for a second, and the run passed.
+
+| option | verdict |
+|---|---|
+| Accounts that no transfer touches, whose balance is known | Reasoned only. It changes the workload, and sees no old balance. |
+| The reader lists the history itself | A PostgreSQL slot has one reader. |
+| The leader asks for an account's history when a reader reports a change | Reasoned only. It races with the pin. |
+| Tallies spell out the history of a few watched accounts, and the leader judges each change that readers saw | Chosen. Judging only what is verified also tells a wrong read from damage, which never verifies. |
+
+## Small machines
+
+Reading back every row is 24 row reads for each transfer, twice what the audit itself needs. On five busy cores the full load then committed
+898,000 transfers in 21 s with repeated changes of leader, where the first release committed 1,387,000 in 25 s. Now a reader with three slow steps in a
+row reads slices for a while, and the report says so. The same run then committed 1,096,000 in 25 s, one run each, and held 60,000 a second
+once the compilers were done, after about 25 s.
+
 ## What it catches
 
 The reference store, with empty reads, outdated reads and hidden commits in turn, on every copy and shard. One run has many strikes, in a

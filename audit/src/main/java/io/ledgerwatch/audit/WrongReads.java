@@ -29,7 +29,9 @@ public record WrongReads(@Nullable String copy, long reads, long millis, List<Ro
     /** It lacks an acknowledged commit, though the copy had shown that one or a later one. */
     ORDER,
     /** It is a list of changes that left one out, which the copy listed when it was asked again. */
-    SECOND_LIST
+    SECOND_LIST,
+    /** The read before it differs, and the copy's verified history has no such change. */
+    NO_SUCH_CHANGE
   }
 
   /**
@@ -63,6 +65,8 @@ public record WrongReads(@Nullable String copy, long reads, long millis, List<Ro
             case ORDER ->
                 ", and so lacked an acknowledged commit, though the copy had shown it or one that"
                     + " was sent after it; a later read gave %s.";
+            case NO_SUCH_CHANGE ->
+                "; the read before it gave %s, and the copy's history has no such change.";
             case SECOND_LIST -> "; a second list has its change to %s.";
           };
       return read + rest.formatted(quote(right));

@@ -2,6 +2,9 @@ package io.ledgerwatch.audit.capture;
 
 import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Tally;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Everything that the checks need from one piece, or from several added together.
@@ -15,6 +18,7 @@ import io.ledgerwatch.audit.Tally;
  * @param transfers the receipts, with no positions
  * @param placed the fingerprint of the receipts, fences and markers, with their positions
  * @param malformed how many rows are no balance of a real account, or no receipt
+ * @param watched each {@link Watched#state} that a change to a watched account left or reached
  */
 public record PieceTally(
     Tally rows,
@@ -23,8 +27,10 @@ public record PieceTally(
     long surplus,
     Tally transfers,
     long placed,
-    long malformed) {
-  public static final PieceTally ZERO = new PieceTally(Tally.ZERO, 0, 0, 0, Tally.ZERO, 0, 0);
+    long malformed,
+    Set<Long> watched) {
+  public static final PieceTally ZERO =
+      new PieceTally(Tally.ZERO, 0, 0, 0, Tally.ZERO, 0, 0, Set.of());
 
   public PieceTally plus(PieceTally other) {
     return new PieceTally(
@@ -34,7 +40,8 @@ public record PieceTally(
         surplus + other.surplus,
         transfers.plus(other.transfers),
         placed + other.placed,
-        malformed + other.malformed);
+        malformed + other.malformed,
+        Stream.concat(watched.stream(), other.watched.stream()).collect(Collectors.toSet()));
   }
 
   /** The commit check, for the whole history of one copy in a window. */

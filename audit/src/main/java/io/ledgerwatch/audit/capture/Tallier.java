@@ -11,13 +11,17 @@ import io.ledgerwatch.audit.Hash;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Tally;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Adds up the pages of one piece. No row can make it throw. */
 public final class Tallier {
   private final Bank bank;
   private final long hashKey;
+  private final Watched watched;
+  private final Set<Long> states = new HashSet<>();
 
   private final Tally.Builder rows = new Tally.Builder();
   private final Tally.Builder transfers = new Tally.Builder();
@@ -28,6 +32,11 @@ public final class Tallier {
   private long malformed;
 
   public Tallier(Bank bank) {
+    this(bank, Watched.NONE);
+  }
+
+  public Tallier(Bank bank, Watched watched) {
+    this.watched = watched;
     this.bank = bank;
     this.hashKey = Hash.key(bank.seed());
   }
@@ -87,7 +96,7 @@ public final class Tallier {
 
   public PieceTally result() {
     return new PieceTally(
-        rows.build(), weight, unreceipted, surplus, transfers.build(), placed, malformed);
+        rows.build(), weight, unreceipted, surplus, transfers.build(), placed, malformed, states);
   }
 
   private static int part(long[] starts, long key) {
@@ -116,6 +125,10 @@ public final class Tallier {
     weight = Weights.add(weight, account, is - was);
     move(account, page.versions().get(i), is - was);
     surplus++;
+    if (watched.has(key)) {
+      states.add(Watched.state(key, was));
+      states.add(Watched.state(key, is));
+    }
   }
 
   private void addReceipt(Changes page, int i) {

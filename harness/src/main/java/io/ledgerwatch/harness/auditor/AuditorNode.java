@@ -4,6 +4,7 @@ import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.RunState.Phase;
 import io.ledgerwatch.audit.capture.Layout;
+import io.ledgerwatch.audit.capture.Watched;
 import io.ledgerwatch.audit.copy.Copies;
 import io.ledgerwatch.audit.judge.Setting;
 import io.ledgerwatch.harness.Futures;
@@ -19,6 +20,8 @@ import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.lead.Heartbeats;
 import io.ledgerwatch.harness.lead.Leader;
 import io.ledgerwatch.harness.log.LedgerKeeper;
+import io.ledgerwatch.harness.reads.BalanceChange;
+import io.ledgerwatch.harness.reads.Readers;
 import io.ledgerwatch.harness.worker.Load;
 import io.ledgerwatch.wire.CallException;
 import io.ledgerwatch.wire.In;
@@ -114,7 +117,11 @@ public final class AuditorNode {
     keeper = new FactKeeper(loop, setting, given.shelf(), given.wallClock());
     reads = new ReadLink(loop, given.store(), keeper);
     tools = new Leader.Tools(store, given.ledger(), given.slowWork(), reads::counts);
-    captures = new CaptureServer(spec.bank(), store, network);
+    Map<String, Watched> watched = new HashMap<>();
+    store
+        .copies()
+        .forEach(copy -> watched.put(copy, Readers.watched(spec.bank(), given.store(), copy)));
+    captures = new CaptureServer(spec.bank(), store, watched, network);
     heartbeats = new Heartbeats(loop, store, keeper, rank, given.random());
     election = new Election(loop, rank);
     tickedAt = loop.nanoTime();
@@ -155,6 +162,7 @@ public final class AuditorNode {
     boolean own = from.equals(network.self());
     keeper.learn(beat.facts(), beat.view());
     Map<String, Load.Status> workers = Map.of();
+    List<BalanceChange> changes = List.of();
     if (own
         ? term != null
         : election.hear(beat.claim(), heartbeats.reachesStore(), relieves(from, beat))) {
@@ -167,6 +175,7 @@ public final class AuditorNode {
       captures.release(beat.released());
       workers = Map.copyOf(checkedIn);
       checkedIn.clear();
+      changes = reads.takeChanges();
     }
     Facts mine = keeper.facts();
     return new LeaderUpdate.Reply(
@@ -174,7 +183,8 @@ public final class AuditorNode {
         mine.digest(),
         mine.ending() == null ? null : keeper.view(),
         keeper.savedWindow(),
-        workers);
+        workers,
+        changes);
   }
 
   /** A stand-in has other work, so an auditor relieves it, unless that would delay a verdict. */
@@ -274,6 +284,7 @@ public final class AuditorNode {
                 released),
         reply -> {
           keeper.learn(reply.facts(), reply.lastView());
+          leader.judge(reply.changes());
           leader.hear(reply.workers(), current.heard.savedTwice());
         });
   }

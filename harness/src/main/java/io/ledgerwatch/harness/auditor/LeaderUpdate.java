@@ -4,6 +4,7 @@ import io.ledgerwatch.harness.capture.Released;
 import io.ledgerwatch.harness.check.WindowEnd;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.LeaderView;
+import io.ledgerwatch.harness.reads.BalanceChange;
 import io.ledgerwatch.harness.worker.Load;
 import io.ledgerwatch.wire.Method;
 import java.time.Duration;
@@ -36,11 +37,13 @@ record LeaderUpdate(
    * @param lastView null until the run has ended
    * @param savedWindow the progress on its disk
    * @param workers the worker nodes that have checked in with it since the last update
+   * @param changes what its readers have seen since then, for the audit to judge
    */
   record Reply(
       Facts facts,
       Facts.Digest digest,
       @Nullable LeaderView lastView,
       long savedWindow,
-      Map<String, Load.Status> workers) {}
+      Map<String, Load.Status> workers,
+      List<BalanceChange> changes) {}
 }

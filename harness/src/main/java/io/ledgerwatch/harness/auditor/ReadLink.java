@@ -11,21 +11,25 @@ import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.Progress;
+import io.ledgerwatch.harness.reads.BalanceChange;
 import io.ledgerwatch.harness.reads.Readers;
 import io.ledgerwatch.wire.Loop;
 import io.ledgerwatch.wire.Network;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Ties an auditor's facts to its readers, and files the wrong reads that they and workers find. */
 final class ReadLink implements Readers.Listener {
   private static final Duration PERIOD = Duration.ofMillis(50);
+  private static final int MAX_CHANGES = 4096;
 
   private final Loop loop;
   private final Store store;
   private final FactKeeper keeper;
+  private final List<BalanceChange> changes = new ArrayList<>();
   private volatile boolean opened;
   private volatile @Nullable Readers readers;
   private ReadCounts outage = ReadCounts.ZERO;
@@ -55,6 +59,18 @@ final class ReadLink implements Readers.Listener {
     String text =
         "At times the machines were too busy to read back every row that was written on %s, so a commit that was hidden only briefly may have been missed there.";
     loop.execute(() -> keeper.skipped(text.formatted(copy)));
+  }
+
+  @Override
+  public void changed(List<BalanceChange> seen) {
+    loop.execute(() -> changes.addAll(changes.size() < MAX_CHANGES ? seen : List.of()));
+  }
+
+  /** What the readers have seen since this was last asked. */
+  List<BalanceChange> takeChanges() {
+    List<BalanceChange> taken = List.copyOf(changes);
+    changes.clear();
+    return taken;
   }
 
   ReadCounts counts() {

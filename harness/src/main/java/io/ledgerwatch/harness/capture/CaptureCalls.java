@@ -12,6 +12,8 @@ import io.ledgerwatch.wire.In;
 import io.ledgerwatch.wire.Method;
 import io.ledgerwatch.wire.Out;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The calls that hand out audit work. A refusal's code is the kind of the store's exception. */
 final class CaptureCalls {
@@ -57,12 +59,22 @@ final class CaptureCalls {
             .fixed(tally.weight())
             .fixed(tally.unreceipted())
             .signed(tally.surplus());
-    return write(out, tally.transfers()).fixed(tally.placed()).unsigned(tally.malformed());
+    write(out, tally.transfers()).fixed(tally.placed()).unsigned(tally.malformed());
+    out.unsigned(tally.watched().size());
+    tally.watched().forEach(out::fixed);
+    return out;
   }
 
   static PieceTally pieceTally(In in) {
     return new PieceTally(
-        tally(in), in.fixed(), in.fixed(), in.signed(), tally(in), in.fixed(), in.unsigned());
+        tally(in),
+        in.fixed(),
+        in.fixed(),
+        in.signed(),
+        tally(in),
+        in.fixed(),
+        in.unsigned(),
+        Stream.generate(in::fixed).limit(in.unsigned()).collect(Collectors.toSet()));
   }
 
   static Out write(Out out, Tally tally) {

@@ -13,6 +13,7 @@ import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.capture.PieceTally;
 import io.ledgerwatch.audit.capture.Receipts;
 import io.ledgerwatch.audit.capture.Tallier;
+import io.ledgerwatch.audit.capture.Watched;
 import io.ledgerwatch.wire.CallException;
 import io.ledgerwatch.wire.Columns;
 import io.ledgerwatch.wire.In;
@@ -36,11 +37,14 @@ public final class CaptureServer {
 
   private final Bank bank;
   private final Store store;
+  private final Map<String, Watched> watched;
   private final long budgetBytes = Runtime.getRuntime().maxMemory() / 3;
   private final Map<Piece, Kept> kept = new HashMap<>();
   private long keptBytes;
 
-  public CaptureServer(Bank bank, Store store, Network network) {
+  /** {@code watched} gives the accounts of a copy whose history the tallies spell out. */
+  public CaptureServer(Bank bank, Store store, Map<String, Watched> watched, Network network) {
+    this.watched = watched;
     this.bank = bank;
     this.store = store;
     serve(
@@ -88,7 +92,7 @@ public final class CaptureServer {
     if (first != null) {
       return CompletableFuture.completedFuture(first.tally);
     }
-    Tallier tallier = new Tallier(bank);
+    Tallier tallier = new Tallier(bank, watched.getOrDefault(piece.copy(), Watched.NONE));
     return read(piece, tallier::add, tallier::add)
         .thenApply(capture -> keep(piece, new Kept(capture, tallier.result(), capture.bytes())));
   }

@@ -1,5 +1,6 @@
 package io.ledgerwatch.harness.check;
 
+import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Ledger;
 import io.ledgerwatch.audit.Tally;
@@ -12,6 +13,7 @@ import io.ledgerwatch.harness.capture.Released;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.Progress;
+import io.ledgerwatch.harness.reads.BalanceChange;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -40,6 +42,7 @@ public final class Audit {
   private final FactKeeper keeper;
   private final Windows windows;
   private final Checks checks;
+  private final ReadAudit reads;
   private final Map<String, CopyAudit> copies = new LinkedHashMap<>();
   private final LedgerAudit ledger;
   private final long snapshotPeriodNanos;
@@ -72,7 +75,8 @@ public final class Audit {
             Math.min(
                 MAX_SNAPSHOT_PERIOD_NANOS, spec.bank().accounts() * SNAPSHOT_NANOS_PER_ACCOUNT));
     windows = new Windows(layout, from, loop.nanoTime());
-    checks = new Checks(spec.bank(), layout, windows, keeper, loop::nanoTime);
+    reads = new ReadAudit(from.window(), copy -> layout.kind(copy).downstream());
+    checks = new Checks(spec.bank(), layout, windows, reads, keeper, loop::nanoTime);
     for (String copy : layout.copies()) {
       Function<Runnable, CopyReader> readers =
           collected -> new CopyReader(scope, auditors, copy, spec.auditors().size(), collected);
@@ -129,6 +133,11 @@ public final class Audit {
         now - snapshotMarkedAt >= snapshotPeriodNanos
             && !copies.values().stream().allMatch(CopyAudit::owesSnapshot);
     return add(new Window(heartbeat, now, sent, needsSnapshot || due), needsSnapshot);
+  }
+
+  /** Takes what readers have seen, to be held against the history once that is verified. */
+  public void judge(List<BalanceChange> changes) {
+    reads.add(changes);
   }
 
   /** Stops waiting out the plan's audit delay, once the load is over. */
@@ -195,6 +204,7 @@ public final class Audit {
         window.ordinal() > (delayed.isEmpty() ? windows.last() : delayed.getLast()).ordinal();
     if (later) {
       delayed.add(window);
+      reads.marked(window.ordinal(), progress.window());
       window.common = common || (window.snapshot && lastCommon <= checkedThrough());
       lastCommon = window.common ? window.ordinal() : lastCommon;
       snapshotMarkedAt = window.snapshot ? window.markedAt : snapshotMarkedAt;
@@ -220,6 +230,8 @@ public final class Audit {
               end.heartbeat, windows.position(end), new TreeMap<>(end.positions), rows, join);
       windows.verify(end);
       keeper.learn(Facts.of(progress));
+      keeper.file(
+          reads.judge(end.ordinal(), progress.position()), Check.PROBE, keeper.now(), List.of());
     }
   }
 }

@@ -21,11 +21,19 @@ final class Checks {
   private final Bank bank;
   private final Layout layout;
   private final Windows windows;
+  private final ReadAudit reads;
   private final FactKeeper keeper;
   private final LongSupplier nanoTime;
   private final Map<String, Long> drift = new LinkedHashMap<>();
 
-  Checks(Bank bank, Layout layout, Windows windows, FactKeeper keeper, LongSupplier nanoTime) {
+  Checks(
+      Bank bank,
+      Layout layout,
+      Windows windows,
+      ReadAudit reads,
+      FactKeeper keeper,
+      LongSupplier nanoTime) {
+    this.reads = reads;
     this.bank = bank;
     this.layout = layout;
     this.windows = windows;
@@ -43,6 +51,7 @@ final class Checks {
     List<String> others = List.copyOf(window.histories.keySet());
     window.readAt = others.isEmpty() ? nanoTime.getAsLong() : window.readAt;
     window.histories.put(copy, reading);
+    reads.history(copy, window.heartbeat, reading.isGap() ? null : reading.total().watched());
     if (reading.isGap()) {
       long after = windows.position(windows.commonStart(window, List.of(copy)));
       keeper.skipped(

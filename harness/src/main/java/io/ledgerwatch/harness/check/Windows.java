@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
@@ -26,7 +27,8 @@ public final class Windows {
     this.layout = layout;
     Window start = new Window(from.heartbeat(), now, 0, true);
     start.positions.putAll(from.positions());
-    PieceTally rows = new PieceTally(from.rows(), from.join().weight(), 0, 0, Tally.ZERO, 0, 0);
+    PieceTally rows =
+        new PieceTally(from.rows(), from.join().weight(), 0, 0, Tally.ZERO, 0, 0, Set.of());
     from.positions()
         .forEach(
             (copy, own) ->

@@ -18,6 +18,7 @@ import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.Progress;
 import io.ledgerwatch.harness.facts.RunClock;
 import io.ledgerwatch.harness.log.LedgerKeeper;
+import io.ledgerwatch.harness.reads.BalanceChange;
 import io.ledgerwatch.harness.search.Searches;
 import io.ledgerwatch.harness.worker.Load;
 import java.time.Duration;
@@ -115,6 +116,12 @@ public final class Leader {
   public void hear(Map<String, Load.Status> statuses, long savedOnTwo) {
     statuses.forEach(workers::hear);
     savedTwice = savedOnTwo;
+  }
+
+  public void judge(List<BalanceChange> changes) {
+    if (work != null) {
+      work.audit.judge(changes);
+    }
   }
 
   /** Moves the run on by some time. */

@@ -3,24 +3,31 @@ package io.ledgerwatch.harness.reads;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.WrongReads.How;
 import io.ledgerwatch.audit.WrongReads.Row;
+import io.ledgerwatch.audit.capture.Watched;
 import io.ledgerwatch.audit.judge.Text;
 import io.ledgerwatch.harness.reads.Suspects.Contradicted;
 import io.ledgerwatch.harness.reads.Suspects.Open;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
  * Reads a copy whose answers cannot be held against a history of its own. Every account must have a
- * balance, and a copy that reads the past must give the same answer twice.
+ * balance, and a copy that reads the past must give the same answer twice. On any other, the audit
+ * is told of each balance that changes.
  */
 final class PlainReader implements Reader {
-  private static final int FEW_ROWS = 4;
+
   private static final int HOT_ROWS = 256;
 
   private static final Duration SECOND_READ = Duration.ofMillis(300);
@@ -35,7 +42,13 @@ final class PlainReader implements Reader {
   private final Loop loop;
   private final Suspects suspects;
   private final Coverage coverage;
+  private final Consumer<List<BalanceChange>> sink;
+  private final BalanceChanges changes;
+  private final boolean audited;
+
+  /** The watched accounts, and then the heartbeat. */
   private final long[] few;
+
   private final long[] hot;
   private boolean reading;
   private boolean pairing;
@@ -48,21 +61,29 @@ final class PlainReader implements Reader {
 
   private long askedAt;
 
-  PlainReader(Bank bank, Area area, Answers copy, Loop loop, Suspects suspects, Coverage coverage) {
+  PlainReader(
+      Bank bank,
+      Area area,
+      Answers copy,
+      Loop loop,
+      Suspects suspects,
+      Coverage coverage,
+      Consumer<List<BalanceChange>> sink) {
+    this.sink = sink;
+    changes = new BalanceChanges(area.copy());
+    audited = Readers.watched(bank, copy.store(), area.copy()).keys().findAny().isPresent();
     this.area = area;
     this.copy = copy;
     this.loop = loop;
     this.suspects = suspects;
     this.coverage = coverage;
-    few =
-        area.partitions().stream()
-            .flatMap(partition -> partition.intersect(bank.keys()).stream())
-            .flatMapToLong(range -> LongStream.range(range.from(), range.to()).limit(FEW_ROWS))
-            .toArray();
+    LongPredicate inArea = key -> area.partitions().stream().anyMatch(range -> range.contains(key));
+    LongStream accounts = Watched.of(bank, copy.store().partitions()).keys().filter(inArea);
+    few = LongStream.concat(accounts, LongStream.of(Heartbeat.KEY)).toArray();
     hot =
         LongStream.range(0, Math.min(HOT_ROWS, bank.accounts()))
             .map(new Intents(bank)::accountOfRank)
-            .filter(key -> area.partitions().stream().anyMatch(range -> range.contains(key)))
+            .filter(inArea)
             .toArray();
   }
 
@@ -82,6 +103,9 @@ final class PlainReader implements Reader {
             reading = false;
             opened &= failure == null && loop.nanoTime() - askedAt < Answers.UNBROKEN_NANOS;
             askedAt = sentAt;
+            if (!opened) {
+              changes.broken();
+            }
             if (failure == null) {
               judge(rows);
             }
@@ -104,6 +128,11 @@ final class PlainReader implements Reader {
     for (int i = 0; i < area.partitions().size(); i++) {
       KeyRange partition = area.partitions().get(i);
       coverage.read(i, (int) Arrays.stream(few).filter(partition::contains).count());
+    }
+    List<BalanceChange> counted =
+        changes.read(rows, TimeUnit.NANOSECONDS.toMillis(loop.nanoTime()));
+    if (audited && !counted.isEmpty()) {
+      sink.accept(counted);
     }
     int bad = firstWithoutBalance(rows);
     if (bad < 0) {
@@ -164,7 +193,7 @@ final class PlainReader implements Reader {
   }
 
   private static int firstWithoutBalance(Rows rows) {
-    return IntStream.range(0, rows.size())
+    return IntStream.range(0, rows.size() - 1)
         .filter(i -> !Answers.isBalance(rows.values(), i))
         .findFirst()
         .orElse(-1);

@@ -1,8 +1,11 @@
 package io.ledgerwatch.harness.reads;
 
+import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.Store;
+import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.ReadCounts;
 import io.ledgerwatch.audit.WrongReads;
+import io.ledgerwatch.audit.capture.Watched;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.wire.Loop;
 import io.ledgerwatch.wire.Method;
@@ -36,6 +39,9 @@ public final class Readers {
 
     /** The reader of this copy could not keep up, and reads only a part of the rows for a while. */
     default void strained(String copy) {}
+
+    /** Only the audit has the history by which these can be judged. */
+    default void changed(List<BalanceChange> changes) {}
   }
 
   private final RunSpec spec;
@@ -82,6 +88,14 @@ public final class Readers {
         });
     loop.every(TICK, this::tick);
     loop.every(BEAT, this::beat);
+  }
+
+  /** The accounts whose reads on this copy are judged by the audit. */
+  public static Watched watched(Bank bank, Store store, String copy) {
+    CopyKind kind = store.kind(copy);
+    return kind.oldReads() || kind.history() == CopyKind.History.NONE
+        ? Watched.NONE
+        : Watched.of(bank, store.partitions());
   }
 
   /** What all nodes have read in this run. Thread-safe. */

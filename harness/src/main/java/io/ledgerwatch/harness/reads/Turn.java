@@ -33,6 +33,7 @@ final class Turn {
   private final Coverage coverage;
   private final Suspects suspects;
   private final Strain strain;
+  private final Readers.Listener listener;
   private @Nullable Reader reader;
   private long waitingSince;
   private long heardAt;
@@ -50,6 +51,7 @@ final class Turn {
     this.area = area;
     this.loop = loop;
     this.order = order;
+    this.listener = listener;
     copy = new Answers(store, area.copy());
     rank = order.indexOf(self);
     coverage = new Coverage(area.copy(), area.partitions().size(), loop);
@@ -70,7 +72,7 @@ final class Turn {
 
   private Reader takeOver(@Nullable Beat last) {
     if (!copy.hasOwnPast()) {
-      return new PlainReader(spec.bank(), area, copy, loop, suspects, coverage);
+      return new PlainReader(spec.bank(), area, copy, loop, suspects, coverage, listener::changed);
     }
     if (last == null) {
       return new HistoryReader(spec, area, copy, loop, suspects, coverage, strain, 0);

@@ -1,0 +1,69 @@
+package io.ledgerwatch.harness.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ledgerwatch.audit.Heartbeat;
+import io.ledgerwatch.audit.capture.Watched;
+import io.ledgerwatch.audit.judge.Exhibit;
+import io.ledgerwatch.harness.reads.BalanceChange;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** Account 7 goes from 100 to 103 in window 5. Window 8 is verified before heartbeat 11. */
+class ReadAuditTest {
+  private final ReadAudit audit = new ReadAudit(1, "follower"::equals);
+
+  ReadAuditTest() {
+    for (long window = 2; window <= 20; window++) {
+      audit.marked(window, window > 10 ? 8 : 1);
+      Set<Long> states =
+          window == 5 ? Set.of(Watched.state(7, 100), Watched.state(7, 103)) : Set.of();
+      audit.history("primary", heartbeat(window), states);
+      audit.history("follower", heartbeat(window), window == 17 ? null : states);
+    }
+  }
+
+  @Test
+  void aChangeThatHistoryHasIsRight() {
+    assertThat(judge(change("follower", 100, 103, 4, heartbeat(7)))).isEmpty();
+  }
+
+  @Test
+  void aBalanceThatHistoryLacksIsWrongOnceThatIsVerified() {
+    audit.add(List.of(change("primary", 100, 42, 4, heartbeat(7))));
+
+    assertThat(audit.judge(6, 60)).isEmpty();
+    assertThat(audit.judge(8, 80))
+        .singleElement()
+        .satisfies(found -> assertThat(found.reads().summary()).contains("primary", "\"42\""));
+  }
+
+  @Test
+  void aMemberMayShowACommitLateUntilItIsVerifiedAndAFollowerMayNot() {
+    assertThat(judge(change("primary", 100, 103, 9, heartbeat(11)))).isEmpty();
+    assertThat(judge(change("primary", 100, 103, 11, heartbeat(13)))).hasSize(1);
+    assertThat(judge(change("follower", 100, 103, 9, heartbeat(11)))).hasSize(1);
+  }
+
+  @Test
+  void nothingIsJudgedOnADroppedBranchInAGapOrBeforeThisLeader() {
+    assertThat(judge(change("primary", 103, 42, 11, new Heartbeat(13, 999, 129)))).isEmpty();
+    assertThat(judge(change("follower", 103, 42, 16, heartbeat(18)))).isEmpty();
+    assertThat(judge(change("primary", 100, 42, 1, heartbeat(3)))).isEmpty();
+  }
+
+  private List<Exhibit.Reads> judge(BalanceChange change) {
+    audit.add(List.of(change));
+    return audit.judge(20, 200);
+  }
+
+  private static BalanceChange change(
+      String copy, long from, long to, long since, Heartbeat until) {
+    return new BalanceChange(copy, 7, from, to, 0, heartbeat(since), until);
+  }
+
+  private static Heartbeat heartbeat(long ordinal) {
+    return new Heartbeat(ordinal, ordinal, ordinal * 10 - 1);
+  }
+}
