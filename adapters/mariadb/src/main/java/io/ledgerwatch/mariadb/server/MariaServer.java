@@ -43,8 +43,7 @@ public record MariaServer(
 
   /** Connections whose calls end within {@code limit}, and which begin with these statements. */
   public Connections connections(Duration limit, String... setUp) {
-    return new Connections(
-        endpoint.toString(),
+    Connections.Opener opener =
         () -> {
           Connection connection = connect(limit);
           try {
@@ -56,7 +55,8 @@ public record MariaServer(
             Connections.discard(connection);
             throw e;
           }
-        });
+        };
+    return new Connections(endpoint.toString(), new Backoff(opener, System::nanoTime));
   }
 
   /** Does some work on a connection of its own. */
