@@ -1,6 +1,8 @@
 package io.ledgerwatch.etcd;
 
+import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.ListenableFuture;
 import io.etcd.jetcd.api.AuthGrpc;
 import io.etcd.jetcd.api.AuthenticateRequest;
 import io.etcd.jetcd.api.KVGrpc;
@@ -8,8 +10,6 @@ import io.etcd.jetcd.api.MaintenanceGrpc;
 import io.etcd.jetcd.api.RangeRequest;
 import io.etcd.jetcd.api.RangeResponse;
 import io.etcd.jetcd.api.StatusRequest;
-import io.etcd.jetcd.api.TxnRequest;
-import io.etcd.jetcd.api.TxnResponse;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ChannelCredentials;
@@ -31,7 +31,9 @@ import io.ledgerwatch.api.kit.Endpoint;
 import io.ledgerwatch.api.kit.Options;
 import io.ledgerwatch.api.kit.Release;
 import io.ledgerwatch.api.kit.Replies;
+import io.netty.channel.socket.nio.NioSocketChannel;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -40,6 +42,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import java.util.logging.Level;
 import java.util.logging.Logger;
@@ -98,6 +101,8 @@ final class EtcdConnection implements AutoCloseable {
             .orElseGet(InsecureChannelCredentials::create);
     channel =
         NettyChannelBuilder.forAddress(endpoint.host(), endpoint.port(), credentials)
+            .eventLoopGroup(NetworkThread.SHARED)
+            .channelType(NioSocketChannel.class)
             .disableRetry()
             .disableServiceConfigLookUp()
             .directExecutor()
@@ -124,28 +129,55 @@ final class EtcdConnection implements AutoCloseable {
   }
 
   /**
-   * Several reads, each with the header of its reply. They are one transaction only where that is
-   * safe: a timeout, or a harness node's death, cancels it.
+   * Sends all at once, and hands over each reply with its request's index. If any call fails, this
+   * throws, but only after it has handed over the replies that did come.
+   */
+  <Q, R> void callEach(MethodDescriptor<Q, R> method, List<Q> requests, ObjIntConsumer<R> replies) {
+    Channel open = channel();
+    List<ListenableFuture<R>> calls =
+        requests.stream()
+            .map(one -> ClientCalls.futureUnaryCall(open.newCall(method, CallOptions.DEFAULT), one))
+            .toList();
+    StoreException failure = null;
+    try {
+      await(Futures.successfulAsList(calls), QUICK);
+    } catch (StoreException late) {
+      failure = late;
+    }
+    for (int i = 0; i < calls.size(); i++) {
+      try {
+        if (calls.get(i).isDone() && !calls.get(i).isCancelled()) {
+          replies.accept(Futures.getDone(calls.get(i)), i);
+        }
+      } catch (ExecutionException e) {
+        failure = failure(Status.fromThrowable(e.getCause()));
+      }
+    }
+    if (failure != null) {
+      throw failure;
+    }
+  }
+
+  /**
+   * Several reads, each with the header of its reply. They go in transactions only where that is
+   * safe: a timeout, or a harness node's death, cancels them.
    */
   List<RangeResponse> read(List<RangeRequest> ranges) {
-    if (ranges.size() > 1 && survivesCancelledReads()) {
-      TxnRequest.Builder reads = TxnRequest.newBuilder();
-      ranges.forEach(range -> reads.addSuccessBuilder().setRequestRange(range));
-      TxnResponse reply = call(KVGrpc.getTxnMethod(), reads.build(), QUICK);
-      return reply.getResponsesList().stream()
-          .map(part -> part.getResponseRange().toBuilder().setHeader(reply.getHeader()).build())
-          .toList();
+    List<RangeResponse> found = new ArrayList<>();
+    if (ranges.size() == 1 || !survivesCancelledReads()) {
+      callEach(KVGrpc.getRangeMethod(), ranges, (reply, i) -> found.add(reply));
+      return found;
     }
-    Channel open = channel();
-    return await(
-        Futures.allAsList(
-            ranges.stream()
+    callEach(
+        KVGrpc.getTxnMethod(),
+        Lists.partition(ranges, EtcdWriter.MAX_NAMES).stream().map(KeySpace::inOneStep).toList(),
+        (reply, i) ->
+            reply.getResponsesList().stream()
                 .map(
-                    range ->
-                        ClientCalls.futureUnaryCall(
-                            open.newCall(KVGrpc.getRangeMethod(), CallOptions.DEFAULT), range))
-                .toList()),
-        QUICK);
+                    part ->
+                        part.getResponseRange().toBuilder().setHeader(reply.getHeader()).build())
+                .forEach(found::add));
+    return found;
   }
 
   Health health() {

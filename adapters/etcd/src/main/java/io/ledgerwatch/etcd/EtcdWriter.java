@@ -21,11 +21,15 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** Sends writes and linearizable reads to one member, until it fails and another answers. */
 final class EtcdWriter implements Writer {
   /** etcd allows 128 operations in a transaction by default, nested ones included. */
   static final int MAX_NAMES = 100;
+
+  /** Waking a thread for each transaction took more CPU than sending it. */
+  private static final int TOGETHER = 16;
 
   private final List<EtcdConnection> connections;
   private final KeySpace keys;
@@ -65,10 +69,38 @@ final class EtcdWriter implements Writer {
 
   @Override
   public void commit(Transactions batch, int transaction, Commits into) {
+    commit(batch, transaction, transaction + 1, into);
+  }
+
+  @Override
+  public void commit(Transactions batch, int from, int to, Commits into) {
     if (space.objection().isPresent()) {
-      into.set(transaction, Commits.Status.REFUSED, 0);
+      IntStream.range(from, to).forEach(each -> into.set(each, Commits.Status.REFUSED, 0));
       return;
     }
+    List<TxnRequest> requests =
+        IntStream.range(from, to).mapToObj(each -> request(batch, each)).toList();
+    onMember(
+        member -> {
+          IntStream.range(from, to).forEach(each -> into.sentTo(each, connections.indexOf(member)));
+          member.callEach(
+              KVGrpc.getTxnMethod(),
+              requests,
+              (reply, i) ->
+                  into.set(
+                      from + i,
+                      reply.getSucceeded() ? Commits.Status.COMMITTED : Commits.Status.REFUSED,
+                      reply.getSucceeded() ? reply.getHeader().getRevision() : 0));
+          return into;
+        });
+  }
+
+  @Override
+  public int together() {
+    return TOGETHER;
+  }
+
+  private TxnRequest request(Transactions batch, int transaction) {
     TxnRequest.Builder request = TxnRequest.newBuilder();
     for (int i = batch.firstWrite(transaction); i < batch.endWrite(transaction); i++) {
       ByteString key = keys.key(Keys.name(batch.keys().get(i)));
@@ -80,17 +112,7 @@ final class EtcdWriter implements Writer {
         request.addSuccess(KeySpace.put(key, ByteString.copyFrom(value)));
       }
     }
-    TxnResponse reply =
-        onMember(
-            member -> {
-              into.sentTo(transaction, connections.indexOf(member));
-              return member.call(KVGrpc.getTxnMethod(), request.build(), EtcdConnection.QUICK);
-            });
-    if (reply.getSucceeded()) {
-      into.set(transaction, Commits.Status.COMMITTED, reply.getHeader().getRevision());
-    } else {
-      into.set(transaction, Commits.Status.REFUSED, 0);
-    }
+    return request.build();
   }
 
   @Override

@@ -8,6 +8,7 @@ import io.etcd.jetcd.api.KeyValue;
 import io.etcd.jetcd.api.PutRequest;
 import io.etcd.jetcd.api.RangeRequest;
 import io.etcd.jetcd.api.RequestOp;
+import io.etcd.jetcd.api.TxnRequest;
 import io.ledgerwatch.api.kit.NamedRow;
 import io.ledgerwatch.api.kit.Names;
 import java.util.List;
@@ -74,5 +75,11 @@ final class KeySpace {
     return RequestOp.newBuilder()
         .setRequestPut(PutRequest.newBuilder().setKey(key).setValue(value))
         .build();
+  }
+
+  static TxnRequest inOneStep(List<RangeRequest> ranges) {
+    TxnRequest.Builder reads = TxnRequest.newBuilder();
+    ranges.forEach(range -> reads.addSuccessBuilder().setRequestRange(range));
+    return reads.build();
   }
 }

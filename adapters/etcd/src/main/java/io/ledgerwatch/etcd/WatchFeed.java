@@ -36,6 +36,9 @@ final class WatchFeed implements Feed {
   /** etcd sends each revision as it commits. Waiting a little makes batches of them. */
   private static final Duration GATHER = Duration.ofMillis(10);
 
+  /** Their earlier values are read side by side. */
+  private static final int EVENTS_AT_ONCE = 4 * EtcdWriter.MAX_NAMES;
+
   private static final Duration POLL = Duration.ofMillis(100);
 
   private final EtcdConnection connection;
@@ -102,8 +105,8 @@ final class WatchFeed implements Feed {
     call.request(arrived.size());
     List<Event> events = new ArrayList<>();
     arrived.forEach(reply -> take(reply, events));
-    for (int at = 0; at < events.size(); at += EtcdWriter.MAX_NAMES) {
-      add(events.subList(at, Math.min(events.size(), at + EtcdWriter.MAX_NAMES)), into);
+    for (int at = 0; at < events.size(); at += EVENTS_AT_ONCE) {
+      add(events.subList(at, Math.min(events.size(), at + EVENTS_AT_ONCE)), into);
     }
     idle();
     return complete;

@@ -18,6 +18,7 @@ import io.grpc.Server;
 import io.grpc.Status;
 import io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.StreamObserver;
+import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.StoreSettings;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -32,6 +33,8 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 final class FakeEtcd implements AutoCloseable {
   static final long QUOTA = 100 << 20;
+  static final long FAILING_ACCOUNT = 500;
+  static final long SILENT_ACCOUNT = 501;
 
   final AtomicInteger readOnlyTransactions = new AtomicInteger();
   final AtomicInteger writes = new AtomicInteger();
@@ -82,6 +85,15 @@ final class FakeEtcd implements AutoCloseable {
       (reads ? readOnlyTransactions : writes).incrementAndGet();
       if (noSpace && !reads) {
         out.onError(Status.RESOURCE_EXHAUSTED.asException());
+        return;
+      }
+      String key =
+          request.getCompareCount() == 0 ? "" : request.getCompare(0).getKey().toStringUtf8();
+      if (key.endsWith(Keys.name(FAILING_ACCOUNT))) {
+        out.onError(Status.UNAVAILABLE.asException());
+        return;
+      }
+      if (key.endsWith(Keys.name(SILENT_ACCOUNT))) {
         return;
       }
       TxnResponse.Builder reply = TxnResponse.newBuilder().setSucceeded(true);

@@ -12,6 +12,7 @@ import io.ledgerwatch.api.Transactions;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -75,6 +76,23 @@ class SafetyTest {
       assertThat(store.commit(batch).join().status(0)).isEqualTo(Commits.Status.REFUSED);
     }
     assertThat(etcd.writes).hasValue(0);
+  }
+
+  @Test
+  void aTransactionThatFailsOrHangsCostsThoseSentWithItNoReply() {
+    long[] accounts = {1, FakeEtcd.FAILING_ACCOUNT, 2, FakeEtcd.SILENT_ACCOUNT, 3};
+    try (Store store = adapter.open(etcd.settings(Map.of()))) {
+      LatestRows read = store.readLatest(accounts).join();
+      Transactions batch = new Transactions(accounts.length);
+      for (int i = 0; i < accounts.length; i++) {
+        batch.write(accounts[i], read, i, new byte[1], 1);
+        batch.end();
+      }
+      Commits answers = store.commit(batch).join();
+      assertThat(IntStream.range(0, accounts.length).mapToObj(i -> answers.status(i).name()))
+          .containsExactly("COMMITTED", "UNKNOWN", "COMMITTED", "UNKNOWN", "COMMITTED");
+    }
+    assertThat(etcd.writes).hasValue(accounts.length);
   }
 
   @Test

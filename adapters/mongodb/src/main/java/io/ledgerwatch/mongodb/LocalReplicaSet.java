@@ -10,7 +10,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -32,6 +31,9 @@ final class LocalReplicaSet implements LocalCluster {
   /** With MongoDB's defaults, a failover takes 10 s to start, and up to 10 s more to finish. */
   private static final String ELECTIONS =
       "{electionTimeoutMillis: 3000, heartbeatIntervalMillis: 500, heartbeatTimeoutSecs: 2}";
+
+  /** It stands for no election for 5 s, and answers within the connection's limit. */
+  private static final String STEP_DOWN = "{replSetStepDown: 5, secondaryCatchUpPeriodSecs: 2}";
 
   /** Set once all members have lost their disks, until they form a set again. */
   private volatile boolean unformed;
@@ -124,39 +126,27 @@ final class LocalReplicaSet implements LocalCluster {
     }
   }
 
-  /** If the primary is down, the others would elect one by themselves, only later. */
+  /**
+   * The primary stops its writes until a secondary has them all, and hands over to that one. A
+   * secondary that stood by itself would lose for as long as the load kept it behind.
+   */
   @Override
   public void failover(StoreSettings settings) {
     try (ReplicaSet set = ReplicaSet.of(settings, Client.QUICK)) {
       OptionalInt before = set.primary();
       Retry.within(
-          Duration.ofSeconds(30),
+          Duration.ofSeconds(60),
           "no other MongoDB member became primary",
           () -> {
             OptionalInt now = set.primary();
+            if (now.isPresent() && now.equals(before)) {
+              set.members().get(now.getAsInt()).run(Client.ADMIN, BsonDocument.parse(STEP_DOWN));
+            }
             if (now.isEmpty() || now.equals(before)) {
-              stepUp(set.members().get(heir(set.hellos(), before)));
+              throw new StoreException(StoreException.Kind.UNAVAILABLE, "there is no new primary");
             }
           });
     }
-  }
-
-  /** The secondary with the latest write. Any other would lose the election. */
-  private static int heir(Map<Integer, BsonDocument> hellos, OptionalInt deposed) {
-    return hellos.entrySet().stream()
-        .filter(member -> ReplicaSet.says(member.getValue(), "secondary"))
-        .filter(member -> !deposed.equals(OptionalInt.of(member.getKey())))
-        .max(
-            Comparator.comparing(
-                member ->
-                    member
-                        .getValue()
-                        .getDocument("lastWrite")
-                        .getDocument("opTime")
-                        .getTimestamp("ts")))
-        .orElseThrow(
-            () -> new StoreException(StoreException.Kind.UNAVAILABLE, "there is no secondary"))
-        .getKey();
   }
 
   private static String binary(StoreSettings settings) {

@@ -11,11 +11,14 @@ import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.Transactions;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
@@ -27,10 +30,13 @@ import java.util.stream.LongStream;
  */
 public class BlockingStore implements Store {
   private static final int READ_THREADS = 8;
+  private static final Duration COMMIT_WAIT = Duration.ofSeconds(1);
   private static final int FILL_THREADS = 8;
 
   private final Map<String, Copy> copies = new LinkedHashMap<>();
   private final Writer writer;
+  private final int together;
+  private final Semaphore open;
   private final Pool commits;
   private final Pool latestReads;
   private final Pool fills = new Pool("fill", FILL_THREADS, Duration.ofMinutes(1));
@@ -41,7 +47,9 @@ public class BlockingStore implements Store {
   /** Keeps at most {@code inFlight} transactions open at once; the others wait briefly. */
   public BlockingStore(List<? extends Member> members, Writer writer, int inFlight) {
     this.writer = writer;
-    commits = new Pool("commit", inFlight, Duration.ofSeconds(1));
+    together = Math.min(inFlight, writer.together());
+    open = new Semaphore(inFlight, true);
+    commits = new Pool("commit", inFlight, COMMIT_WAIT);
     latestReads =
         new Pool("read-latest", Math.max(READ_THREADS, inFlight / 4), Duration.ofSeconds(2));
     stream = new RotatingStream(members.stream().map(BlockingStore::followerFeeds).toList());
@@ -83,18 +91,33 @@ public class BlockingStore implements Store {
   @Override
   public CompletableFuture<Commits> commit(Transactions batch) {
     Commits answers = new Commits(batch.size());
-    CompletableFuture<?>[] tries = new CompletableFuture<?>[batch.size()];
-    for (int i = 0; i < batch.size(); i++) {
-      int transaction = i;
-      answers.set(transaction, Commits.Status.REFUSED, 0); // Stands only if it is never sent.
-      tries[i] =
-          commits.run(
-              () -> {
-                answers.set(transaction, Commits.Status.UNKNOWN, 0);
-                writer.commit(batch, transaction, answers);
-              });
+    List<CompletableFuture<Void>> tries = new ArrayList<>();
+    for (int at = 0; at < batch.size(); at += together) {
+      int from = at;
+      int to = Math.min(batch.size(), at + together);
+      mark(answers, from, to, Commits.Status.REFUSED); // Stands only if they are never sent.
+      tries.add(commits.run(() -> send(batch, from, to, answers)));
     }
-    return CompletableFuture.allOf(tries).handle((done, failure) -> answers);
+    return CompletableFuture.allOf(tries.toArray(CompletableFuture<?>[]::new))
+        .handle((done, failure) -> answers);
+  }
+
+  private void send(Transactions batch, int from, int to, Commits answers)
+      throws InterruptedException {
+    if (open.tryAcquire(to - from, COMMIT_WAIT.toNanos(), TimeUnit.NANOSECONDS)) {
+      try {
+        mark(answers, from, to, Commits.Status.UNKNOWN);
+        writer.commit(batch, from, to, answers);
+      } finally {
+        open.release(to - from);
+      }
+    }
+  }
+
+  private static void mark(Commits answers, int from, int to, Commits.Status status) {
+    for (int transaction = from; transaction < to; transaction++) {
+      answers.set(transaction, status, 0);
+    }
   }
 
   @Override

@@ -16,6 +16,18 @@ public interface Writer extends AutoCloseable {
   /** Tries one transaction of a batch, once. If it throws, the outcome stays unknown. */
   void commit(Transactions batch, int transaction, Commits into);
 
+  /** How many transactions one thread should send at once, for a client that need not block. */
+  default int together() {
+    return 1;
+  }
+
+  /** Tries up to {@link #together} transactions of a batch, each once and independently. */
+  default void commit(Transactions batch, int from, int to, Commits into) {
+    for (int transaction = from; transaction < to; transaction++) {
+      commit(batch, transaction, into);
+    }
+  }
+
   /** Gives this value to each name that has no row. */
   void fill(List<String> names, byte[] value);
 
