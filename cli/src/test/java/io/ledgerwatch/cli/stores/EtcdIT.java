@@ -39,6 +39,7 @@ class EtcdIT {
             dir,
             "etcd.toml",
             "duration=8s",
+            "bank.total=" + (1L << 62),
             "pass.min_load=0.1",
             "faults=[{at='1s',action='failover',target='store-leader'},{at='2s',action='wipe',target='member-2',for='1s'}]")) {
       run.expectPassAfterFaults(2);

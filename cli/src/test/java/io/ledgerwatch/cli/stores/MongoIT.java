@@ -36,10 +36,13 @@ class MongoIT {
   void passesWhileMembersFailAndOthersUseTheStore() throws Exception {
     try (Run run = Run.light(dir, "mongodb-faults.toml")) {
       run.awaitLoad();
-      command(
-          run.address(1),
-          "ledgerwatch",
-          "{insert: 'other', documents: [{_id: 'account/0000000007'}], writeConcern: {w: 1}}");
+      String all = String.join(",", run.address(1), run.address(2), run.address(3));
+      try (MongoClient other = MongoClients.create("mongodb://" + all + "/?w=1")) {
+        other
+            .getDatabase("ledgerwatch")
+            .getCollection("other", BsonDocument.class)
+            .insertOne(BsonDocument.parse("{_id: 'account/0000000007'}"));
+      }
       run.expectPassAfterFaults(3);
     }
   }
@@ -52,11 +55,30 @@ class MongoIT {
             "mongodb.toml",
             "duration=8s",
             "load.style=read-write",
+            "bank.total=" + (1L << 62),
             "pass.min_load=0.1",
             "faults=[{at='1s',action='wipe',target='member-2',for='1s'},{at='6s',action='pause',target='worker',for='4s'}]")) {
       run.expectPassAfterFaults(2);
       assertThat(run.report().at("/transfers/unanswered").asLong()).isZero();
       assertThat(run.report().get("not_checked").toString()).contains("replica-1", "snapshot only");
+    }
+  }
+
+  @Test
+  void aFailoverMovesTheWritesUnderTheStrongestConcerns() throws Exception {
+    try (Run run =
+        Run.light(
+            dir,
+            "mongodb.toml",
+            "duration=8s",
+            "pass.min_load=0.1",
+            "store.options={journal=true,read_concern='linearizable'}",
+            "store.settings.journalCommitInterval=50",
+            "faults=[{at='1s',action='failover'},{at='1s',action='pause',target='store-leader',for='100ms'}]")) {
+      run.expectPassAfterFaults(2);
+      assertThat(run.report().at("/faults/1/nodes"))
+          .isNotEqualTo(run.report().at("/faults/0/nodes"));
+      assertThat(run.member(1).get("command").toString()).contains("--journalCommitInterval=50");
     }
   }
 
