@@ -16,7 +16,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.IntSupplier;
@@ -28,6 +27,7 @@ import java.util.stream.Stream;
 /** Three members on loopback, with etcd's own defaults for durability and elections. */
 final class LocalEtcd implements LocalCluster {
   private static final int MEMBERS = 3;
+  private static final Duration FAILOVER = Duration.ofSeconds(30);
   private static final String LOOPBACK = "127.0.0.1:";
   private static final String QUOTA = "quota-backend-bytes";
   private static final String PEER = "--initial-advertise-peer-urls=";
@@ -125,22 +125,23 @@ final class LocalEtcd implements LocalCluster {
         .toList();
   }
 
-  /** If the leader is down, the others elect one by themselves. */
   @Override
   public void failover(StoreSettings settings) {
     try (EtcdCluster cluster = EtcdCluster.of(settings)) {
-      OptionalInt before = cluster.leader();
+      String failure = "no other etcd member took the lead";
+      int before =
+          Retry.until(FAILOVER, failure, () -> cluster.leader().orElseThrow(LocalEtcd::noLeader));
       Retry.within(
-          Duration.ofSeconds(30),
-          "no other etcd member took the lead",
+          FAILOVER,
+          failure,
           () -> {
             Map<Integer, ResponseHeader> live =
                 Pool.askEach(cluster.members(), member -> cluster.header(member, true));
             int leader = cluster.leader().orElse(-1);
             if (!live.containsKey(leader)) {
-              throw new StoreException(StoreException.Kind.UNAVAILABLE, "there is no leader");
+              throw noLeader();
             }
-            if (before.equals(OptionalInt.of(leader))) {
+            if (leader == before) {
               int next = live.containsKey((leader + 1) % MEMBERS) ? leader + 1 : leader + 2;
               ResponseHeader heir =
                   live.getOrDefault(next % MEMBERS, ResponseHeader.getDefaultInstance());
@@ -154,6 +155,10 @@ final class LocalEtcd implements LocalCluster {
             }
           });
     }
+  }
+
+  private static StoreException noLeader() {
+    return new StoreException(StoreException.Kind.UNAVAILABLE, "there is no leader");
   }
 
   /** If all members lost their disks, they form a cluster again as they did at first. */

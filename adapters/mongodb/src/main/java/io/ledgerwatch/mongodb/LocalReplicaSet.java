@@ -12,7 +12,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
 import java.util.function.IntSupplier;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
@@ -31,6 +30,8 @@ final class LocalReplicaSet implements LocalCluster {
   /** With MongoDB's defaults, a failover takes 10 s to start, and up to 10 s more to finish. */
   private static final String ELECTIONS =
       "{electionTimeoutMillis: 3000, heartbeatIntervalMillis: 500, heartbeatTimeoutSecs: 2}";
+
+  private static final Duration FAILOVER = Duration.ofSeconds(60);
 
   /** It stands for no election for 5 s, and answers within the connection's limit. */
   private static final String STEP_DOWN = "{replSetStepDown: 5, secondaryCatchUpPeriodSecs: 2}";
@@ -133,20 +134,23 @@ final class LocalReplicaSet implements LocalCluster {
   @Override
   public void failover(StoreSettings settings) {
     try (ReplicaSet set = ReplicaSet.of(settings, Client.QUICK)) {
-      OptionalInt before = set.primary();
+      String failure = "no other MongoDB member became primary";
+      int before = Retry.until(FAILOVER, failure, () -> primary(set));
       Retry.within(
-          Duration.ofSeconds(60),
-          "no other MongoDB member became primary",
+          FAILOVER,
+          failure,
           () -> {
-            OptionalInt now = set.primary();
-            if (now.isPresent() && now.equals(before)) {
-              set.members().get(now.getAsInt()).run(Client.ADMIN, BsonDocument.parse(STEP_DOWN));
-            }
-            if (now.isEmpty() || now.equals(before)) {
-              throw new StoreException(StoreException.Kind.UNAVAILABLE, "there is no new primary");
+            if (primary(set) == before) {
+              set.members().get(before).run(Client.ADMIN, BsonDocument.parse(STEP_DOWN));
+              throw new StoreException(StoreException.Kind.UNAVAILABLE, "it has just stepped down");
             }
           });
     }
+  }
+
+  private static int primary(ReplicaSet set) {
+    return set.primary()
+        .orElseThrow(() -> new StoreException(StoreException.Kind.UNAVAILABLE, "there is none"));
   }
 
   private static String binary(StoreSettings settings) {

@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
+import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -70,14 +71,19 @@ class MongoIT {
         Run.light(
             dir,
             "mongodb.toml",
-            "duration=8s",
+            "duration=6s",
             "pass.min_load=0.1",
             "store.options={journal=true,read_concern='linearizable'}",
             "store.settings.journalCommitInterval=50",
-            "faults=[{at='1s',action='failover'},{at='1s',action='pause',target='store-leader',for='100ms'}]")) {
-      run.expectPassAfterFaults(2);
-      assertThat(run.report().at("/faults/1/nodes"))
-          .isNotEqualTo(run.report().at("/faults/0/nodes"));
+            "faults=[{at='1s',action='failover'}]")) {
+      run.expectPassAfterFaults(1);
+      String deposed = run.report().at("/faults/0/nodes/0").asString();
+      assertThat(Stream.of("member-1", "member-2", "member-3").filter(m -> !m.equals(deposed)))
+          .anySatisfy(
+              heir ->
+                  assertThat(dir.resolve("run/logs/" + heir + ".log"))
+                      .content()
+                      .contains("Transition to primary complete"));
       assertThat(run.member(1).get("command").toString()).contains("--journalCommitInterval=50");
     }
   }
