@@ -20,7 +20,7 @@ class BugSchedule extends RunSchedule {
 
   BugSchedule(long seed) {
     super(seed, false);
-    truth.distrustStore();
+    
   }
 
   @Override
@@ -44,6 +44,7 @@ class BugSchedule extends RunSchedule {
   final void arm(Plant plant) {
     faults.tell("arm " + plant.bug(), 0);
     plants.add(plant);
+ if (plant.bug().isInTheReply()) { truth.distrustStore(); }
     cluster.arm(plant);
   }
 
