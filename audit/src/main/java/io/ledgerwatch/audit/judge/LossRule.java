@@ -39,7 +39,9 @@ final class LossRule {
           fork.builtOn().equals(Heartbeat.NONE)
               ? "nothing"
               : (named && loss.lost().exact() ? "" : "no earlier than ") + goodThrough;
-      remark.append("History went back from version %d to %s. ".formatted(loss.through(), to));
+      // The heartbeats that were lost may never have been read on any copy.
+      long from = Math.max(loss.through(), Math.max(fork.acknowledged().floor(), badAt));
+      remark.append("History went back from version %d to %s. ".formatted(from, to));
     }
     if (!keeping.isEmpty()) {
       remark.append(
