@@ -61,7 +61,7 @@ final class Paging {
     boolean hasMore = reply.flag();
     Out rest = request(part.range()).flag(false).unsigned(reply.unsigned()).signed(reply.signed());
     CompletableFuture<In> next = hasMore ? askChanges(part, rest) : null;
-    Changes page = Columns.changes(reply);
+    Changes page = Packed.changes(reply);
     if (page.size() > 0) {
       synchronized (this) {
         pages.accept(page);

@@ -195,7 +195,7 @@ public final class TableClient implements RowHistory, AutoCloseable {
         replies.add(CompletableFuture.completedFuture(none));
       } else {
         Out body = new Out(7 * keys.size() + 32).unsigned(version);
-        Columns.write(body, keys);
+        Packed.writeKeys(body, keys);
         replies.add(send.apply(replies.size(), body));
       }
     }

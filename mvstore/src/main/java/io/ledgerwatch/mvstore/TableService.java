@@ -55,7 +55,7 @@ final class TableService {
 
   void start() {
     serve(TableCalls.NEWEST, (version, request) -> newest());
-    serve(TableCalls.LATEST, (version, request) -> latest(version, Columns.longs(request)));
+    serve(TableCalls.LATEST, (version, request) -> latest(version, Packed.keys(request)));
     serve(TableCalls.READ, this::versionAt, this::read);
     serve(TableCalls.SCAN, this::versionAt, this::scan);
     serve(TableCalls.CHANGES, this::versionAt, this::changes);
@@ -171,13 +171,13 @@ final class TableService {
     // Writes are checked by their stamps, so a wrong read gets one that is always refused.
     Out out = new Out(16 * keys.size() + 32).unsigned(shown.equals(rows) ? version : 0);
     out.unsigned(owner.numbering().position(version));
-    Columns.write(out, shown.values());
+    Packed.write(out, shown.values());
     Columns.write(out, owner.numbering().positions(writtenAt));
     return out;
   }
 
   private Out read(long position, In request) {
-    Rows shown = owner.show(table.read(readable(position), Columns.longs(request)));
+    Rows shown = owner.show(table.read(readable(position), Packed.keys(request)));
     Out out = reply(shown.values().byteCount() + 8 * shown.size() + 64);
     Columns.write(out, new Rows(position, shown.keys(), shown.values()));
     return out;
@@ -205,7 +205,7 @@ final class TableService {
     Out out = reply(valueBytes + 10 * page.changes().size() + 64);
     out.flag(page.next().after() < through);
     out.unsigned(page.next().after()).signed(page.next().fillKey());
-    Columns.write(out, owner.numbering().show(page.changes()));
+    Packed.write(out, owner.numbering().show(page.changes()));
     return out;
   }
 

@@ -3,6 +3,9 @@ package io.ledgerwatch.refstore.commit;
 import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.Commits.Status;
 import io.ledgerwatch.api.Transactions;
+import io.ledgerwatch.api.Values;
+import io.ledgerwatch.mvstore.Packed;
+import io.ledgerwatch.refstore.feed.Numbers;
 import io.ledgerwatch.wire.Columns;
 import io.ledgerwatch.wire.In;
 import io.ledgerwatch.wire.Method;
@@ -40,20 +43,37 @@ public final class CommitCalls {
     int valueBytes = batch.expected().byteCount() + batch.values().byteCount();
     Out out = new Out(valueBytes + 16 * batch.keys().size() + 64);
     Columns.write(out, batch.ends());
-    Columns.write(out, batch.keys());
+    Packed.writeKeys(out, batch.keys());
     Columns.write(out, batch.stamps());
-    Columns.write(out, batch.expected());
-    Columns.write(out, batch.values());
+    Packed.write(out, expectedByLeader(batch));
+    Packed.write(out, batch.values());
     return out;
   }
 
   public static Transactions transactions(In in) {
     return new Transactions(
         Columns.longs(in),
+        Packed.keys(in),
         Columns.longs(in),
-        Columns.longs(in),
-        Columns.values(in),
-        Columns.values(in));
+        Packed.values(in),
+        Packed.values(in));
+  }
+
+  /**
+   * The leader goes by stamps. It looks at an expected value only for a chained write, and its bugs
+   * look only at numbers, so any other is left out.
+   */
+  private static Values expectedByLeader(Transactions batch) {
+    Values kept = new Values(batch.keys().size());
+    for (int i = 0; i < batch.keys().size(); i++) {
+      if (batch.stamps().get(i) == Transactions.CHAINED
+          || Numbers.read(batch.expected(), i) != Numbers.NONE) {
+        kept.add(batch.expected(), i);
+      } else {
+        kept.addAbsent();
+      }
+    }
+    return kept;
   }
 
   /** Adds one transaction of a batch to another batch. */

@@ -1,7 +1,6 @@
 package io.ledgerwatch.refstore.commit;
 
 import io.ledgerwatch.api.Longs;
-import java.util.Arrays;
 
 /**
  * The version of the last write to each recently written key, in a fixed amount of memory. A key
@@ -12,10 +11,11 @@ import java.util.Arrays;
  * <pre>
  * a bucket: | key | version | key | version | key | version | key | version |
  * </pre>
+ *
+ * <p>An unused place reads as key 0 at version 0, which is true: nothing has dropped out yet.
  */
 final class RecentWrites {
   private static final int BUCKET_LONGS = 8;
-  private static final long NO_KEY = -1;
 
   private final long[] slots;
   private final int shift;
@@ -28,7 +28,6 @@ final class RecentWrites {
   RecentWrites(int bucketBits) {
     slots = new long[BUCKET_LONGS << bucketBits];
     shift = Long.SIZE - bucketBits;
-    Arrays.fill(slots, NO_KEY);
   }
 
   /** From now on, any key may have been written at any version up to this one. */

@@ -32,6 +32,7 @@ public final class Router {
 
   private final Network network;
   private final List<String> candidates;
+  private final boolean prefersFirst;
   private final Set<Call> unanswered = new HashSet<>();
   private @Nullable String target;
   private CompletableFuture<String> found = new CompletableFuture<>();
@@ -43,7 +44,20 @@ public final class Router {
 
   /** Starts with the first candidate, and on trouble turns to whichever is first to be ready. */
   public Router(Network network, List<String> candidates) {
+    this(network, candidates, false);
+  }
+
+  /**
+   * The same among nodes that are all willing. It returns to the first once that is ready, or else
+   * every caller would stay with whichever node was quickest to start.
+   */
+  public static Router preferringFirst(Network network, List<String> candidates) {
+    return new Router(network, candidates, true);
+  }
+
+  private Router(Network network, List<String> candidates, boolean prefersFirst) {
     this.network = network;
+    this.prefersFirst = prefersFirst;
     this.candidates = candidates;
     this.target = candidates.get(0);
   }
@@ -119,6 +133,21 @@ public final class Router {
   /** Runs while there are callers. A silent target gets one chance before the others are asked. */
   private void watch() {
     suspects().forEach(this::probe);
+    if (prefersFirst && isWithAnother()) {
+      askReady(candidates.get(0)).thenRun(this::returnToFirst);
+    }
+  }
+
+  private synchronized boolean isWithAnother() {
+    return target != null && !target.equals(candidates.get(0));
+  }
+
+  /** The calls that are open at the other node go on, since nothing is wrong with it. */
+  private synchronized void returnToFirst() {
+    if (isWithAnother()) {
+      target = candidates.get(0);
+      heardAt = System.nanoTime();
+    }
   }
 
   /** Without a target callers wait, which spares them an unknown outcome. */
@@ -141,7 +170,11 @@ public final class Router {
   }
 
   private void probe(String node) {
-    network.call(node, CommitCalls.READY, new Out(0), PROBE_TIMEOUT).thenRun(() -> turnTo(node));
+    askReady(node).thenRun(() -> turnTo(node));
+  }
+
+  private CompletableFuture<In> askReady(String node) {
+    return network.call(node, CommitCalls.READY, new Out(0), PROBE_TIMEOUT);
   }
 
   private void turnTo(String node) {

@@ -25,7 +25,7 @@ final class Sequencer {
   /** An entry costs every store node the same wake-ups whatever its size, so small ones wait. */
   private static final long ENTRY_SPACING_NANOS = Duration.ofMillis(4).toNanos();
 
-  private static final int WORTH_AN_ENTRY_BYTES = 32 << 10;
+  private static final int WORTH_AN_ENTRY_BYTES = 16 << 10;
   private static final int ENTRY_REQUEST_BYTES = 1 << 20;
   private static final Duration CLOCK_PERIOD = Duration.ofMillis(20);
   private static final Duration STEP_DOWN_TIME = Duration.ofSeconds(1);

@@ -1,6 +1,7 @@
 package io.ledgerwatch.refstore.feed;
 
 import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.mvstore.Packed;
 import io.ledgerwatch.refstore.Arming;
 import io.ledgerwatch.wire.Columns;
 import io.ledgerwatch.wire.In;
@@ -28,8 +29,8 @@ public record Chunk(long base, long last, byte[] bytes) {
     if (entry instanceof CommitEntry.Writes writes) {
       out = new Out(writes.values().byteCount() + 12 * writes.keys().size() + 64).unsigned(WRITES);
       Columns.write(out, writes.ends());
-      Columns.write(out, writes.keys());
-      Columns.write(out, writes.values());
+      Packed.writeKeys(out, writes.keys());
+      Packed.write(out, writes.values());
     } else if (entry instanceof CommitEntry.Fill fill) {
       out.unsigned(FILL).unsigned(fill.range().from()).unsigned(fill.range().to());
       out.bytes(fill.value());
@@ -57,8 +58,7 @@ public record Chunk(long base, long last, byte[] bytes) {
   public CommitEntry decode() {
     In in = new In(bytes);
     return switch (in.count()) {
-      case WRITES ->
-          new CommitEntry.Writes(Columns.longs(in), Columns.longs(in), Columns.values(in));
+      case WRITES -> new CommitEntry.Writes(Columns.longs(in), Packed.keys(in), Packed.values(in));
       case FILL -> new CommitEntry.Fill(new KeyRange(in.unsigned(), in.unsigned()), in.bytes());
       case ARM -> new CommitEntry.Arm(in.json(Arming.class), in.unsigned());
       case GO_BACK -> new CommitEntry.GoBack(in.json(Arming.class));

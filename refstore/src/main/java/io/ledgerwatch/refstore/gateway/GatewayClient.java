@@ -5,6 +5,7 @@ import io.ledgerwatch.api.LatestRows;
 import io.ledgerwatch.api.Longs;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.Transactions;
+import io.ledgerwatch.mvstore.Packed;
 import io.ledgerwatch.refstore.commit.CommitClient;
 import io.ledgerwatch.refstore.commit.Router;
 import io.ledgerwatch.wire.Columns;
@@ -28,7 +29,7 @@ public final class GatewayClient {
   public GatewayClient(Network network, List<String> gateways) {
     List<String> order = new ArrayList<>(gateways);
     Collections.rotate(order, network.self().hashCode());
-    router = new Router(network, order.subList(0, Math.min(CHOICES, order.size())));
+    router = Router.preferringFirst(network, order.subList(0, Math.min(CHOICES, order.size())));
   }
 
   public CompletableFuture<Commits> commit(Transactions batch) {
@@ -41,13 +42,13 @@ public final class GatewayClient {
       column.add(key);
     }
     Out body = new Out(8 * keys.length + 16);
-    Columns.write(body, column);
+    Packed.writeKeys(body, column);
     return router
         .call(LATEST, body)
         .thenApply(
             in ->
                 new LatestRows(
-                    Columns.values(in),
+                    Packed.values(in),
                     Columns.longs(in),
                     Columns.longs(in),
                     Columns.longs(in),

@@ -5,6 +5,7 @@ import io.ledgerwatch.api.LatestRows;
 import io.ledgerwatch.api.Longs;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.Transactions;
+import io.ledgerwatch.mvstore.Packed;
 import io.ledgerwatch.refstore.RefStoreLayout;
 import io.ledgerwatch.refstore.commit.CommitCalls;
 import io.ledgerwatch.wire.Columns;
@@ -21,7 +22,7 @@ public final class GatewayNode implements AutoCloseable {
   private static final Duration SHORTEST_INTERVAL = Duration.ofMillis(2);
 
   /** Intervals grow with the fleet, so that no node gets more calls a second than this. */
-  private static final int CALLS_PER_SECOND = 2000;
+  private static final int CALLS_PER_SECOND = 1000;
 
   private final ThreadLoop loop = new ThreadLoop("gateway");
   private final Store store;
@@ -44,7 +45,7 @@ public final class GatewayNode implements AutoCloseable {
         GatewayClient.LATEST,
         (caller, body) -> {
           int bytes = body.remaining();
-          return reads.add(Columns.longs(body), bytes);
+          return reads.add(Packed.keys(body), bytes);
         });
   }
 
@@ -107,7 +108,7 @@ public final class GatewayNode implements AutoCloseable {
         part.readAt().add(all.readAt().get(at));
       }
       Out reply = new Out(part.values().byteCount() + 10 * keys.size() + 32);
-      Columns.write(reply, part.values());
+      Packed.write(reply, part.values());
       Columns.write(reply, part.stamps());
       Columns.write(reply, part.writtenAt());
       Columns.write(reply, part.sources());

@@ -2,16 +2,25 @@ package io.ledgerwatch.refstore.storage;
 
 import io.ledgerwatch.refstore.RefStoreLayout;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /**
- * Where each storage node gets the commit log. The first few pull from the commit leader, and each
- * node feeds as many more, primaries first. A node pulls only from the level above its own, so
- * there is no cycle.
+ * Where each storage node gets the commit log. Up to eight all pull from the commit leader. More
+ * form two trees, since sending the log is what fills a machine's core. The primaries' tree hangs
+ * from the leader, and that of the other copies from the last two primaries, which have the fewest
+ * to feed. A node pulls only from the level above its own, so there is no cycle.
+ *
+ * <pre>
+ * leader - primary-1 - primary-3, primary-4, primary-5
+ *        - primary-2 - primary-6 - replica-1-1 - three more, which each feed three, and so on
+ *                    - primary-7 - replica-1-2 - the same
+ * </pre>
  */
 final class FeedTree {
-  private static final int FAN_OUT = 8;
-  private static final int PARENTS = 3;
+  private static final int MOST_WITHOUT_RELAYS = 8;
+  private static final int ROOTS = 2;
+  private static final int FAN_OUT = 3;
 
   /** Whichever commit node leads. */
   static final List<Source> LEADER = commitNodes(true);
@@ -43,22 +52,33 @@ final class FeedTree {
   static Place place(RefStoreLayout layout, String node) {
     List<String> nodes = layout.storageNodes();
     int index = nodes.indexOf(node);
-    List<Source> usual =
-        index < FAN_OUT
-            ? LEADER
-            : parents(index).mapToObj(parent -> new Source(nodes.get(parent), false)).toList();
+    IntFunction<List<Integer>> parents =
+        i -> nodes.size() <= MOST_WITHOUT_RELAYS ? List.of() : parents(i, layout.shards());
+    List<Source> above =
+        parents.apply(index).stream().map(parent -> new Source(nodes.get(parent), false)).toList();
     boolean relays =
-        IntStream.range(FAN_OUT, nodes.size()).flatMap(FeedTree::parents).anyMatch(i -> i == index);
+        IntStream.range(0, nodes.size()).anyMatch(i -> parents.apply(i).contains(index));
     boolean urgent = RefStoreLayout.roleOf(node).equals(RefStoreLayout.PRIMARY);
-    return new Place(usual, commitNodes(false), relays, urgent);
+    return new Place(above.isEmpty() ? LEADER : above, commitNodes(false), relays, urgent);
   }
 
-  /** A node's parent, then siblings of that parent. */
-  private static IntStream parents(int index) {
-    int parent = index / FAN_OUT - 1;
-    int firstSibling = parent - parent % FAN_OUT;
-    return IntStream.range(0, PARENTS)
-        .map(step -> firstSibling + (parent + step * (1 + index % PARENTS)) % FAN_OUT);
+  /** A node's parent, then the siblings of that parent. None for a node that the leader feeds. */
+  private static List<Integer> parents(int index, int primaries) {
+    int tree = index < primaries ? 0 : primaries;
+    int place = index - tree;
+    if (place < ROOTS) {
+      return tree == 0 ? List.of() : startingAt(place, primaries - ROOTS, ROOTS);
+    }
+    int parent = (place - ROOTS) / FAN_OUT;
+    if (parent < ROOTS) {
+      return startingAt(parent, tree, ROOTS);
+    }
+    int amongSiblings = (parent - ROOTS) % FAN_OUT;
+    return startingAt(amongSiblings, tree + parent - amongSiblings, FAN_OUT);
+  }
+
+  private static List<Integer> startingAt(int start, int first, int count) {
+    return IntStream.range(0, count).mapToObj(step -> first + (start + step) % count).toList();
   }
 
   private static List<Source> commitNodes(boolean leaderOnly) {

@@ -134,9 +134,17 @@ final class Puller {
     if (source != null && !source.isCurrent()) {
       FeedTree.LEADER.forEach(this::ask);
     }
+    if (source != null && isStandIn(source)) {
+      ask(place.usual().get(0));
+    }
     if (source != null) {
       ask(source);
     }
+  }
+
+  /** A relay that is not this node's parent. If nodes stayed with it, it would feed too many. */
+  private boolean isStandIn(Source from) {
+    return !from.isCommitNode() && !from.equals(place.usual().get(0));
   }
 
   private void ask(Source from) {
@@ -178,7 +186,9 @@ final class Puller {
     if (!chunks.isEmpty() && chunks.get(0).base() > position) {
       return;
     }
-    if (source == null || (place.usual().contains(from) && !place.usual().contains(source))) {
+    if (source == null
+        || (place.usual().contains(from) && !place.usual().contains(source))
+        || (isStandIn(source) && from.equals(place.usual().get(0)))) {
       source = from;
     }
     long bytes = 0;

@@ -159,7 +159,7 @@ class StorageNodeTest {
           rig.pullingCommitNodes.clear();
           rig.transfer(10);
           rig.awaitAll();
-          return rig.pullingCommitNodes.size() <= 8;
+          return rig.pullingCommitNodes.size() <= 2;
         });
 
     rig.cutOff.addAll(rig.layout.storageNodes().subList(0, 8));
