@@ -14,9 +14,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param orphaned where it stands, if it has lost its leader
  */
-record Pulse(boolean runs, boolean leads, @Nullable Standing orphaned) {
+record Pulse(boolean leads, @Nullable Standing orphaned) {
   static final Method METHOD = new Method("raft.pulse");
-  static final Pulse NONE = new Pulse(false, false, null);
+  static final Pulse NONE = new Pulse(false, null);
   static final Duration TIMEOUT = Duration.ofMillis(400);
 
   static CompletableFuture<Pulse> of(Network network, String peer) {

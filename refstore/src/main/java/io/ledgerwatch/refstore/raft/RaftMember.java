@@ -1,5 +1,6 @@
 package io.ledgerwatch.refstore.raft;
 
+import io.ledgerwatch.refstore.raft.Admission.Standing;
 import io.ledgerwatch.wire.CallException;
 import io.ledgerwatch.wire.In;
 import io.ledgerwatch.wire.Method;
@@ -13,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -35,6 +37,8 @@ public final class RaftMember<M extends StateMachine> implements AutoCloseable {
   public static final int MAX_ENTRY_BYTES = 8 << 20;
 
   private static final Logger LOG = LoggerFactory.getLogger(RaftMember.class);
+  private static final Method STANDING = new Method("raft.standing");
+  private static final Duration STANDING_TIMEOUT = Duration.ofMillis(1500);
   private static final Duration PERIOD = Duration.ofMillis(50);
   private static final Duration WATCH_PERIOD = Duration.ofMillis(20);
   private static final Duration RESTART_PAUSE = Duration.ofMillis(500);
@@ -42,7 +46,7 @@ public final class RaftMember<M extends StateMachine> implements AutoCloseable {
 
   private final Network network;
   private final List<String> members;
-  private final Witnesses witnesses;
+  private final List<String> peers;
   private final RaftDisk disk;
   private final Function<Runnable, M> machines;
   private final Succession succession;
@@ -70,30 +74,28 @@ public final class RaftMember<M extends StateMachine> implements AutoCloseable {
       Network network, List<String> members, Path dataDir, Function<Runnable, M> machines) {
     this.network = network;
     this.members = members;
-    List<String> peers = members.stream().filter(name -> !name.equals(network.self())).toList();
+    this.peers = members.stream().filter(name -> !name.equals(network.self())).toList();
     this.disk = new RaftDisk(dataDir);
     this.machines = machines;
     this.succession = new Succession(network, peers);
-    this.witnesses = new Witnesses(network, peers, this::warn);
     network.serve(
         Pulse.METHOD, (caller, body) -> CompletableFuture.completedFuture(new Out().json(pulse())));
-    serve(Witnesses.STANDING, (running, caller, body) -> witnesses.testify(running, caller));
-    serve(Witnesses.PLEDGE, Witnesses::take);
-    serve(Witnesses.WITHDRAW, (running, caller, body) -> Witnesses.letGo(running, caller));
-    serveRaft(Transport.VOTE, RaftMember::vote);
-    serveRaft(
+    serve(STANDING, (running, body) -> new Out().json(running.standing()));
+    serve(
+        Transport.VOTE,
+        (running, body) ->
+            Transport.encode(
+                running.vote(Transport.decode(RequestVoteRequestProto.parser(), body))));
+    serve(
         Transport.APPEND,
-        (running, caller, body) ->
+        (running, body) ->
             Transport.encode(
                 running.append(Transport.decode(AppendEntriesRequestProto.parser(), body))));
-    serveRaft(
+    serve(
         Transport.SNAPSHOT,
-        (running, caller, body) ->
+        (running, body) ->
             Transport.encode(
-                running
-                    .ratis()
-                    .installSnapshot(
-                        Transport.decode(InstallSnapshotRequestProto.parser(), body))));
+                running.install(Transport.decode(InstallSnapshotRequestProto.parser(), body))));
     keeper.execute(this::keep);
     watcher.every(WATCH_PERIOD, this::watch);
   }
@@ -125,7 +127,7 @@ public final class RaftMember<M extends StateMachine> implements AutoCloseable {
       warn("Raft has failed here, and will start again from the disk");
       troubled = true;
       stop();
-    } else {
+    } else if (!running.admission().caughtUp()) {
       consultPeers(running);
     }
     keeper.schedule(server == null ? RESTART_PAUSE : PERIOD, this::keep);
@@ -135,7 +137,7 @@ public final class RaftMember<M extends StateMachine> implements AutoCloseable {
     RatisServer<M> running = server;
     return running == null || writeFailed
         ? Pulse.NONE
-        : new Pulse(true, running.leads(), succession.orphaned());
+        : new Pulse(running.leads(), succession.orphaned());
   }
 
   private void watch() {
@@ -189,47 +191,29 @@ public final class RaftMember<M extends StateMachine> implements AutoCloseable {
     }
   }
 
+  /** Asks both peers where they stand. */
   private void consultPeers(RatisServer<M> running) {
     try {
-      if (!running.admission().caughtUp()) {
-        witnesses.hear(running);
+      running.admission().progressed(running.standing());
+      List<CompletableFuture<Standing>> asked = peers.stream().map(this::askStanding).toList();
+      List<Standing> heard = asked.stream().map(CompletableFuture::join).toList();
+      if (!running.admission().heard(running.standing(), heard)) {
+        warn("Two commit nodes have no log; this one waits, rather than risk losing a commit");
       }
-      if (running.admission().admitted()) {
-        witnesses.tendPledge(running);
-      }
-    } catch (IOException | IllegalStateException | IllegalArgumentException e) {
+    } catch (CompletionException away) {
+      LOG.debug("A peer has not said where it stands: {}", away.getMessage());
+    } catch (IllegalStateException | IllegalArgumentException e) {
       warn("Raft cannot join its peers: " + e);
       running.abandon();
     }
   }
 
-  private static Out vote(RatisServer<?> running, String caller, In body) throws IOException {
-    RequestVoteRequestProto request = Transport.decode(RequestVoteRequestProto.parser(), body);
-    if (!running.admission().mayVoteFor(request)) {
-      throw new IOException("it has not caught up, so it does not vote");
-    }
-    return Transport.encode(running.vote(request));
-  }
-
-  /** Checks again before the reply leaves, since a pledge may have been given meanwhile. */
-  private void serveRaft(Method method, Answer answer) {
-    serve(
-        method,
-        (running, caller, body) -> {
-          checkDealsWith(running, caller);
-          Out reply = answer.to(running, caller, body);
-          checkDealsWith(running, caller);
-          return reply;
-        });
-  }
-
-  private static void checkDealsWith(RatisServer<?> running, String peer) throws IOException {
-    if (!running.admission().admitted()) {
-      throw new IOException("it has not heard from both peers since it started");
-    }
-    if (!running.pledges().allow(peer)) {
-      throw new IOException("it is pledged to the other peer");
-    }
+  /** A network that is being closed may never end a call, and closing waits for this thread. */
+  private CompletableFuture<Standing> askStanding(String peer) {
+    return network
+        .call(peer, STANDING, new Out(0), STANDING_TIMEOUT)
+        .orTimeout(2 * STANDING_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .thenApply(reply -> reply.json(Standing.class));
   }
 
   private void serve(Method method, Answer answer) {
@@ -237,20 +221,20 @@ public final class RaftMember<M extends StateMachine> implements AutoCloseable {
         method,
         (caller, body) -> {
           try {
-            return CompletableFuture.supplyAsync(() -> answer(answer, caller, body), inbound);
+            return CompletableFuture.supplyAsync(() -> answer(answer, body), inbound);
           } catch (RejectedExecutionException e) {
             throw CallException.refusal(0, network.self() + " is not keeping up");
           }
         });
   }
 
-  private Out answer(Answer answer, String caller, In body) {
+  private Out answer(Answer answer, In body) {
     RatisServer<M> running = server;
     if (running == null || writeFailed) {
       throw CallException.refusal(0, network.self() + " is not running Raft");
     }
     try {
-      return answer.to(running, caller, body);
+      return answer.to(running, body);
     } catch (IOException | RuntimeException e) {
       throw CallException.refusal(0, network.self() + ": " + e.getMessage());
     }
@@ -264,6 +248,6 @@ public final class RaftMember<M extends StateMachine> implements AutoCloseable {
   }
 
   private interface Answer {
-    Out to(RatisServer<?> running, String caller, In body) throws IOException;
+    Out to(RatisServer<?> running, In body) throws IOException;
   }
 }

@@ -11,7 +11,11 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -48,7 +52,6 @@ public final class RatisServer<M extends StateMachine> {
   private static final int IDLE_CHECKS_OF_A_DEAD_ELECTION = 80;
 
   private final Admission admission = new Admission();
-  private final Pledges pledges = new Pledges();
   private final ClientId client = ClientId.randomId();
   private final Transport transport;
   private final M machine;
@@ -62,7 +65,7 @@ public final class RatisServer<M extends StateMachine> {
 
   RatisServer(Network network, List<String> members, Path dir, M machine) throws IOException {
     this.machine = machine;
-    this.transport = new Transport(network, admission, pledges);
+    this.transport = new Transport(network, admission);
     boolean formatted = Files.exists(dir.resolve(GROUP.getUuid().toString()));
     List<RaftPeer> peers =
         members.stream().map(name -> RaftPeer.newBuilder().setId(name).build()).toList();
@@ -152,6 +155,12 @@ public final class RatisServer<M extends StateMachine> {
 
   /** Returns once the entries are synced. After a failed write Ratis may never say either way. */
   AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws IOException {
+    if (!admission.mayFollow(request.getLeaderTerm())) {
+      return AppendEntriesReplyProto.newBuilder()
+          .setResult(AppendResult.NOT_LEADER)
+          .setTerm(laterTermThan(request.getLeaderTerm()))
+          .build();
+    }
     leaderHeardAtNanos = System.nanoTime();
     CompletableFuture<AppendEntriesReplyProto> reply =
         ((RaftServerAsynchronousProtocol) division).appendEntriesAsync(request);
@@ -160,6 +169,16 @@ public final class RatisServer<M extends StateMachine> {
       reply.cancel(false);
     }
     return reply.join();
+  }
+
+  InstallSnapshotReplyProto install(InstallSnapshotRequestProto request) throws IOException {
+    if (!admission.mayFollow(request.getLeaderTerm())) {
+      return InstallSnapshotReplyProto.newBuilder()
+          .setResult(InstallSnapshotResult.NOT_LEADER)
+          .setTerm(laterTermThan(request.getLeaderTerm()))
+          .build();
+    }
+    return ratis.installSnapshot(request);
   }
 
   /** Takes no lock. */
@@ -191,6 +210,7 @@ public final class RatisServer<M extends StateMachine> {
   }
 
   RequestVoteReplyProto vote(RequestVoteRequestProto request) throws IOException {
+    transport.checkMayVoteFor(request);
     if (!request.getPreVote()) {
       transport.stopCanvassing();
     }
@@ -205,10 +225,6 @@ public final class RatisServer<M extends StateMachine> {
     return admission;
   }
 
-  Pledges pledges() {
-    return pledges;
-  }
-
   Standing standing() {
     TermIndex last = last();
     return new Standing(
@@ -218,18 +234,12 @@ public final class RatisServer<M extends StateMachine> {
         startedEmpty && !admission.caughtUp());
   }
 
-  /** Ratis takes a new term only from a peer, so it is shown a candidate with an empty log. */
-  void raiseTerm(long term, String peer) throws IOException {
-    if (term > division.getInfo().getCurrentTerm()) {
-      ratis.requestVote(
-          RequestVoteRequestProto.newBuilder()
-              .setServerRequest(headerFrom(peer))
-              .setCandidateTerm(term)
-              .build());
+  private long laterTermThan(long leaderTerm) throws IOException {
+    long spent = admission.spentTerm();
+    if (spent <= leaderTerm) {
+      throw new IOException("it has not heard from both peers since it started");
     }
-    if (term > division.getInfo().getCurrentTerm()) {
-      throw new IOException("Ratis did not move to term " + term);
-    }
+    return spent;
   }
 
   private RaftRpcRequestProto.Builder headerFrom(String peer) {

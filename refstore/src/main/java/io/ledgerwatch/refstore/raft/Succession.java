@@ -12,20 +12,20 @@ import org.jspecify.annotations.Nullable;
 /**
  * Starts an election sooner than Ratis, which takes up to two of its random timeouts to miss a
  * leader. A follower that hears nothing for a moment asks the leader whether it still leads. Once
- * both followers have had no for an answer, or none within their {@link LeaderTimeout}, the one
- * with the better log stands.
+ * both followers have had no for an answer, or none in time, the one with the better log stands.
  *
  * <p>Raft is safe whenever a member stands, so a mistake here costs only an election. In every case
  * that this does not cover, Ratis's own timer still runs.
  */
 final class Succession {
+  private static final long PATIENCE_NANOS = Duration.ofMillis(450).toNanos();
   private static final long QUIET_NANOS = Duration.ofMillis(60).toNanos();
 
   private final Network network;
   private final List<String> peers;
-  private final LeaderTimeout patience = new LeaderTimeout();
   private volatile @Nullable Standing orphaned;
   private @Nullable Silence silence;
+  private long signOfLifeNanos;
 
   /** The questions asked since the leader was last heard. */
   private record Silence(long sinceNanos, Question leader, Question fellow) {}
@@ -45,22 +45,21 @@ final class Succession {
     String leader = server.followed();
     long heardAt = server.leaderHeardAtNanos();
     long now = System.nanoTime();
-    if (leader != null) {
-      patience.heard(leader, heardAt);
-    }
     if (leader == null || now - heardAt < QUIET_NANOS) {
       forget();
       return;
     }
     String fellow = peers.get(1 - peers.indexOf(leader));
     if (silence == null || silence.sinceNanos != heardAt) {
+      signOfLifeNanos = heardAt;
       silence = new Silence(heardAt, new Question(leader), new Question(fellow));
     }
     Pulse ofLeader = silence.leader.repeat();
     if (ofLeader != null && ofLeader.leads()) {
-      patience.heard(leader, silence.leader.answeredAtNanos);
+      signOfLifeNanos = silence.leader.answeredAtNanos;
     }
-    boolean lost = (ofLeader != null && !ofLeader.leads()) || patience.isOver(now);
+    boolean lost =
+        (ofLeader != null && !ofLeader.leads()) || now - signOfLifeNanos > PATIENCE_NANOS;
     Standing own = lost ? server.standing() : null;
     orphaned = own;
     if (own != null) {

@@ -37,6 +37,7 @@ import org.apache.ratis.server.ServerFactory;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.apache.ratis.thirdparty.com.google.protobuf.Parser;
@@ -52,17 +53,15 @@ final class Transport implements ServerFactory, RaftServerRpc {
 
   private final Network network;
   private final Admission admission;
-  private final Pledges pledges;
   private final Map<String, Led> followers = new ConcurrentHashMap<>();
   private final Map<String, CompletableFuture<In>> preVotes = new ConcurrentHashMap<>();
   private final AtomicBoolean askedForVotes = new AtomicBoolean();
 
   private record Led(FollowerInfo follower, LeaderState by) {}
 
-  Transport(Network network, Admission admission, Pledges pledges) {
+  Transport(Network network, Admission admission) {
     this.network = network;
     this.admission = admission;
-    this.pledges = pledges;
   }
 
   static Out encode(MessageLite message) {
@@ -89,12 +88,18 @@ final class Transport implements ServerFactory, RaftServerRpc {
     preVotes.values().forEach(reply -> reply.completeExceptionally(reason));
   }
 
+  /** The same test holds for this member's own requests, since a candidate votes for itself. */
+  void checkMayVoteFor(RequestVoteRequestProto request) throws IOException {
+    TermIndex last = TermIndex.valueOf(request.getCandidateLastEntry());
+    if (!admission.mayVoteFor(request.getPreVote(), request.getCandidateTerm(), last)) {
+      throw new Unanswered(network.self() + " has not caught up, so it does not vote");
+    }
+  }
+
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     askedForVotes.set(true);
-    if (!admission.mayVoteFor(request)) {
-      throw new Unanswered(network.self() + " has not caught up, so it does not stand");
-    }
+    checkMayVoteFor(request);
     return call(VOTE, request.getServerRequest(), request, RequestVoteReplyProto.parser());
   }
 
@@ -179,9 +184,6 @@ final class Transport implements ServerFactory, RaftServerRpc {
   private <T> T call(
       Method method, RaftRpcRequestProto header, MessageLite request, Parser<T> parser)
       throws IOException {
-    if (!pledges.allow(addressee(header))) {
-      throw new Unanswered(network.self() + " is pledged to the other peer");
-    }
     CompletableFuture<In> reply = network.call(addressee(header), method, encode(request), TIMEOUT);
     if (request instanceof RequestVoteRequestProto vote && vote.getPreVote()) {
       preVotes.put(addressee(header), reply);

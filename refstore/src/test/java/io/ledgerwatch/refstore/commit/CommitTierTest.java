@@ -151,45 +151,15 @@ class CommitTierTest {
   }
 
   @Test
-  void aLeaderWithAPledgeGoesOnWithWhicheverPeerReturnsFirst() throws IOException {
+  void goesOnWithoutItsLeaderOnceANodeThatWasDownIsBack() {
     String leader = tier.leader();
-    String giver = tier.followers().get(0);
-    String third = tier.followers().get(1);
+    String away = tier.followers().get(1);
     assertEveryNodeHasWhatWasAcknowledged(0);
-    Tier.copy(tier.disk(giver), dir.resolve("backup"));
-    tier.stop(third);
-    tier.awaitPledge(leader, giver);
-    write(1);
-    tier.stop(giver);
-    tier.restore(giver, dir.resolve("backup"));
-    tier.start(giver);
+    tier.stop(away);
     write(1);
 
-    tier.cutOff().add(giver);
-    tier.start(third);
-    write(1);
-
-    // The leader still believes that every majority includes it, so these two must form none.
-    tier.cutOff().add(third);
-    tier.cutOff().add("test");
-    await().during(SEVERAL_ELECTIONS).until(() -> !tier.leads(giver) && !tier.leads(third));
-    tier.cutOff().clear();
-    tier.awaitPledge(leader, "");
-    assertEveryNodeHasWhatWasAcknowledged(0);
-    tier.stop(leader);
-    write(1);
-  }
-
-  @Test
-  void aPledgeIsGoneByTheTimeThatTheThirdNodeIsBack() {
-    String leader = tier.leader();
-    List<String> followers = tier.followers();
-    assertEveryNodeHasWhatWasAcknowledged(0);
-    tier.stop(followers.get(1));
-    tier.awaitPledge(leader, followers.get(0));
-    write(1);
-    tier.start(followers.get(1));
-    tier.log(followers.get(1), 0, acknowledged.lastKey());
+    tier.start(away);
+    tier.log(away, 0, acknowledged.lastKey());
     tier.stop(leader);
     write(1);
   }

@@ -114,12 +114,6 @@ final class Tier implements AutoCloseable {
     return network("test").call(node, STANDING, new Out(), PATIENCE).join().json(JsonNode.class);
   }
 
-  void awaitPledge(String holder, String giver) {
-    await()
-        .atMost(PATIENCE)
-        .until(() -> testimony(holder).at("/offer/heldFrom").asString("").equals(giver));
-  }
-
   /** Stops a node, and leaves in its place one that says where it stood and does nothing else. */
   void reduceToWitness(String name) {
     JsonNode testimony = testimony(name);

@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.refstore.raft.Admission.Standing;
 import java.util.List;
-import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
-import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
 
 class AdmissionTest {
@@ -18,12 +16,12 @@ class AdmissionTest {
 
   @Test
   void votesOnlyInLaterTermsAndForALogAsRecentAsBothPeers() {
-    assertThat(admission.mayVoteFor(candidate(6, AHEAD))).isFalse();
+    assertThat(admission.mayVoteFor(false, 6, AHEAD.last())).isFalse();
     admission.heard(OLD, List.of(BEHIND, AHEAD));
-    assertThat(admission.mayVoteFor(candidate(5, AHEAD))).isFalse();
-    assertThat(admission.mayVoteFor(candidate(6, BEHIND))).isFalse();
-    assertThat(admission.mayVoteFor(candidate(6, OLD))).isFalse();
-    assertThat(admission.mayVoteFor(candidate(6, AHEAD))).isTrue();
+    assertThat(admission.mayVoteFor(false, 5, AHEAD.last())).isFalse();
+    assertThat(admission.mayVoteFor(false, 6, BEHIND.last())).isFalse();
+    assertThat(admission.mayVoteFor(false, 6, OLD.last())).isFalse();
+    assertThat(admission.mayVoteFor(false, 6, AHEAD.last())).isTrue();
     assertThat(admission.caughtUp()).isFalse();
     admission.progressed(AHEAD);
     assertThat(admission.caughtUp()).isTrue();
@@ -32,23 +30,24 @@ class AdmissionTest {
   @Test
   void doesNotWaitForEntriesThatAPeerNeverSynced() {
     admission.heard(OLD, List.of(BEHIND, new Standing(5, 5, 61, false)));
-    assertThat(admission.mayVoteFor(candidate(6, AHEAD))).isFalse();
+    assertThat(admission.mayVoteFor(false, 6, AHEAD.last())).isFalse();
     admission.heard(OLD, List.of(BEHIND, AHEAD));
-    assertThat(admission.mayVoteFor(candidate(6, AHEAD))).isTrue();
+    assertThat(admission.mayVoteFor(false, 6, AHEAD.last())).isTrue();
+  }
+
+  @Test
+  void followsNoLeaderThatItMayHaveHelpedToDepose() {
+    assertThat(admission.mayFollow(5)).isFalse();
+    admission.heard(EMPTIED, List.of(BEHIND, AHEAD));
+    assertThat(admission.mayFollow(4)).isFalse();
+    assertThat(admission.mayFollow(5)).isTrue();
   }
 
   @Test
   void tellsTwoLostDisksFromOneAndFromAFirstStart() {
-    assertThat(Admission.lostTwoDisks(List.of(EMPTIED, EMPTIED, AHEAD))).isTrue();
-    assertThat(Admission.lostTwoDisks(List.of(EMPTIED, BEHIND, AHEAD))).isFalse();
-    assertThat(Admission.lostTwoDisks(List.of(EMPTIED, EMPTIED, EMPTIED))).isFalse();
-  }
-
-  private static RequestVoteRequestProto candidate(long term, Standing standing) {
-    TermIndex last = standing.last();
-    return RequestVoteRequestProto.newBuilder()
-        .setCandidateTerm(term)
-        .setCandidateLastEntry(last.toProto())
-        .build();
+    assertThat(admission.heard(EMPTIED, List.of(EMPTIED, AHEAD))).isFalse();
+    assertThat(admission.mayFollow(5)).isFalse();
+    assertThat(new Admission().heard(EMPTIED, List.of(BEHIND, AHEAD))).isTrue();
+    assertThat(new Admission().heard(EMPTIED, List.of(EMPTIED, EMPTIED))).isTrue();
   }
 }

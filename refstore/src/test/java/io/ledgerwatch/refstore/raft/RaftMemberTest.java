@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.ledgerwatch.refstore.Sockets;
+import io.ledgerwatch.refstore.raft.Admission.Standing;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.ref.WeakReference;
@@ -14,9 +15,12 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.ProtoUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -59,12 +63,44 @@ class RaftMemberTest {
     long term = leader.standing().term();
     synchronized (lockOf(leader)) {
       for (RatisServer<?> follower : servers().filter(server -> server != leader).toList()) {
-        follower.raiseTerm(term + 1, ratis.getId().toString());
+        RaftRpcRequestProto.Builder header =
+            RaftRpcRequestProto.newBuilder()
+                .setRequestorId(ratis.getId().toByteString())
+                .setReplyId(follower.ratis().getId().toByteString())
+                .setRaftGroupId(
+                    ProtoUtils.toRaftGroupIdProtoBuilder(ratis.getGroupIds().iterator().next()));
+        follower
+            .ratis()
+            .requestVote(
+                RequestVoteRequestProto.newBuilder()
+                    .setServerRequest(header)
+                    .setCandidateTerm(term + 1)
+                    .build());
       }
       long holder = Thread.currentThread().getId();
       await().during(Duration.ofSeconds(1)).until(() -> sendersBlockedBy(holder) == 0);
     }
     await().atMost(PATIENCE).until(() -> !leader.leadsIn(term));
+  }
+
+  /** The later term stands for a candidate that said where it stood, and then lost its disk. */
+  @Test
+  void aLeaderOfASpentTermIsToldSoAndTheMemberIsNotLeftOut() {
+    RatisServer<?> leader = leader();
+    RaftMember<?> member =
+        members.stream().filter(one -> one.server() != leader).findAny().orElseThrow();
+    RatisServer<?> before = member.server();
+    sockets.cutOff().add(before.ratis().getId().toString());
+    before.abandon();
+    RatisServer<?> after =
+        await()
+            .atMost(PATIENCE)
+            .until(member::server, server -> server != null && server != before);
+    Standing later = new Standing(leader.standing().term() + 5, 0, 0, false);
+    after.admission().heard(after.standing(), List.of(later, leader.standing()));
+    sockets.cutOff().clear();
+
+    await().atMost(PATIENCE).until(() -> after.standing().lastTerm() >= later.term());
   }
 
   /** After a failed write Ratis closes a leader's log, under a thread that may be about to read. */
