@@ -49,17 +49,22 @@ final class PlanReader {
     Plan.Load load =
         new Plan.Load(loadTable.count("workers", 400, 1, MAX_WORKERS), rate(loadTable));
     Plan.Fleet fleet = FleetReader.read(root.table("fleet"));
+    PlanTable storeTable = root.table("store");
     Sizing sizing =
         new Sizing(
-            bank.accounts(), load.workers(), load.rate(), fleet == null ? 0 : fleet.hosts().size());
-
-    PlanTable storeTable = root.table("store");
+            bank.accounts(),
+            load.workers(),
+            load.rate(),
+            fleet == null ? 0 : fleet.hosts().size(),
+            StoreReader.isHosted(storeTable));
     int shards = storeTable.count("shards", sizing.shards(), 1, MAX_NODES / 4);
-    int storeNodes = Sizing.storeNodes(shards);
-    Plan.Harness harness = harness(root.table("harness"), load, sizing, storeNodes);
+    Plan.Harness harness = harness(root.table("harness"), storeTable, sizing, shards);
     Plan.Store store =
         StoreReader.store(
-            storeTable, style(loadTable), shards, sizing.gateways(harness.workerNodes()));
+            storeTable,
+            style(loadTable),
+            shards,
+            gateways(storeTable, sizing, harness.workerNodes()));
     if (fleet != null && store.throwaway()) {
       throw storeTable.error("endpoints", "is missing; a fleet starts no throwaway cluster");
     }
@@ -92,21 +97,28 @@ final class PlanReader {
     return 0;
   }
 
-  private static Plan.Harness harness(
-      PlanTable table, Plan.Load load, Sizing sizing, int storeNodes) {
+  private static Plan.Harness harness(PlanTable table, PlanTable store, Sizing sizing, int shards) {
     table.only("worker_nodes", "log_groups", "auditors", "keep_log", "audit_delay");
-    int auditors = table.count("auditors", sizing.auditors(), 1, MAX_NODES);
+    int storeNodes = Sizing.storeNodes(shards);
+    int leastAuditors = table.count("auditors", sizing.auditors(), 1, MAX_NODES);
     int workerNodes =
-        table.count("worker_nodes", sizing.workerNodes(storeNodes + auditors + 3), 1, MAX_NODES);
-    if (workerNodes > load.workers()) {
-      throw table.expected("worker_nodes", "no more than load.workers, " + load.workers());
+        table.count(
+            "worker_nodes", sizing.workerNodes(storeNodes + leastAuditors + 3), 1, MAX_NODES);
+    if (workerNodes > sizing.workers()) {
+      throw table.expected("worker_nodes", "no more than load.workers, " + sizing.workers());
     }
+    int logGroups = table.count("log_groups", sizing.logGroups(workerNodes), 1, MAX_NODES / 3);
+    int others = storeNodes + gateways(store, sizing, workerNodes) + workerNodes + 3 * logGroups;
     return new Plan.Harness(
         workerNodes,
-        table.count("log_groups", sizing.logGroups(workerNodes), 1, MAX_NODES / 3),
-        auditors,
+        logGroups,
+        table.count("auditors", sizing.auditors(others), 1, MAX_NODES),
         table.flag("keep_log", false),
         table.time("audit_delay", Duration.ZERO, Duration.ZERO));
+  }
+
+  private static int gateways(PlanTable store, Sizing sizing, int workerNodes) {
+    return store.count("gateways", sizing.gateways(workerNodes), 0, MAX_NODES);
   }
 
   private static Style style(PlanTable load) {

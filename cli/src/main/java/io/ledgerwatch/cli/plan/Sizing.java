@@ -1,20 +1,40 @@
 package io.ledgerwatch.cli.plan;
 
 /**
- * The counts of nodes that a plan gets when it gives none. They follow from the plan alone, so
- * every host of a fleet works out the same.
+ * The counts of nodes that a plan gets when it gives none. In a fleet they follow from the plan
+ * alone, so every host works out the same.
  *
  * @param rate as in the plan: 0 is as many as possible
  * @param hosts 0 for a run on one machine
+ * @param hosted whether the store's nodes are the run's own, so that more hosts can carry more load
  */
-record Sizing(long accounts, int workers, long rate, int hosts) {
+record Sizing(long accounts, int workers, long rate, int hosts, boolean hosted) {
   private static final int SMALL_RATE = 10_000;
+  private static final int LARGE_MACHINE_CORES = 24;
+
+  /** Worker nodes that a rate alone asks for. More would share cores, and send smaller rounds. */
+  private static final int MOST_FOR_A_RATE = 6;
+
+  /** Beyond this many, some primaries are a third hop from the commit leader. */
+  private static final int MOST_SHARDS_FOR_SPEED = 8;
+
+  private static final int MOST_LOG_GROUPS_FOR_SPEED = 16;
+
+  /** Whether one large machine is to be filled. On a small one, more nodes only cost more. */
+  private boolean fillsOneMachine() {
+    return hosted
+        && hosts == 0
+        && rate == 0
+        && Runtime.getRuntime().availableProcessors() >= LARGE_MACHINE_CORES;
+  }
 
   int shards() {
-    if (accounts <= 200_000 && rate > 0 && rate <= SMALL_RATE) {
-      return 1;
-    }
-    return Math.max(2, each(accounts, hosts == 0 ? 10_000_000 : 5_000_000));
+    boolean small = accounts <= 200_000 && rate > 0 && rate <= SMALL_RATE;
+    int forRows = small ? 1 : Math.max(2, each(accounts, hosts == 0 ? 10_000_000 : 5_000_000));
+    int forOneMachine = fillsOneMachine() ? 3 : 0;
+    // Four copies of each give the storage nodes a little under a third of a fleet.
+    int forFleet = hosted ? Math.min(MOST_SHARDS_FOR_SPEED, (hosts + 6) / 14) : 0;
+    return Math.max(forRows, Math.max(forOneMachine, forFleet));
   }
 
   /** The hosts to leave to a store: three for its commits, and four copies of each shard. */
@@ -23,7 +43,7 @@ record Sizing(long accounts, int workers, long rate, int hosts) {
   }
 
   int auditors() {
-    return Math.max(3, each(accounts, hosts == 0 ? 10_000_000 : 2_000_000));
+    return Math.max(fillsOneMachine() ? 4 : 3, each(accounts, hosts == 0 ? 10_000_000 : 2_000_000));
   }
 
   /**
@@ -31,21 +51,27 @@ record Sizing(long accounts, int workers, long rate, int hosts) {
    * hosts, up to two in five.
    */
   int workerNodes(int otherNodes) {
-    int forRate = rate == 0 ? 6 : Math.max(2, each(rate, SMALL_RATE));
+    int forRate = rate == 0 ? MOST_FOR_A_RATE : Math.min(MOST_FOR_A_RATE, each(rate, SMALL_RATE));
     int wanted =
         hosts == 0
-            ? Math.min(forRate, 6)
+            ? (fillsOneMachine() ? 8 : forRate)
             : Math.max(Math.min(forRate, hosts), Math.min(hosts - otherNodes, hosts * 2 / 5));
     return Math.min(workers, Math.max(2, wanted));
   }
 
   int logGroups(int workerNodes) {
-    return each(workerNodes, 32);
+    int forSpeed = Math.min(workerNodes, Math.min(MOST_LOG_GROUPS_FOR_SPEED, hosts / 25));
+    return Math.max(each(workerNodes, 32), hosted ? forSpeed : 0);
+  }
+
+  /** Auditors get every host that is left, unless they would only add to a real store's readers. */
+  int auditors(int otherNodes) {
+    return Math.max(auditors(), hosted ? Math.min(PlanReader.MAX_NODES, hosts - otherNodes) : 0);
   }
 
   /** A commit leader takes the messages of a few dozen worker nodes, and no more. */
   int gateways(int workerNodes) {
-    return workerNodes <= 32 ? 0 : each(workerNodes, 20);
+    return workerNodes <= 32 ? 0 : each(workerNodes, 10);
   }
 
   private static int each(long amount, long perNode) {

@@ -29,7 +29,7 @@ final class StoreReader {
         "settings",
         "commands");
     String kind = table.name("kind", Plan.Store.DEFAULT_KIND);
-    if (!StoreKind.named(kind).hasEndpoints()) {
+    if (isHosted(table)) {
       table.forbid("the " + kind + " store is started by the run; set store.kind", "endpoints");
     }
     List<String> endpoints = endpoints(table);
@@ -46,7 +46,7 @@ final class StoreReader {
     return new Plan.Store(
         kind,
         shards,
-        table.count("gateways", gateways, 0, PlanReader.MAX_NODES),
+        gateways,
         table.flag("history", true),
         table.size("history_budget", 512 * Units.MB, 64 << 10, 2 * Units.GB),
         endpoints,
@@ -56,6 +56,10 @@ final class StoreReader {
         withoutSecrets(table.table("settings")),
         style,
         commands(table.table("commands"), endpoints.isEmpty()));
+  }
+
+  static boolean isHosted(PlanTable table) {
+    return !StoreKind.named(table.name("kind", Plan.Store.DEFAULT_KIND)).hasEndpoints();
   }
 
   private static Map<String, String> commands(PlanTable table, boolean throwaway) {

@@ -45,10 +45,20 @@ class PlacementTest {
   }
 
   @Test
+  void everyHostHasANodeAndFromTwentyThreeHostsOnOnlyOne() {
+    for (int hosts = 1; hosts <= 320; hosts++) {
+      int most = hosts < 23 ? Integer.MAX_VALUE : 1;
+      assertThat(place(fleetOf(hosts).plan()).byHost().values())
+          .as(hosts + " hosts")
+          .allMatch(nodes -> !nodes.isEmpty() && nodes.size() <= most);
+    }
+  }
+
+  @Test
   void aThousandHostsGetOneNodeEachAndAWorkerNodeForEveryWorker() {
     Plan plan = fleetOf(1000).set("bank.accounts=200_000_000").plan();
     Preflight.check(plan);
     assertThat(plan.harness().workerNodes()).isEqualTo(400);
-    assertThat(place(plan).byHost().values()).allMatch(nodes -> nodes.size() <= 1);
+    assertThat(place(plan).byHost().values()).allMatch(nodes -> nodes.size() == 1);
   }
 }
