@@ -35,3 +35,20 @@ without saying how many had committed, and an exception block cannot catch one t
 above read committed, where every conflict is an error, a batch is one transaction.
 
 `wait_for = "batch"` is not the default, though it acknowledges nothing sooner: it shows commits to other sessions before a standby has them, which a team's own code would not.
+
+## A slow copy ran up a debt of snapshots
+
+The first hour with 2,000,000 accounts ended inconclusive after 25 minutes, on an overloaded machine. One standby was verified 6 minutes behind the others, and an auditor
+held 1 GB of captures. A snapshot was marked whenever some copy owed none, and every copy had to take every one. So a copy that was down for a minute owed 30 scans, each rolled further
+back and so slower than the last. On a quiet machine with 32 cores the same debt held 60,111 commits a second to 23,676 verified.
+
+| option | why, or why not |
+|---|---|
+| Mark a snapshot only when no copy owes one | A copy that is down would stop the checks on the others. |
+| Let each copy take only its latest | Copies are compared, and progress is verified, only at a heartbeat where all have one. They might never meet. |
+| One common snapshot at a time, and of the others only the latest | Chosen. Without old reads, the snapshots that are skipped would all have read the same rows. |
+
+The first snapshot after a gap is common too, since only the other copies can vouch for it.
+
+Two thirds of that auditor's samples were in the driver, taking a snapshot's rows one message at a time. A page now comes as two arrays. That saves the server little: 0.28 CPU seconds
+for a million rows, against 0.32.
