@@ -34,6 +34,7 @@ figures are of that code. [The manual](../README.md#manual) describes today's pr
 | entry | decision | since then |
 |---|---|---|
 | [The adapter interface](adapter-interface.md) | Conditional writes on numbered keys, in columns. | Extended by [kinds of copy](kinds-of-copy.md). |
+| [Kinds of store](kinds-of-store.md) | Hosted or external is decided once for each stage. | |
 | [The remote protocol](remote-protocol.md) | HTTP and JSON, with one program for each node. | |
 | [History from etcd and MongoDB](real-store-history.md) | Feeds stay open, each with a cache. | Extended by [abandoned branches](abandoned-branches.md). |
 | [Abandoned branches](abandoned-branches.md) | A cache is dropped whenever the store may have gone back. | |
