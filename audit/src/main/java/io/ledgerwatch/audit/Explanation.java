@@ -34,12 +34,12 @@ public final class Explanation {
     return List.copyOf(lines);
   }
 
-  /** A sentence on the copies that may share the fault, if some could not be read. */
+  /** A sentence on the copies that may share the anomaly, if some could not be read. */
   public static Optional<String> unexamined(Finding finding) {
     return finding.unexamined().isEmpty()
         ? Optional.empty()
         : Optional.of(
-            "The fault at version %d was not examined on %s."
+            "The anomaly at version %d was not examined on %s."
                 .formatted(finding.badAt(), names(finding.unexamined())));
   }
 

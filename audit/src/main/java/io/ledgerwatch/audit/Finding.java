@@ -8,7 +8,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One fault of the store, with its repeats and knock-on effects. Versions are the members'.
+ * One anomaly of the store, with its repeats and knock-on effects. Versions are the members'.
  *
  * @param id names the finding and its evidence; letters, digits and dashes; the same from any node
  * @param kind a short stable name for what is wrong
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param firstProven whether no earlier commit can be bad
  * @param goodThrough the last version at which the copies are known to be right
  * @param badAt the first version at which they are known to be wrong
- * @param count how many times the fault was seen
+ * @param count how many times the anomaly was seen
  * @param steps the search, one line a step
  * @param unexamined the copies that were out of reach, and so are neither blamed nor cleared
  * @param lost null unless the store lost acknowledged transfers

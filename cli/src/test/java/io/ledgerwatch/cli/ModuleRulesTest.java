@@ -109,6 +109,13 @@ class ModuleRulesTest {
   }
 
   @Test
+  void noTwoTypesShareAName() {
+    assertThat(ALL.stream().filter(JavaClass::isTopLevelClass).map(JavaClass::getSimpleName))
+        .filteredOn(name -> !name.equals("package-info"))
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
   void theAdapterInterfaceNeedsOnlyJava() {
     classes()
         .that()

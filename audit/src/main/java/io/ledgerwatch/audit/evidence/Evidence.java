@@ -1,7 +1,7 @@
 package io.ledgerwatch.audit.evidence;
 
 import io.ledgerwatch.audit.Finding;
-import io.ledgerwatch.audit.judge.Coverage;
+import io.ledgerwatch.audit.judge.SearchExtent;
 import io.ledgerwatch.audit.judge.Filing;
 import io.ledgerwatch.audit.judge.Grouping;
 import io.ledgerwatch.audit.judge.Setting;
@@ -24,7 +24,7 @@ import tools.jackson.databind.ser.std.ToStringSerializer;
  * @param reported what the run concluded; a replay shows it, and never judges by it
  */
 public record Evidence(
-    int format, Finding reported, Setting setting, Coverage coverage, List<Filing> filings) {
+    int format, Finding reported, Setting setting, SearchExtent coverage, List<Filing> filings) {
   /** The version of this format. */
   public static final int FORMAT = 2;
 
@@ -68,7 +68,7 @@ public record Evidence(
           .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
           .build();
 
-  public static Evidence of(Setting setting, Coverage coverage, Grouping.Entry entry) {
+  public static Evidence of(Setting setting, SearchExtent coverage, Grouping.Entry entry) {
     return new Evidence(FORMAT, entry.finding(), setting, coverage, entry.filings());
   }
 

@@ -8,7 +8,7 @@ import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
-import io.ledgerwatch.audit.judge.Coverage;
+import io.ledgerwatch.audit.judge.SearchExtent;
 import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.audit.judge.Filing;
 import io.ledgerwatch.audit.judge.Setting;
@@ -110,7 +110,7 @@ record EvidenceFormatOne(Finding reported, Known setting, List<Stored> exhibits)
         Evidence.FORMAT,
         reported,
         new Setting(setting.bank, setting.copies, setting.streamFed, true),
-        new Coverage(examined, List.of()),
+        new SearchExtent(examined, List.of()),
         filings);
   }
 }

@@ -14,8 +14,8 @@ import java.util.List;
  * @param reported what the run concluded
  */
 public record Replay(List<Finding> findings, Finding reported) {
-  /** Grouping compares faults with each other. A run keeps far fewer. */
-  private static final int MAX_FAULTS = 4000;
+  /** Grouping compares anomalies with each other. A run keeps far fewer. */
+  private static final int MAX_ANOMALIES = 4000;
 
   public static Replay of(Path zip) throws UnreadableEvidenceException {
     return of(EvidenceFile.read(zip));
@@ -24,12 +24,12 @@ public record Replay(List<Finding> findings, Finding reported) {
   public static Replay of(Evidence evidence) throws UnreadableEvidenceException {
     try {
       Judge judge = new Judge(evidence.setting());
-      int faults = 0;
+      int anomalies = 0;
       for (Filing filing : evidence.filings()) {
-        faults += judge.faults(filing.exhibit()).size();
-        if (faults > MAX_FAULTS) {
+        anomalies += judge.anomalies(filing.exhibit()).size();
+        if (anomalies > MAX_ANOMALIES) {
           throw new UnreadableEvidenceException(
-              "its evidence shows over " + MAX_FAULTS + " faults");
+              "its evidence shows over " + MAX_ANOMALIES + " anomalies");
         }
       }
       List<Grouping.Entry> entries =

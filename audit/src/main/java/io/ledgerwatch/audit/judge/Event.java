@@ -14,31 +14,31 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 
 /**
- * Faults of one kind at one place, on however many copies.
+ * Anomalies of one kind at one place, on however many copies.
  *
- * @param faults at least one, with the exhibit of each in {@code filings}
+ * @param anomalies at least one, with the exhibit of each in {@code filings}
  */
 record Event(
-    List<Fault> faults,
+    List<Anomaly> anomalies,
     List<Filing> filings,
     Set<String> copies,
     Set<Long> accounts,
     Set<TransferId> transfers) {
-  /** Every fault in some exhibits, the earliest event first. */
+  /** Every anomaly in some exhibits, the earliest event first. */
   static List<Event> of(Judge judge, List<Filing> filings) {
-    List<Map.Entry<Fault, Filing>> all = new ArrayList<>();
+    List<Map.Entry<Anomaly, Filing>> all = new ArrayList<>();
     for (Filing filing : ReadRule.withoutMisreadSteps(filings)) {
-      judge.faults(filing.exhibit()).forEach(fault -> all.add(Map.entry(fault, filing)));
+      judge.anomalies(filing.exhibit()).forEach(anomaly -> all.add(Map.entry(anomaly, filing)));
     }
     Set<String> misreading =
         all.stream()
             .map(Map.Entry::getKey)
-            .filter(fault -> fault.kind() == Kind.WRONG_READ)
-            .flatMap(fault -> fault.copies().stream())
+            .filter(anomaly -> anomaly.kind() == Kind.WRONG_READ)
+            .flatMap(anomaly -> anomaly.copies().stream())
             .collect(Collectors.toSet());
     all.removeIf(
         entry ->
-            entry.getKey().blame() == Fault.Blame.BY_READS
+            entry.getKey().blame() == Anomaly.Blame.BY_READS
                 && misreading.containsAll(entry.getKey().copies()));
     all.removeIf(
         entry ->
@@ -47,21 +47,21 @@ record Event(
                     other ->
                         ReadRule.takesBack(
                             other.exhibit(), entry.getValue().exhibit(), entry.getKey())));
-    List<Fault> misplaced =
+    List<Anomaly> misplaced =
         all.stream()
             .map(Map.Entry::getKey)
-            .filter(fault -> fault.kind() == Kind.MISPLACED_COMMIT)
+            .filter(anomaly -> anomaly.kind() == Kind.MISPLACED_COMMIT)
             .toList();
     all.removeIf(entry -> misplaced.stream().anyMatch(cause -> cameEarly(entry, cause)));
     all.sort(
-        Map.Entry.<Fault, Filing>comparingByKey(Grouping.EARLIEST)
+        Map.Entry.<Anomaly, Filing>comparingByKey(Grouping.EARLIEST)
             .thenComparing(entry -> entry.getKey().transfers().toString())
             .thenComparing(entry -> entry.getValue().exhibit().subject()));
     Map<List<Object>, Event> events = new LinkedHashMap<>();
-    for (Map.Entry<Fault, Filing> entry : all) {
-      Fault fault = entry.getKey();
+    for (Map.Entry<Anomaly, Filing> entry : all) {
+      Anomaly anomaly = entry.getKey();
       List<Object> place =
-          List.of(fault.kind(), fault.badAt(), fault.blame() == Fault.Blame.INHERITED);
+          List.of(anomaly.kind(), anomaly.badAt(), anomaly.blame() == Anomaly.Blame.INHERITED);
       events
           .computeIfAbsent(
               place,
@@ -72,13 +72,13 @@ record Event(
                       new TreeSet<>(),
                       new TreeSet<>(),
                       new HashSet<>()))
-          .add(fault, entry.getValue());
+          .add(anomaly, entry.getValue());
     }
     return List.copyOf(events.values());
   }
 
   /** Whether a step has no place on the members only because its transfer is misplaced. */
-  private static boolean cameEarly(Map.Entry<Fault, Filing> entry, Fault misplaced) {
+  private static boolean cameEarly(Map.Entry<Anomaly, Filing> entry, Anomaly misplaced) {
     return entry.getValue().exhibit() instanceof Exhibit.Step step
         && step.position() != step.commit()
         && misplaced.copies().contains(step.copy())
@@ -87,9 +87,9 @@ record Event(
             .anyMatch(TransferId.of(misplaced.transfers().get(0))::equals);
   }
 
-  /** The fault that speaks for the others. */
-  Fault fault() {
-    return faults.get(0);
+  /** The anomaly that speaks for the others. */
+  Anomaly anomaly() {
+    return anomalies.get(0);
   }
 
   /** Whether no copy that was examined for both is blamed by only one. */
@@ -101,22 +101,22 @@ record Event(
 
   /** The accounts that are shown to be wrong, which its transfers' other accounts are not. */
   Set<Long> wrongAccounts() {
-    return faults.stream()
-        .flatMap(fault -> fault.accounts().stream())
+    return anomalies.stream()
+        .flatMap(anomaly -> anomaly.accounts().stream())
         .map(Finding.Account::account)
         .collect(Collectors.toSet());
   }
 
   Set<String> examined() {
-    return faults.stream().flatMap(fault -> fault.examined().stream()).collect(Collectors.toSet());
+    return anomalies.stream().flatMap(anomaly -> anomaly.examined().stream()).collect(Collectors.toSet());
   }
 
-  private void add(Fault fault, Filing filing) {
-    faults.add(fault);
+  private void add(Anomaly anomaly, Filing filing) {
+    anomalies.add(anomaly);
     filings.add(filing);
-    copies.addAll(fault.copies());
-    fault.accounts().forEach(account -> accounts.add(account.account()));
-    for (Transfer transfer : fault.transfers()) {
+    copies.addAll(anomaly.copies());
+    anomaly.accounts().forEach(account -> accounts.add(account.account()));
+    for (Transfer transfer : anomaly.transfers()) {
       transfers.add(TransferId.of(transfer));
       accounts.addAll(List.of(transfer.from(), transfer.to()));
     }

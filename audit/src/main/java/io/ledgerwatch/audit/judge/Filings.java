@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  * so nodes can merge theirs in any order.
  */
 public final class Filings {
-  /** For each kind of fault and set of copies, the earliest stay. */
+  /** For each kind of anomaly and set of copies, the earliest stay. */
   private static final int MAX_OF_A_KIND = 12;
 
   private static final Comparator<Filing> FULLEST =
@@ -25,11 +25,11 @@ public final class Filings {
 
   private Filings() {}
 
-  /** Joins two sets, and leaves out exhibits that show no fault. */
+  /** Joins two sets, and leaves out exhibits that show no anomaly. */
   public static List<Filing> merge(Judge judge, List<Filing> some, List<Filing> others) {
     Map<String, Filing> bySubject = new TreeMap<>();
     Stream.concat(some.stream(), others.stream())
-        .filter(filing -> !judge.faults(filing.exhibit()).isEmpty())
+        .filter(filing -> !judge.anomalies(filing.exhibit()).isEmpty())
         .forEach(
             filing ->
                 bySubject.merge(filing.exhibit().subject(), filing, (a, b) -> fuller(judge, a, b)));
@@ -60,7 +60,7 @@ public final class Filings {
         best.steps());
   }
 
-  private static Fault first(Judge judge, Filing filing) {
-    return Collections.min(judge.faults(filing.exhibit()), Grouping.EARLIEST);
+  private static Anomaly first(Judge judge, Filing filing) {
+    return Collections.min(judge.anomalies(filing.exhibit()), Grouping.EARLIEST);
   }
 }

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * The one function that decides which faults are one entry. It sorts them first, so its result
+ * The one function that decides which anomalies are one entry. It sorts them first, so its result
  * depends on the set alone, and no copy's name means anything to it.
  */
 public final class Grouping {
@@ -18,12 +18,12 @@ public final class Grouping {
   public static final int MAX_ENTRIES = 20;
 
   /** A cause comes before its effects. */
-  static final Comparator<Fault> EARLIEST =
-      Comparator.comparingLong(Fault::goodThrough)
-          .thenComparing(fault -> fault.blame() == Fault.Blame.INHERITED)
-          .thenComparing(Fault::kind)
-          .thenComparingLong(Fault::badAt)
-          .thenComparing(fault -> fault.lost() == null);
+  static final Comparator<Anomaly> EARLIEST =
+      Comparator.comparingLong(Anomaly::goodThrough)
+          .thenComparing(anomaly -> anomaly.blame() == Anomaly.Blame.INHERITED)
+          .thenComparing(Anomaly::kind)
+          .thenComparingLong(Anomaly::badAt)
+          .thenComparing(anomaly -> anomaly.lost() == null);
 
   /** After one of these, nothing that any copy shows can be judged by itself. */
   private static final Set<Kind> SWEEPING = EnumSet.of(Kind.LOST_HISTORY, Kind.RENUMBERED);
@@ -44,11 +44,11 @@ public final class Grouping {
 
   private Grouping() {}
 
-  public static List<Entry> entries(Judge judge, List<Filing> filings, Coverage coverage) {
+  public static List<Entry> entries(Judge judge, List<Filing> filings, SearchExtent coverage) {
     List<Event> events = Event.of(judge, filings);
     Event sweeping =
         events.stream()
-            .filter(event -> SWEEPING.contains(event.fault().kind()))
+            .filter(event -> SWEEPING.contains(event.anomaly().kind()))
             .findFirst()
             .map(first -> origin(first, events))
             .orElse(null);
@@ -101,11 +101,11 @@ public final class Grouping {
     return !isOfARow(departure)
         && isOfARow(rows)
         && ofOneUnlistedCopy(setting, departure, rows)
-        && rows.fault().badAt() > departure.fault().goodThrough();
+        && rows.anomaly().badAt() > departure.anomaly().goodThrough();
   }
 
   /**
-   * Where a copy lists no changes of its own, its faults cannot be told apart: one bad commit
+   * Where a copy lists no changes of its own, its anomalies cannot be told apart: one bad commit
    * leaves both wrong rows and wrong commits.
    */
   private static boolean ofOneUnlistedCopy(Setting setting, Event one, Event other) {
@@ -121,10 +121,10 @@ public final class Grouping {
   /** Where versions count commits, a copy that skips one misnumbers all that follow. */
   private static Event origin(Event sweeping, List<Event> events) {
     return events.subList(0, events.indexOf(sweeping)).stream()
-        .filter(earlier -> sweeping.fault().kind() == Kind.RENUMBERED)
+        .filter(earlier -> sweeping.anomaly().kind() == Kind.RENUMBERED)
         .filter(
             earlier ->
-                earlier.fault().kind() == Kind.MISSING_COMMIT
+                earlier.anomaly().kind() == Kind.MISSING_COMMIT
                     && earlier.copies().equals(sweeping.copies()))
         .findFirst()
         .orElse(sweeping);
@@ -133,18 +133,18 @@ public final class Grouping {
   /** The side of a fork that lost also gave replies, which the other side may contradict sooner. */
   private static boolean sweeps(Event sweeping, Event other) {
     boolean ofAReply =
-        other.fault().kind() == Kind.MISPLACED_COMMIT
-            || other.fault().kind() == Kind.ABORTED_COMMIT;
-    return other.fault().badAt() > sweeping.fault().goodThrough()
+        other.anomaly().kind() == Kind.MISPLACED_COMMIT
+            || other.anomaly().kind() == Kind.ABORTED_COMMIT;
+    return other.anomaly().badAt() > sweeping.anomaly().goodThrough()
         || (ofAReply && other.copies().equals(sweeping.copies()));
   }
 
   private static boolean explains(
-      Setting setting, Coverage coverage, List<Event> group, Event later) {
+      Setting setting, SearchExtent coverage, List<Event> group, Event later) {
     Event first = group.get(0);
     boolean leftCopiesUnequal =
         group.stream().anyMatch(earlier -> !earlier.copies().containsAll(setting.copies()));
-    // A search keeps only some strikes of a fault that repeats, so any account may be involved.
+    // A search keeps only some strikes of an anomaly that repeats, so any account may be involved.
     boolean recurs =
         group.stream()
             .skip(1)
@@ -152,8 +152,8 @@ public final class Grouping {
     // Commits that change places leave wrong amounts, and some seem missing.
     boolean shuffled =
         first.blamesAlike(later)
-            && (first.fault().kind() == Kind.MISPLACED_COMMIT
-                || later.fault().kind() == Kind.MISPLACED_COMMIT);
+            && (first.anomaly().kind() == Kind.MISPLACED_COMMIT
+                || later.anomaly().kind() == Kind.MISPLACED_COMMIT);
     return (isInherited(later) && leftCopiesUnequal)
         || (recurs && (shuffled || spreads(coverage, first, later)))
         || group.stream()
@@ -166,36 +166,36 @@ public final class Grouping {
   }
 
   private static boolean isInherited(Event event) {
-    return event.fault().blame() == Fault.Blame.INHERITED;
+    return event.anomaly().blame() == Anomaly.Blame.INHERITED;
   }
 
   private static boolean sameCommit(Event one, Event other) {
     boolean sameStep =
-        one.fault().commit() != null
-            && one.fault().commit().equals(other.fault().commit())
+        one.anomaly().commit() != null
+            && one.anomaly().commit().equals(other.anomaly().commit())
             && !Collections.disjoint(one.copies(), other.copies());
     return (sameStep || !Collections.disjoint(one.transfers(), other.transfers()))
         && one.blamesAlike(other);
   }
 
-  private static boolean spreads(Coverage coverage, Event earlier, Event later) {
+  private static boolean spreads(SearchExtent coverage, Event earlier, Event later) {
     // A wrong balance stays on its copies, unless a transfer reads it there.
     boolean wasRead =
         coverage.readForWriting().isEmpty()
             || !Collections.disjoint(earlier.copies(), coverage.readForWriting());
     boolean reaches =
         earlier.blamesAlike(later) || (wasRead && !earlier.copies().containsAll(later.copies()));
-    return reaches && OF_A_BALANCE.contains(later.fault().kind());
+    return reaches && OF_A_BALANCE.contains(later.anomaly().kind());
   }
 
   /**
-   * A fault of every copy is seen only on those within reach, so a part of several copies counts.
+   * An anomaly of every copy is seen only on those within reach, so a part of several copies counts.
    */
   private static boolean repeats(Event first, Event later) {
     Set<String> fewer =
         first.copies().size() <= later.copies().size() ? first.copies() : later.copies();
     Set<String> more = fewer.equals(first.copies()) ? later.copies() : first.copies();
-    return first.fault().kind() == later.fault().kind()
+    return first.anomaly().kind() == later.anomaly().kind()
         && more.containsAll(fewer)
         && (fewer.size() > 1 || more.size() <= 1);
   }

@@ -17,23 +17,23 @@ public final class Judge {
     return setting;
   }
 
-  /** The faults that an exhibit proves; none if it shows nothing wrong. */
-  public List<Fault> faults(Exhibit exhibit) {
+  /** The anomalies that an exhibit proves; none if it shows nothing wrong. */
+  public List<Anomaly> anomalies(Exhibit exhibit) {
     if (exhibit instanceof Exhibit.Step step) {
-      return StepRule.faults(setting.bank(), step);
+      return StepRule.anomalies(setting.bank(), step);
     } else if (exhibit instanceof Exhibit.Placement placement) {
-      return new PlacementRule(setting, intents, placement).faults();
+      return new PlacementRule(setting, intents, placement).anomalies();
     } else if (exhibit instanceof Exhibit.Row row) {
-      return RowRule.faults(setting.bank(), row);
+      return RowRule.anomalies(setting.bank(), row);
     } else if (exhibit instanceof Exhibit.Listing listing) {
-      return RowRule.faults(listing);
+      return RowRule.anomalies(listing);
     } else if (exhibit instanceof Exhibit.Numbering numbering) {
-      return NumberingRule.faults(setting, numbering);
+      return NumberingRule.anomalies(setting, numbering);
     } else if (exhibit instanceof Exhibit.Reads reads) {
-      return ReadRule.faults(reads);
+      return ReadRule.anomalies(reads);
     } else if (exhibit instanceof Exhibit.Loss loss) {
-      return LossRule.faults(setting, loss);
+      return LossRule.anomalies(setting, loss);
     }
-    return LossRule.faults(setting, (Exhibit.Disputed) exhibit);
+    return LossRule.anomalies(setting, (Exhibit.Disputed) exhibit);
   }
 }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class LossRule {
   private LossRule() {}
 
-  static List<Fault> faults(Setting setting, Exhibit.Loss loss) {
+  static List<Anomaly> anomalies(Setting setting, Exhibit.Loss loss) {
     Exhibit.Fork fork = loss.fork();
     boolean forked = fork != null && fork.builtOn().lacks(fork.acknowledged());
     Transfer first = loss.first();
@@ -48,14 +48,14 @@ final class LossRule {
           "The first lost transfer is still on %s.".formatted(Explanation.names(keeping)));
     }
     return List.of(
-        new Fault(
+        new Anomaly(
             wentBack ? Kind.LOST_HISTORY : Kind.MISSING_COMMIT,
             // Until a copy has been read, all that is known is that the store took the write.
             lacking.isEmpty()
                 ? setting.copies().stream().filter(copy -> !keeping.contains(copy)).toList()
                 : lacking,
             Stream.concat(lacking.stream(), keeping.stream()).toList(),
-            loss.lost().exact() ? Fault.Blame.OWN : Fault.Blame.UNPROVEN,
+            loss.lost().exact() ? Anomaly.Blame.OWN : Anomaly.Blame.UNPROVEN,
             named ? Long.valueOf(loss.position()) : null,
             Math.min(goodThrough, badAt - 1),
             badAt,
@@ -65,7 +65,7 @@ final class LossRule {
             remark.toString().strip()));
   }
 
-  static List<Fault> faults(Setting setting, Exhibit.Disputed exhibit) {
+  static List<Anomaly> anomalies(Setting setting, Exhibit.Disputed exhibit) {
     Transfer told = exhibit.dispute().told();
     Transfer settled = exhibit.dispute().settled();
     if (told.outcome() == Outcome.UNKNOWN
@@ -82,11 +82,11 @@ final class LossRule {
         blamed.isEmpty() ? Kind.DISPUTED_OUTCOME : lost ? Kind.MISSING_COMMIT : Kind.ABORTED_COMMIT;
     boolean named = exhibit.position() > 0;
     return List.of(
-        new Fault(
+        new Anomaly(
             kind,
             blamed.isEmpty() ? setting.copies() : blamed,
             copies(exhibit.slots(), slot -> slot.current() || holds(slot, told)),
-            Fault.Blame.UNPROVEN,
+            Anomaly.Blame.UNPROVEN,
             named ? Long.valueOf(exhibit.position()) : null,
             named ? exhibit.position() - 1 : Math.max(0, exhibit.through() - 1),
             named ? exhibit.position() : Math.max(1, exhibit.through()),

@@ -11,7 +11,7 @@ import java.util.TreeMap;
 final class NumberingRule {
   private NumberingRule() {}
 
-  static List<Fault> faults(Setting setting, Exhibit.Numbering exhibit) {
+  static List<Anomaly> anomalies(Setting setting, Exhibit.Numbering exhibit) {
     Map<String, Long> positions = exhibit.positions();
     List<String> examined = setting.copies().stream().filter(positions::containsKey).toList();
     List<Long> votes =
@@ -31,11 +31,11 @@ final class NumberingRule {
     String remark =
         "The copies have one heartbeat at these versions: " + new TreeMap<>(positions) + ".";
     return List.of(
-        new Fault(
+        new Anomaly(
             Kind.RENUMBERED,
             blamed,
             examined,
-            Fault.Blame.UNPROVEN,
+            Anomaly.Blame.UNPROVEN,
             null,
             Math.min(exhibit.after(), badAt - 1),
             badAt,

@@ -31,7 +31,7 @@ final class PlacementRule {
   private final Setting setting;
   private final Placement exhibit;
   private final Transfer transfer;
-  private final List<Fault> faults = new ArrayList<>();
+  private final List<Anomaly> anomalies = new ArrayList<>();
 
   PlacementRule(Setting setting, Intents intents, Placement exhibit) {
     this.setting = setting;
@@ -43,7 +43,7 @@ final class PlacementRule {
             () -> Transfer.unknown(id.stream(), intents.draw(id.stream(), id.sequence())));
   }
 
-  List<Fault> faults() {
+  List<Anomaly> anomalies() {
     Map<Shown, Write> sound = new LinkedHashMap<>();
     for (Shown shown : exhibit.copies()) {
       for (Write write : shown.receipts()) {
@@ -59,7 +59,7 @@ final class PlacementRule {
       }
     }
     if (sound.isEmpty()) {
-      return faults;
+      return anomalies;
     }
     Map.Entry<Shown, Write> right = believed(sound);
     Write place = right.getValue();
@@ -80,7 +80,7 @@ final class PlacementRule {
           }
         });
     judgeNumbers(sound, right.getKey(), place.slot().own());
-    return faults;
+    return anomalies;
   }
 
   private @Nullable Kind objection(Change slot) {
@@ -171,12 +171,12 @@ final class PlacementRule {
     List<String> examined = exhibit.copies().stream().map(Shown::copy).toList();
     List<Finding.Account> accounts =
         List.of(account(transfer.from(), kind, shown), account(transfer.to(), kind, shown));
-    faults.add(
-        Fault.at(
+    anomalies.add(
+        Anomaly.at(
             kind,
             List.of(shown.copy()),
             examined,
-            Fault.Blame.OWN,
+            Anomaly.Blame.OWN,
             position,
             commit,
             List.of(transfer),

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class ReadRule {
   private ReadRule() {}
 
-  static List<Fault> faults(Exhibit.Reads exhibit) {
+  static List<Anomaly> anomalies(Exhibit.Reads exhibit) {
     WrongReads reads = exhibit.reads();
     if (!reads.holds()) {
       return List.of();
@@ -30,11 +30,11 @@ final class ReadRule {
             .map(row -> account(reads, row))
             .toList();
     return List.of(
-        new Fault(
+        new Anomaly(
             Kind.WRONG_READ,
             copies,
             copies,
-            Fault.Blame.UNPROVEN,
+            Anomaly.Blame.UNPROVEN,
             exhibit.missed(),
             exhibit.after(),
             exhibit.through(),
@@ -57,10 +57,10 @@ final class ReadRule {
         .toList();
   }
 
-  /** Whether one exhibit shows that a copy took back the list of changes on which a fault rests. */
-  static boolean takesBack(Exhibit second, Exhibit exhibit, Fault fault) {
+  /** Whether one exhibit shows that a copy took back the list of changes on which an anomaly rests. */
+  static boolean takesBack(Exhibit second, Exhibit exhibit, Anomaly anomaly) {
     if (!(second instanceof Exhibit.Listing listing)
-        || !fault.copies().equals(List.of(listing.copy()))) {
+        || !anomaly.copies().equals(List.of(listing.copy()))) {
       return false;
     }
     if (exhibit instanceof Exhibit.Row row) {
@@ -68,8 +68,8 @@ final class ReadRule {
           .anyMatch(change -> change.key() == row.key());
     }
     return (exhibit instanceof Exhibit.Step || exhibit instanceof Exhibit.Placement)
-        && fault.badAt() > listing.after()
-        && fault.badAt() <= listing.through();
+        && anomaly.badAt() > listing.after()
+        && anomaly.badAt() <= listing.through();
   }
 
   /** Sentences on the longest run of wrong reads in an entry; empty if it has none. */

@@ -25,19 +25,19 @@ import org.jspecify.annotations.Nullable;
 final class RowRule {
   private RowRule() {}
 
-  static List<Fault> faults(Bank bank, Row row) {
+  static List<Anomaly> anomalies(Bank bank, Row row) {
     List<Observation> all = row.observations();
     if (all.get(0).source() == Source.OPENING) {
       return opening(bank, row, all.get(0));
     }
     // The history alone goes first: a read that was rolled back shows damage earlier than it came.
-    return firstFault(row, source -> source == Source.BEFORE)
-        .or(() -> firstFault(row, source -> true))
+    return firstAnomaly(row, source -> source == Source.BEFORE)
+        .or(() -> firstAnomaly(row, source -> true))
         .stream()
         .toList();
   }
 
-  private static Optional<Fault> firstFault(Row row, Predicate<Source> judged) {
+  private static Optional<Anomaly> firstAnomaly(Row row, Predicate<Source> judged) {
     List<Observation> all = row.observations();
     int right = 0;
     for (int i = 1; i < all.size(); i++) {
@@ -45,13 +45,13 @@ final class RowRule {
       if (source == Source.AFTER || source == Source.CHECKED) {
         right = i;
       } else if (judged.test(source) && !same(all.get(i), all.get(right))) {
-        return Optional.of(fault(row, right, i));
+        return Optional.of(anomaly(row, right, i));
       }
     }
     return Optional.empty();
   }
 
-  static List<Fault> faults(Exhibit.Listing listing) {
+  static List<Anomaly> anomalies(Exhibit.Listing listing) {
     if (Set.copyOf(listing.first()).equals(Set.copyOf(listing.second()))) {
       return List.of();
     }
@@ -64,11 +64,11 @@ final class RowRule {
             .toList();
     String remark = "Asked twice what had changed, it gave two answers.";
     return List.of(
-        Fault.between(
+        Anomaly.between(
             Kind.WRONG_READ, listing.copy(), listing.after(), listing.through(), accounts, remark));
   }
 
-  private static List<Fault> opening(Bank bank, Row row, Observation read) {
+  private static List<Anomaly> opening(Bank bank, Row row, Observation read) {
     String right =
         row.key() < bank.accounts() ? Long.toString(bank.openingBalance(row.key())) : null;
     if (Objects.equals(read.value(), right)) {
@@ -78,7 +78,7 @@ final class RowRule {
     return List.of(wrong(lasts ? Kind.BAD_OPENING : Kind.WRONG_READ, row, right, 0, read));
   }
 
-  private static Fault fault(Row row, int rightAt, int wrongAt) {
+  private static Anomaly anomaly(Row row, int rightAt, int wrongAt) {
     List<Observation> all = row.observations();
     Set<Source> confirming = confirming(all, wrongAt);
     if (confirming.contains(Source.BEFORE)) {
@@ -86,11 +86,11 @@ final class RowRule {
     }
     Observation wrong = all.get(wrongAt);
     if (confirming.contains(Source.LATER_READ)) {
-      return stored(row, rightAt, wrongAt).with(Fault.Blame.BY_READS);
+      return stored(row, rightAt, wrongAt).with(Anomaly.Blame.BY_READS);
     }
     String remark =
         confirming.isEmpty() ? "" : "Whether the stored row is wrong too is not known yet.";
-    return Fault.between(
+    return Anomaly.between(
         Kind.WRONG_READ,
         row.copy(),
         wrong.position() - 1,
@@ -99,7 +99,7 @@ final class RowRule {
         remark);
   }
 
-  private static Fault stored(Row row, int rightAt, int wrongAt) {
+  private static Anomaly stored(Row row, int rightAt, int wrongAt) {
     List<Observation> all = row.observations();
     Observation right = all.get(rightAt);
     Observation wrong = all.get(wrongAt);
@@ -112,11 +112,11 @@ final class RowRule {
       return wrong(Kind.DAMAGED_ROW, row, right.value(), right.position(), wrong);
     }
     List<String> copies = List.of(row.copy());
-    return Fault.at(
+    return Anomaly.at(
         Kind.UNDONE_COMMIT,
         copies,
         copies,
-        Fault.Blame.UNPROVEN,
+        Anomaly.Blame.UNPROVEN,
         right.position(),
         right.position(),
         List.of(),
@@ -135,9 +135,9 @@ final class RowRule {
         : Set.of();
   }
 
-  private static Fault wrong(
+  private static Anomaly wrong(
       Kind kind, Row row, @Nullable String right, long after, Observation wrong) {
-    return Fault.between(
+    return Anomaly.between(
         kind, row.copy(), after, wrong.position(), accounts(row, right, wrong), "");
   }
 

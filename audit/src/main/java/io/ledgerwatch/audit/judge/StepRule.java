@@ -41,7 +41,7 @@ final class StepRule {
     }
   }
 
-  static List<Fault> faults(Bank bank, Step step) {
+  static List<Anomaly> anomalies(Bank bank, Step step) {
     List<Transfer> transfers = transfers(step);
     Map<Long, List<Change>> byKey =
         step.changes().stream().collect(Collectors.groupingBy(Change::key));
@@ -81,7 +81,7 @@ final class StepRule {
     boolean inherited = wrong.stream().allMatch(net -> isInherited(net, peersOf.apply(net)));
     if (step.grain() == Grain.WINDOW) {
       return List.of(
-          Fault.between(kind, step.copy(), step.position(), step.commit(), accounts, remark(step)));
+          Anomaly.between(kind, step.copy(), step.position(), step.commit(), accounts, remark(step)));
     }
     if (step.grain() == Grain.READS && !inherited) {
       Net first = wrong.get(0);
@@ -95,7 +95,7 @@ final class StepRule {
         String remark =
             "Without row history, that cannot be told from a wrong write at that version.";
         return List.of(
-            Fault.between(
+            Anomaly.between(
                 Kind.DAMAGED_ROW,
                 step.copy(),
                 step.position() - 1,
@@ -109,12 +109,12 @@ final class StepRule {
         Stream.concat(Stream.of(step.copy()), step.peers().stream().map(Peer::copy))
             .distinct()
             .toList();
-    Fault.Blame blame =
+    Anomaly.Blame blame =
         inherited
-            ? Fault.Blame.INHERITED
-            : step.grain() == Grain.POSITION ? Fault.Blame.OWN : Fault.Blame.UNPROVEN;
+            ? Anomaly.Blame.INHERITED
+            : step.grain() == Grain.POSITION ? Anomaly.Blame.OWN : Anomaly.Blame.UNPROVEN;
     return List.of(
-        Fault.at(
+        Anomaly.at(
             kind,
             List.of(step.copy()),
             examined,
@@ -221,7 +221,7 @@ final class StepRule {
       case WINDOW ->
           "The store never gave the row that value; the copy took it between two heartbeats.";
 
-      case READS -> "It was found by reads alone, which can miss an earlier fault that healed.";
+      case READS -> "It was found by reads alone, which can miss an earlier anomaly that healed.";
     };
   }
 }

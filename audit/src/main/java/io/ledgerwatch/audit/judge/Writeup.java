@@ -24,9 +24,9 @@ final class Writeup {
 
   private Writeup() {}
 
-  static Finding finding(Setting setting, Coverage coverage, List<Event> group) {
+  static Finding finding(Setting setting, SearchExtent coverage, List<Event> group) {
     Event cause = group.get(0);
-    Fault fault = cause.fault();
+    Anomaly anomaly = cause.anomaly();
     List<String> copies =
         setting.copies().stream()
             .filter(
@@ -35,51 +35,51 @@ final class Writeup {
                         .anyMatch(event -> isSame(cause, event) && event.copies().contains(copy)))
             .toList();
     // Where the copies differed already, the cause is one that this exhibit says nothing of.
-    Set<String> examined = fault.blame() == Fault.Blame.INHERITED ? Set.of() : cause.examined();
-    // The slots speak for a loss. Any other fault may have a cause that only a snapshot shows.
-    boolean bySlots = fault.lost() != null;
+    Set<String> examined = anomaly.blame() == Anomaly.Blame.INHERITED ? Set.of() : cause.examined();
+    // The slots speak for a loss. Any other anomaly may have a cause that only a snapshot shows.
+    boolean bySlots = anomaly.lost() != null;
     List<String> uncovered =
-        setting.copies().stream().filter(copy -> !coverage.covers(copy, fault.badAt())).toList();
+        setting.copies().stream().filter(copy -> !coverage.covers(copy, anomaly.badAt())).toList();
     List<String> unexamined =
         (bySlots ? setting.copies() : uncovered)
             .stream().filter(copy -> !examined.contains(copy) && !copies.contains(copy)).toList();
     // A transfer writes what it read. If it may have read a copy that is gone, it may be innocent.
     boolean mayBeInnocent =
-        fault.kind() == Kind.WRONG_AMOUNT
+        anomaly.kind() == Kind.WRONG_AMOUNT
             && !Collections.disjoint(unexamined, coverage.readForWriting());
-    Long commit = mayBeInnocent ? null : fault.commit();
+    Long commit = mayBeInnocent ? null : anomaly.commit();
     long goodThrough =
         mayBeInnocent
             ? Math.min(
-                fault.goodThrough(),
+                anomaly.goodThrough(),
                 unexamined.stream()
                     .mapToLong(copy -> coverage.examined().getOrDefault(copy, 0L))
                     .min()
                     .orElse(0))
-            : fault.goodThrough();
+            : anomaly.goodThrough();
     String remark =
         mayBeInnocent
             ? "The transfer may have read a balance that was already wrong on %s, so it is not named as the cause."
                 .formatted(Explanation.names(unexamined))
-            : (fault.remark() + " " + ReadRule.longest(group)).strip();
+            : (anomaly.remark() + " " + ReadRule.longest(group)).strip();
     Filing filing = cause.filings().get(0);
     return new Finding(
-        (fault.kind().label() + "-" + fault.badAt() + "-" + String.join("-", copies))
+        (anomaly.kind().label() + "-" + anomaly.badAt() + "-" + String.join("-", copies))
             .replaceAll("[^A-Za-z0-9-]", "-"),
-        fault.kind().label(),
+        anomaly.kind().label(),
         filing.check(),
-        summary(setting, fault, copies, remark),
+        summary(setting, anomaly, copies, remark),
         copies,
         commit,
         commit != null
-            && fault.blame() == Fault.Blame.OWN
+            && anomaly.blame() == Anomaly.Blame.OWN
             && (bySlots || (uncovered.isEmpty() && setting.listsCommits())),
         goodThrough,
-        fault.badAt(),
-        bySlots && fault.kind() == Kind.LOST_HISTORY
+        anomaly.badAt(),
+        bySlots && anomaly.kind() == Kind.LOST_HISTORY
             ? 1
-            : group.stream().filter(event -> event.fault().kind() == fault.kind()).count(),
-        cause.faults().stream()
+            : group.stream().filter(event -> event.anomaly().kind() == anomaly.kind()).count(),
+        cause.anomalies().stream()
             .flatMap(one -> one.transfers().stream())
             .distinct()
             .limit(MAX_LISTED)
@@ -89,14 +89,14 @@ final class Writeup {
         earliest(group.stream().flatMap(event -> event.filings().stream()).map(Filing::reportedAt)),
         earliest(
             (commit == null
-                    ? group.stream().filter(event -> event.fault().kind() == fault.kind())
+                    ? group.stream().filter(event -> event.anomaly().kind() == anomaly.kind())
                     : Stream.of(cause))
                 .flatMap(event -> event.filings().stream())
                 .map(Filing::namedAt)),
         unexamined,
         group.stream()
-            .flatMap(event -> event.faults().stream())
-            .map(Fault::lost)
+            .flatMap(event -> event.anomalies().stream())
+            .map(Anomaly::lost)
             .filter(Objects::nonNull)
             .max(
                 Comparator.comparingLong(Finding.Lost::transfers)
@@ -107,12 +107,12 @@ final class Writeup {
   /** Copies take their snapshots at different times, so they can show one wrong row apart. */
   private static boolean isSame(Event cause, Event other) {
     return other.equals(cause)
-        || (cause.fault().kind() == Kind.DAMAGED_ROW
-            && other.fault().kind() == Kind.DAMAGED_ROW
+        || (cause.anomaly().kind() == Kind.DAMAGED_ROW
+            && other.anomaly().kind() == Kind.DAMAGED_ROW
             && !Collections.disjoint(cause.wrongAccounts(), other.wrongAccounts()));
   }
 
-  private static String summary(Setting setting, Fault fault, List<String> copies, String remark) {
+  private static String summary(Setting setting, Anomaly anomaly, List<String> copies, String remark) {
     List<String> sentences = new ArrayList<>();
     sentences.add(
         "On %s, at version %d, %s."
@@ -120,15 +120,15 @@ final class Writeup {
                 copies.isEmpty()
                     ? "a member that the store does not name"
                     : Explanation.names(copies),
-                Objects.requireNonNullElse(fault.commit(), fault.badAt()),
-                fault.kind().meaning()));
-    Finding.Lost lost = fault.lost();
+                Objects.requireNonNullElse(anomaly.commit(), anomaly.badAt()),
+                anomaly.kind().meaning()));
+    Finding.Lost lost = anomaly.lost();
     if (lost != null
-        && fault.kind() == Kind.LOST_HISTORY
+        && anomaly.kind() == Kind.LOST_HISTORY
         && lost.transfers() == 0
         && lost.exact()) {
       sentences.add("No transfer was among them, only Ledgerwatch's heartbeats.");
-    } else if (lost != null && fault.kind() == Kind.LOST_HISTORY && lost.transfers() > 0) {
+    } else if (lost != null && anomaly.kind() == Kind.LOST_HISTORY && lost.transfers() > 0) {
       sentences.add(
           String.format(
               Locale.ROOT,
@@ -150,10 +150,10 @@ final class Writeup {
   private static List<Finding.Account> accounts(Setting setting, Event cause) {
     Map<Long, List<Finding.Account>> byKey = new TreeMap<>();
     cause
-        .faults()
+        .anomalies()
         .forEach(
-            fault ->
-                fault
+            anomaly ->
+                anomaly
                     .accounts()
                     .forEach(
                         one ->

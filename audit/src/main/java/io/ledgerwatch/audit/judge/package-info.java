@@ -1,4 +1,4 @@
-/** Blame, as pure functions: exhibits become faults, and faults are grouped into findings. */
+/** Blame, as pure functions: exhibits become anomalies, and anomalies are grouped into findings. */
 @NullMarked
 package io.ledgerwatch.audit.judge;
 

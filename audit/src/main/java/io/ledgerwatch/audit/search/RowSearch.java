@@ -57,7 +57,7 @@ public final class RowSearch {
    */
   public record Base(String copy, long position, Capture rows) {}
 
-  /** What is known of each row of a range that is wrong, the earliest fault first. */
+  /** What is known of each row of a range that is wrong, the earliest anomaly first. */
   public static List<Exhibit.Row> wrongRows(
       Judge judge, Scale scale, Base base, Capture history, Capture snapshot, long own, int most) {
     Map<Long, String> was = values(base.rows);
@@ -77,12 +77,12 @@ public final class RowSearch {
       seen.add(scale.observe(Source.READ, own, is.get(key)));
       Exhibit.Row row = new Exhibit.Row(scale.copy, key, shortened(seen));
       judge
-          .faults(row)
+          .anomalies(row)
           .forEach(
-              fault ->
+              anomaly ->
                   wrong.add(
                       Map.entry(
-                          fault.commit() == null ? fault.badAt() : fault.goodThrough(), row)));
+                          anomaly.commit() == null ? anomaly.badAt() : anomaly.goodThrough(), row)));
     }
     return wrong.stream()
         .sorted(Map.Entry.comparingByKey())
@@ -94,7 +94,7 @@ public final class RowSearch {
   /**
    * Adds a row's later changes and a later read to what is known of it. A snapshot that was rolled
    * back shows damage that came after its position. So if the row is wrong after those changes too,
-   * they tell of the fault, and the earlier reads do not.
+   * they tell of the anomaly, and the earlier reads do not.
    */
   public static Exhibit.Row extend(
       Judge judge, Exhibit.Row row, List<Observation> changes, Observation read) {
@@ -107,7 +107,7 @@ public final class RowSearch {
     seen.add(
         new Observation(Source.READ, read.copy(), read.position(), read.exact(), read.value()));
     Exhibit.Row later = new Exhibit.Row(row.copy(), row.key(), shortened(seen));
-    return judge.faults(later).isEmpty() ? row.with(changes.subList(0, 2)) : later;
+    return judge.anomalies(later).isEmpty() ? row.with(changes.subList(0, 2)) : later;
   }
 
   /**
@@ -136,7 +136,7 @@ public final class RowSearch {
                     scale.copy,
                     key,
                     List.of(scale.observe(Source.OPENING, piece.through(), is.get(key)))))
-        .filter(row -> !judge.faults(row).isEmpty())
+        .filter(row -> !judge.anomalies(row).isEmpty())
         .limit(most)
         .toList();
   }

@@ -10,7 +10,7 @@ import io.ledgerwatch.audit.judge.Setting;
 import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.Roster;
 import io.ledgerwatch.harness.RunSpec;
-import io.ledgerwatch.harness.Scope;
+import io.ledgerwatch.harness.ClosableLoop;
 import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.capture.CaptureServer;
 import io.ledgerwatch.harness.capture.Released;
@@ -71,7 +71,7 @@ public final class AuditorNode {
       RandomGenerator random) {}
 
   /** One time as leader. */
-  private record Term(Scope scope, Leader leader, HeardAuditors heard, Auditors auditors) {}
+  private record Term(ClosableLoop scope, Leader leader, HeardAuditors heard, Auditors auditors) {}
 
   private final RunSpec spec;
   private final Network network;
@@ -244,7 +244,7 @@ public final class AuditorNode {
     if (heard == null) {
       reads.nobodyReadSince(keeper.lastSavedBeforeStart());
     }
-    Scope scope = new Scope(loop);
+    ClosableLoop scope = new ClosableLoop(loop);
     Auditors auditors =
         new Auditors(scope, network, new Layout(tools.store(), spec.bank()), roster.auditors());
     // Workers ran on under their lease while nobody led, so that time counts.

@@ -7,7 +7,7 @@ import io.ledgerwatch.audit.Tally;
 import io.ledgerwatch.audit.capture.Layout;
 import io.ledgerwatch.audit.join.Join;
 import io.ledgerwatch.harness.RunSpec;
-import io.ledgerwatch.harness.Scope;
+import io.ledgerwatch.harness.ClosableLoop;
 import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.capture.Released;
 import io.ledgerwatch.harness.facts.FactKeeper;
@@ -37,7 +37,7 @@ public final class Audit {
   private static final long SNAPSHOT_NANOS_PER_ACCOUNT = 1000;
   private static final int MARKS_HANDED_ON = 256;
 
-  private final Scope scope;
+  private final ClosableLoop scope;
   private final Layout layout;
   private final FactKeeper keeper;
   private final Windows windows;
@@ -63,7 +63,7 @@ public final class Audit {
       FactKeeper keeper,
       Progress from,
       IntSupplier heartbeatsSent) {
-    this.scope = new Scope(loop);
+    this.scope = new ClosableLoop(loop);
     this.layout = auditors.layout();
     this.keeper = keeper;
     progress = from;

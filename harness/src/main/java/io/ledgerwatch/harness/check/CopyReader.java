@@ -6,7 +6,7 @@ import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.capture.PieceTally;
-import io.ledgerwatch.harness.Scope;
+import io.ledgerwatch.harness.ClosableLoop;
 import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
@@ -34,7 +34,7 @@ public final class CopyReader {
   /** A leader that was cut off needs a moment to hear that another has verified those versions. */
   private static final long COLLECTED_NANOS = Duration.ofSeconds(3).toNanos();
 
-  private final Scope scope;
+  private final ClosableLoop scope;
   private final Auditors auditors;
   private final String copy;
   private final int snapshotPieces;
@@ -51,7 +51,7 @@ public final class CopyReader {
    */
   public CopyReader(
       Loop loop, Auditors auditors, String copy, int snapshotPieces, Runnable collected) {
-    this.scope = new Scope(loop);
+    this.scope = new ClosableLoop(loop);
     this.auditors = auditors;
     this.copy = copy;
     this.snapshotPieces = snapshotPieces;

@@ -126,7 +126,7 @@ public final class FactKeeper {
     }
   }
 
-  /** Adds the exhibits that show a fault. */
+  /** Adds the exhibits that show an anomaly. */
   public void file(
       List<? extends Exhibit> exhibits, Check check, Instant reportedAt, List<String> steps) {
     List<Filing> filings =

@@ -7,7 +7,7 @@ import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState.Ending;
 import io.ledgerwatch.audit.RunState.Phase;
 import io.ledgerwatch.audit.Verdict;
-import io.ledgerwatch.audit.judge.Coverage;
+import io.ledgerwatch.audit.judge.SearchExtent;
 import io.ledgerwatch.audit.judge.Filing;
 import io.ledgerwatch.audit.judge.Filings;
 import io.ledgerwatch.audit.judge.Judge;
@@ -32,7 +32,7 @@ public record Facts(
     Heartbeat heartbeat,
     @Nullable Progress progress,
     List<Filing> filings,
-    Coverage coverage,
+    SearchExtent coverage,
     List<Reason> obstacles,
     @Nullable Reason suspicion,
     List<String> skipped,
@@ -44,7 +44,7 @@ public record Facts(
           Heartbeat.NONE,
           null,
           List.of(),
-          Coverage.NONE,
+          SearchExtent.NONE,
           List.of(),
           null,
           List.of(),
@@ -168,14 +168,14 @@ public record Facts(
         Heartbeat.NONE,
         null,
         List.of(),
-        Coverage.NONE,
+        SearchExtent.NONE,
         List.of(),
         null,
         List.of(),
         null);
   }
 
-  public static Facts of(Heartbeat heartbeat, Coverage coverage) {
+  public static Facts of(Heartbeat heartbeat, SearchExtent coverage) {
     return new Facts(
         Phase.OPENING,
         RunClock.ZERO,
@@ -196,7 +196,7 @@ public record Facts(
         Heartbeat.NONE,
         progress,
         List.of(),
-        Coverage.NONE,
+        SearchExtent.NONE,
         List.of(),
         null,
         List.of(),
@@ -210,7 +210,7 @@ public record Facts(
         Heartbeat.NONE,
         null,
         List.of(),
-        Coverage.NONE,
+        SearchExtent.NONE,
         List.of(),
         null,
         List.of(),
@@ -228,7 +228,7 @@ public record Facts(
         Heartbeat.NONE,
         null,
         filings,
-        Coverage.NONE,
+        SearchExtent.NONE,
         obstacles,
         suspicion,
         skipped,

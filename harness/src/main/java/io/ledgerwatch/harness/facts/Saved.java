@@ -23,9 +23,9 @@ public record Saved(Setting setting, Facts facts, LeaderView view, Instant at) {
     return (further ? this : other).with(facts.merge(new Judge(setting), other.facts));
   }
 
-  /** This stage of the run, with whatever the other has seen of faults too. */
-  public Saved withFaultsOf(Saved other) {
-    return with(facts.merge(new Judge(setting), other.facts.faults()));
+  /** This stage of the run, with whatever the other has seen of anomalies too. */
+  public Saved withAnomaliesOf(Saved other) {
+    return with(facts.merge(new Judge(setting), other.facts.anomalies()));
   }
 
   public Saved with(Facts others) {

@@ -9,7 +9,7 @@ import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Heartbeat;
-import io.ledgerwatch.audit.judge.Coverage;
+import io.ledgerwatch.audit.judge.SearchExtent;
 import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.audit.judge.Filing;
 import io.ledgerwatch.harness.facts.FactKeeper;
@@ -114,7 +114,7 @@ public final class Heartbeats {
           } else if (fork() == null && builtOnAndNext[0].lacks(known)) {
             fileFork(new Exhibit.Fork(known, builtOnAndNext[0]));
           } else if (fork() == null) {
-            keeper.learn(Facts.of(builtOnAndNext[1], Coverage.NONE));
+            keeper.learn(Facts.of(builtOnAndNext[1], SearchExtent.NONE));
             acknowledged.accept(new Acknowledged(builtOnAndNext[1], number));
           }
         });
@@ -177,7 +177,7 @@ public final class Heartbeats {
                             && !keeper.judge().setting().isStreamFed(copy))
                 .toList()
             : List.of(copies.get((int) read.sources().get(0)));
-    keeper.learn(Facts.of(Heartbeat.NONE, new Coverage(Map.of(), sources)));
+    keeper.learn(Facts.of(Heartbeat.NONE, new SearchExtent(Map.of(), sources)));
   }
 
   private void write(long key, Function<LatestRows, byte[]> compose, Consumer<Boolean> done) {

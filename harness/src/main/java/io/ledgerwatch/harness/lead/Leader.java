@@ -8,7 +8,7 @@ import io.ledgerwatch.audit.RunState.Ending;
 import io.ledgerwatch.audit.RunState.Phase;
 import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.harness.RunSpec;
-import io.ledgerwatch.harness.Scope;
+import io.ledgerwatch.harness.ClosableLoop;
 import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.capture.Released;
 import io.ledgerwatch.harness.check.Audit;
@@ -63,7 +63,7 @@ public final class Leader {
 
   private record Work(Audit audit, Searches searches) {}
 
-  private final Scope scope;
+  private final ClosableLoop scope;
   private final RunSpec spec;
   private final Tools tools;
   private final FactKeeper keeper;
@@ -85,7 +85,7 @@ public final class Leader {
 
   /** Takes over, with the unverified heartbeats of the last update that this node heard. */
   public Leader(
-      Scope scope,
+      ClosableLoop scope,
       RunSpec spec,
       Tools tools,
       FactKeeper keeper,

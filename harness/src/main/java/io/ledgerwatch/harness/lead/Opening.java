@@ -12,10 +12,10 @@ import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.capture.PieceTally;
 import io.ledgerwatch.audit.capture.Tallier;
 import io.ledgerwatch.audit.join.Join;
-import io.ledgerwatch.audit.judge.Coverage;
+import io.ledgerwatch.audit.judge.SearchExtent;
 import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.RunSpec;
-import io.ledgerwatch.harness.Scope;
+import io.ledgerwatch.harness.ClosableLoop;
 import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.check.CopyReader;
 import io.ledgerwatch.harness.check.TalliedRead;
@@ -54,7 +54,7 @@ final class Opening {
   private static final int MAX_FILLS = 64;
   private static final int MAX_ROWS = 4;
 
-  private final Scope scope;
+  private final ClosableLoop scope;
   private final Store store;
   private final LedgerKeeper ledger;
   private final Auditors auditors;
@@ -82,7 +82,7 @@ final class Opening {
       FactKeeper keeper,
       IntSupplier heartbeatsSent) {
     this.heartbeatsSent = heartbeatsSent;
-    this.scope = new Scope(loop);
+    this.scope = new ClosableLoop(loop);
     this.store = tools.store();
     this.ledger = tools.ledger();
     this.auditors = auditors;
@@ -256,7 +256,7 @@ final class Opening {
               List.of("Held the captured rows against the opening balances."));
           Map<String, Long> examined = new TreeMap<>();
           store.copies().forEach(copy -> examined.put(copy, position));
-          keeper.learn(Facts.of(Heartbeat.NONE, new Coverage(examined, List.of())));
+          keeper.learn(Facts.of(Heartbeat.NONE, new SearchExtent(examined, List.of())));
         });
   }
 

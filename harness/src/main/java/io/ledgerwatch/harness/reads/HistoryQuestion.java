@@ -22,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
  * it.
  */
 final class HistoryQuestion implements Suspects.Question {
-  private final Answers copy;
+  private final CopyCalls copy;
   private final Row read;
 
   /** If not, history has said nothing of the account, and any balance contradicts the read. */
@@ -31,7 +31,7 @@ final class HistoryQuestion implements Suspects.Question {
   /** The row has no change from the read's position through this one. */
   private long unchangedThrough;
 
-  HistoryQuestion(Answers copy, Row read) {
+  HistoryQuestion(CopyCalls copy, Row read) {
     this.copy = copy;
     this.read = read;
     byHistory = read.how() == How.HISTORY;
@@ -59,7 +59,7 @@ final class HistoryQuestion implements Suspects.Question {
             })
         .exceptionallyCompose(
             failure ->
-                Answers.isCollected(failure)
+                CopyCalls.isCollected(failure)
                     ? skipTo(newest)
                     : CompletableFuture.failedFuture(failure));
   }
@@ -79,7 +79,7 @@ final class HistoryQuestion implements Suspects.Question {
     if (Objects.equals(text, read.got())) {
       return ifAsRead;
     }
-    boolean right = byHistory ? Objects.equals(text, read.right()) : Answers.isBalance(stored, 0);
+    boolean right = byHistory ? Objects.equals(text, read.right()) : CopyCalls.isBalance(stored, 0);
     How how = byHistory ? How.HISTORY : How.LATER_READ;
     return right
         ? new Contradicted(new Row(how, read.key(), read.position(), read.got(), text))

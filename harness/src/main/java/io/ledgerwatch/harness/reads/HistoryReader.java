@@ -30,10 +30,10 @@ final class HistoryReader implements Reader {
   private record Step(long after, long at) {}
 
   private final Area area;
-  private final Answers copy;
+  private final CopyCalls copy;
   private final Loop loop;
   private final Strain strain;
-  private final Coverage coverage;
+  private final AreaCoverage coverage;
   private final Lists lists;
   private final List<PartitionReader> partitions = new ArrayList<>();
   private final Deque<Step> lastSteps = new ArrayDeque<>();
@@ -47,10 +47,10 @@ final class HistoryReader implements Reader {
   HistoryReader(
       RunSpec spec,
       Area area,
-      Answers copy,
+      CopyCalls copy,
       Loop loop,
       Suspects suspects,
-      Coverage coverage,
+      AreaCoverage coverage,
       Strain strain,
       long position) {
     this.area = area;
@@ -111,7 +111,7 @@ final class HistoryReader implements Reader {
         (listed, failure) -> {
           stepping = false;
           if (failure == null) {
-            strain.stepped(listed.stream().mapToInt(Answers::count).sum(), startedAt);
+            strain.stepped(listed.stream().mapToInt(CopyCalls::count).sum(), startedAt);
             take(slices, listed, after, newest);
             if (area.wholeCopy() && slices.areWhole()) {
               lists.check(listed, () -> list(slices, step, after, newest));
@@ -119,7 +119,7 @@ final class HistoryReader implements Reader {
             if (overdue) {
               step();
             }
-          } else if (Answers.isCollected(failure)) {
+          } else if (CopyCalls.isCollected(failure)) {
             skipTo(newest);
           }
         });
@@ -137,7 +137,7 @@ final class HistoryReader implements Reader {
   }
 
   private void take(Slices slices, List<List<Changes>> listed, long after, long through) {
-    if (listed.stream().mapToInt(Answers::count).sum() > 1) {
+    if (listed.stream().mapToInt(CopyCalls::count).sum() > 1) {
       long now = loop.nanoTime();
       lastSteps.removeIf(step -> now - step.at() > READ_AGAIN_NANOS);
       lastSteps.add(new Step(after, now));
@@ -147,7 +147,7 @@ final class HistoryReader implements Reader {
     for (int i = 0; i < partitions.size(); i++) {
       PartitionReader partition = partitions.get(i);
       boolean whole = slices.of(area.partitions().get(i), 0).equals(area.partitions().get(i));
-      if (Answers.count(listed.get(i)) >= slices.mostChanges()) {
+      if (CopyCalls.count(listed.get(i)) >= slices.mostChanges()) {
         partition.forget(); // A list that was cut does not say what any row holds at its end.
         continue;
       }

@@ -52,7 +52,7 @@ final class Lists {
   }
 
   private boolean isCut(List<List<Changes>> partitions) {
-    return partitions.stream().anyMatch(pages -> Answers.count(pages) >= cutAt);
+    return partitions.stream().anyMatch(pages -> CopyCalls.count(pages) >= cutAt);
   }
 
   private static boolean hasWholeTransfers(List<List<Changes>> partitions) {

@@ -30,7 +30,7 @@ final class OrderChecks {
     this.loop = loop;
     everySlot = new Slices(spec, false).areWhole();
     for (int i = 0; i < store.copies().size(); i++) {
-      Answers copy = new Answers(store, store.copies().get(i));
+      CopyCalls copy = new CopyCalls(store, store.copies().get(i));
       CopyKind kind = store.kind(copy.copy());
       if (kind.atomic() && !kind.downstream() && !copy.hasOwnPast()) {
         members.add(new OrderedReads(copy, loop, suspects.apply(i)));

@@ -42,14 +42,14 @@ final class OrderedReads {
   /** One slot that is read. */
   private record Asked(Watched watched, long slot, long reached) {}
 
-  private final Answers copy;
+  private final CopyCalls copy;
   private final Loop loop;
   private final Suspects suspects;
   private final List<Watched> watched = new ArrayList<>();
   private boolean reading;
   private long askedAt;
 
-  OrderedReads(Answers copy, Loop loop, Suspects suspects) {
+  OrderedReads(CopyCalls copy, Loop loop, Suspects suspects) {
     this.copy = copy;
     this.loop = loop;
     this.suspects = suspects;
@@ -72,7 +72,7 @@ final class OrderedReads {
         copy.readNow(asked.stream().mapToLong(Asked::slot).toArray()),
         (rows, failure) -> {
           reading = false;
-          if (failure != null || loop.nanoTime() - askedAt > Answers.UNBROKEN_NANOS) {
+          if (failure != null || loop.nanoTime() - askedAt > CopyCalls.UNBROKEN_NANOS) {
             // It may have been restarted, and be replaying its history.
             watched.forEach(one -> one.shown = false);
             asked.forEach(one -> one.watched.shown = false);

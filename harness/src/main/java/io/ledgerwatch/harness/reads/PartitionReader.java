@@ -33,13 +33,13 @@ final class PartitionReader {
   /** Ten seconds of old positions. A pin that is older is read by the audit's own snapshots. */
   private static final int MAX_OLD = 40;
 
-  private final Answers copy;
+  private final CopyCalls copy;
   private final Loop loop;
   private final Suspects suspects;
   private final IntConsumer answered;
   private final long[] someAccounts;
-  private final Deque<Sample> old = new ArrayDeque<>();
-  private @Nullable Sample recent;
+  private final Deque<RowSample> old = new ArrayDeque<>();
+  private @Nullable RowSample recent;
   private int inFlight;
   private long readAt;
   private long keptOldAt;
@@ -47,7 +47,7 @@ final class PartitionReader {
 
   /** {@code answered} is given the number of rows in each answer. */
   PartitionReader(
-      Answers copy, KeyRange accounts, Loop loop, Suspects suspects, IntConsumer answered) {
+      CopyCalls copy, KeyRange accounts, Loop loop, Suspects suspects, IntConsumer answered) {
     this.copy = copy;
     this.loop = loop;
     this.suspects = suspects;
@@ -74,12 +74,12 @@ final class PartitionReader {
     long now = loop.nanoTime();
     if (now - keptOldAt >= OLD_READ_NANOS) {
       keptOldAt = now;
-      old.add(Sample.before(pages.get(0), after, FEW_ROWS));
+      old.add(RowSample.before(pages.get(0), after, FEW_ROWS));
       if (old.size() > MAX_OLD) {
         old.remove();
       }
     }
-    Sample written = Sample.after(pages, through);
+    RowSample written = RowSample.after(pages, through);
     recent = written.first(FEW_ROWS, through);
     read(written, MAX_IN_FLIGHT);
   }
@@ -106,7 +106,7 @@ final class PartitionReader {
     if (recent != null) {
       read(recent, MAX_REPEATS);
     } else if (someAccounts.length > 0) {
-      read(new Sample(position, someAccounts, null), MAX_REPEATS);
+      read(new RowSample(position, someAccounts, null), MAX_REPEATS);
     } else {
       readAt = loop.nanoTime();
     }
@@ -117,14 +117,14 @@ final class PartitionReader {
     return recent == null && someAccounts.length == 0;
   }
 
-  private void read(Sample sample, int mostInFlight) {
+  private void read(RowSample sample, int mostInFlight) {
     if (inFlight < mostInFlight) {
       readAt = loop.nanoTime();
       send(sample);
     }
   }
 
-  private void send(Sample sample) {
+  private void send(RowSample sample) {
     inFlight++;
     loop.when(
         copy.read(sample.position(), sample.keys()),
@@ -132,13 +132,13 @@ final class PartitionReader {
           inFlight--;
           if (failure == null) {
             judge(sample, rows);
-          } else if (Answers.isCollected(failure)) {
+          } else if (CopyCalls.isCollected(failure)) {
             collected(sample.position());
           }
         });
   }
 
-  private void judge(Sample sample, Rows rows) {
+  private void judge(RowSample sample, Rows rows) {
     answered.accept(rows.size());
     // From the end: the row that was written first is the likeliest to stay as it is.
     for (int i = rows.size() - 1; i >= 0; i--) {

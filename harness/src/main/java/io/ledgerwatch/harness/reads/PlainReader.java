@@ -38,10 +38,10 @@ final class PlainReader implements Reader {
   private static final int LAST_EIGHT = 0xFF;
 
   private final Area area;
-  private final Answers copy;
+  private final CopyCalls copy;
   private final Loop loop;
   private final Suspects suspects;
-  private final Coverage coverage;
+  private final AreaCoverage coverage;
   private final Consumer<List<BalanceChange>> sink;
   private final BalanceChanges changes;
   private final boolean audited;
@@ -64,10 +64,10 @@ final class PlainReader implements Reader {
   PlainReader(
       Bank bank,
       Area area,
-      Answers copy,
+      CopyCalls copy,
       Loop loop,
       Suspects suspects,
-      Coverage coverage,
+      AreaCoverage coverage,
       Consumer<List<BalanceChange>> sink) {
     this.sink = sink;
     changes = new BalanceChanges(area.copy());
@@ -101,7 +101,7 @@ final class PlainReader implements Reader {
           copy.readNow(few),
           (rows, failure) -> {
             reading = false;
-            opened &= failure == null && loop.nanoTime() - askedAt < Answers.UNBROKEN_NANOS;
+            opened &= failure == null && loop.nanoTime() - askedAt < CopyCalls.UNBROKEN_NANOS;
             askedAt = sentAt;
             if (!opened) {
               changes.broken();
@@ -154,7 +154,7 @@ final class PlainReader implements Reader {
             copy.readNow(new long[] {key})
                 .thenApply(
                     now ->
-                        Answers.isBalance(now.values(), 0) && now.version() >= rows.version()
+                        CopyCalls.isBalance(now.values(), 0) && now.version() >= rows.version()
                             ? Contradicted.by(read, now.values(), 0)
                             : Open.STILL_WRONG));
   }
@@ -178,8 +178,8 @@ final class PlainReader implements Reader {
             .orElse(-1);
     differed = (differed << 1 | (row < 0 ? 0 : 1)) & LAST_EIGHT;
     if (row >= 0 && Integer.bitCount(differed) >= DIFFERING_PAIRS) {
-      Rows wrong = Answers.isBalance(second.values(), row) ? first : second;
-      Rows other = Answers.isBalance(second.values(), row) ? second : first;
+      Rows wrong = CopyCalls.isBalance(second.values(), row) ? first : second;
+      Rows other = CopyCalls.isBalance(second.values(), row) ? second : first;
       suspects.contradicted(
           new Row(
               How.SECOND_READ,
@@ -194,7 +194,7 @@ final class PlainReader implements Reader {
 
   private static int firstWithoutBalance(Rows rows) {
     return IntStream.range(0, rows.size() - 1)
-        .filter(i -> !Answers.isBalance(rows.values(), i))
+        .filter(i -> !CopyCalls.isBalance(rows.values(), i))
         .findFirst()
         .orElse(-1);
   }

@@ -123,7 +123,7 @@ public final class Readers {
     if (turns.isEmpty()) {
       for (Area area : Area.of(store)) {
         // A copy that applies rows one at a time may show anything, unless its history says what.
-        if (store.kind(area.copy()).atomic() || new Answers(store, area.copy()).hasOwnPast()) {
+        if (store.kind(area.copy()).atomic() || new CopyCalls(store, area.copy()).hasOwnPast()) {
           turns.add(
               new Turn(spec, area, order(turns.size()), network.self(), loop, store, listener));
         }
@@ -159,7 +159,7 @@ public final class Readers {
               network.call(node, BEATS, body, BEAT),
               (reply, lost) -> {
                 if (lost == null) {
-                  Coverage.Word[] known = reply.json(Coverage.Word[].class);
+                  AreaCoverage.Word[] known = reply.json(AreaCoverage.Word[].class);
                   for (int i = 0; i < known.length; i++) {
                     turns.get(beats.get(i).area()).remind(known[i]);
                   }
@@ -174,7 +174,7 @@ public final class Readers {
    * Gives back what this node knew of these areas, for a sender that was restarted or paused. A
    * beat that comes just after a pause may have lain in the socket all through it.
    */
-  private List<Coverage.Word> heard(String node, Turn.Beat[] beats) {
+  private List<AreaCoverage.Word> heard(String node, Turn.Beat[] beats) {
     noticePause();
     boolean fresh = tickedAt - wokeAt >= BEAT.toNanos();
     return Arrays.stream(beats)

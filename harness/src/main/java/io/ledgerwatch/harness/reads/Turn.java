@@ -22,15 +22,15 @@ final class Turn {
   private static final long MAX_HANDOVER_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** What a node that reads an area tells the others. */
-  record Beat(int area, long position, List<Row> suspects, Coverage.Word coverage) {}
+  record Beat(int area, long position, List<Row> suspects, AreaCoverage.Word coverage) {}
 
   private final RunSpec spec;
   private final Area area;
-  private final Answers copy;
+  private final CopyCalls copy;
   private final Loop loop;
   private final List<String> order;
   private final int rank;
-  private final Coverage coverage;
+  private final AreaCoverage coverage;
   private final Suspects suspects;
   private final Strain strain;
   private final Readers.Listener listener;
@@ -52,9 +52,9 @@ final class Turn {
     this.loop = loop;
     this.order = order;
     this.listener = listener;
-    copy = new Answers(store, area.copy());
+    copy = new CopyCalls(store, area.copy());
     rank = order.indexOf(self);
-    coverage = new Coverage(area.copy(), area.partitions().size(), loop);
+    coverage = new AreaCoverage(area.copy(), area.partitions().size(), loop);
     suspects = new Suspects(area.copy(), loop, listener::wrong, coverage::notJudged);
     strain = new Strain(spec, loop, () -> listener.strained(area.copy()));
     waitingSince = loop.nanoTime();
@@ -87,8 +87,8 @@ final class Turn {
   }
 
   /** Takes a beat, and returns what this node knew before it. */
-  Coverage.Word heard(String node, Beat beat, boolean fresh) {
-    Coverage.Word before = coverage.word();
+  AreaCoverage.Word heard(String node, Beat beat, boolean fresh) {
+    AreaCoverage.Word before = coverage.word();
     coverage.heard(beat.coverage(), fresh);
     heardAt = loop.nanoTime();
     heard = beat;
@@ -99,7 +99,7 @@ final class Turn {
     return before;
   }
 
-  void remind(Coverage.Word known) {
+  void remind(AreaCoverage.Word known) {
     coverage.remind(known);
   }
 

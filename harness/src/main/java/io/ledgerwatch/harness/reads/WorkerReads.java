@@ -140,19 +140,19 @@ public final class WorkerReads {
 
   private boolean showsTransfer(long key, LatestRows read, int row) {
     return Keys.table(key) == Keys.ACCOUNTS
-        ? Answers.isBalance(read.values(), row)
+        ? CopyCalls.isBalance(read.values(), row)
             && Decimal.read(read.values(), row) != bank.openingBalance(key)
         : !read.values().isAbsent(row);
   }
 
   /** A row that a commit has spoiled stays so, as no transfer writes over it. */
   private CompletableFuture<Answer> findBalance(int source, Row wrong, long writtenAt) {
-    Answers copy = new Answers(store, store.copies().get(Math.max(0, source)));
+    CopyCalls copy = new CopyCalls(store, store.copies().get(Math.max(0, source)));
     long notBefore = copy.readsThePast() ? Math.max(wrong.position(), writtenAt) : 0;
     return copy.readNow(new long[] {wrong.key()})
         .thenApply(
             rows ->
-                rows.version() >= notBefore && Answers.isBalance(rows.values(), 0)
+                rows.version() >= notBefore && CopyCalls.isBalance(rows.values(), 0)
                     ? Contradicted.by(wrong, rows.values(), 0)
                     : Open.STILL_WRONG);
   }
@@ -167,7 +167,7 @@ public final class WorkerReads {
     if (source == UNKNOWN_SOURCE || position == 0) {
       return;
     }
-    Answers copy = new Answers(store, store.copies().get(source));
+    CopyCalls copy = new CopyCalls(store, store.copies().get(source));
     if (!copy.readsThePast()) {
       return;
     }

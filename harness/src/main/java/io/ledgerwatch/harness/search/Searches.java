@@ -7,7 +7,7 @@ import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.capture.Layout;
-import io.ledgerwatch.audit.judge.Coverage;
+import io.ledgerwatch.audit.judge.SearchExtent;
 import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.capture.Auditors;
@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * windows, so a new leader, who reads the same windows, carries on with them.
  */
 public final class Searches {
-  /** Later windows hold mostly the effects of the first faults. */
+  /** Later windows hold mostly the effects of the first anomalies. */
   private static final int MAX_WINDOWS = 12;
 
   private static final int MAX_SNAPSHOTS_EACH = 2;
@@ -145,7 +145,7 @@ public final class Searches {
       layout
           .copies()
           .forEach(copy -> examined.put(copy, audit.windows().position(examinedThrough(copy))));
-      keeper.learn(Facts.of(Heartbeat.NONE, new Coverage(examined, List.of())));
+      keeper.learn(Facts.of(Heartbeat.NONE, new SearchExtent(examined, List.of())));
     }
     if (contradictedSince != null
         && keeper.facts().filings().isEmpty()

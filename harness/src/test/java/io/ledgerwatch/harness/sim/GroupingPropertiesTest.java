@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.evidence.Evidence;
 import io.ledgerwatch.audit.evidence.UnreadableEvidenceException;
-import io.ledgerwatch.audit.judge.Coverage;
+import io.ledgerwatch.audit.judge.SearchExtent;
 import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.audit.judge.Filing;
 import io.ledgerwatch.audit.judge.Filings;
@@ -31,7 +31,7 @@ import org.junit.jupiter.api.Test;
  * each, also those that a fuller one replaced.
  */
 class GroupingPropertiesTest {
-  private record Sample(long seed, Setting setting, Coverage coverage, List<Filing> filings) {}
+  private record Sample(long seed, Setting setting, SearchExtent coverage, List<Filing> filings) {}
 
   private static final int ROUNDS = 10;
   private static List<Sample> samples;
@@ -122,7 +122,7 @@ class GroupingPropertiesTest {
   }
 
   /** What each entry concludes, without its times and its wording. */
-  private static Set<String> gist(Judge judge, List<Filing> filings, Coverage coverage) {
+  private static Set<String> gist(Judge judge, List<Filing> filings, SearchExtent coverage) {
     return Grouping.entries(judge, filings, coverage).stream()
         .map(Grouping.Entry::finding)
         .map(

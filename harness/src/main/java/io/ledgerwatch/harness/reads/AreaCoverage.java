@@ -7,7 +7,7 @@ import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 
 /** How much of one area has been read, by this node and by the others that it has heard from. */
-final class Coverage {
+final class AreaCoverage {
   /** A wait this long is counted only once no other node has said that it read meanwhile. */
   private static final Duration LONG_WAIT = Duration.ofMillis(400);
 
@@ -29,7 +29,7 @@ final class Coverage {
   private boolean hasRead;
   private long unbrokenSince;
 
-  Coverage(String copy, int partitions, Loop loop) {
+  AreaCoverage(String copy, int partitions, Loop loop) {
     this.copy = copy;
     this.loop = loop;
     readAt = new long[partitions];

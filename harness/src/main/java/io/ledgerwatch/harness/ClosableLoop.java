@@ -4,11 +4,11 @@ import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 
 /** A loop that can be closed: from then on its timers and callbacks are dropped. */
-public final class Scope implements Loop {
+public final class ClosableLoop implements Loop {
   private final Loop loop;
   private boolean closed;
 
-  public Scope(Loop loop) {
+  public ClosableLoop(Loop loop) {
     this.loop = loop;
   }
 

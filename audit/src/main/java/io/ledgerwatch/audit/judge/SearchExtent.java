@@ -13,15 +13,15 @@ import java.util.TreeSet;
  *     examined
  * @param readForWriting the copies from which transfers may have read their balances
  */
-public record Coverage(Map<String, Long> examined, List<String> readForWriting) {
-  public static final Coverage NONE = new Coverage(Map.of(), List.of());
+public record SearchExtent(Map<String, Long> examined, List<String> readForWriting) {
+  public static final SearchExtent NONE = new SearchExtent(Map.of(), List.of());
 
-  public Coverage merge(Coverage other) {
+  public SearchExtent merge(SearchExtent other) {
     Map<String, Long> both = new TreeMap<>(examined);
     other.examined.forEach((copy, position) -> both.merge(copy, position, Math::max));
     Set<String> sources = new TreeSet<>(readForWriting);
     sources.addAll(other.readForWriting);
-    return new Coverage(both, List.copyOf(sources));
+    return new SearchExtent(both, List.copyOf(sources));
   }
 
   boolean covers(String copy, long position) {

@@ -14,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /** The calls to one copy that all readers make. */
-record Answers(Store store, String copy) {
+record CopyCalls(Store store, String copy) {
   /** No copy is stopped and started again between one question and the next answer, this close. */
   static final long UNBROKEN_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param examined the copies that the exhibit speaks for, blamed or not
  * @param remark a sentence that qualifies the finding, or nothing
  */
-public record Fault(
+public record Anomaly(
     Kind kind,
     List<String> copies,
     List<String> examined,
@@ -25,7 +25,7 @@ public record Fault(
     List<Finding.Account> accounts,
     Finding.@Nullable Lost lost,
     String remark) {
-  /** What the exhibit says of earlier faults. */
+  /** What the exhibit says of earlier anomalies. */
   public enum Blame {
     /** It is the first, if no copy shows an earlier one. */
     OWN,
@@ -37,8 +37,8 @@ public record Fault(
     INHERITED
   }
 
-  Fault with(Blame other) {
-    return new Fault(
+  Anomaly with(Blame other) {
+    return new Anomaly(
         kind,
         copies,
         examined,
@@ -52,8 +52,8 @@ public record Fault(
         remark);
   }
 
-  /** A fault of one commit. */
-  static Fault at(
+  /** An anomaly of one commit. */
+  static Anomaly at(
       Kind kind,
       List<String> copies,
       List<String> examined,
@@ -63,7 +63,7 @@ public record Fault(
       List<Transfer> transfers,
       List<Finding.Account> accounts,
       String remark) {
-    return new Fault(
+    return new Anomaly(
         kind,
         copies,
         examined,
@@ -77,8 +77,8 @@ public record Fault(
         remark);
   }
 
-  /** A fault of one copy that lies between two positions, with no commit to blame. */
-  static Fault between(
+  /** An anomaly of one copy that lies between two positions, with no commit to blame. */
+  static Anomaly between(
       Kind kind,
       String copy,
       long after,
@@ -86,7 +86,7 @@ public record Fault(
       List<Finding.Account> accounts,
       String remark) {
     List<String> copies = List.of(copy);
-    return new Fault(
+    return new Anomaly(
         kind,
         copies,
         copies,

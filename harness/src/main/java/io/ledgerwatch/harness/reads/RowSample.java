@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
  * @param values what the copy's history says they hold; null for accounts that only need a balance
  */
 @SuppressWarnings("ArrayRecordComponent") // The keys are passed along, never compared.
-record Sample(long position, long[] keys, @Nullable Values values) {
+record RowSample(long position, long[] keys, @Nullable Values values) {
   /** The rows that these changes wrote, as they are at the end. The newest come first. */
-  static Sample after(List<Changes> pages, long through) {
+  static RowSample after(List<Changes> pages, long through) {
     int most = pages.stream().mapToInt(Changes::size).sum();
     LongHashSet seen = new LongHashSet(2 * most);
     Longs keys = new Longs(most);
@@ -33,11 +33,11 @@ record Sample(long position, long[] keys, @Nullable Values values) {
         }
       }
     }
-    return new Sample(through, keys.toArray(), values);
+    return new RowSample(through, keys.toArray(), values);
   }
 
   /** The first few rows that the first page of some changes wrote, as they were at the start. */
-  static Sample before(Changes page, long after, int most) {
+  static RowSample before(Changes page, long after, int most) {
     LongHashSet seen = new LongHashSet(2 * most);
     Longs keys = new Longs(most);
     Values values = new Values(most);
@@ -47,12 +47,12 @@ record Sample(long position, long[] keys, @Nullable Values values) {
         values.add(page.before(), i);
       }
     }
-    return new Sample(after, keys.toArray(), values);
+    return new RowSample(after, keys.toArray(), values);
   }
 
   /** The first few rows, at a position through which they have not changed. */
-  Sample first(int most, long at) {
-    return new Sample(at, Arrays.copyOf(keys, Math.min(most, keys.length)), values);
+  RowSample first(int most, long at) {
+    return new RowSample(at, Arrays.copyOf(keys, Math.min(most, keys.length)), values);
   }
 
   /** A row of an answer that is not right, beside what history says of it. */
@@ -64,6 +64,6 @@ record Sample(long position, long[] keys, @Nullable Values values) {
   }
 
   boolean isRight(Values answer, int row) {
-    return values == null ? Answers.isBalance(answer, row) : values.same(row, answer, row);
+    return values == null ? CopyCalls.isBalance(answer, row) : values.same(row, answer, row);
   }
 }
