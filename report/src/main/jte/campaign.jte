@@ -1,6 +1,6 @@
 @import io.ledgerwatch.audit.Verdict
-@import io.ledgerwatch.report.CampaignPage
-@import io.ledgerwatch.report.RunResult
+@import io.ledgerwatch.report.view.CampaignPage
+@import io.ledgerwatch.report.view.RunResult
 @import io.ledgerwatch.report.Words
 @param CampaignPage page
 <!doctype html>

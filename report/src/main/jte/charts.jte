@@ -1,5 +1,5 @@
-@import io.ledgerwatch.report.Chart
-@import io.ledgerwatch.report.Page
+@import io.ledgerwatch.report.view.Chart
+@import io.ledgerwatch.report.view.Page
 @param Page page
 !{var time = page.time();}
 <p class="aside">

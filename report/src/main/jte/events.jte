@@ -1,4 +1,4 @@
-@import io.ledgerwatch.report.Page
+@import io.ledgerwatch.report.view.Page
 @import io.ledgerwatch.report.Words
 @import java.util.List
 @param List<Page.Event> events

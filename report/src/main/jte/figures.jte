@@ -1,4 +1,4 @@
-@import io.ledgerwatch.report.Chart
+@import io.ledgerwatch.report.view.Chart
 @import java.util.List
 @param List<Chart> charts
 <div class="charts">

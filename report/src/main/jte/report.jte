@@ -1,7 +1,7 @@
 @import io.ledgerwatch.audit.Check
-@import io.ledgerwatch.report.Page
-@import io.ledgerwatch.report.Summary
-@import io.ledgerwatch.report.Telling
+@import io.ledgerwatch.report.view.Page
+@import io.ledgerwatch.report.view.Summary
+@import io.ledgerwatch.report.view.Telling
 @import io.ledgerwatch.report.Words
 @param Page page
 !{var report = page.report(); var transfers = report.transfers();}

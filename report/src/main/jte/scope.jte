@@ -1,5 +1,5 @@
 @import io.ledgerwatch.report.Report
-@import io.ledgerwatch.report.Scope
+@import io.ledgerwatch.report.view.Scope
 @param Report report
 <dl class="scope">
   @for(var line : Scope.of(report))

@@ -1,4 +1,4 @@
-@import io.ledgerwatch.report.Telling
+@import io.ledgerwatch.report.view.Telling
 @param Telling telling
 <table class="timeline">
   @for(var row : telling.timeline())

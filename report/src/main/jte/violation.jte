@@ -1,6 +1,6 @@
-@import io.ledgerwatch.report.Page
-@import io.ledgerwatch.report.Summary
-@import io.ledgerwatch.report.Telling
+@import io.ledgerwatch.report.view.Page
+@import io.ledgerwatch.report.view.Summary
+@import io.ledgerwatch.report.view.Telling
 @import io.ledgerwatch.report.Violation
 @import io.ledgerwatch.report.Words
 @import java.util.Objects

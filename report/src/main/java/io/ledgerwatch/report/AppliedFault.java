@@ -23,7 +23,7 @@ public record AppliedFault(
   }
 
   /** Such as {@code slow member-2 (disk, by 100ms)}. */
-  String text() {
+  public String text() {
     return action + " " + Words.names(nodes) + (detail.isEmpty() ? "" : " (" + detail + ")");
   }
 }

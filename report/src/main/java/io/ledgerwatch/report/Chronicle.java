@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Gathers a run's {@link Story} in bounded space. Any thread may call it. */
 public final class Chronicle {
   /** How far the members' logs are shown before a violation's commit, and after its alarm. */
-  static final long MARGIN_MILLIS = 5000;
+  public static final long MARGIN_MILLIS = 5000;
 
   private final Positions positions = new Positions();
 

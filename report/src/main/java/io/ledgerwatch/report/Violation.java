@@ -50,7 +50,7 @@ public record Violation(
     Finding.@Nullable Lost lost) {
 
   /** Finds the versions in a summary, such as both of "went back from version 9 to 7". */
-  static final Pattern VERSION =
+  public static final Pattern VERSION =
       Pattern.compile(
           "(?<=version |earlier than |was told |version [0-9]{1,19}( to | there, and ))[0-9]+");
 
@@ -120,7 +120,7 @@ public record Violation(
   }
 
   /** The id of the transfer that is the bad commit, or the first that was lost. */
-  Optional<String> ownTransfer() {
+  public Optional<String> ownTransfer() {
     return transfers.stream()
         .filter(
             transfer ->
@@ -147,7 +147,7 @@ public record Violation(
   }
 
   /** The headline, with the explanation set in beneath it. */
-  String text() {
+  public String text() {
     return "VIOLATION: " + headline() + "\n  " + String.join("\n  ", explanation);
   }
 

@@ -15,24 +15,25 @@ import java.util.List;
 import java.util.Map;
 
 /** A run whose clock and readings a test sets, feeding a real reporter. */
-final class FakeRun {
-  static final Instant START = Instant.parse("2027-01-05T02:00:07Z");
-  static final List<String> COPIES = List.of("primary", "replica-1", "replica-2", "follower");
+public final class FakeRun {
+  public static final Instant START = Instant.parse("2027-01-05T02:00:07Z");
+  public static final List<String> COPIES =
+      List.of("primary", "replica-1", "replica-2", "follower");
 
   /** Odd and above 2^53, so that a double cannot hold it. */
-  static final long BIG_VERSION = 7_654_321_987_654_321_001L;
+  public static final long BIG_VERSION = 7_654_321_987_654_321_001L;
 
-  final Reporter reporter;
-  Report latest;
-  long millis;
-  long committed;
-  long drift;
-  long waitMicros = 9000;
-  List<Finding> findings = List.of();
-  List<RunState.Pause> pauses = List.of();
-  RunState.Ending ending;
+  public final Reporter reporter;
+  public Report latest;
+  public long millis;
+  public long committed;
+  public long drift;
+  public long waitMicros = 9000;
+  public List<Finding> findings = List.of();
+  public List<RunState.Pause> pauses = List.of();
+  public RunState.Ending ending;
 
-  FakeRun(View... views) {
+  public FakeRun(View... views) {
     List<View> all = new ArrayList<>(List.of(views));
     all.add(report -> latest = report);
     reporter =
@@ -47,7 +48,7 @@ final class FakeRun {
   }
 
   /** Lets a second pass in which this many transfers commit. */
-  FakeRun second(long commits) {
+  public FakeRun second(long commits) {
     millis += 1000;
     committed += commits;
     reporter.state(
@@ -88,7 +89,7 @@ final class FakeRun {
   }
 
   /** A credit of 4 that replica-2 dropped; its row for that account holds {@code row}. */
-  static Finding finding(String id, Long commit, String summary, String row) {
+  public static Finding finding(String id, Long commit, String summary, String row) {
     Map<String, String> rows = new HashMap<>(Map.of("primary", "104", "replica-1", "104"));
     rows.put("replica-2", row);
     long badAt = commit == null ? 500 : commit;

@@ -1,9 +1,9 @@
 package io.ledgerwatch.audit.evidence;
 
 import io.ledgerwatch.audit.Finding;
-import io.ledgerwatch.audit.judge.SearchExtent;
 import io.ledgerwatch.audit.judge.Filing;
 import io.ledgerwatch.audit.judge.Grouping;
+import io.ledgerwatch.audit.judge.SearchExtent;
 import io.ledgerwatch.audit.judge.Setting;
 import java.util.List;
 import java.util.Map;

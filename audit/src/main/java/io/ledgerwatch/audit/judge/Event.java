@@ -108,7 +108,9 @@ record Event(
   }
 
   Set<String> examined() {
-    return anomalies.stream().flatMap(anomaly -> anomaly.examined().stream()).collect(Collectors.toSet());
+    return anomalies.stream()
+        .flatMap(anomaly -> anomaly.examined().stream())
+        .collect(Collectors.toSet());
   }
 
   private void add(Anomaly anomaly, Filing filing) {

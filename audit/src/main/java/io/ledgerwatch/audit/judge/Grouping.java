@@ -189,7 +189,8 @@ public final class Grouping {
   }
 
   /**
-   * An anomaly of every copy is seen only on those within reach, so a part of several copies counts.
+   * An anomaly of every copy is seen only on those within reach, so a part of several copies
+   * counts.
    */
   private static boolean repeats(Event first, Event later) {
     Set<String> fewer =

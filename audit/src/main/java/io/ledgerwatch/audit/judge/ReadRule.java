@@ -57,7 +57,9 @@ final class ReadRule {
         .toList();
   }
 
-  /** Whether one exhibit shows that a copy took back the list of changes on which an anomaly rests. */
+  /**
+   * Whether one exhibit shows that a copy took back the list of changes on which an anomaly rests.
+   */
   static boolean takesBack(Exhibit second, Exhibit exhibit, Anomaly anomaly) {
     if (!(second instanceof Exhibit.Listing listing)
         || !anomaly.copies().equals(List.of(listing.copy()))) {

@@ -81,7 +81,8 @@ final class StepRule {
     boolean inherited = wrong.stream().allMatch(net -> isInherited(net, peersOf.apply(net)));
     if (step.grain() == Grain.WINDOW) {
       return List.of(
-          Anomaly.between(kind, step.copy(), step.position(), step.commit(), accounts, remark(step)));
+          Anomaly.between(
+              kind, step.copy(), step.position(), step.commit(), accounts, remark(step)));
     }
     if (step.grain() == Grain.READS && !inherited) {
       Net first = wrong.get(0);

@@ -112,7 +112,8 @@ final class Writeup {
             && !Collections.disjoint(cause.wrongAccounts(), other.wrongAccounts()));
   }
 
-  private static String summary(Setting setting, Anomaly anomaly, List<String> copies, String remark) {
+  private static String summary(
+      Setting setting, Anomaly anomaly, List<String> copies, String remark) {
     List<String> sentences = new ArrayList<>();
     sentences.add(
         "On %s, at version %d, %s."

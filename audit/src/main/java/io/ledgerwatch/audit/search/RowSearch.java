@@ -82,7 +82,8 @@ public final class RowSearch {
               anomaly ->
                   wrong.add(
                       Map.entry(
-                          anomaly.commit() == null ? anomaly.badAt() : anomaly.goodThrough(), row)));
+                          anomaly.commit() == null ? anomaly.badAt() : anomaly.goodThrough(),
+                          row)));
     }
     return wrong.stream()
         .sorted(Map.Entry.comparingByKey())

@@ -28,7 +28,8 @@ class ReadRuleTest {
         Stream.of(exhibits)
             .map(one -> new Filing(one, Check.PROBE, Instant.EPOCH, Instant.EPOCH, List.of()))
             .toList();
-    return Grouping.entries(JUDGE, Filings.merge(JUDGE, filings, List.of()), SearchExtent.NONE).stream()
+    return Grouping.entries(JUDGE, Filings.merge(JUDGE, filings, List.of()), SearchExtent.NONE)
+        .stream()
         .map(Grouping.Entry::finding)
         .toList();
   }

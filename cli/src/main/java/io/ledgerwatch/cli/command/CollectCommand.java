@@ -1,7 +1,7 @@
 package io.ledgerwatch.cli.command;
 
 import io.ledgerwatch.cli.launch.Collector;
-import io.ledgerwatch.report.Terminal;
+import io.ledgerwatch.report.view.Terminal;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

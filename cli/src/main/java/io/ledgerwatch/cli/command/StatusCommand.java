@@ -2,7 +2,7 @@ package io.ledgerwatch.cli.command;
 
 import io.ledgerwatch.cli.plan.UsageException;
 import io.ledgerwatch.report.Report;
-import io.ledgerwatch.report.Summary;
+import io.ledgerwatch.report.view.Summary;
 import io.ledgerwatch.report.Words;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -4,7 +4,7 @@ import io.ledgerwatch.cli.command.PlanArguments;
 import io.ledgerwatch.cli.launch.Preflight;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.Units;
-import io.ledgerwatch.report.RunResult;
+import io.ledgerwatch.report.view.RunResult;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;

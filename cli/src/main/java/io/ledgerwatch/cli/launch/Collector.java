@@ -15,7 +15,7 @@ import io.ledgerwatch.cli.store.Lookups;
 import io.ledgerwatch.harness.facts.Saved;
 import io.ledgerwatch.hosted.Strike;
 import io.ledgerwatch.report.Report;
-import io.ledgerwatch.report.ReportFiles;
+import io.ledgerwatch.report.view.ReportFiles;
 import io.ledgerwatch.report.Reporter;
 import io.ledgerwatch.report.View;
 import io.ledgerwatch.wire.Json;

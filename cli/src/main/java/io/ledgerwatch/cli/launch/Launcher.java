@@ -11,7 +11,7 @@ import io.ledgerwatch.cli.plan.UsageException;
 import io.ledgerwatch.cli.store.RunStore;
 import io.ledgerwatch.harness.auditor.RunObserver;
 import io.ledgerwatch.report.Report;
-import io.ledgerwatch.report.ReportFiles;
+import io.ledgerwatch.report.view.ReportFiles;
 import io.ledgerwatch.report.Reporter;
 import io.ledgerwatch.report.View;
 import java.io.IOException;

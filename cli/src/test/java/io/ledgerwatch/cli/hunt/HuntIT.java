@@ -6,7 +6,7 @@ import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.cli.Program;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.PlanFile;
-import io.ledgerwatch.report.RunResult;
+import io.ledgerwatch.report.view.RunResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;

@@ -1,6 +1,9 @@
-package io.ledgerwatch.report;
+package io.ledgerwatch.report.view;
 
 import io.ledgerwatch.api.kit.AtomicFile;
+import io.ledgerwatch.report.Report;
+import io.ledgerwatch.report.ReportJson;
+import io.ledgerwatch.report.View;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;

@@ -1,6 +1,7 @@
-package io.ledgerwatch.report;
+package io.ledgerwatch.report.view;
 
 import io.ledgerwatch.audit.Verdict;
+import io.ledgerwatch.report.Words;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

@@ -1,6 +1,11 @@
-package io.ledgerwatch.report;
+package io.ledgerwatch.report.view;
 
 import io.ledgerwatch.audit.RunState;
+import io.ledgerwatch.report.AppliedFault;
+import io.ledgerwatch.report.Report;
+import io.ledgerwatch.report.View;
+import io.ledgerwatch.report.Violation;
+import io.ledgerwatch.report.Words;
 import java.io.PrintStream;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,10 +1,15 @@
-package io.ledgerwatch.report;
+package io.ledgerwatch.report.view;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Verdict;
+import io.ledgerwatch.report.AppliedFault;
+import io.ledgerwatch.report.Coverage;
+import io.ledgerwatch.report.FakeRun;
+import io.ledgerwatch.report.Report;
+import io.ledgerwatch.report.ReportJson;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

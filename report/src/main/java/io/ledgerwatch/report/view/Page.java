@@ -1,11 +1,16 @@
-package io.ledgerwatch.report;
+package io.ledgerwatch.report.view;
 
 import gg.jte.ContentType;
 import gg.jte.TemplateEngine;
 import gg.jte.output.StringOutput;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.RunState;
-import io.ledgerwatch.report.Chart.Series;
+import io.ledgerwatch.report.AppliedFault;
+import io.ledgerwatch.report.Report;
+import io.ledgerwatch.report.Resources;
+import io.ledgerwatch.report.Sample;
+import io.ledgerwatch.report.Violation;
+import io.ledgerwatch.report.view.Chart.Series;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;

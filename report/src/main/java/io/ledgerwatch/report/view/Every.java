@@ -1,5 +1,6 @@
-package io.ledgerwatch.report;
+package io.ledgerwatch.report.view;
 
+import io.ledgerwatch.report.Report;
 import java.time.Duration;
 import java.time.Instant;
 

@@ -1,5 +1,7 @@
-package io.ledgerwatch.report;
+package io.ledgerwatch.report.view;
 
+import io.ledgerwatch.report.Report;
+import io.ledgerwatch.report.View;
 import io.prometheus.metrics.exporter.httpserver.HTTPServer;
 import io.prometheus.metrics.model.registry.MultiCollector;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;

@@ -1,8 +1,11 @@
-package io.ledgerwatch.report;
+package io.ledgerwatch.report.view;
 
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState;
+import io.ledgerwatch.report.Report;
+import io.ledgerwatch.report.Violation;
+import io.ledgerwatch.report.Words;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;

@@ -1,8 +1,10 @@
-package io.ledgerwatch.report;
+package io.ledgerwatch.report.view;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.ledgerwatch.report.AppliedFault;
+import io.ledgerwatch.report.FakeRun;
 import java.awt.image.BufferedImage;
 import java.io.File;
 import java.nio.file.Files;

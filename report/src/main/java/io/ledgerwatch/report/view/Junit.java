@@ -1,6 +1,9 @@
-package io.ledgerwatch.report;
+package io.ledgerwatch.report.view;
 
 import io.ledgerwatch.audit.Verdict;
+import io.ledgerwatch.report.Report;
+import io.ledgerwatch.report.Violation;
+import io.ledgerwatch.report.Words;
 import java.io.StringWriter;
 import java.nio.file.Path;
 import java.time.LocalDateTime;

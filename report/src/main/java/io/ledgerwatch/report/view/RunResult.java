@@ -1,6 +1,9 @@
-package io.ledgerwatch.report;
+package io.ledgerwatch.report.view;
 
 import io.ledgerwatch.audit.Verdict;
+import io.ledgerwatch.report.AppliedFault;
+import io.ledgerwatch.report.Report;
+import io.ledgerwatch.report.Violation;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;

@@ -1,6 +1,12 @@
-package io.ledgerwatch.report;
+package io.ledgerwatch.report.view;
 
 import io.ledgerwatch.audit.Finding;
+import io.ledgerwatch.report.Chronicle;
+import io.ledgerwatch.report.Coverage;
+import io.ledgerwatch.report.Report;
+import io.ledgerwatch.report.Story;
+import io.ledgerwatch.report.Violation;
+import io.ledgerwatch.report.Words;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;

@@ -1,5 +1,6 @@
-package io.ledgerwatch.report;
+package io.ledgerwatch.report.view;
 
+import io.ledgerwatch.report.Sample;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.ArrayList;

@@ -1,4 +1,4 @@
-package io.ledgerwatch.report;
+package io.ledgerwatch.report.view;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState;
+import io.ledgerwatch.report.AppliedFault;
+import io.ledgerwatch.report.FakeRun;
+import io.ledgerwatch.report.Words;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;

@@ -1,5 +1,6 @@
-package io.ledgerwatch.report;
+package io.ledgerwatch.report.view;
 
+import io.ledgerwatch.report.Words;
 import java.util.List;
 import java.util.stream.LongStream;
 

@@ -1,9 +1,14 @@
-package io.ledgerwatch.report;
+package io.ledgerwatch.report.view;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Finding;
+import io.ledgerwatch.report.AppliedFault;
+import io.ledgerwatch.report.Coverage;
+import io.ledgerwatch.report.FakeRun;
+import io.ledgerwatch.report.Report;
+import io.ledgerwatch.report.Story;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;

@@ -1,7 +1,11 @@
-package io.ledgerwatch.report;
+package io.ledgerwatch.report.view;
 
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.ReadCounts;
+import io.ledgerwatch.report.AppliedFault;
+import io.ledgerwatch.report.Coverage;
+import io.ledgerwatch.report.Report;
+import io.ledgerwatch.report.Words;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
