@@ -2,8 +2,8 @@ package io.ledgerwatch.cli.command;
 
 import io.ledgerwatch.cli.plan.UsageException;
 import io.ledgerwatch.report.Report;
-import io.ledgerwatch.report.view.Summary;
 import io.ledgerwatch.report.Words;
+import io.ledgerwatch.report.view.Summary;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Watches a run from outside, through whichever auditors are up. Auditors may be out of date, and
- * two may lead, so it keeps the raw anomalies of every answer and works the findings out itself. Its
- * futures do not fail.
+ * two may lead, so it keeps the raw anomalies of every answer and works the findings out itself.
+ * Its futures do not fail.
  */
 public final class RunObserver {
   static final Method STATE = new Method("audit.state");

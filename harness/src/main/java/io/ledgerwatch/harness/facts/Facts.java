@@ -7,10 +7,10 @@ import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState.Ending;
 import io.ledgerwatch.audit.RunState.Phase;
 import io.ledgerwatch.audit.Verdict;
-import io.ledgerwatch.audit.judge.SearchExtent;
 import io.ledgerwatch.audit.judge.Filing;
 import io.ledgerwatch.audit.judge.Filings;
 import io.ledgerwatch.audit.judge.Judge;
+import io.ledgerwatch.audit.judge.SearchExtent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -116,7 +116,7 @@ public record Facts(
   }
 
   /** Only what speaks against the store. */
-  Facts faults() {
+  Facts anomalies() {
     return new Facts(
         Phase.OPENING,
         RunClock.ZERO,

@@ -64,7 +64,8 @@ record RowWatcher(Loop loop, Auditors auditors, Windows windows, FactKeeper keep
   }
 
   private boolean isWrongRead(Exhibit.Row row) {
-    return keeper.judge().faults(row).stream().anyMatch(fault -> fault.kind() == Kind.WRONG_READ);
+    return keeper.judge().anomalies(row).stream()
+        .anyMatch(anomaly -> anomaly.kind() == Kind.WRONG_READ);
   }
 
   private CompletableFuture<Seen> look(Seen seen, Source source) {

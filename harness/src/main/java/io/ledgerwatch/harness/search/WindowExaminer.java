@@ -196,7 +196,7 @@ final class WindowExaminer {
                           differing.put(end.ordinal(), search.differing());
                           List<Exhibit> faulty =
                               Stream.concat(all.stream(), extended(search, known))
-                                  .filter(exhibit -> !judge.faults(exhibit).isEmpty())
+                                  .filter(exhibit -> !judge.anomalies(exhibit).isEmpty())
                                   .toList();
                           return askAgain(start, end, sides, faulty)
                               .thenApply(again -> file(start, end, sides, failure, faulty, again));
@@ -278,8 +278,8 @@ final class WindowExaminer {
       Window start, Window end, List<Side> sides, List<Exhibit> faulty) {
     Set<Question> questions = new LinkedHashSet<>();
     for (Exhibit exhibit : faulty) {
-      keeper.judge().faults(exhibit).stream()
-          .flatMap(fault -> fault.copies().stream())
+      keeper.judge().anomalies(exhibit).stream()
+          .flatMap(anomaly -> anomaly.copies().stream())
           .filter(layout::listsCommits)
           .filter(copy -> sides.stream().anyMatch(side -> side.copy().equals(copy)))
           .forEach(
