@@ -42,7 +42,7 @@ def _run(
     options: argparse.Namespace, command: list[str], jars: list[str], name: str, numbers: range
 ) -> Any:
     folder, full = options.out / name, options.rate >= FULL_RATE
-    warm_up = 20_000 if full else 3_000
+    warm_up = 30_000 if full else 3_000
     step = (options.millis + REST_MILLIS) // len(COPIES)
     bugs = (_bug(n, warm_up + i * step, options.millis) for i, n in enumerate(numbers))
     leader = '{at = "1s", action = "kill", target = "leader", for = "1s", every = "2s"}'
@@ -82,6 +82,7 @@ def _in_one_run(options: argparse.Namespace) -> Iterator[Strike]:
     report = _run(options, command, jars, "run", range(options.strikes))
     seconds = report["progress"]["load_millis"] / 1000
     print(f"{report['transfers']['committed'] / seconds:,.0f} transfers a second;", report["reads"])
+    print(*report["not_checked"], sep="\n")
     catches = list(logging_build.catches(options.out / "run"))
     latest = options.millis / 1000 + HANDOVER_SECONDS
     for bug, copy, at in _planted(options.out / "run"):
