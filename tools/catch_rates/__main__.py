@@ -42,7 +42,7 @@ def _run(
     options: argparse.Namespace, command: list[str], jars: list[str], name: str, numbers: range
 ) -> Any:
     folder, full = options.out / name, options.rate >= FULL_RATE
-    warm_up = 30_000 if full else 3_000
+    warm_up = options.warm_up * 1000
     step = (options.millis + REST_MILLIS) // len(COPIES)
     bugs = (_bug(n, warm_up + i * step, options.millis) for i, n in enumerate(numbers))
     leader = '{at = "1s", action = "kill", target = "leader", for = "1s", every = "2s"}'
@@ -82,7 +82,8 @@ def _in_one_run(options: argparse.Namespace) -> Iterator[Strike]:
     report = _run(options, command, jars, "run", range(options.strikes))
     seconds = report["progress"]["load_millis"] / 1000
     print(f"{report['transfers']['committed'] / seconds:,.0f} transfers a second;", report["reads"])
-    print(*report["not_checked"], sep="\n")
+    for sentence in report["not_checked"]:
+        print(sentence)
     catches = list(logging_build.catches(options.out / "run"))
     latest = options.millis / 1000 + HANDOVER_SECONDS
     for bug, copy, at in _planted(options.out / "run"):
@@ -109,6 +110,7 @@ def main() -> int:
     parser.add_argument("--rate", type=int, default=500, help="from 60000, with the full bank")
     parser.add_argument("--millis", type=int, default=100, help="how long each strike lasts")
     parser.add_argument("--strikes", type=int, default=100)
+    parser.add_argument("--warm-up", type=int, default=3, help="seconds before the first strike")
     parser.add_argument("--timestamps", action="store_true", help="as versions")
     parser.add_argument("--kill-leader", action="store_true", help="every 2 s")
     parser.add_argument(
@@ -121,8 +123,8 @@ def main() -> int:
         help="a new folder for the runs",
     )
     options = parser.parse_args()
-    if min(options.rate, options.millis, options.strikes) < 1:
-        parser.error("--rate, --millis and --strikes must be at least 1")
+    if min(options.rate, options.millis, options.strikes, options.warm_up) < 1:
+        parser.error("--rate, --millis, --strikes and --warm-up must be at least 1")
     if options.out.exists():
         parser.error(f"{options.out} exists already")
     # The first command builds what is stale.
