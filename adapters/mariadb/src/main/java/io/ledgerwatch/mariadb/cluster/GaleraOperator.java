@@ -46,6 +46,8 @@ final class GaleraOperator {
     PRIMARY,
     /** Running, with no quorum. */
     STRANDED,
+    /** Running, but Galera has closed its link to the group after an error, and will not retry. */
+    DISCONNECTED,
     /** Dead, paused, recovering or joining. */
     SILENT
   }
@@ -120,6 +122,8 @@ final class GaleraOperator {
     for (int i = 0; i < states.size(); i++) {
       if (mayJoin(states.get(i), states)) {
         waiting.get(i).ifPresent(file -> answer(file, "go", "join"));
+      } else if (states.get(i).phase() == Phase.DISCONNECTED) {
+        note(folders.get(i), "go").ifPresent(go -> answer(go, "stop", ""));
       }
     }
     if (states.stream().anyMatch(state -> state.phase() == Phase.PRIMARY)) {
@@ -175,12 +179,19 @@ final class GaleraOperator {
     try {
       Map<String, String> status = status(server);
       return new State(
-          "Primary".equals(status.get("wsrep_cluster_status")) ? Phase.PRIMARY : Phase.STRANDED,
+          phase(status),
           Long.parseLong(status.getOrDefault("wsrep_last_committed", "-1")),
           Integer.parseInt(status.getOrDefault("wsrep_cluster_size", "0")));
     } catch (StoreException silent) {
       return State.SILENT;
     }
+  }
+
+  static Phase phase(Map<String, String> status) {
+    if ("OFF".equals(status.get("wsrep_connected"))) {
+      return Phase.DISCONNECTED;
+    }
+    return "Primary".equals(status.get("wsrep_cluster_status")) ? Phase.PRIMARY : Phase.STRANDED;
   }
 
   private static Map<String, String> status(MariaServer server) {

@@ -4,7 +4,7 @@
 #
 # A node must not choose by itself between joining and founding a cluster. So it writes its position
 # to waiting.PID, and waits until the class Operator has written "join" or "found" to go.PID.
-# A file stop.PID ends an attempt to join.
+# A file stop.PID kills the server, after which the node waits again.
 set -eu
 dir=$0 tools=$1 login=$2 hop=$3 server=$4
 shift 4

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ledgerwatch.mariadb.cluster.GaleraOperator.Phase;
 import io.ledgerwatch.mariadb.cluster.GaleraOperator.State;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
 import org.junit.jupiter.api.Test;
 
@@ -34,6 +35,13 @@ class GaleraOperatorTest {
     assertThat(GaleraOperator.mayJoin(waiting(5), List.of(new State(Phase.PRIMARY, 6, 2))))
         .isTrue();
     assertThat(GaleraOperator.mayJoin(waiting(5), List.of(stranded(6, 1)))).isFalse();
+  }
+
+  @Test
+  void aNodeThatLeftTheGroupIsNotOneThatLacksAQuorum() {
+    assertThat(GaleraOperator.phase(Map.of("wsrep_connected", "OFF")))
+        .isEqualTo(Phase.DISCONNECTED);
+    assertThat(GaleraOperator.phase(Map.of("wsrep_connected", "ON"))).isEqualTo(Phase.STRANDED);
   }
 
   private static OptionalInt founder(State... states) {
