@@ -20,7 +20,6 @@ class BugSchedule extends RunSchedule {
 
   BugSchedule(long seed) {
     super(seed, false);
-    
   }
 
   @Override
@@ -44,7 +43,9 @@ class BugSchedule extends RunSchedule {
   final void arm(Plant plant) {
     faults.tell("arm " + plant.bug(), 0);
     plants.add(plant);
- if (plant.bug().isInTheReply()) { truth.distrustStore(); }
+    if (plant.bug().isInTheReply()) {
+      truth.distrustStore();
+    }
     cluster.arm(plant);
   }
 

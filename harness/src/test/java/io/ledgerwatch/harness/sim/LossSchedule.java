@@ -18,7 +18,7 @@ class LossSchedule extends RunSchedule {
 
   LossSchedule(long seed) {
     super(seed, false);
-    
+
     if (shortLog) {
       keepSegments(3);
     }
@@ -52,7 +52,7 @@ class LossSchedule extends RunSchedule {
   final void goBack(String how, long last) {
     faults.tell("%s: from %d to %d".formatted(how, cluster.version(), last), 0);
     world.mark(how);
- truth.distrustStore();
+    truth.distrustStore();
     lost = cluster.goBackTo(last, staying);
   }
 
