@@ -56,7 +56,7 @@ final class PlanReader {
             load.workers(),
             load.rate(),
             fleet == null ? 0 : fleet.hosts().size(),
-            StoreReader.isHosted(storeTable));
+            StoreReader.kind(storeTable).speed().scalesOut());
     int shards = storeTable.count("shards", sizing.shards(), 1, MAX_NODES / 4);
     Plan.Harness harness = harness(root.table("harness"), storeTable, sizing, shards);
     Plan.Store store =

@@ -6,9 +6,9 @@ package io.ledgerwatch.cli.plan;
  *
  * @param rate as in the plan: 0 is as many as possible
  * @param hosts 0 for a run on one machine
- * @param hosted whether the store's nodes are the run's own, so that more hosts can carry more load
+ * @param scalesOut whether the store grows with the run, so that more hosts can carry more load
  */
-record Sizing(long accounts, int workers, long rate, int hosts, boolean hosted) {
+record Sizing(long accounts, int workers, long rate, int hosts, boolean scalesOut) {
   private static final int SMALL_RATE = 10_000;
   private static final int LARGE_MACHINE_CORES = 24;
 
@@ -22,7 +22,7 @@ record Sizing(long accounts, int workers, long rate, int hosts, boolean hosted) 
 
   /** Whether one large machine is to be filled. On a small one, more nodes only cost more. */
   private boolean fillsOneMachine() {
-    return hosted
+    return scalesOut
         && hosts == 0
         && rate == 0
         && Runtime.getRuntime().availableProcessors() >= LARGE_MACHINE_CORES;
@@ -33,7 +33,7 @@ record Sizing(long accounts, int workers, long rate, int hosts, boolean hosted) 
     int forRows = small ? 1 : Math.max(2, each(accounts, hosts == 0 ? 10_000_000 : 5_000_000));
     int forOneMachine = fillsOneMachine() ? 3 : 0;
     // Four copies of each give the storage nodes a little under a third of a fleet.
-    int forFleet = hosted ? Math.min(MOST_SHARDS_FOR_SPEED, (hosts + 6) / 14) : 0;
+    int forFleet = scalesOut ? Math.min(MOST_SHARDS_FOR_SPEED, (hosts + 6) / 14) : 0;
     return Math.max(forRows, Math.max(forOneMachine, forFleet));
   }
 
@@ -61,12 +61,12 @@ record Sizing(long accounts, int workers, long rate, int hosts, boolean hosted) 
 
   int logGroups(int workerNodes) {
     int forSpeed = Math.min(workerNodes, Math.min(MOST_LOG_GROUPS_FOR_SPEED, hosts / 25));
-    return Math.max(each(workerNodes, 32), hosted ? forSpeed : 0);
+    return Math.max(each(workerNodes, 32), scalesOut ? forSpeed : 0);
   }
 
   /** Auditors get every host that is left, unless they would only add to a real store's readers. */
   int auditors(int otherNodes) {
-    return Math.max(auditors(), hosted ? Math.min(PlanReader.MAX_NODES, hosts - otherNodes) : 0);
+    return Math.max(auditors(), scalesOut ? Math.min(PlanReader.MAX_NODES, hosts - otherNodes) : 0);
   }
 
   /** A commit leader takes the messages of a few dozen worker nodes, and no more. */

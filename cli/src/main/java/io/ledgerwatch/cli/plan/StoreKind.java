@@ -46,6 +46,8 @@ public sealed interface StoreKind permits HostedKind, ExternalKind {
    * @param topRate the most transfers a second to expect at {@code load.rate = "max"}
    * @param slowestFill accounts a second
    * @param oneFeed whether one auditor may have to read the history of all copies
+   * @param scalesOut whether it gets more nodes on more hosts
    */
-  record Speed(long topRate, long topRatePerCore, long slowestFill, boolean oneFeed) {}
+  record Speed(
+      long topRate, long topRatePerCore, long slowestFill, boolean oneFeed, boolean scalesOut) {}
 }

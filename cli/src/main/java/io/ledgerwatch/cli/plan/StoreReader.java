@@ -29,7 +29,7 @@ final class StoreReader {
         "settings",
         "commands");
     String kind = table.name("kind", Plan.Store.DEFAULT_KIND);
-    if (isHosted(table)) {
+    if (!kind(table).hasEndpoints()) {
       table.forbid("the " + kind + " store is started by the run; set store.kind", "endpoints");
     }
     List<String> endpoints = endpoints(table);
@@ -58,8 +58,8 @@ final class StoreReader {
         commands(table.table("commands"), endpoints.isEmpty()));
   }
 
-  static boolean isHosted(PlanTable table) {
-    return !StoreKind.named(table.name("kind", Plan.Store.DEFAULT_KIND)).hasEndpoints();
+  static StoreKind kind(PlanTable table) {
+    return StoreKind.named(table.name("kind", Plan.Store.DEFAULT_KIND));
   }
 
   private static Map<String, String> commands(PlanTable table, boolean throwaway) {
