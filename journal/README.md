@@ -42,7 +42,6 @@ figures are of that code. [The manual](../README.md#manual) describes today's pr
 | [No harm to a cluster](no-harm-to-a-cluster.md) | Measure etcd's quota before writing, and leave nothing behind in MongoDB. | |
 | [PostgreSQL's history](postgresql-history.md) | One slot marks the pin, and readers stream from temporary copies of it. | |
 | [PostgreSQL's failover](postgresql-failover.md) | Every member starts as a standby, and the launcher holds the elections. | |
-| [An emptied PostgreSQL cluster](postgresql-cluster.md) | The run cannot log in to a new primary until that has its slots. | |
 | [Galera's binlog](galera-binlog.md) | A position is a GTID, and a crash is a break in a node's history. | |
 
 ## Faults, the launcher and reports
