@@ -18,9 +18,19 @@ run() { (unprivileged "$@"); }
 
 read_orders() { read -r generation action port source <"$control/$name.orders"; }
 
+# It asks the shell's own list of jobs. The id of a server that has ended may be a stranger's by now.
+serving() {
+  jobs -l >"$control/$name.jobs"
+  while read -r job; do
+    case $job in *" $server Running"*) return 0 ;; esac
+  done <"$control/$name.jobs"
+  return 1
+}
+
 stop() {
   # A server that is only just starting still ignores the signal.
-  while [ -n "$server" ] && kill -QUIT "$server" 2>/dev/null; do
+  while [ -n "$server" ] && serving; do
+    kill -QUIT "$server"
     sleep 0.1
   done
   server=''
@@ -85,7 +95,7 @@ serve() {
   own "$data"
   unprivileged "$bin/postgres" -D "$data" --config-file="$control/$name.conf" &
   server=$!
-  while kill -0 "$server" 2>/dev/null && read_orders && [ "$generation" = "$held" ]; do
+  while serving && read_orders && [ "$generation" = "$held" ]; do
     sleep 0.1
   done
   stop
