@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns a stream of binlog events into commits: each once, in order. One thread uses it. */
 final class CommitReader {
+  /** The flag of an event that is in no file. A time of 0 says less: a donor's rotation has it. */
+  static final int ARTIFICIAL = 0x20;
+
   private final String database;
   private final long domain;
   private final Map<String, BinlogFile> files = new HashMap<>();
@@ -81,8 +84,9 @@ final class CommitReader {
     EventData data = event.getData();
     EventHeaderV4 header = event.getHeader();
     if (data instanceof RotateEventData rotate) {
-      // The server makes one up, with no time, when it goes on from a file that just ends.
-      crashed |= header.getTimestamp() == 0 && !stopped && !rotate.getBinlogFilename().equals(file);
+      // The server makes one up when it goes on from a file that just ends.
+      boolean madeUp = (header.getFlags() & ARTIFICIAL) != 0;
+      crashed |= madeUp && !stopped && !rotate.getBinlogFilename().equals(file);
       stopped = false;
       file = rotate.getBinlogFilename();
       position = 0; // A crash may have cut the last commit short.

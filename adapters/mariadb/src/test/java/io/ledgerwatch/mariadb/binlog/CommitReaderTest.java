@@ -34,7 +34,7 @@ class CommitReaderTest {
     commit(1, 10);
     commit(2, 20);
     commit(3, 30);
-    nextFile("b", 0);
+    nextFile("b", CommitReader.ARTIFICIAL);
     commit(2, 21);
     commit(3, 31);
     assertThat(delivered).containsExactly("1=10", "2=21", "3=31");
@@ -46,7 +46,7 @@ class CommitReaderTest {
     open(0, new BinlogFile("a", 1, 3), new BinlogFile("b", 3, NONE));
     commit(1, 10);
     commit(2, 20);
-    nextFile("b", 0);
+    nextFile("b", CommitReader.ARTIFICIAL);
     commit(3, 20);
     commit(4, 30);
     landmarks.requireNoGap(0, 2);
@@ -59,11 +59,11 @@ class CommitReaderTest {
   void aRotationOrAShutdownIsNoBreak() {
     open(0, new BinlogFile("a", 1, NONE));
     commit(1, 10);
-    nextFile("b", 1);
     nextFile("b", 0);
+    nextFile("b", CommitReader.ARTIFICIAL);
     commit(2, 20);
-    accept(EventType.STOP, null, 1);
-    nextFile("c", 0);
+    accept(EventType.STOP, null, 0);
+    nextFile("c", CommitReader.ARTIFICIAL);
     commit(3, 30);
     assertThat(delivered).containsExactly("1=10", "2=20", "3=30");
     landmarks.requireNoGap(0, 3);
@@ -85,7 +85,7 @@ class CommitReaderTest {
     open(0, new BinlogFile("a", 1, NONE), new BinlogFile("b", NONE, NONE));
     commit(1, 10);
     commit(2, 20);
-    nextFile("b", 0);
+    nextFile("b", CommitReader.ARTIFICIAL);
     assertThatThrownBy(() -> commit(2, 21)).hasMessageContaining("went back");
   }
 
@@ -101,20 +101,20 @@ class CommitReaderTest {
     nextFile(start.file(), 0);
   }
 
-  private void nextFile(String name, long time) {
+  private void nextFile(String name, int flags) {
     RotateEventData rotate = new RotateEventData();
     rotate.setBinlogFilename(name);
-    accept(EventType.ROTATE, rotate, time);
+    accept(EventType.ROTATE, rotate, flags);
   }
 
   private void commit(long position, long balance) {
     MariadbGtidEventData gtid = new MariadbGtidEventData();
     gtid.setDomainId(1);
     gtid.setSequence(position);
-    accept(EventType.MARIADB_GTID, gtid, 1);
+    accept(EventType.MARIADB_GTID, gtid, 0);
     update(5, "bank", balance);
     update(6, "another", -1);
-    accept(EventType.XID, new XidEventData(), 1);
+    accept(EventType.XID, new XidEventData(), 0);
   }
 
   private void update(long tableId, String database, long balance) {
@@ -122,18 +122,18 @@ class CommitReaderTest {
     map.setTableId(tableId);
     map.setDatabase(database);
     map.setTable("account");
-    accept(EventType.TABLE_MAP, map, 1);
+    accept(EventType.TABLE_MAP, map, 0);
     UpdateRowsEventData update = new UpdateRowsEventData();
     update.setTableId(tableId);
     update.setRows(
         List.of(Map.entry(new Serializable[] {7L, 0L}, new Serializable[] {7L, balance})));
-    accept(EventType.UPDATE_ROWS, update, 1);
+    accept(EventType.UPDATE_ROWS, update, 0);
   }
 
-  private void accept(EventType type, EventData data, long time) {
+  private void accept(EventType type, EventData data, int flags) {
     EventHeaderV4 header = new EventHeaderV4();
     header.setEventType(type);
-    header.setTimestamp(time);
+    header.setFlags(flags);
     reader
         .accept(new Event(header, data))
         .ifPresent(
