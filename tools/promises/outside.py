@@ -165,10 +165,13 @@ class Outside:
     def free(self, name: str) -> None:
         small_disks.free(self.folder, name)
 
-    def misread(self, copy: str) -> None:
+    def misread(self, copy: str, what: str = "reads") -> None:
         """Has Liar.java blank this copy's reads from now, and notes when that was."""
-        self.lie(f"reads.{copy}.{int(time.time() * 1000)}")
-        self.lie(f"reads.{copy}")
+        self.lie(f"{what}.{copy}.{int(time.time() * 1000)}")
+        self.lie(f"{what}.{copy}")
+
+    def misquote(self, copy: str) -> None:
+        self.misread(copy, "balances")
 
     def lie(self, what: str) -> None:
         (self.folder / "record/lie").mkdir(exist_ok=True)

@@ -193,6 +193,10 @@ class Pass(Doctored):
         self.edit(CALLS, "probe follower OK", "probe follower UNAVAILABLE")
         self.breaks("reads", "follower went unread")
 
+    def test_time_unread_that_is_far_too_long(self) -> None:
+        self.put(REPORT, "reads.longest_unread_millis", 1_000_000)
+        self.breaks("reads", "no copy went unread")
+
     def test_hang_and_orphan(self) -> None:
         self.put(OBSERVED, "exit_status", None)
         self.put(OBSERVED, "left_behind", [12345])

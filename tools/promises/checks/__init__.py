@@ -19,7 +19,7 @@ CHECKS: list[tuple[str, str, Callable[[Run], Iterator[str]]]] = [
     ("6", "an unknown outcome is no false alarm and no hidden loss", unknowns_settled),
     ("saved", "no acknowledged commit is lost, in a failover or otherwise", nothing_lost),
     ("lost", "what the store lost is counted exactly, and never passes", loss_counted),
-    ("reads", "the report does not overstate the constant reading", reading_told_truly),
+    ("reads", "the report tells truly how long a copy went unread", reading_told_truly),
     ("copies", "every copy answers rightly, also on an old or empty disk", copies_match_model),
     ("verdict", "faults cost time, never the right verdict", right_verdict),
     ("ends", "the run ends by itself and leaves no process", ends_cleanly),

@@ -10,6 +10,7 @@ from run import COPIES, Run
 from truth import instant
 
 UNREAD_SLACK_SECONDS = 0.5  # between an answer and the reader noting it
+UNREAD_EXCESS_SECONDS = 10  # for the opening, and for readers that cannot hear each other
 
 
 def one_version(run: Run) -> Iterator[str]:
@@ -133,8 +134,18 @@ def reading_told_truly(run: Run) -> Iterator[str]:
     end = max(sent.sent_at for sent in run.record.transfers)
     claimed = run.report["reads"]["longest_unread_millis"] / 1000
     for copy in COPIES:
-        probes = (r for r in run.audit_reads if (r.call, r.copy, r.result) == ("probe", copy, "OK"))
-        times = sorted([start, end, *(probe.at for probe in probes if start < probe.at < end)])
-        longest = max(after - before for before, after in zip(times, times[1:]))
+        longest = _longest_unprobed(run, copy, start, end)
         if longest > claimed + UNREAD_SLACK_SECONDS:
             yield f"{copy} went unread for {longest:.1f} s, and the report says {claimed:.1f} s"
+    # With one shard, a copy that answers at all can be read in every partition.
+    if "store.shards" not in run.scenario.plan and not run.scenario.alone:
+        end = instant(run.report["updated_at"])
+        longest = max(_longest_unprobed(run, copy, start, end) for copy in COPIES)
+        if claimed > longest + UNREAD_EXCESS_SECONDS:
+            yield f"no copy went unread for over {longest:.1f} s, and it says {claimed:.1f} s"
+
+
+def _longest_unprobed(run: Run, copy: str, start: float, end: float) -> float:
+    probes = (r for r in run.audit_reads if (r.call, r.copy, r.result) == ("probe", copy, "OK"))
+    times = sorted([start, end, *(probe.at for probe in probes if start < probe.at < end)])
+    return max(after - before for before, after in zip(times, times[1:]))

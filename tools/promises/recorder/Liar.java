@@ -26,14 +26,15 @@ import java.util.stream.IntStream;
  * receipt}. The process that can rename that file to {@code lie/WHAT.COPY.MILLIS} tells the lie.
  *
  * <p>For a second after the file {@code lie/reads.COPY} was made, reads of single rows on that copy
- * find no account.
+ * find no account. After {@code lie/balances.COPY}, they give a balance that no account has had.
  *
  * <p>While there is a file {@code lie/replies}, every fifth answer to a commit is lost on its way.
  * That is legal, and gives unknown outcomes on a store that has no switch for them.
  */
 final class Liar extends ForwardingStore {
   private static final int ANSWERS_FOR_EACH_LOST = 5;
-  private static final long BLANK_MILLIS = 1000;
+  private static final long MISREAD_MILLIS = 1000;
+  private static final byte[] WRONG_BALANCE = {'4', '2', '4', '2'};
 
   private final File lies;
   private final AtomicLong batches = new AtomicLong();
@@ -59,32 +60,37 @@ final class Liar extends ForwardingStore {
 
   @Override
   public CompletableFuture<Rows> read(String copy, long version, long[] keys) {
-    return super.read(copy, version, keys).thenApply(rows -> blanked(rows, copy));
+    return super.read(copy, version, keys).thenApply(rows -> misread(rows, copy));
   }
 
   @Override
   public Optional<Snapshots> snapshots() {
-    return super.snapshots().map(real -> copy -> real.open(copy).thenApply(one -> lying(one, copy)));
+    return super.snapshots()
+        .map(real -> copy -> real.open(copy).thenApply(one -> lying(one, copy)));
   }
 
   private Snapshots.Snapshot lying(Snapshots.Snapshot snapshot, String copy) {
     return new ForwardingSnapshot(snapshot) {
       @Override
       public CompletableFuture<Rows> read(long[] keys) {
-        return super.read(keys).thenApply(rows -> blanked(rows, copy));
+        return super.read(keys).thenApply(rows -> misread(rows, copy));
       }
     };
   }
 
-  private Rows blanked(Rows rows, String copy) {
-    long since = new File(lies, "reads." + copy).lastModified();
-    if (System.currentTimeMillis() - since >= BLANK_MILLIS) {
+  private boolean isFresh(String lie) {
+    return System.currentTimeMillis() - new File(lies, lie).lastModified() < MISREAD_MILLIS;
+  }
+
+  private Rows misread(Rows rows, String copy) {
+    boolean misquotes = isFresh("balances." + copy);
+    if (!misquotes && !isFresh("reads." + copy)) {
       return rows;
     }
     Values shown = new Values(rows.size());
     for (int i = 0; i < rows.size(); i++) {
       if (Keys.table(rows.keys().get(i)) == Keys.ACCOUNTS) {
-        shown.addAbsent();
+        shown.add(misquotes ? WRONG_BALANCE : null);
       } else {
         shown.add(rows.values(), i);
       }

@@ -1,5 +1,6 @@
 """Reads that are wrong for one second, and the legal modes that resemble faults."""
 
+from dataclasses import replace
 from typing import Any
 
 from .shape import Scenario, bug, fault, steps
@@ -19,6 +20,8 @@ BLANK_READS = Scenario(
     wrong_millis=1000,
 )
 
+WRONG_BALANCES = replace(BLANK_READS, name="wrong-balances", steps=steps("2 misquote follower"))
+
 READING = [
     _wrong_reads("empty-reads", "follower", {"store.options.timestamps": True}),
     _wrong_reads("outdated-reads", "replica-2", {"faults": [fault(3, "kill", "leader")]}),
@@ -32,6 +35,11 @@ READING = [
             "store.options.fresh_reads": True,
             "faults": [fault(2, "kill", "store-leader", 2), fault(6, "pause", "primary", 2)],
         },
+    ),
+    Scenario(
+        "leader-keeps-dying",
+        "pass",
+        {"duration": 15, "load.rate": 300, "faults": [fault(1, "kill", "leader", 1, every="2s")]},
     ),
     Scenario(
         "untold-rollback",

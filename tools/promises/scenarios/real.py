@@ -4,7 +4,7 @@ from dataclasses import replace
 
 from .disks import POWER_LOST
 from .failures import went_back
-from .reading import BLANK_READS
+from .reading import BLANK_READS, WRONG_BALANCES
 from .shape import Scenario, fault, lost, steps
 
 _MEMBERS = ("primary", "replica-1", "replica-2")
@@ -75,6 +75,7 @@ _ON_BOTH = [
         replaced=_MEMBERS,
     ),
     BLANK_READS,
+    WRONG_BALANCES,
     Scenario("tampered", "fail", {"duration": 20}, steps("2 tamper member-1"), kind="stray-write"),
     went_back(
         "wiped",
