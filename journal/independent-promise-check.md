@@ -108,6 +108,25 @@ What this found in the rebuilt audit, at load averages of 80 to 200:
 - One crash lost six acknowledged pings and nothing else, and the run passed. The first oracle counted those as lost commits. They hold nothing that is
   audited, so the check now counts them apart; the audit still cannot see such a loss.
 
+## A hundred crashes
+
+The 102 seeds up to 149 that lose a tail, 17 in each order, and 18 sound ones, two at a time on five cores. In 57 runs a client had been
+told of a transfer, fence or heartbeat in the tail. All 57 failed, with the record's count and amount: 6,442 transfers in all. The other 45
+passed, and so did the 18 sound ones. Nine of the 45 had lost pings, each of which a log node had sent as a stand-in, and never a worker.
+While other work starved those cores, five findings came later than 30 s after the store's processes were started, and `balances` did not answer in two sound runs.
+
+## Power, outside writes and wrong reads
+
+Each of these was a promise that no scenario had tried on PostgreSQL, where the check had no run that was due to fail.
+
+- All three PostgreSQL members were wiped, and the run was inconclusive with 828 acknowledged transfers gone. The writer that remade the
+  schema waited for a standby while it held a lock, and the standbys were to be cloned only once the launcher had that lock.
+- For a second, every account on a PostgreSQL subscriber read 424,242, in a bank of 100,003, and the run passed. Its reader asked only whether each row was a balance.
+- A paused auditor took the beats that had waited in its socket for fresh ones, so the time unread was too short by the length of the pause.
+  The first cure made it as long as the whole run when leaders kept dying, and the check, which had only a lower bound, did not object. It now has both.
+- With the log nodes paused for 0.18 s, a worker wiped and the store's tail dropped, a run passed with 174 acknowledged transfers lost. It counted
+  181 as settled with no reply. No record of those replies is left anywhere, so this stays a limit, and is no scenario.
+
 ## What it found in the first release
 
 All on a 32-core machine with a load average of 48 to 262.
