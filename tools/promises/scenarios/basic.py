@@ -90,13 +90,14 @@ CLEAN = [
             "0 empty replica-1-2; 1 start primary-1 replica-1-2"
         ),
     ),
+    # The worker that loses its disk dies first. Together with the log, its replies would be lost.
     Scenario(
         "whole-harness-restarts",
         "pass",
         {"duration": 16},
         steps(
-            "1 save auditor-1; 4 kill harness; 0 restore auditor-1; 0 empty auditor-2 worker-1;"
-            "0 tear log-1; 1 start harness"
+            "1 save auditor-1; 0 kill worker-1; 5 kill auditor log worker-2; 0 restore auditor-1;"
+            "0 empty auditor-2 worker-1; 0 tear log-1; 1 start harness"
         ),
     ),
     Scenario(
