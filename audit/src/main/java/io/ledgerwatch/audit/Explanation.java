@@ -39,7 +39,7 @@ public final class Explanation {
     return finding.unexamined().isEmpty()
         ? Optional.empty()
         : Optional.of(
-            "The anomaly at version %d was not examined on %s."
+            "The fault at version %d was not examined on %s."
                 .formatted(finding.badAt(), names(finding.unexamined())));
   }
 

@@ -144,7 +144,7 @@ public final class Copies {
     note.accept(
         kind -> kind.atomic() && borrows(kind),
         "the history is borrowed from a member. Each receipt was looked for in its slot, and rows"
-            + " were checked in snapshots. An anomaly that healed before it was read can have been missed.");
+            + " were checked in snapshots. A fault that healed before it was read can have been missed.");
     note.accept(
         kind -> !kind.atomic(),
         "rows may arrive one at a time or again, so commits were not checked to be atomic. Each"

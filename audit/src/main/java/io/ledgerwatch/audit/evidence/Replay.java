@@ -29,7 +29,7 @@ public record Replay(List<Finding> findings, Finding reported) {
         anomalies += judge.anomalies(filing.exhibit()).size();
         if (anomalies > MAX_ANOMALIES) {
           throw new UnreadableEvidenceException(
-              "its evidence shows over " + MAX_ANOMALIES + " anomalies");
+              "its evidence shows over " + MAX_ANOMALIES + " faults");
         }
       }
       List<Grouping.Entry> entries =

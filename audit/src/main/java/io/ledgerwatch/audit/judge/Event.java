@@ -47,12 +47,8 @@ record Event(
                     other ->
                         ReadRule.takesBack(
                             other.exhibit(), entry.getValue().exhibit(), entry.getKey())));
-    List<Anomaly> misplaced =
-        all.stream()
-            .map(Map.Entry::getKey)
-            .filter(anomaly -> anomaly.kind() == Kind.MISPLACED_COMMIT)
-            .toList();
-    all.removeIf(entry -> misplaced.stream().anyMatch(cause -> cameEarly(entry, cause)));
+    List<Anomaly> causes = all.stream().map(Map.Entry::getKey).toList();
+    all.removeIf(entry -> causes.stream().anyMatch(cause -> unplaces(cause, entry)));
     all.sort(
         Map.Entry.<Anomaly, Filing>comparingByKey(Grouping.EARLIEST)
             .thenComparing(entry -> entry.getKey().transfers().toString())
@@ -77,14 +73,26 @@ record Event(
     return List.copyOf(events.values());
   }
 
-  /** Whether a step has no place on the members only because its transfer is misplaced. */
-  private static boolean cameEarly(Map.Entry<Anomaly, Filing> entry, Anomaly misplaced) {
-    return entry.getValue().exhibit() instanceof Exhibit.Step step
-        && step.position() != step.commit()
-        && misplaced.copies().contains(step.copy())
-        && entry.getKey().transfers().stream()
-            .map(TransferId::of)
-            .anyMatch(TransferId.of(misplaced.transfers().get(0))::equals);
+  /**
+   * Whether a step has no place on the members only because of another anomaly of its copy: its
+   * transfer is misplaced, or a skipped commit never made the slot that its receipt would update.
+   */
+  private static boolean unplaces(Anomaly cause, Map.Entry<Anomaly, Filing> entry) {
+    if (!(entry.getValue().exhibit() instanceof Exhibit.Step step)
+        || step.position() == step.commit()
+        || !cause.copies().contains(step.copy())
+        || cause.transfers().isEmpty()) {
+      return false;
+    }
+    Anomaly effect = entry.getKey();
+    return switch (cause.kind()) {
+      case MISPLACED_COMMIT ->
+          effect.transfers().stream()
+              .map(TransferId::of)
+              .anyMatch(TransferId.of(cause.transfers().get(0))::equals);
+      case MISSING_COMMIT -> effect.kind() == Kind.MISSING_LEG && cause.badAt() < step.position();
+      default -> false;
+    };
   }
 
   /** The anomaly that speaks for the others. */

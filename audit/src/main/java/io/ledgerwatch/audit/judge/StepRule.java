@@ -222,7 +222,7 @@ final class StepRule {
       case WINDOW ->
           "The store never gave the row that value; the copy took it between two heartbeats.";
 
-      case READS -> "It was found by reads alone, which can miss an earlier anomaly that healed.";
+      case READS -> "It was found by reads alone, which can miss an earlier fault that healed.";
     };
   }
 }

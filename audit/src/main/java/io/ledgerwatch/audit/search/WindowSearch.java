@@ -239,7 +239,17 @@ public final class WindowSearch {
 
   /** A commit with no receipt, such as an edit from outside, is known by the rows that it wrote. */
   private long position(Step step, List<TransferId> ids) {
-    long byReceipts = position(step.side, step.own, ids);
+    // Of the commits that a copy has merged into one step, the first that wrote a wrong row.
+    CapturedHistory history = step.side.history;
+    long byReceipts =
+        step.changes.stream()
+            .filter(i -> names(history.receipt(i), step.keys))
+            .map(history::id)
+            .filter(Objects::nonNull)
+            .mapToLong(id -> position(step.side, step.own, List.of(id)))
+            .filter(position -> position > 0)
+            .min()
+            .orElseGet(() -> position(step.side, step.own, ids));
     if (byReceipts != 0) {
       return byReceipts;
     }
