@@ -212,14 +212,13 @@ final class CopyAudit {
             : Math.min(checked.markedAt, unsnapped.element().markedAt);
     // A copy can be replaced without ever being seen down, so a few such losses are excused. One
     // that loses its history again and again simply keeps too little.
+    boolean canMove = checks.historyCanMove(copy);
     boolean unwatched =
-        (inGap || checked.histories.isEmpty() || checks.historyCanMove(copy))
-            && ++startsLost <= STARTS_FORGIVEN;
+        (inGap || checked.histories.isEmpty() || canMove) && ++startsLost <= STARTS_FORGIVEN;
     boolean wasAway =
-        unwatched
+        ((unwatched || reader.breaksAtEachCrash()) && (canMove || !checks.everyCopyStayedUp()))
             || reader.wasUnavailableSince(neededSince)
-            || storeWasSilent()
-            || reader.breaksAtEachCrash();
+            || storeWasSilent();
     checks.lostHistory(copy, checked, wasAway, reader.trouble());
     reader.close();
     reader = readers.apply(this::startOver);
