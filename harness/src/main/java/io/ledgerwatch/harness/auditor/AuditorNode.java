@@ -241,9 +241,7 @@ public final class AuditorNode {
 
   private void lead(long now) {
     LOG.info("Leading, from heartbeat {}", keeper.facts().verifiedWindow());
-    if (heard == null) {
-      reads.nobodyReadSince(keeper.lastSavedBeforeStart());
-    }
+
     ClosableLoop scope = new ClosableLoop(loop);
     Auditors auditors =
         new Auditors(scope, network, new Layout(tools.store(), spec.bank()), roster.auditors());

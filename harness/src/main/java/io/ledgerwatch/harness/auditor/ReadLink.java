@@ -16,7 +16,6 @@ import io.ledgerwatch.harness.reads.Readers;
 import io.ledgerwatch.wire.Loop;
 import io.ledgerwatch.wire.Network;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +23,10 @@ import org.jspecify.annotations.Nullable;
 /** Ties an auditor's facts to its readers, and files the wrong reads that they and workers find. */
 final class ReadLink implements Readers.Listener {
   private static final Duration PERIOD = Duration.ofMillis(50);
+
+  /** A restarted node has heard the other readers by then, if any is up. */
+  private static final Duration HEARD_BY = Duration.ofSeconds(1);
+
   private static final int MAX_CHANGES = 4096;
 
   private final Loop loop;
@@ -32,7 +35,6 @@ final class ReadLink implements Readers.Listener {
   private final List<BalanceChange> changes = new ArrayList<>();
   private volatile boolean opened;
   private volatile @Nullable Readers readers;
-  private ReadCounts outage = ReadCounts.ZERO;
 
   /** Takes the store as its adapter gives it. */
   ReadLink(Loop loop, Store store, FactKeeper keeper) {
@@ -73,20 +75,20 @@ final class ReadLink implements Readers.Listener {
     return taken;
   }
 
+  /** If all readers went down together, only a node's disk can tell for how long. */
   ReadCounts counts() {
     Readers started = readers;
-    return started == null ? outage : started.counts().plus(outage);
-  }
-
-  /**
-   * Readers remember in memory when each partition last answered. If they all went down together,
-   * only a node's disk can tell for how long.
-   */
-  void nobodyReadSince(Instant then) {
-    if (keeper.facts().clock().loadStartedAt() != null) {
-      long millis = Duration.between(then, keeper.now()).toMillis();
-      outage = new ReadCounts(0, 0, millis, store.copies().get(0));
+    if (started == null) {
+      return ReadCounts.ZERO;
     }
+    Duration known = started.known();
+    long outage =
+        keeper
+            .downUnderLoadSince()
+            .filter(then -> known.compareTo(HEARD_BY) > 0)
+            .map(then -> Duration.between(then, keeper.now()).minus(known).toMillis())
+            .orElse(0L);
+    return started.counts().plus(new ReadCounts(0, 0, outage, store.copies().get(0)));
   }
 
   /** Reads that go on are filed again, at the place where they were first filed. */

@@ -41,7 +41,7 @@ public final class FactKeeper {
   private Facts facts;
   private LeaderView view;
   private boolean saving;
-  private final Instant loadedFrom;
+  private final Optional<Instant> downUnderLoadSince;
 
   public FactKeeper(Loop loop, Setting setting, Shelf shelf, Clock wallClock) {
     this.loop = loop;
@@ -50,7 +50,8 @@ public final class FactKeeper {
     this.wallClock = wallClock;
     Saved loaded =
         shelf.load().orElse(new Saved(setting, Facts.NONE, LeaderView.NONE, wallClock.instant()));
-    loadedFrom = loaded.at();
+    downUnderLoadSince =
+        Optional.of(loaded.at()).filter(at -> loaded.facts().clock().loadStartedAt() != null);
     saved = loaded.facts();
     facts = saved;
     view = loaded.view();
@@ -76,9 +77,9 @@ public final class FactKeeper {
     return new Saved(judge.setting(), facts, view, now());
   }
 
-  /** When the last life of this node last saved its facts, or else when this one began. */
-  public Instant lastSavedBeforeStart() {
-    return loadedFrom;
+  /** When the last life of this node last saved its facts, if load had begun by then. */
+  public Optional<Instant> downUnderLoadSince() {
+    return downUnderLoadSince;
   }
 
   /** The progress on this node's disk. */

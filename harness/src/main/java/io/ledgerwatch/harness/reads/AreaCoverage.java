@@ -16,8 +16,9 @@ final class AreaCoverage {
    *
    * @param unreadNanos for how long the partition that has waited longest has not answered
    * @param unbrokenNanos the time since the last long wait ended
+   * @param knownNanos how far back the counts reach
    */
-  record Word(ReadCounts counts, long unreadNanos, long unbrokenNanos) {}
+  record Word(ReadCounts counts, long unreadNanos, long unbrokenNanos, long knownNanos) {}
 
   private final String copy;
   private final Loop loop;
@@ -28,12 +29,14 @@ final class AreaCoverage {
   private ReadCounts counts = ReadCounts.ZERO;
   private boolean hasRead;
   private long unbrokenSince;
+  private long knownSince;
 
   AreaCoverage(String copy, int partitions, Loop loop) {
     this.copy = copy;
     this.loop = loop;
     readAt = new long[partitions];
     unbrokenSince = loop.nanoTime();
+    knownSince = unbrokenSince;
     Arrays.fill(readAt, unbrokenSince);
   }
 
@@ -62,6 +65,7 @@ final class AreaCoverage {
   /** Takes the word of a node that is reading the area. Its times count only if it is fresh. */
   void heard(Word word, boolean fresh) {
     counts = counts.max(word.counts());
+    knownSince = loop.nanoTime() - Math.max(knownNanos(), word.knownNanos());
     if (fresh) {
       unbrokenSince = loop.nanoTime() - word.unbrokenNanos();
       long at = loop.nanoTime() - word.unreadNanos();
@@ -85,7 +89,11 @@ final class AreaCoverage {
   }
 
   Word word() {
-    return new Word(counts, unreadNanos(), loop.nanoTime() - unbrokenSince);
+    return new Word(counts, unreadNanos(), loop.nanoTime() - unbrokenSince, knownNanos());
+  }
+
+  long knownNanos() {
+    return loop.nanoTime() - knownSince;
   }
 
   private long unreadNanos() {

@@ -55,6 +55,7 @@ public final class Readers {
   private long tickedAt;
   private long wokeAt;
   private volatile ReadCounts counts = ReadCounts.ZERO;
+  private volatile Duration known = Duration.ZERO;
 
   /**
    * Starts on its loop.
@@ -103,6 +104,13 @@ public final class Readers {
     return counts;
   }
 
+  /**
+   * How far back the counts reach. They begin anew if all readers go down together. Thread-safe.
+   */
+  public Duration known() {
+    return known;
+  }
+
   private void noticePause() {
     long now = loop.nanoTime();
     if (now - tickedAt > 2 * BEAT.toNanos()) {
@@ -146,6 +154,7 @@ public final class Readers {
       return;
     }
     counts = turns.stream().map(Turn::counts).reduce(ReadCounts.ZERO, ReadCounts::plus);
+    known = Duration.ofNanos(turns.stream().mapToLong(Turn::knownNanos).max().orElse(0));
     List<Turn.Beat> beats =
         IntStream.range(0, turns.size())
             .mapToObj(number -> turns.get(number).beat(number))

@@ -109,6 +109,10 @@ final class Turn {
         : Optional.empty();
   }
 
+  long knownNanos() {
+    return coverage.knownNanos();
+  }
+
   ReadCounts counts() {
     // Just after a pause, this node has not heard yet whether others read meanwhile.
     boolean knowsTheWait = reader != null && loop.nanoTime() - waitingSince >= SILENCE_NANOS;
