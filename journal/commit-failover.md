@@ -47,9 +47,29 @@ stop a commit node for over a second.
 | a fixed 460 ms | 2, 6 |
 | 450 ms, or three times the longest stall of the last 10 s | 2, 2, 5 |
 
-The adaptive limit was kept because it can only be more patient, but these runs do not show that it
-helps: a stall that follows 10 s of calm still costs an election. All of them ended with too little load,
-with or without the change.
+These runs did not show that the adaptive limit helps, and nor did a second set on two busier cores: 9, 10 and 7 terms with a leader, against 9 and 8
+with a fixed 450 ms. It was removed. All of these runs ended with too little load.
+
+## At half of top speed, on one-core machines
+
+Fleets of 24 at 180,000 a second and of 100 at 300,000, about half of the best that each has reached, with one node lost for 4 s every 20 s. A stall is the longest time in which fewer than
+10,000 transfers committed, traced on the commit nodes in a build made for the purpose. With no loss of a leader it reads 0.1 to 0.25 s. All five runs passed.
+
+| node | killed | paused | cut off |
+|---|---|---|---|
+| the commit leader, 24 machines | 0.53, 0.58, **1.86** s | 0.69, 0.80, **1.04** s | 0.63, 0.76, **1.34** s |
+| the same with Ratis's timer alone | 1.76, 2.31, 2.35, 2.35 s | | |
+| the commit leader, 100 machines | | 0.67, 0.82, **1.27** s | |
+| a primary | 0.12 s | 0.54 to 0.55 s | 0.57 s |
+| a log node, a worker node, a gateway or another commit node | up to 0.25 s | up to 0.20 s | up to 0.17 s |
+| the lead auditor | 0.12 s; **1.51** s in the run with Ratis's timer | **1.92, 2.61** s | 0.15 s |
+
+So the early election stays, though it calls Ratis in the old leader's name. The aim of 1 s is missed in 4 of 12 losses of the commit leader. The likely
+cause is a JVM that runs the leader's code for the first time, on one core; that was not profiled. After a loss of the lead auditor it is the harness
+that pauses the load, until the new leader's audit has caught up.
+
+An earlier set, with losses 10 s apart, and with 20 worker nodes on the 24 machines, was far worse: up to 2.8 s for the commit leader (4.4 s on 100), and 17 s for the
+lead auditor (40 s with Ratis's timer alone). That is why an ordered rate no longer asks for more than six worker nodes.
 
 ## When the primary is away
 

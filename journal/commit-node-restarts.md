@@ -17,8 +17,8 @@ fails a store that had no planted bug.
 | Mark a clean shutdown on the disk | Reasoned only. `kill -9` is the usual stop here, and an old copy has the mark too. |
 | After any start, ask both peers for their term and the end of their log | Chosen. |
 
-Whatever the node promised before, one of its two peers witnessed it. So it moves to their highest
-term and votes only in later ones, and until its own log is as recent as both of theirs it lends its
+Whatever the node promised before, one of its two peers witnessed it. So it votes only in terms after their
+highest, follows no leader of an earlier one, and until its own log is as recent as both of theirs it lends its
 vote only to a log that is. A first start and a restart of all three need no special case. Ratis
 runs on our own transport, which is where votes are gated; it also gives Raft the secret, TLS and
 partitions.
@@ -36,28 +36,32 @@ an intact disk. Could the survivor speak for both? Call it L, the restarted node
 | L remembers what R had acknowledged, and R still has it | Unsafe, by the same schedule. |
 | L saw D's connections refused, so D did nothing | Reasoned only. A firewall refuses connections too, so a commit would rest on a guess. |
 | Record each term on the storage nodes first | Reasoned only. Elections would wait for a second quorum, whose disks forget as well. |
-| R promises beforehand to deal with L alone | Built. |
+| R promises beforehand to deal with L alone | Built, and removed. |
 
-So no rule works after the fact, and one works if it is arranged in advance. While R is bound, R and D
-cannot form a majority, so L witnesses everything and may admit either of them.
+The promise, a *pledge*, let L admit either peer alone. With D killed, then R, and one of them started again at once, commits stopped for
+3.2 to 4.0 s, and not for the 9 s that the other stayed down. But it helped only when the second node to fall was the follower, it was a protocol
+of three calls and tickets that no simulation covered, and no promise of the harness rests on it. So the store now stalls until all three are up.
 
-- **Safety does not rest on D being down.** R binds itself first, then reads its term, and L takes
-  the pledge only if it leads in that term. R is free only after L has dropped it. If R restarts it
-  has to ask L, which tells it that it is still bound. A ticket keeps a late message from making a
-  pledge that R no longer knows of.
-- **R pledges only when D's process looks down**, never when D is merely silent. A node that is down
-  needs L's word to return anyway, so the pledge rules out no majority. A pledge against a paused node
-  would: D wakes, L is cut off, and two good nodes could not go on.
-- **D joins only once R has withdrawn**, if R answers at all. The first version let D join at once,
-  which left a moment in which losing L stalled two healthy nodes. The tests were made to wait that
-  moment out, though none had failed; that only stepped round the stall, and the wait went again.
+Its loss has shown once. On one-core machines a commit node takes over 5 s to start. With the three killed in turn, 10 s apart and for 4 s each,
+one run of two stalled for 20 s, and passed. That run also had no early elections. At 20 s apart neither of two did.
 
-On real processes, with D killed, then R, and one of them started again at once, commits stopped for
-3.2 to 4.0 s in three cases (R intact, R old, D first), though the other stayed down for 9 s.
+## The rule under simulation
 
-It helps only when the second node to fall is the follower. Both could pledge to each other, but then
-neither could admit D, and of two overlapping faults the first usually ends first. It does not help a
-node with an empty disk either, because L has to be elected again and Ratis ignores that vote.
+Ratis has threads and timers of its own, so no seed can replay it. `AdmissionSimulationTest` puts the real `Admission` in front of a textbook Raft,
+and loses messages, cuts members off, and restarts them with intact, old and empty disks, one bad disk at a time. It checks that a term has one
+leader, that no leader lacks a commit, and that commits resume. The tests with real Ratis servers cover the wiring.
+
+| the rule | schedules | with a violation |
+|---|---|---|
+| whole | 300,000, in which 2,644,186 disks went back | 0 |
+| asking one peer | 5,000 | 392 |
+| voting before the log is recent | 5,000 | 339 |
+| voting in a term that a peer had seen | 5,000 | 44 |
+| following the leader of an earlier term | 5,000 | 2 |
+
+Ratis takes a new term only from a peer, so a restarted node used to forge a request for its own vote. Now `Admission` keeps that term, and turns
+older leaders away itself. The first version did so in silence, and the simulation stalled in 11 of 5,000 schedules: where the later term had gone
+with a lost disk, nothing told the leader of it. The refusal now names the term.
 
 ## Ratis's metadata entries stay off
 

@@ -27,6 +27,8 @@ The guess was wrong: with a shallow pipeline, the leader checks conflicts and sy
 after the followers have answered, instead of meanwhile. Spacing saves little on one machine, where
 workers already send large rounds. It stays as a cap of 250 small entries a second, for fleets.
 
+Since columns are [packed](fleet-scaling.md), the same number of transfers is 16 KB.
+
 ## Conflicts are checked before Raft
 
 Reasoned, not measured against the alternative. Checking in the state machine would put refused

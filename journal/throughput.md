@@ -41,6 +41,35 @@ an earlier profile had it 70% busy at 627,000 a second. It was not profiled at t
 
 At skew 0.9 the limit is conflicts. Only 36% of attempts commit, so the workers and the log handle 1.76 million attempts a second, against 1.1 million at 0.6.
 
+## More nodes on one machine
+
+With the checks of reads added, one run of 30 s for each row, on 32 cores. In the first three, the cores waited 40, 23 and 10 s for their host; in the others under 2 s.
+
+| skew | shards, worker nodes, log groups, auditors | verified a second | cores busy | the busiest primary's thread |
+|---|---|---|---|---|
+| 0.6 | 2, 6, 1, 3 | 631,954 | 18 | 79% |
+| 0.6 | 4, 8, 1, 3 | 716,713 | 24 | 59% |
+| 0.6 | 4, 12, 2, 3, and twice the slots | 739,851 | 26 | 59% |
+| 0.6 | 6, 12, 2, 4, and twice the slots | 715,778 | 26 | 44% |
+| 0.6 | **3, 8, 1, 4** | 937,757 | 23 | 80% |
+| 0.9 | 2, 6, 1, 3 | 619,063 | 16 | 73% |
+| 0.9 | 4, 12, 2, 3, and twice the slots | 637,428 | 25 | 58% |
+| 0.9 | 3, 10, 1, 3 | 679,840 | 21 | 68% |
+
+The marked row is now what a large machine gets. Its last 10 s ran at 1,170,000 a second. There the cores went to:
+
+| threads | cores |
+|---|---|
+| the tables of the 12 storage nodes | 7.3 |
+| auditors, reading and tallying | 2.2 |
+| workers, and their sockets | 2.7 |
+| compilers | 2.0 |
+| commit nodes | 1.5 |
+| log nodes | 1.3 |
+
+No one thread is the ceiling any more: more nodes take more cores and verify less. At this cost for a transfer, 1,500,000 a second would need 29 of the 32
+cores, with no warm-up. Reaching it takes less work for each commit, on four copies and in their audit, and that was not found.
+
 ## Low rates cost more for each transfer
 
 At 60,000 a second the harness spends 29 microseconds on a transfer over five minutes, against 7.6 at top speed. Rounds are smaller, and
