@@ -121,7 +121,7 @@ Each of these was a promise that no scenario had tried on PostgreSQL, where the 
 
 - All three PostgreSQL members were wiped, and the run was inconclusive with 828 acknowledged transfers gone. The writer that remade the
   schema waited for a standby while it held a lock, and the standbys were to be cloned only once the launcher had that lock.
-- For a second, every account on a PostgreSQL subscriber read 424,242, in a bank of 100,003, and the run passed. Its reader asked only whether each row was a balance.
+- For a second, every account on a PostgreSQL primary read 424,242, in a bank of 100,003, and the run passed. Its reader asked only whether each row was a balance.
 - A paused auditor took the beats that had waited in its socket for fresh ones, so the time unread was too short by the length of the pause.
   The first cure made it as long as the whole run when leaders kept dying, and the check, which had only a lower bound, did not object. It now has both.
 - With the log nodes paused for 0.18 s, a worker wiped and the store's tail dropped, a run passed with 174 acknowledged transfers lost. It counted
@@ -151,6 +151,7 @@ All on a 32-core machine with a load average of 48 to 262.
 
 ## Mistakes
 
+- A lie meant for the copy `follower` went to the node `follower-1`, so it was never told, and the right pass looked wrong. `tried` now wants a sign that a read met it.
 - The driver pauses the launcher while it reads `balances`, so that the store is still there. One scenario left it to the
   launcher to resume a copy at that very time, and load paused for 32 s. The `tried` column showed it. That fault now comes from outside.
 - The docs did not give the receipt's text or how a stream's number is packed into its slot's key. Both were read off a recording.

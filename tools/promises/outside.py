@@ -58,6 +58,9 @@ class Outside:
         self.leader = ""  # the lead auditor when a step last stopped or killed it
 
     def take(self, step: Step) -> None:
+        if step.action in ("lie", "misread", "misquote"):
+            getattr(self, step.action)(step.nodes)
+            return
         self.nodes = self._read_nodes()
         if "leader" in step.nodes.split() and step.action in ("kill", "stop"):
             report = json.loads((self.folder / "report.json").read_text())

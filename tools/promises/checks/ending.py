@@ -49,6 +49,9 @@ def exercised(run: Run) -> Iterator[str]:
         yield f"only {run.report['faults_applied']} of the plan's faults were applied"
     if scenario.verdict == "fail" and not run.strikes:
         yield "the bug never struck"
+    if any(step.action in ("misread", "misquote") for step in scenario.steps):
+        if not (run.folder / "record/lie/misread").exists():
+            yield "no read was given a wrong row"
     if scenario.needs_unknowns and all(one.status != "UNKNOWN" for one in run.record.transfers):
         yield "no outcome was unknown"
     if scenario.needs_chains and not any(sent.chained for _, sent in run.commits):

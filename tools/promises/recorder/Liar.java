@@ -27,6 +27,7 @@ import java.util.stream.IntStream;
  *
  * <p>For a second after the file {@code lie/reads.COPY} was made, reads of single rows on that copy
  * find no account. After {@code lie/balances.COPY}, they give a balance that no account has had.
+ * The folder {@code lie/misread} shows that some read was given such a row.
  *
  * <p>While there is a file {@code lie/replies}, every fifth answer to a commit is lost on its way.
  * That is legal, and gives unknown outcomes on a store that has no switch for them.
@@ -91,6 +92,7 @@ final class Liar extends ForwardingStore {
     for (int i = 0; i < rows.size(); i++) {
       if (Keys.table(rows.keys().get(i)) == Keys.ACCOUNTS) {
         shown.add(misquotes ? WRONG_BALANCE : null);
+        new File(lies, "misread").mkdir();
       } else {
         shown.add(rows.values(), i);
       }

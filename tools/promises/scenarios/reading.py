@@ -20,7 +20,10 @@ BLANK_READS = Scenario(
     wrong_millis=1000,
 )
 
-WRONG_BALANCES = replace(BLANK_READS, name="wrong-balances", steps=steps("2 misquote follower"))
+WRONG_BALANCES = [
+    replace(BLANK_READS, name=f"wrong-balances-on-{copy}", steps=steps(f"2 misquote {copy}"))
+    for copy in ("primary", "replica-1", "follower")
+]
 
 READING = [
     _wrong_reads("empty-reads", "follower", {"store.options.timestamps": True}),

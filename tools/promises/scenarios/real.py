@@ -75,7 +75,7 @@ _ON_BOTH = [
         replaced=_MEMBERS,
     ),
     BLANK_READS,
-    WRONG_BALANCES,
+    *WRONG_BALANCES,
     Scenario("tampered", "fail", {"duration": 20}, steps("2 tamper member-1"), kind="stray-write"),
     went_back(
         "wiped",
