@@ -44,3 +44,21 @@ As root, rsync's daemon becomes `nobody` and every transfer failed. A replacemen
 ## Partitions
 
 Peers dial the port that a node announces, so they would go round a relay. The node therefore listens on the relay's port number at 127.0.0.2, and `socat` joins the two.
+
+## What the seeded runs showed
+
+**Readers starved the nodes that they waited for.** Two of 61 runs paused for over a minute after all nodes lost power. In one, the harness used 95 CPU-seconds and the nodes 11: while a node is down every reader dials it
+every 40 ms, and a rejoin is hundreds of small processes. A node that is down is now dialled every 400 ms. That was not enough with four runs on five shared cores, where one of the next eight paused as long.
+Load stays paused until every node is back if the first one's history has a break, so the slowest rejoin decides.
+
+**A node closed its link and stayed up.** The operator took it for one that lacks a quorum, and waited. `wsrep_connected = OFF` tells them apart, and such a node is restarted.
+
+**Every donor seemed to have crashed.** A crash was known by a rotation with no time, which the server makes up. But a donor rotates for real with no time, so its history was skipped at each full transfer.
+The first guess, that its file just ends, came from a listing that hid events of 1970, and the fix that was built on it changed nothing. The event's "artificial" flag is the true sign.
+
+**A stale read had false bounds.** A read carries no position, so the finding said "49 is wrong" where the commit that it lacked was 233. The leader now finds the missing receipt in the binlog.
+
+## The harness's share of the CPU
+
+A bare client already takes 16% of all CPU, in five round trips for each transfer, so a fifth leaves almost nothing for checking. One call for each transaction would cut that, but it is the form in which Galera
+loses transactions. Pipelining the statements was only reasoned about: the server still answers each one, and after a conflict the rest would run outside the transaction unless autocommit is off.
