@@ -24,7 +24,7 @@ public final class Judge {
     } else if (exhibit instanceof Exhibit.Placement placement) {
       return new PlacementRule(setting, intents, placement).anomalies();
     } else if (exhibit instanceof Exhibit.Row row) {
-      return RowRule.anomalies(setting.bank(), row);
+      return RowRule.anomalies(setting, row);
     } else if (exhibit instanceof Exhibit.Listing listing) {
       return RowRule.anomalies(listing);
     } else if (exhibit instanceof Exhibit.Numbering numbering) {

@@ -25,19 +25,20 @@ import org.jspecify.annotations.Nullable;
 final class RowRule {
   private RowRule() {}
 
-  static List<Anomaly> anomalies(Bank bank, Row row) {
+  static List<Anomaly> anomalies(Setting setting, Row row) {
     List<Observation> all = row.observations();
     if (all.get(0).source() == Source.OPENING) {
-      return opening(bank, row, all.get(0));
+      return opening(setting.bank(), row, all.get(0));
     }
     // The history alone goes first: a read that was rolled back shows damage earlier than it came.
-    return firstAnomaly(row, source -> source == Source.BEFORE)
-        .or(() -> firstAnomaly(row, source -> true))
+    boolean borrowed = setting.borrowers().contains(row.copy());
+    return firstAnomaly(row, borrowed, source -> source == Source.BEFORE)
+        .or(() -> firstAnomaly(row, borrowed, source -> true))
         .stream()
         .toList();
   }
 
-  private static Optional<Anomaly> firstAnomaly(Row row, Predicate<Source> judged) {
+  private static Optional<Anomaly> firstAnomaly(Row row, boolean borrowed, Predicate<Source> judged) {
     List<Observation> all = row.observations();
     int right = 0;
     for (int i = 1; i < all.size(); i++) {
@@ -45,7 +46,7 @@ final class RowRule {
       if (source == Source.AFTER || source == Source.CHECKED) {
         right = i;
       } else if (judged.test(source) && !same(all.get(i), all.get(right))) {
-        return Optional.of(anomaly(row, right, i));
+        return Optional.of(anomaly(row, borrowed, right, i));
       }
     }
     return Optional.empty();
@@ -78,15 +79,15 @@ final class RowRule {
     return List.of(wrong(lasts ? Kind.BAD_OPENING : Kind.WRONG_READ, row, right, 0, read));
   }
 
-  private static Anomaly anomaly(Row row, int rightAt, int wrongAt) {
+  private static Anomaly anomaly(Row row, boolean borrowed, int rightAt, int wrongAt) {
     List<Observation> all = row.observations();
     Set<Source> confirming = confirming(all, wrongAt);
     if (confirming.contains(Source.BEFORE)) {
-      return stored(row, rightAt, wrongAt);
+      return stored(row, borrowed, rightAt, wrongAt);
     }
     Observation wrong = all.get(wrongAt);
     if (confirming.contains(Source.LATER_READ)) {
-      return stored(row, rightAt, wrongAt).with(Anomaly.Blame.BY_READS);
+      return stored(row, borrowed, rightAt, wrongAt).with(Anomaly.Blame.BY_READS);
     }
     String remark =
         confirming.isEmpty() ? "" : "Whether the stored row is wrong too is not known yet.";
@@ -99,7 +100,7 @@ final class RowRule {
         remark);
   }
 
-  private static Anomaly stored(Row row, int rightAt, int wrongAt) {
+  private static Anomaly stored(Row row, boolean borrowed, int rightAt, int wrongAt) {
     List<Observation> all = row.observations();
     Observation right = all.get(rightAt);
     Observation wrong = all.get(wrongAt);
@@ -109,7 +110,9 @@ final class RowRule {
             && rightAt > 0
             && same(all.get(rightAt - 1), wrong);
     if (!undone) {
-      return wrong(Kind.DAMAGED_ROW, row, right.value(), right.position(), wrong);
+      // A copy may never have made the changes that it borrows, so only a check shows it right.
+      long after = (borrowed ? all.get(0) : right).position();
+      return wrong(Kind.DAMAGED_ROW, row, right.value(), after, wrong);
     }
     List<String> copies = List.of(row.copy());
     return Anomaly.at(

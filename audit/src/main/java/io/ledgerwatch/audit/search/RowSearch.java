@@ -75,7 +75,7 @@ public final class RowSearch {
       seen.add(new Observation(Source.CHECKED, base.copy, base.position, true, was.get(key)));
       seen.addAll(scale.observe(changes.getOrDefault(key, List.of())));
       seen.add(scale.observe(Source.READ, own, is.get(key)));
-      Exhibit.Row row = new Exhibit.Row(scale.copy, key, shortened(seen));
+      Exhibit.Row row = new Exhibit.Row(scale.copy, key, shortened(judge, scale.copy, seen));
       judge
           .anomalies(row)
           .forEach(
@@ -107,20 +107,27 @@ public final class RowSearch {
     seen.addAll(changes);
     seen.add(
         new Observation(Source.READ, read.copy(), read.position(), read.exact(), read.value()));
-    Exhibit.Row later = new Exhibit.Row(row.copy(), row.key(), shortened(seen));
+    Exhibit.Row later = new Exhibit.Row(row.copy(), row.key(), shortened(judge, row.copy(), seen));
     return judge.anomalies(later).isEmpty() ? row.with(changes.subList(0, 2)) : later;
   }
 
   /**
    * A hot row has thousands of changes. Only the last that follows from the one before bears on it.
    */
-  private static List<Observation> shortened(List<Observation> seen) {
-    int next = seen.get(0).source() == Source.BEFORE ? 2 : 1;
+  private static List<Observation> shortened(Judge judge, String copy, List<Observation> seen) {
+    Observation first = seen.get(0);
+    int next = first.source() == Source.BEFORE || seen.get(1).source() == Source.AFTER ? 2 : 1;
     while (next < seen.size() - 1
         && Objects.equals(seen.get(next).value(), seen.get(next - 1).value())) {
       next += 2;
     }
-    return List.copyOf(seen.subList(Math.max(0, next - 2), Math.min(seen.size(), next + 2)));
+    int end = Math.min(seen.size(), next + 2);
+    if (!judge.setting().borrowers().contains(copy) || first.source() != Source.CHECKED) {
+      return List.copyOf(seen.subList(Math.max(0, next - 2), end));
+    }
+    // Borrowed changes do not show that the copy was right, so the last check of it stays.
+    return Stream.concat(Stream.of(first), seen.subList(Math.max(1, next - 3), end).stream())
+        .toList();
   }
 
   /** The first rows of a piece of the opening snapshot that lack their opening balances. */

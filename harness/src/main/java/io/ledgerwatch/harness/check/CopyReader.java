@@ -40,6 +40,7 @@ public final class CopyReader {
   private final int snapshotPieces;
   private final Runnable collected;
   private long answers;
+  private int openReads;
   private @Nullable Long unavailableAt;
   private String trouble = "no answer yet";
 
@@ -140,7 +141,8 @@ public final class CopyReader {
           shown.keySet().removeIf(wanted.negate());
           shown = shown.isEmpty() ? standIn.apply(answer.getKey()) : shown;
           if (shown.isEmpty()) {
-            trouble = "it has not shown the next heartbeat";
+            // A read that is stuck says more, and holds the checks up first.
+            trouble = openReads > 0 ? trouble : "it has not shown the next heartbeat";
             answers--;
             scope.schedule(LOOK_AGAIN, () -> heartbeats(after, anchor, wanted, standIn, done));
           } else {
@@ -160,11 +162,13 @@ public final class CopyReader {
         tally -> {
           tallies.add(tally);
           if (tallies.size() == pieces.size()) {
+            openReads--;
             done.accept(
                 new TalliedRead(
                     pieces, tallies.stream().reduce(PieceTally.ZERO, PieceTally::plus)));
           }
         };
+    openReads++;
     for (int i = 0; i < (whole.snapshot() ? snapshotPieces : pieces.size()); i++) {
       readNext(unread, add);
     }

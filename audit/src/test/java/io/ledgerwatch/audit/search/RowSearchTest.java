@@ -1,0 +1,49 @@
+package io.ledgerwatch.audit.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.judge.Exhibit;
+import io.ledgerwatch.audit.judge.Exhibit.Observation;
+import io.ledgerwatch.audit.judge.Exhibit.Source;
+import io.ledgerwatch.audit.judge.Judge;
+import io.ledgerwatch.audit.judge.Setting;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RowSearchTest {
+  /** The row stays at 100, while the history lowers it by one at 20, 30, 40 and 50. */
+  @ParameterizedTest
+  @CsvSource({"primary, 50", "sink, 10"})
+  void aChangeShowsThatARowWasRightOnlyIfItIsTheCopysOwn(String copy, long goodThrough) {
+    Judge judge =
+        new Judge(
+            new Setting(
+                new Bank(1, 8, 800, 0, 5),
+                List.of("primary", "sink"),
+                false,
+                true,
+                List.of("sink")));
+    Exhibit.Row row = new Exhibit.Row(copy, 7, List.of(seen(Source.CHECKED, copy, 10, 100)));
+    for (int at = 20, was = 100; at <= 50; at += 10, was--) {
+      row =
+          RowSearch.extend(
+              judge,
+              row,
+              List.of(seen(Source.BEFORE, copy, at, was), seen(Source.AFTER, copy, at, was - 1)),
+              seen(Source.READ, copy, at + 5, 100));
+    }
+    row = RowSearch.extend(judge, row, List.of(), seen(Source.LATER_READ, copy, 60, 100));
+
+    assertThat(row.observations()).hasSizeLessThan(7);
+    assertThat(judge.anomalies(row))
+        .singleElement()
+        .satisfies(fault -> assertThat(fault.goodThrough()).isEqualTo(goodThrough))
+        .satisfies(fault -> assertThat(fault.badAt()).isEqualTo(55));
+  }
+
+  private static Observation seen(Source source, String copy, long position, int balance) {
+    return new Observation(source, copy, position, true, Integer.toString(balance));
+  }
+}
