@@ -56,6 +56,7 @@ figures are of that code. [The manual](../README.md#manual) describes today's pr
 | [Light runs](light-runs.md) | Small plans compile earlier. | |
 | [A fleet with no coordinator](fleet-without-a-coordinator.md) | Placement and faults follow from the plan alone. | |
 | [Hunting](hunting.md) | A campaign draws moves of faults that meet at a bad moment, and a failure is shrunk by running it again. | |
+| [The page of a failure](failure-page.md) | Everything is told from the commit on; workers remember who acknowledged it. | |
 | [The report's timeline](report-timeline.md) | Neighbouring samples merge, and keep their worst readings. | |
 
 ## The reference store

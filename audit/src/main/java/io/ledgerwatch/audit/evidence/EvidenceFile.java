@@ -43,6 +43,10 @@ public final class EvidenceFile {
 
   /** Reads the evidence, once every file in the zip has matched its checksum. */
   static Evidence read(Path zip) throws UnreadableEvidenceException {
+    // Opening a pipe can wait for ever, and a zip is read from its end.
+    if (Files.exists(zip) && !Files.isRegularFile(zip)) {
+      throw new UnreadableEvidenceException("it is a folder, a pipe or a device, and no file");
+    }
     String json = null;
     int room = MAX_UNPACKED_MEGABYTES << 20;
     try (ZipFile file = new ZipFile(zip.toFile())) {

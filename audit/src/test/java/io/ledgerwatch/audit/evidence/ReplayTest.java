@@ -134,7 +134,7 @@ class ReplayTest {
   void aBadFileIsRefusedWithItsCause() throws Exception {
     String json = sample("torn-on-primary");
     assertRefused(dir.resolve("none.zip"), "no such file");
-    assertRefused(dir, "cannot be read");
+    assertRefused(dir, "a folder, a pipe or a device");
     assertRefused(Files.writeString(dir.resolve("text.zip"), json), "no zip file");
     assertRefused(zip(json.replace("\"format\" : 1", "\"format\" : 3")), "format 3");
     assertRefused(zip("[]"), "no format version");
