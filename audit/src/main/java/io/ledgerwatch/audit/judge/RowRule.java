@@ -38,7 +38,8 @@ final class RowRule {
         .toList();
   }
 
-  private static Optional<Anomaly> firstAnomaly(Row row, boolean borrowed, Predicate<Source> judged) {
+  private static Optional<Anomaly> firstAnomaly(
+      Row row, boolean borrowed, Predicate<Source> judged) {
     List<Observation> all = row.observations();
     int right = 0;
     for (int i = 1; i < all.size(); i++) {
