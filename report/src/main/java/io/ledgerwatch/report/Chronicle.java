@@ -47,8 +47,12 @@ public final class Chronicle {
   }
 
   /** Takes the reply to a transfer that is part of a violation. */
-  public synchronized void acknowledged(String transfer, @Nullable String node, Instant at) {
-    acknowledged.put(transfer, new Story.Acknowledged(node, at.toEpochMilli()));
+  public synchronized void acknowledged(
+      String transfer, @Nullable String node, Instant after, Instant before) {
+    acknowledged.put(
+        transfer,
+        new Story.Acknowledged(
+            node, new Story.Bounds(after.toEpochMilli(), before.toEpochMilli())));
   }
 
   synchronized void state(RunState state) {
@@ -63,8 +67,7 @@ public final class Chronicle {
       story.logLines().forEach(l -> logged(l.node(), start.plusMillis(l.atMillis()), l.text()));
       story
           .acknowledged()
-          .forEach(
-              (id, reply) -> acknowledged(id, reply.node(), start.plusMillis(reply.atMillis())));
+          .forEach((id, reply) -> acknowledged.put(id, shifted(reply, start.toEpochMilli())));
       earlierCommits = story.commits();
     }
   }
@@ -77,14 +80,11 @@ public final class Chronicle {
     long origin = loadStartedAt.toEpochMilli();
     Map<String, Story.Bounds> commits = new LinkedHashMap<>();
     Map<String, Story.Acknowledged> replies = new TreeMap<>();
-    acknowledged.forEach(
-        (id, reply) ->
-            replies.put(id, new Story.Acknowledged(reply.node(), reply.atMillis() - origin)));
+    acknowledged.forEach((id, reply) -> replies.put(id, shifted(reply, -origin)));
     for (Violation violation : violations) {
       Optional<Story.Acknowledged> reply = violation.ownTransfer().map(replies::get);
       if (reply.isPresent()) {
-        commits.put(
-            violation.id(), new Story.Bounds(reply.get().atMillis(), reply.get().atMillis()));
+        commits.put(violation.id(), reply.get().time());
       } else if (earlierCommits.containsKey(violation.id())) {
         commits.put(violation.id(), earlierCommits.get(violation.id()));
       } else {
@@ -117,6 +117,12 @@ public final class Chronicle {
         replies,
         labels,
         shown);
+  }
+
+  private static Story.Acknowledged shifted(Story.Acknowledged reply, long millis) {
+    Story.Bounds time = reply.time();
+    return new Story.Acknowledged(
+        reply.node(), new Story.Bounds(time.afterMillis() + millis, time.beforeMillis() + millis));
   }
 
   private static Story.Lead shifted(Story.Lead lead, long millis) {

@@ -32,8 +32,9 @@ public record Story(
    * The store's reply that a transfer had committed.
    *
    * @param node null if the adapter does not say which member it sent the transfer to
+   * @param time from when its batch was sent until all of that was answered
    */
-  public record Acknowledged(@Nullable String node, long atMillis) {}
+  public record Acknowledged(@Nullable String node, Bounds time) {}
 
   /** The times between which something happened. */
   public record Bounds(long afterMillis, long beforeMillis) {}

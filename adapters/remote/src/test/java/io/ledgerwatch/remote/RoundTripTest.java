@@ -52,7 +52,10 @@ class RoundTripTest {
     serve = new Serve(new Served(), "none");
     settings =
         new StoreSettings(
-            List.of("a", "b"), "p", false, Map.of("url", "http://127.0.0.1:" + serve.port()));
+            List.of("a", "b"),
+            "p",
+            false,
+            Map.of("url", "http://127.0.0.1:" + serve.port(), "timeout_ms", "30000"));
   }
 
   @AfterEach

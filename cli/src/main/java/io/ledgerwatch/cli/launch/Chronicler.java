@@ -104,11 +104,13 @@ final class Chronicler implements AutoCloseable {
 
   private void note(TransferId id, Acknowledgements.Heard heard) {
     int members = deployment.store().settings().endpoints().size();
+    Instant now = Instant.now();
     boolean named = heard.member() >= 0 && heard.member() < members;
     chronicle.acknowledged(
         id.toString(),
         named ? Node.memberName(heard.member()) : null,
-        Instant.now().minus(heard.age()));
+        now.minus(heard.sinceSent()),
+        now.minus(heard.sinceAnswered()));
     answered.add(id);
   }
 

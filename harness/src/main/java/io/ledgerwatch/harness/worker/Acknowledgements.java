@@ -36,13 +36,15 @@ public final class Acknowledgements {
    * One acknowledgement.
    *
    * @param member the index of an endpoint, or {@link Commits#NO_MEMBER}
-   * @param age how long ago it came; a time of day would depend on the worker's clock
+   * @param sinceSent how long ago its batch was sent; a time of day would depend on this clock
+   * @param sinceAnswered how long ago the last of its batch was answered
    */
-  public record Heard(int member, Duration age) {}
+  public record Heard(int member, Duration sinceSent, Duration sinceAnswered) {}
 
   /** Consecutive transfers of a stream that were answered together. */
   @SuppressWarnings("ArrayRecordComponent") // The column is never changed or compared.
-  private record Stretch(long stream, long first, short[] members, long atNanos) {}
+  private record Stretch(
+      long stream, long first, short[] members, long sentNanos, long answeredNanos) {}
 
   Acknowledgements(Loop loop) {
     this.loop = loop;
@@ -58,7 +60,11 @@ public final class Acknowledgements {
         .handle(
             (in, failure) ->
                 failure == null && in.flag()
-                    ? Optional.of(new Heard((int) in.signed(), Duration.ofNanos(in.signed())))
+                    ? Optional.of(
+                        new Heard(
+                            (int) in.signed(),
+                            Duration.ofNanos(in.signed()),
+                            Duration.ofNanos(in.signed())))
                     : Optional.empty());
   }
 
@@ -68,13 +74,17 @@ public final class Acknowledgements {
         (caller, in) -> {
           Optional<Heard> found = find(new TransferId(in.unsigned(), in.unsigned()));
           Out out = new Out().flag(found.isPresent());
-          found.ifPresent(heard -> out.signed(heard.member).signed(heard.age.toNanos()));
+          found.ifPresent(
+              heard ->
+                  out.signed(heard.member)
+                      .signed(heard.sinceSent.toNanos())
+                      .signed(heard.sinceAnswered.toNanos()));
           return CompletableFuture.completedFuture(out);
         });
   }
 
-  synchronized void add(long stream, long first, short[] members, long atNanos) {
-    latest.addLast(new Stretch(stream, first, members, atNanos));
+  synchronized void add(long stream, long first, short[] members, long sentNanos) {
+    latest.addLast(new Stretch(stream, first, members, sentNanos, loop.nanoTime()));
     if (latest.size() > MOST_STRETCHES) {
       latest.removeFirst();
     }
@@ -86,7 +96,9 @@ public final class Acknowledgements {
       if (stretch.stream == id.stream() && i >= 0 && i < stretch.members.length) {
         return Optional.of(
                 new Heard(
-                    stretch.members[(int) i], Duration.ofNanos(loop.nanoTime() - stretch.atNanos)))
+                    stretch.members[(int) i],
+                    Duration.ofNanos(loop.nanoTime() - stretch.sentNanos),
+                    Duration.ofNanos(loop.nanoTime() - stretch.answeredNanos)))
             .filter(heard -> heard.member != NONE);
       }
     }

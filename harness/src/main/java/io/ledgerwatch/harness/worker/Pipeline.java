@@ -160,7 +160,7 @@ final class Pipeline {
           if (failure != null) {
             throw new IllegalStateException("replies were not written down", failure);
           }
-          round.note(answers.join(), loop.nanoTime(), acknowledgements);
+          round.note(answers.join(), sentAt, acknowledgements);
           reads.answered(batch, answers.join(), sentAt);
           finish(round, replies, readAt);
         });

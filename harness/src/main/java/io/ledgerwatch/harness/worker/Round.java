@@ -108,7 +108,7 @@ final class Round {
   }
 
   /** Notes which member acknowledged each transfer. */
-  void note(Commits answers, long now, Acknowledgements into) {
+  void note(Commits answers, long sentAt, Acknowledgements into) {
     for (Part part : parts) {
       short[] members = new short[part.end - part.first];
       for (int i = part.first; i < part.end; i++) {
@@ -118,7 +118,7 @@ final class Round {
         members[i - part.first] =
             acknowledged ? (short) answers.member(transaction) : Acknowledgements.NONE;
       }
-      into.add(part.stream.id(), intents[part.first].sequence(), members, now);
+      into.add(part.stream.id(), intents[part.first].sequence(), members, sentAt);
     }
   }
 

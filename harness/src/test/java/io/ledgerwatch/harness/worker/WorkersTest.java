@@ -142,7 +142,7 @@ class WorkersTest {
               answers
                   .get(i)
                   .join()
-                  .map(heard -> List.of(heard.member(), (int) heard.age().toSeconds())))
+                  .map(heard -> List.of(heard.member(), (int) heard.sinceAnswered().toSeconds())))
           .isEqualTo(committed ? Optional.of(List.of(2, 4)) : Optional.empty());
     }
   }

@@ -60,9 +60,9 @@ public record Telling(Report report, Violation violation) {
     return Optional.ofNullable(report.story().acknowledged().get(transfer))
         .map(
             reply ->
-                "acknowledged%s at %s UTC"
+                "acknowledged%s %s"
                     .formatted(
-                        reply.node() == null ? "" : " by " + reply.node(), time(reply.atMillis())));
+                        reply.node() == null ? "" : " by " + reply.node(), during(reply.time())));
   }
 
   /** The commit, or else the bounds as the store prints them. */

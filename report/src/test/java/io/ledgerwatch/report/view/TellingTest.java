@@ -75,9 +75,12 @@ class TellingTest {
   @Test
   void aWorkersRecordNamesTheMemberAndTheMoment() throws IOException {
     String transfer = FakeRun.finding("a", 550L, SUMMARY, "100").transfers().get(0).id();
-    run.reporter.chronicle().acknowledged(transfer, "member-2", FakeRun.START.plusMillis(5200));
+    run.reporter
+        .chronicle()
+        .acknowledged(
+            transfer, "member-2", FakeRun.START.plusMillis(5200), FakeRun.START.plusMillis(5230));
     assertThat(failAt(550).select("h1").text())
-        .endsWith("0/226, acknowledged by member-2 at 02:00:12.2 UTC.");
+        .endsWith("0/226, acknowledged by member-2 at about 02:00:12.2 UTC.");
     assertThat(Report.read(dir)).isEqualTo(run.latest);
   }
 
