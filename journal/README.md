@@ -84,7 +84,7 @@ figures are of that code. [The manual](../README.md#manual) describes today's pr
 
 ## Measurements
 
-These were made with the audit that [one audit](one-audit.md) replaced. [Performance](../docs/performance.md) has the current figures.
+Unless an entry says otherwise, these were made with the audit that [one audit](one-audit.md) replaced. [Performance](../docs/performance.md) has the current figures.
 
 | entry | question |
 |---|---|
