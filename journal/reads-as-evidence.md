@@ -69,6 +69,13 @@ the load average given, so these are no measure of a quiet one.
 
 In the runs with misses, the report's longest time unread was 0.6 to 2.0 s. On a starved machine that figure says what could have been missed.
 
+`tools/catch_rates` has since made that method repeatable, and [the findings page](../docs/findings.md#how-often-a-brief-fault-is-caught) has its figures.
+A run for each strike would have cost about 50 s of CPU at 500 a second, and far more at the full load. Two things went wrong with one run for all:
+
+- The audit's own snapshots met the second strike, and ended the run. A wrapper now fails each scan that meets one, so the audit still loads the store.
+- With the leader dying, 3 of 200 strikes on timestamps looked missed. The load's clock had jumped and armed each within a second of the last on its copy, so the
+  reader gave both as one. Such strikes are now left out, caught or not: 8 of 400.
+
 ## What it costs
 
 20 s at 60,000 a second, with every written row read on four copies, one run each on the same busy machine: the harness used 157 s of
