@@ -3,7 +3,6 @@ package io.ledgerwatch.harness.check;
 import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Check;
-import io.ledgerwatch.audit.ReadCounts;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.Tally;
@@ -19,8 +18,6 @@ import java.util.function.LongSupplier;
 
 /** The total, commit, continuity and agreement checks, on tallies. */
 final class Checks {
-  /** No member is stopped, replaced and serving again as quickly as this. */
-  private static final long RESTART_MILLIS = 1000;
 
   private final Bank bank;
   private final Layout layout;
@@ -129,10 +126,9 @@ final class Checks {
     return layout.kind(layout.source(copy)).history() == CopyKind.History.SHARED;
   }
 
-  /** The readers ask all through the run, also while no leader is there to see a copy down. */
-  boolean everyCopyStayedUp() {
-    ReadCounts read = keeper.view().reads();
-    return read.checked() > 0 && read.longestUnreadMillis() < RESTART_MILLIS;
+  /** Every node reads a copy that falls silent, so it knows this from before it led, too. */
+  boolean stayedUp(String copy) {
+    return keeper.sawUpThroughout(copy);
   }
 
   private boolean disagree(Window end, String copy, String other) {

@@ -216,7 +216,7 @@ final class CopyAudit {
     boolean unwatched =
         (inGap || checked.histories.isEmpty() || canMove) && ++startsLost <= STARTS_FORGIVEN;
     boolean wasAway =
-        ((unwatched || reader.breaksAtEachCrash()) && (canMove || !checks.everyCopyStayedUp()))
+        ((unwatched || reader.breaksAtEachCrash()) && (canMove || !checks.stayedUp(copy)))
             || reader.wasUnavailableSince(neededSince)
             || storeWasSilent();
     checks.lostHistory(copy, checked, wasAway, reader.trouble());

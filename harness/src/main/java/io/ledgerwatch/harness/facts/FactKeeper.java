@@ -3,6 +3,7 @@ package io.ledgerwatch.harness.facts;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
+import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.audit.judge.Filing;
 import io.ledgerwatch.audit.judge.Judge;
@@ -12,10 +13,12 @@ import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,6 +27,7 @@ import org.slf4j.LoggerFactory;
 /** One node's facts, in memory and on its disk. Used on the node's loop. */
 public final class FactKeeper {
   private static final Logger LOG = LoggerFactory.getLogger(FactKeeper.class);
+  private static final int OLD_HEARTBEATS = 3;
 
   /** Where facts outlive the process. */
   public interface Shelf {
@@ -41,6 +45,10 @@ public final class FactKeeper {
   private Facts facts;
   private LeaderView view;
   private boolean saving;
+  private final Set<String> seenDown = new HashSet<>();
+  private boolean sawOpening;
+  private Instant workedAt;
+  private int heartbeatsHeard;
   private final Optional<Instant> downUnderLoadSince;
 
   public FactKeeper(Loop loop, Setting setting, Shelf shelf, Clock wallClock) {
@@ -52,6 +60,7 @@ public final class FactKeeper {
         shelf.load().orElse(new Saved(setting, Facts.NONE, LeaderView.NONE, wallClock.instant()));
     downUnderLoadSince =
         Optional.of(loaded.at()).filter(at -> loaded.facts().clock().loadStartedAt() != null);
+    workedAt = loaded.at();
     saved = loaded.facts();
     facts = saved;
     view = loaded.view();
@@ -74,12 +83,21 @@ public final class FactKeeper {
   }
 
   public Saved all() {
-    return new Saved(judge.setting(), facts, view, now());
+    return new Saved(judge.setting(), facts, view, workedAt);
   }
 
-  /** When the last life of this node last saved its facts, if load had begun by then. */
+  /** When the last life of this node last knew the store to work, if load had begun by then. */
   public Optional<Instant> downUnderLoadSince() {
     return downUnderLoadSince;
+  }
+
+  public void sawDown(String copy) {
+    seenDown.add(copy);
+  }
+
+  /** Whether this node has been there since the opening, and has never seen the copy down. */
+  public boolean sawUpThroughout(String copy) {
+    return sawOpening && !seenDown.contains(copy) && view.reads().checked() > 0;
   }
 
   /** The progress on this node's disk. */
@@ -103,6 +121,12 @@ public final class FactKeeper {
     Facts both = facts.merge(judge, more);
     if (theirs != null && !Objects.equals(both.ending(), facts.ending())) {
       view = theirs;
+    }
+    sawOpening |= both.phase() == RunState.Phase.OPENING && both.progress() != null;
+    // The first heartbeats that a restarted node learns may come from the others' disks.
+    if (both.heartbeat().ordinal() > facts.heartbeat().ordinal()
+        && ++heartbeatsHeard > OLD_HEARTBEATS) {
+      workedAt = now();
     }
     facts = both;
     save();

@@ -4,6 +4,7 @@ import io.ledgerwatch.audit.ReadCounts;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 
 /** How much of one area has been read, by this node and by the others that it has heard from. */
@@ -29,14 +30,16 @@ final class AreaCoverage {
   private ReadCounts counts = ReadCounts.ZERO;
   private boolean hasRead;
   private long unbrokenSince;
-  private long knownSince;
+
+  /** When the counts began: at the first answer that this node has had, or heard of. */
+  private OptionalLong knownSince = OptionalLong.empty();
 
   AreaCoverage(String copy, int partitions, Loop loop) {
     this.copy = copy;
     this.loop = loop;
     readAt = new long[partitions];
     unbrokenSince = loop.nanoTime();
-    knownSince = unbrokenSince;
+
     Arrays.fill(readAt, unbrokenSince);
   }
 
@@ -55,6 +58,7 @@ final class AreaCoverage {
           () -> counts = now - unbrokenSince < LONG_WAIT.toNanos() ? withWait(unread) : counts);
     }
     readAt[partition] = now;
+    knownSince = OptionalLong.of(knownSince.orElse(now));
     hasRead = true;
   }
 
@@ -65,7 +69,9 @@ final class AreaCoverage {
   /** Takes the word of a node that is reading the area. Its times count only if it is fresh. */
   void heard(Word word, boolean fresh) {
     counts = counts.max(word.counts());
-    knownSince = loop.nanoTime() - Math.max(knownNanos(), word.knownNanos());
+    if (word.knownNanos() > knownNanos()) {
+      knownSince = OptionalLong.of(loop.nanoTime() - word.knownNanos());
+    }
     if (fresh) {
       unbrokenSince = loop.nanoTime() - word.unbrokenNanos();
       long at = loop.nanoTime() - word.unreadNanos();
@@ -93,10 +99,11 @@ final class AreaCoverage {
   }
 
   long knownNanos() {
-    return loop.nanoTime() - knownSince;
+    long now = loop.nanoTime();
+    return now - knownSince.orElse(now);
   }
 
-  private long unreadNanos() {
+  long unreadNanos() {
     long now = loop.nanoTime();
     return Arrays.stream(readAt).map(at -> now - at).max().orElse(0);
   }

@@ -40,6 +40,9 @@ public final class Readers {
     /** The reader of this copy could not keep up, and reads only a part of the rows for a while. */
     default void strained(String copy) {}
 
+    /** This node has asked the copy in vain for a while, or was paused and could not ask. */
+    default void mayBeDown(String copy) {}
+
     /** Only the audit has the history by which these can be judged. */
     default void changed(List<BalanceChange> changes) {}
   }
@@ -115,7 +118,7 @@ public final class Readers {
     long now = loop.nanoTime();
     if (now - tickedAt > 2 * BEAT.toNanos()) {
       wokeAt = now;
-      turns.forEach(Turn::wokeUp);
+      turns.forEach(turn -> turn.wokeUp(now - tickedAt));
     }
     tickedAt = now;
   }
@@ -154,7 +157,7 @@ public final class Readers {
       return;
     }
     counts = turns.stream().map(Turn::counts).reduce(ReadCounts.ZERO, ReadCounts::plus);
-    known = Duration.ofNanos(turns.stream().mapToLong(Turn::knownNanos).max().orElse(0));
+    known = Duration.ofNanos(turns.stream().mapToLong(Turn::knownNanos).min().orElse(0));
     List<Turn.Beat> beats =
         IntStream.range(0, turns.size())
             .mapToObj(number -> turns.get(number).beat(number))

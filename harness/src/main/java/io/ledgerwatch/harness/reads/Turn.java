@@ -21,6 +21,8 @@ final class Turn {
   /** A reader goes on from its predecessor's last beat, unless that is older than this. */
   private static final long MAX_HANDOVER_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  private static final long DOWN_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   /** What a node that reads an area tells the others. */
   record Beat(int area, long position, List<Row> suspects, AreaCoverage.Word coverage) {}
 
@@ -37,6 +39,8 @@ final class Turn {
   private @Nullable Reader reader;
   private long waitingSince;
   private long heardAt;
+  private long tookOverAt;
+  private boolean seenDown;
   private @Nullable Beat heard;
 
   Turn(
@@ -64,8 +68,10 @@ final class Turn {
     long now = loop.nanoTime();
     if (reader == null && now - waitingSince >= SILENCE_NANOS + rank * Readers.BEAT.toNanos()) {
       reader = takeOver(now - heardAt < MAX_HANDOVER_NANOS ? heard : null);
+      tookOverAt = now;
     }
     if (reader != null) {
+      noticeDown(Math.min(now - tookOverAt, coverage.unreadNanos()));
       reader.tick();
     }
   }
@@ -81,8 +87,16 @@ final class Turn {
     return new HistoryReader(spec, area, copy, loop, suspects, coverage, strain, last.position());
   }
 
+  private void noticeDown(long silentNanos) {
+    if (!seenDown && silentNanos > DOWN_NANOS) {
+      seenDown = true;
+      listener.mayBeDown(area.copy());
+    }
+  }
+
   /** After a pause of this node, the beats that it has missed are still on their way. */
-  void wokeUp() {
+  void wokeUp(long pausedNanos) {
+    noticeDown(pausedNanos);
     waitingSince = loop.nanoTime();
   }
 
