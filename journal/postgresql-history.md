@@ -40,7 +40,7 @@ above read committed, where every conflict is an error, a batch is one transacti
 
 The first hour with 2,000,000 accounts ended inconclusive after 25 minutes, on an overloaded machine. One standby was verified 6 minutes behind the others, and an auditor
 held 1 GB of captures. A snapshot was marked whenever some copy owed none, and every copy had to take every one. So a copy that was down for a minute owed 30 scans, each rolled further
-back and so slower than the last. On a quiet machine with 32 cores the same debt held 60,111 commits a second to 23,676 verified.
+back and so slower than the last.
 
 | option | why, or why not |
 |---|---|
@@ -50,5 +50,11 @@ back and so slower than the last. On a quiet machine with 32 cores the same debt
 
 The first snapshot after a gap is common too, since only the other copies can vouch for it.
 
-Two thirds of that auditor's samples were in the driver, taking a snapshot's rows one message at a time. A page now comes as two arrays. That saves the server little: 0.28 CPU seconds
+In a profile at 15,000 commits a second, 104 of an auditor's 146 samples were in the scan, taking a snapshot's rows one message at a time. A page now comes as two arrays. That saves the server little: 0.28 CPU seconds
 for a million rows, against 0.32.
+
+## The feed is the likely ceiling
+
+Before that change, 15 s at top speed on 32 quiet cores committed 60,111 a second and verified 23,676. Skipping snapshots did not bring the full load within reach: three runs of 40 s at top speed had not ended after 115 s, and no profile of them was kept. At 30,000 commits a second the subscriber's WAL sender,
+which serves only the audit, used a whole core, and load paused for 4.9 s of 30. A sender makes a system call for each of a transfer's five messages. The SQL decoding functions avoid that, but start
+from the slot's restart point at every call, so they need a restart point noted for each call. That has not been built.
