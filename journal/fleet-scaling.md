@@ -115,3 +115,11 @@ The median machine was 14% busy, and five of the first eight auditors 99 to 100%
 and each new leader starts again from the last verified heartbeat. In the first run that machine spent 56% of its core on the tunnel, 15% collecting garbage
 and 11% compiling. The likely cause is that every worker node and auditor reports to the leader directly, so that it misses its own beats. Reports that go
 through a tree of auditors would avoid that. It is not built, and 449 machines were not run again on this code.
+
+## A night on a fleet
+
+The faults of `examples/night.toml`, unshortened, at `rate = "max"` and skew 0.6 for 35 min 30 s. Commit `7b8f89e`, on 12 machines of 8 cores, with 4 shards,
+12 worker nodes, 6 auditors and 2 log groups. It passed with 1,685,788,038 transfers verified, 776,464 a second. That is 2.6% short of a night's 1.73 billion:
+the length had been set from a rehearsal that ran at 881,213. It had 22 faults and 11 pauses, and 189,795 outcomes were settled after doubt.
+The report was 196 KB of JSON. It lists as not checked the last replies of 133 streams, and rows of two replicas that the readers had no time to read back.
+On the first machine the largest node took 2.8 GB of memory and 3.2 GB of disk; the other machines' figures were not collected.
