@@ -30,7 +30,7 @@ syncs it, which would spoil a later power loss. Neither was built. `strace` dela
 
 Time namespaces shift only the monotonic clocks, so `clock` uses libfaketime. Go programs bypass it, and a fault that silently did nothing would be
 a false pass, so the launcher looks for Go's build marker in the program and refuses. We expected MongoDB to work, but 8.3.7 never starts:
-tcmalloc calls `poll` as it initialises, the library looks that up with `dlsym`, and `dlsym` allocates. It is refused by a marker too. The library leaves two files in `/dev/shm` for each
+tcmalloc calls `poll` as it initialises, the library looks that up with `dlsym`, and `dlsym` allocates. A copy of the library without `poll` hung there all the same. It is refused by a marker too. The library leaves two files in `/dev/shm` for each
 killed process; they are removed with its registration.
 
 ## Who is hit

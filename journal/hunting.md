@@ -27,3 +27,11 @@ runs, and that plan failed in 3 of 3 more.
 
 - The first campaign had a run in which every member's disk gave I/O errors after a `power-loss`. The likely cause is that the file system outlived its
   mount, and the new mount of the same loop device got it back, still shut down. The fault now waits for the device to be released.
+- Of the first 32 seeds on etcd, two were inconclusive because a fault never came. Each second the launcher asked Java for every member's
+  descendants, which reads the whole process table. With 1,100 processes on a busy host its loop stood still for up to 6 s, and the run closed
+  first. It now reads `/proc/PID/task/*/children`, and a campaign leaves the last 5 s free. Holding the close until every fault has come would be
+  exact, but gives the launcher a say in the audit; it was not built.
+- MongoDB's `failover` told a secondary to stand. With one member down and load running, it was always behind the primary, which refused its vote for 30 s.
+  The primary now steps down, which stops writes until a secondary has caught up.
+- Five runs on six cores gave a MongoDB set a fifth of a core, and 5 of 8 seeds committed too little for a pass. While a member is slow, every harness node
+  takes over the reading of it, which makes that worse. The default of one run for four cores stays.

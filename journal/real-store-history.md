@@ -71,3 +71,23 @@ rule the change out as their cause. Most of what the harness still spends is in 
 - A compaction from outside can miss a prompt audit, and nothing then stopped the run from passing although pinned history was
   gone. A pin now checks that its version is still there.
 - The quota check first allowed a plan that needed 90% of the quota. Load pauses at 80%, so it could never have finished.
+
+## The gap to a bare client
+
+`tools/bench/bare.py` sends the same transactions through the same adapter, with no log, audit or follower. A client in the store's own language
+would have needed writing once for each store. These are single runs of 22 s on 16 cores of a quiet machine, unless a range is given.
+
+| change | etcd, verified a second | MongoDB |
+|---|---|---|
+| no limit on attempts beyond the workers' slots, and no readers | 4,667 | 2,721 |
+| at most 256 (etcd) or 64 (MongoDB) attempts in flight on a node, with readers | 4,901 | 2,429 |
+| six worker nodes | 4,341 | 2,071 |
+| **one thread sends 16 etcd transactions, and the network thread looks once a millisecond** (three runs of 25 s) | 4,539 to 4,686 | unchanged code: 2,518 to 2,624 |
+
+The limit raised the share of attempts that commit from 55% to 85% on etcd, and from 64% to 94% on MongoDB. But most of the others are left out before they are
+sent, and the rate gained 7% at best, so it did not get a place in the adapter interface. The optimising compiler took 1.6 cores all through so short a run.
+
+The profile on etcd had 1.1 cores in threads that each waited for one transaction, and 1.8 in gRPC's network threads, which woke for every message.
+The change in bold took the harness, without readers, from 44% of the CPU to 38%, and the bare client from 28% to 16%. It did not raise the verified rate. The members
+spend 1.56 ms on a verified transfer, start-up and the follower included, and 0.66 ms on a bare one: each also sends it to a watch, and reads its three rows as they were before.
+Taking earlier values from the watch itself would save those reads, but would no longer see a row that changed with no event. It was not built.
