@@ -35,3 +35,4 @@ runs, and that plan failed in 3 of 3 more.
   The primary now steps down, which stops writes until a secondary has caught up.
 - Five runs on six cores gave a MongoDB set a fifth of a core, and 5 of 8 seeds committed too little for a pass. While a member is slow, every harness node
   takes over the reading of it, which makes that worse. The default of one run for four cores stays.
+  In all, overload left nine MongoDB seeds short of load, and one with no commit for a minute. With 3.5 cores a run, none of 43 was short.
