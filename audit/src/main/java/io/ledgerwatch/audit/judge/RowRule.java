@@ -92,10 +92,12 @@ final class RowRule {
     }
     String remark =
         confirming.isEmpty() ? "" : "Whether the stored row is wrong too is not known yet.";
+    // A copy may never have made the changes that it borrows, so only a check shows it right.
+    long after = borrowed ? all.get(0).position() : wrong.position() - 1;
     return Anomaly.between(
         Kind.WRONG_READ,
         row.copy(),
-        wrong.position() - 1,
+        after,
         wrong.position(),
         accounts(row, all.get(rightAt).value(), wrong),
         remark);
@@ -111,7 +113,6 @@ final class RowRule {
             && rightAt > 0
             && same(all.get(rightAt - 1), wrong);
     if (!undone) {
-      // A copy may never have made the changes that it borrows, so only a check shows it right.
       long after = (borrowed ? all.get(0) : right).position();
       return wrong(Kind.DAMAGED_ROW, row, right.value(), after, wrong);
     }

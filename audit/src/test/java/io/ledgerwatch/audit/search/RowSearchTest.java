@@ -34,6 +34,7 @@ class RowSearchTest {
               List.of(seen(Source.BEFORE, copy, at, was), seen(Source.AFTER, copy, at, was - 1)),
               seen(Source.READ, copy, at + 5, 100));
     }
+    assertThat(judge.anomalies(row).get(0).goodThrough()).isEqualTo(copy.equals("sink") ? 10 : 54);
     row = RowSearch.extend(judge, row, List.of(), seen(Source.LATER_READ, copy, 60, 100));
 
     assertThat(row.observations()).hasSizeLessThan(7);
