@@ -37,8 +37,8 @@ def _on_small_disks(nodes: str, scenario: Scenario) -> Scenario:
 
 
 def _full(name: str, nodes: str, seconds: int, duration: int, pause: str = "") -> Scenario:
-    """A commit node notices only when the room that it has set aside is used up."""
-    plan = {"duration": duration, "load.rate": 3_000}
+    """A commit node notices only when the room that it has set aside, 4 MB, is used up."""
+    plan = {"duration": duration, "load.rate": 9_000 if "commit" in nodes else 3_000}
     script = steps(f"2 fill {nodes}; {seconds} free {nodes}")
     return _on_small_disks(
         nodes, Scenario(f"filled-{name}", "pass", plan, script, needs_pause=pause)
