@@ -146,7 +146,8 @@ class FaultsIT {
     await()
         .atMost(Program.PATIENCE)
         .until(() -> run.resolve("state/disks").toFile().list().length == 0);
-    assertThat(Program.processesOf(run)).isEmpty();
+    // The script that removes the last image is itself still running at that moment.
+    await().atMost(Program.PATIENCE).until(() -> Program.processesOf(run).isEmpty());
     assertNoMounts();
   }
 
