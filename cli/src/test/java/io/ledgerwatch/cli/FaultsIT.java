@@ -146,7 +146,7 @@ class FaultsIT {
     await()
         .atMost(Program.PATIENCE)
         .until(() -> run.resolve("state/disks").toFile().list().length == 0);
-    // The script that removes the last image is itself still running at that moment.
+    // The reaper, which empties that folder, has yet to sweep and exit.
     await().atMost(Program.PATIENCE).until(() -> Program.processesOf(run).isEmpty());
     assertNoMounts();
   }
