@@ -240,12 +240,14 @@ public final class WindowSearch {
   /** A commit with no receipt, such as an edit from outside, is known by the rows that it wrote. */
   private long position(Step step, List<TransferId> ids) {
     // Of the commits that a copy has merged into one step, the first that wrote a wrong row.
+    // One that it applies for the second time was sound where the members have it.
     CapturedHistory history = step.side.history;
     long byReceipts =
         step.changes.stream()
             .filter(i -> names(history.receipt(i), step.keys))
             .map(history::id)
             .filter(Objects::nonNull)
+            .filter(id -> history.writes(id).size() == 1)
             .mapToLong(id -> position(step.side, step.own, List.of(id)))
             .filter(position -> position > 0)
             .min()

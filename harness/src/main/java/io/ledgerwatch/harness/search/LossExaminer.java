@@ -181,8 +181,10 @@ final class LossExaminer {
                         boolean everyCopy =
                             looks.stream().filter(look -> look.due() != null).count()
                                 == layout.copies().size();
+                        // A copy that is away may share in a fork, or hold a disputed transfer.
+                        boolean concernsNoCopy = fork == null && due.known().disputes().isEmpty();
                         completeFor =
-                            due.known().logClosed() && (fork == null || everyCopy)
+                            due.known().logClosed() && (concernsNoCopy || everyCopy)
                                 ? due.known()
                                 : null;
                         if (fork != null) {
