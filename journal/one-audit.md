@@ -81,4 +81,7 @@ the call that fetched evidence, and two kinds of file.
 - An etcd member tests conditions by itself, so one that skipped a heartbeat refused all later ones, and the run was inconclusive. That is the price of the single row. A
   member that promises the others' positions and runs past them is now compared at theirs.
 - On real machines, a host that lost power came back to an empty `wiring.json` and could not rejoin. No test on one machine drops the launcher's own unsynced writes.
+- A copy with positions of its own, shared by several commits, has to borrow a step's version from the members. The latest of its transfers named
+  a reordered commit one too late. The earliest named a repeated commit where it had first been applied, rightly. It is now the earliest that the copy applies
+  once, also counting those that the step overtook, and otherwise the latest of all that share the position. The simulation had passed under each of these rules; whole selftests in all modes did not.
 - The hope was that grouping would stay at four rules. The simulation added exceptions for shuffled commits, for faults that recur past the bound on exhibits, and for copies with no history of their own.

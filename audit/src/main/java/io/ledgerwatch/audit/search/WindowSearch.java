@@ -251,15 +251,39 @@ public final class WindowSearch {
             .mapToLong(id -> position(step.side, step.own, List.of(id)))
             .filter(position -> position > 0)
             .min()
-            .orElseGet(() -> position(step.side, step.own, ids));
+            .orElseGet(
+                () ->
+                    position(
+                        step.side,
+                        step.own,
+                        ids.stream()
+                            .flatMap(id -> besides(step.side, step.own, id).stream())
+                            .toList()));
     if (byReceipts != 0) {
-      return byReceipts;
+      return step.side.labels ? byReceipts : Math.min(byReceipts, firstOvertaken(step));
     }
     return steps.stream()
         .filter(other -> other.side.labels && written(other).equals(written(step)))
         .mapToLong(Step::own)
         .findFirst()
         .orElse(0);
+  }
+
+  /** The members' first position among the transfers of a step's wrong rows that come after it. */
+  private long firstOvertaken(Step step) {
+    CapturedHistory history = step.side.history;
+    return IntStream.range(0, history.size())
+        .filter(i -> history.own(i) > step.own && names(history.receipt(i), step.keys))
+        .filter(
+            i ->
+                history.id(i) != null
+                    && history.writes(Objects.requireNonNull(history.id(i))).size() == 1)
+        .mapToLong(
+            i ->
+                position(step.side, history.own(i), List.of(Objects.requireNonNull(history.id(i)))))
+        .filter(position -> position > 0)
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   private static Set<Change> written(Step step) {
