@@ -11,7 +11,10 @@ import java.util.Locale;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Ends a run that the harness cannot end, because it has no leader that reaches the store. */
+/**
+ * Ends a run that the harness cannot end, because it has no leader that reaches the store, or none
+ * that has seen the whole of a pause.
+ */
 final class Watchdog {
   /** Lets a leader that does reach the store be the one to say that a pause was too long. */
   private static final Duration GRACE = Duration.ofSeconds(3);
@@ -27,6 +30,7 @@ final class Watchdog {
   private Duration silenceLimit;
   private long workingAtNanos;
   private long movedAtNanos;
+  private long loadMillis = -1;
   private List<Object> position = List.of();
 
   /** The last answer in which the run's clock had moved. Only a leader moves it. */
@@ -53,7 +57,9 @@ final class Watchdog {
   }
 
   void saw(RunState state, long nowNanos) {
-    if (state.reachesStore()) {
+    boolean stands = state.phase() == RunState.Phase.LOAD && state.loadMillis() <= loadMillis;
+    if (state.reachesStore() && !stands) {
+      loadMillis = state.loadStartedAt() == null ? -1 : state.loadMillis();
       workingAtNanos = nowNanos;
       if (state.loadStartedAt() != null) {
         silenceLimit = silenceUnderLoad;
@@ -90,6 +96,10 @@ final class Watchdog {
           ReasonCode.NO_LEADER,
           "For %s no auditor that reaches the store has answered: the store, or the harness, is down or cut off."
               .formatted(span));
+    }
+    if (led.reachesStore() && !led.pauses().isEmpty()) {
+      Reason pause = led.pauses().get(led.pauses().size() - 1).reason();
+      return new Reason(pause.code(), "Load was paused for %s. %s".formatted(span, pause.text()));
     }
     return new Reason(
         ReasonCode.STORE_UNAVAILABLE,

@@ -58,6 +58,14 @@ class WatchdogTest {
   }
 
   @Test
+  void aMomentWithALeaderDoesNotEndAPause() {
+    see(10, RunState.Phase.LOAD, true);
+    see(15, RunState.Phase.LOAD, true);
+    assertThat(at(17)).isEmpty();
+    assertThat(at(19)).isPresent();
+  }
+
+  @Test
   void anOpeningThatNeverCompletesEndsTheRun() {
     see(1, RunState.Phase.OPENING, true);
     see(700, RunState.Phase.OPENING, true);

@@ -52,7 +52,7 @@ public record RunClock(
     return next(millis, Math.min(loadMillis + millis, durationMillis), 0, 0, resumed());
   }
 
-  /** Time in a pause; {@code stalled} is the part that counts towards the plan's limit. */
+  /** Time in a pause; {@code stalled} is the part in which the leader reached the store. */
   public RunClock paused(long millis, long stalled, Reason reason) {
     List<Pause> all = new ArrayList<>(pauses);
     Pause last = paused() ? all.remove(all.size() - 1) : new Pause(elapsedMillis, 0, reason, true);

@@ -57,6 +57,12 @@ public final class Leader {
    */
   private static final Duration SETTLING_IN = Duration.ofMillis(600);
 
+  /**
+   * A leader that was cut off has counted a pause while another may have led the load. After this
+   * long with the store in reach again, it has that one's clock in place of its own.
+   */
+  private static final long HEARS_RIVAL_MILLIS = 3000;
+
   /** What a leader needs from outside its loop. {@code slowWork} runs one long task at a time. */
   public record Tools(
       Store store, LedgerKeeper ledger, Executor slowWork, LongSupplier patienceNanos) {}
@@ -82,6 +88,7 @@ public final class Leader {
   private boolean running;
   private long headway;
   private long savedTwice;
+  private long reachedMillis;
 
   /** Takes over, with the unverified heartbeats of the last update that this node heard. */
   public Leader(
@@ -146,8 +153,9 @@ public final class Leader {
       running = false;
       return;
     }
-    // Time in which this node is cut off from the store is never held against the run.
+    // A node that is cut off from the store cannot tell whether the run stands still.
     long stalled = heartbeats.reachesStore() ? millis : 0;
+    reachedMillis = heartbeats.reachesStore() ? reachedMillis + millis : 0;
     Progress progress = facts.progress();
     if (progress == null) {
       open(millis, stalled);
@@ -158,6 +166,7 @@ public final class Leader {
     if (facts.phase() == Phase.CLOSING
         || !facts.clean()
         || facts.clock().loadMillis() >= spec.duration().toMillis()) {
+      judgePauses(current.audit);
       close(current, millis, stalled);
     } else if (facts.phase() == Phase.LOAD) {
       load(current.audit, millis, stalled);
@@ -281,16 +290,34 @@ public final class Leader {
             log.counts().committed() - audit.progress().join().transfers(),
             clock.paused());
     running = pause == null;
-    if (pause == null) {
-      set(clock.loaded(millis, spec.duration().toMillis()));
-    } else if (set(clock.paused(millis, stalled, pause)).stalledMillis()
-        > spec.maxPause().toMillis()) {
-      keeper.ruleOutPass(
-          new Reason(
-              pause.code(),
-              "Load was paused for longer than the plan allows. %s Every check had passed through version %d."
-                  .formatted(pause.text(), audit.progress().position())));
+    RunClock next =
+        set(
+            pause == null
+                ? clock.loaded(millis, spec.duration().toMillis())
+                : clock.paused(millis, stalled, pause));
+    if (pause != null && next.stalledMillis() > spec.maxPause().toMillis()) {
+      pausedTooLong(pause, audit);
+    } else if (reachedMillis > HEARS_RIVAL_MILLIS) {
+      judgePauses(audit);
     }
+  }
+
+  /** A pause counts whole, whatever became of the store meanwhile, and though it is over. */
+  private void judgePauses(Audit audit) {
+    if (keeper.facts().clean()) {
+      keeper.facts().clock().pauses().stream()
+          .filter(pause -> pause.millis() > spec.maxPause().toMillis())
+          .findFirst()
+          .ifPresent(pause -> pausedTooLong(pause.reason(), audit));
+    }
+  }
+
+  private void pausedTooLong(Reason pause, Audit audit) {
+    keeper.ruleOutPass(
+        new Reason(
+            pause.code(),
+            "Load was paused for longer than the plan allows. %s Every check had passed through version %d."
+                .formatted(pause.text(), audit.progress().position())));
   }
 
   private void close(Work current, long millis, long stalled) {

@@ -1,0 +1,72 @@
+package io.ledgerwatch.harness.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ledgerwatch.audit.RunState;
+import io.ledgerwatch.audit.Verdict;
+import io.ledgerwatch.harness.RunSpec;
+import io.ledgerwatch.harness.sim.Broken.Invariant;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class LongPauseSimulationTest {
+  @Test
+  void aPauseCountsWholeThoughTheStoreWasOutOfReach() {
+    assertThat(Schedules.requireAllHold(3, seed -> new Outage(seed, true)))
+        .containsKey("paused: store-unavailable");
+  }
+
+  @Test
+  void aPauseThatOnlyACutOffLeaderCountedIsNone() {
+    assertThat(Schedules.requireAllHold(3, seed -> new Outage(seed, false)))
+        .containsKeys("paused: load-lost", "new leader");
+  }
+
+  /** For twice the longest pause allowed, every node is cut off, or else only the leader. */
+  private static final class Outage extends RunSchedule {
+    private final boolean ofAll;
+
+    Outage(long seed, boolean ofAll) {
+      super(seed, false);
+      this.ofAll = ofAll;
+      troubled = false;
+    }
+
+    @Override
+    Duration maxPause(RunSpec drawn) {
+      return Duration.ofSeconds(2);
+    }
+
+    @Override
+    void plan() {
+      underLoad(200, 500, this::cutOff);
+    }
+
+    private void cutOff() {
+      List<String> nodes = ofAll ? Specs.nodes(spec) : List.of(leader().orElseThrow());
+      nodes.forEach(node -> world.cut(node, SimStore.NAME));
+      nodes.forEach(node -> world.isolate(node, !ofAll));
+      world.after(
+          6500 * World.MILLISECOND,
+          () -> {
+            nodes.forEach(node -> world.heal(node, SimStore.NAME));
+            nodes.forEach(node -> world.isolate(node, false));
+          });
+    }
+
+    @Override
+    void judge(RunState report) {
+      if (ofAll) {
+        require(
+            report.ending().verdict() == Verdict.INCONCLUSIVE
+                && report.ending().reasons().get(0).text().contains("paused for longer"),
+            Invariant.PASS_EARNED,
+            "the pause was let through",
+            report);
+      } else {
+        requirePass(report);
+      }
+    }
+  }
+}
