@@ -6,11 +6,13 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import javax.crypto.Mac;
@@ -37,27 +39,27 @@ final class Handshake extends ByteToMessageDecoder {
   private static final int PROOF_BYTES = 32;
   private static final int LIMIT_SECONDS = 10;
 
-  private final String secret;
+  private final List<Way> ways;
   private final @Nullable String wantedPeer;
-  private final Function<String, List<ChannelHandler>> next;
+  private final Set<String> strangers;
   private final byte[] hello;
   private byte @Nullable [] peerHello;
   private boolean done;
 
+  /** A secret, and the handlers of frames for a peer of some name that knows it. */
+  record Way(String secret, Function<String, List<ChannelHandler>> handlers) {}
+
   /**
    * Makes the handler for one side of one connection.
    *
+   * @param ways a caller has one, and a listener takes any of its own
    * @param wantedPeer the node being called, or null on the listening side
-   * @param next makes the handlers of frames, given the peer's name
+   * @param strangers the failures that have been logged; a stranger dials many times a second
    */
-  Handshake(
-      String self,
-      String secret,
-      @Nullable String wantedPeer,
-      Function<String, List<ChannelHandler>> next) {
-    this.secret = secret;
+  Handshake(String self, List<Way> ways, @Nullable String wantedPeer, Set<String> strangers) {
+    this.ways = ways;
     this.wantedPeer = wantedPeer;
-    this.next = next;
+    this.strangers = strangers;
     byte[] name = self.getBytes(StandardCharsets.UTF_8);
     hello = new byte[NONCE_BYTES + 1 + name.length];
     RANDOM.nextBytes(hello);
@@ -93,38 +95,47 @@ final class Handshake extends ByteToMessageDecoder {
       if (in.readableBytes() >= length) {
         peerHello = ByteBufUtil.getBytes(in.readSlice(length));
         if (calling) {
-          context.writeAndFlush(Unpooled.wrappedBuffer(proof(true, hello, peerHello)));
+          context.writeAndFlush(Unpooled.wrappedBuffer(proof(ways.get(0), true, hello, peerHello)));
         }
       }
     } else if (in.readableBytes() >= PROOF_BYTES) {
       int start = NONCE_BYTES + 1;
       String peer = new String(theirs, start, theirs.length - start, StandardCharsets.UTF_8);
       byte[] given = ByteBufUtil.getBytes(in.readSlice(PROOF_BYTES));
-      if (!MessageDigest.isEqual(given, proof(!calling, theirs, hello))
-          || (calling && !peer.equals(wantedPeer))) {
+      Way known = null;
+      for (Way way : ways) {
+        if (MessageDigest.isEqual(given, proof(way, !calling, theirs, hello))) {
+          known = way;
+        }
+      }
+      if (known == null || (calling && !peer.equals(wantedPeer))) {
         in.skipBytes(in.readableBytes());
         throw new GeneralSecurityException("it does not know this run's secret");
       }
       if (!calling) {
-        context.writeAndFlush(Unpooled.wrappedBuffer(proof(false, hello, theirs)));
+        context.writeAndFlush(Unpooled.wrappedBuffer(proof(known, false, hello, theirs)));
       }
       done = true;
       context.pipeline().addLast(Frame.decoder());
-      next.apply(peer).forEach(context.pipeline()::addLast);
+      known.handlers().apply(peer).forEach(context.pipeline()::addLast);
       context.pipeline().remove(this);
     }
   }
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    LOG.warn("No connection with {}: {}", context.channel().remoteAddress(), cause.getMessage());
+    String peer =
+        context.channel().remoteAddress() instanceof InetSocketAddress at ? at.getHostString() : "";
+    if (strangers.add(peer + cause.getClass())) {
+      LOG.warn("No connection with {}: {}", peer, cause.getMessage());
+    }
     context.close();
   }
 
-  private byte[] proof(boolean ofCaller, byte[] prover, byte[] verifier)
+  private static byte[] proof(Way way, boolean ofCaller, byte[] prover, byte[] verifier)
       throws GeneralSecurityException {
     Mac mac = Mac.getInstance("HmacSHA256");
-    mac.init(new SecretKeySpec(secret.getBytes(StandardCharsets.UTF_8), mac.getAlgorithm()));
+    mac.init(new SecretKeySpec(way.secret().getBytes(StandardCharsets.UTF_8), mac.getAlgorithm()));
     mac.update((byte) (ofCaller ? 1 : 0));
     mac.update(prover);
     return mac.doFinal(verifier);

@@ -22,8 +22,10 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import javax.net.ssl.SSLException;
@@ -41,6 +43,8 @@ public final class SocketNetwork implements Network, AutoCloseable {
   private final @Nullable SslContext clientTls;
   private final Map<Integer, Handler> handlers = new ConcurrentHashMap<>();
   private final Map<String, Link> links = new ConcurrentHashMap<>();
+  private final List<Handshake.Way> waysIn = new CopyOnWriteArrayList<>();
+  private final Set<String> strangers = ConcurrentHashMap.newKeySet();
 
   /**
    * Who this node is and whom it may call.
@@ -67,6 +71,7 @@ public final class SocketNetwork implements Network, AutoCloseable {
     }
     this.settings = settings;
     this.gate = gate;
+    waysIn.add(way(settings.secret(), peer -> new Responder(peer, gate, handlers)));
     Tls tls = settings.tls();
     try {
       serverTls = tls == null ? null : tls.server();
@@ -86,7 +91,7 @@ public final class SocketNetwork implements Network, AutoCloseable {
             .group(group)
             .channel(NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
-            .childHandler(pipeline(serverTls, null, peer -> new Responder(peer, gate, handlers)))
+            .childHandler(pipeline(serverTls, null, waysIn))
             .bind(address)
             .syncUninterruptibly()
             .channel()
@@ -115,6 +120,11 @@ public final class SocketNetwork implements Network, AutoCloseable {
     }
   }
 
+  /** Answers this method, and no other, to callers that know another secret than the run's. */
+  public void serveVisitors(String secret, Method method, Handler handler) {
+    waysIn.add(way(secret, peer -> new Responder(peer, gate, Map.of(method.id(), handler))));
+  }
+
   @Override
   public void close() {
     group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
@@ -133,12 +143,17 @@ public final class SocketNetwork implements Network, AutoCloseable {
                 // If this takes the port of a node that is down, that node can still listen on it.
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
-                .handler(pipeline(clientTls, peer, name -> replies))
+                .handler(
+                    pipeline(clientTls, peer, List.of(way(settings.secret(), name -> replies))))
                 .connect(settings.addresses().apply(peer)));
   }
 
+  private Handshake.Way way(String secret, Function<String, ChannelHandler> frames) {
+    return new Handshake.Way(secret, name -> List.of(new Delay(name, gate), frames.apply(name)));
+  }
+
   private ChannelInitializer<Channel> pipeline(
-      @Nullable SslContext tls, @Nullable String peer, Function<String, ChannelHandler> frames) {
+      @Nullable SslContext tls, @Nullable String peer, List<Handshake.Way> ways) {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
@@ -154,11 +169,7 @@ public final class SocketNetwork implements Network, AutoCloseable {
             .pipeline()
             .addLast(
                 new FlushConsolidationHandler(256, true),
-                new Handshake(
-                    self(),
-                    settings.secret(),
-                    peer,
-                    name -> List.of(new Delay(name, gate), frames.apply(name))));
+                new Handshake(self(), ways, peer, strangers));
       }
     };
   }

@@ -2,6 +2,8 @@ package io.ledgerwatch.cli.command;
 
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.cli.fleet.OneRun;
+import io.ledgerwatch.cli.launch.Collector;
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.node.Wiring;
 import io.ledgerwatch.cli.plan.UsageException;
@@ -32,6 +34,7 @@ public final class HistoryCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    OneRun.require(dirs.stream().map(RunFolder::new).toList(), Collector::readReport);
     List<Path> disks = new ArrayList<>();
     boolean missing = false;
     for (List<String> group : Wiring.read(new RunFolder(dirs.get(0))).spec().logGroups()) {

@@ -4,7 +4,9 @@ import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState;
+import io.ledgerwatch.cli.fleet.OneRun;
 import io.ledgerwatch.cli.node.RunFolder;
+import io.ledgerwatch.cli.node.Survivors;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.PlanFile;
 import io.ledgerwatch.cli.plan.Topology;
@@ -22,14 +24,11 @@ import io.ledgerwatch.wire.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.slf4j.Logger;
@@ -38,9 +37,6 @@ import org.slf4j.LoggerFactory;
 /** Builds one run's report from the folders of whichever hosts survived, with no node running. */
 public final class Collector {
   private static final Logger LOG = LoggerFactory.getLogger(Collector.class);
-
-  /** Two leaders of one run may each have started its load, a moment apart. */
-  private static final Duration SAME_START = Duration.ofSeconds(10);
 
   /** What one host says of planted bugs. The strikes of all the hosts say it better. */
   private static final Set<ReasonCode> OF_BUGS =
@@ -51,7 +47,8 @@ public final class Collector {
   public static Report collect(List<Path> hostDirs, Path dir, View view) throws IOException {
     List<RunFolder> folders = hostDirs.stream().map(RunFolder::new).toList();
     Plan plan = samePlan(folders);
-    List<Report> reports = reports(folders);
+    OneRun.require(folders, Collector::readReport);
+    List<Report> reports = folders.stream().flatMap(folder -> readReport(folder).stream()).toList();
     RunFolder out = new RunFolder(dir);
     FolderClaim.take(out, plan, null);
 
@@ -109,23 +106,13 @@ public final class Collector {
   }
 
   /** A host that lost power may have left a torn report. Its nodes' files still count. */
-  static Optional<Report> readReport(RunFolder folder) {
+  public static Optional<Report> readReport(RunFolder folder) {
     try {
       return Optional.of(Report.read(folder.root()));
     } catch (IOException e) {
       LOG.warn("Going on without a report: {}", e.getMessage());
       return Optional.empty();
     }
-  }
-
-  private static List<Report> reports(List<RunFolder> folders) {
-    List<Report> reports = folders.stream().flatMap(folder -> readReport(folder).stream()).toList();
-    List<Instant> starts =
-        reports.stream().map(Report::loadStartedAt).filter(Objects::nonNull).sorted().toList();
-    if (starts.stream().anyMatch(start -> start.isAfter(starts.get(0).plus(SAME_START)))) {
-      throw new UsageException("the folders are of different runs: load began at different times");
-    }
-    return reports;
   }
 
   private static Plan samePlan(List<RunFolder> folders) {

@@ -7,6 +7,9 @@ import io.ledgerwatch.api.kit.Ports;
 import io.ledgerwatch.audit.copy.Copies;
 import io.ledgerwatch.cli.fault.Equipment;
 import io.ledgerwatch.cli.fault.StoreControl;
+import io.ledgerwatch.cli.fleet.Joining;
+import io.ledgerwatch.cli.fleet.RunMark;
+import io.ledgerwatch.cli.node.Identity;
 import io.ledgerwatch.cli.node.RunConnection;
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.node.Secret;
@@ -30,6 +33,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -37,6 +41,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -145,6 +150,7 @@ public final class Deployment implements AutoCloseable {
     RunFolder.replaceDurably(folder.wiring(), Json.MAPPER.writeValueAsString(wiring));
     if (fleet == null) {
       Secret.create(folder);
+      Identity.draw(plan).write(folder);
     }
 
     try {
@@ -188,9 +194,34 @@ public final class Deployment implements AutoCloseable {
 
   private List<String> claim(long accounts) {
     List<String> warnings = store.claim(plan.needs().withAccounts(accounts));
-    releasing = plan.fleet() == null;
+    releasing = true;
     followers.forEach(follower -> Followers.claim(plan.store(), follower));
     return warnings;
+  }
+
+  /**
+   * Waits for the other hosts of a fleet, and binds the folder to their run.
+   *
+   * @param claim is run if this host begins a run on a real store
+   * @return false if there was no run to take part in
+   */
+  boolean join(Runnable claim, Duration limit, BooleanSupplier pause) throws IOException {
+    site.checkPorts();
+    Optional<Identity> run;
+    try (Store real = store.needsClaim() ? store.adapter().open(store.settings()) : null) {
+      Optional<Joining.Prefix> prefix =
+          Optional.ofNullable(real).map(open -> new Joining.Prefix(new RunMark(open), claim));
+      run =
+          new Joining(plan, folder, Objects.requireNonNull(site.host()), prefix)
+              .await(limit, pause);
+    }
+    if (run.isPresent()) {
+      run.get().write(folder);
+      releasing = false;
+      connection().close();
+      connection = RunConnection.client(folder, Wiring.read(folder));
+    }
+    return run.isPresent();
   }
 
   /** Marks a fleet's run as over. Until then it goes on without this host, and keeps its prefix. */
@@ -276,10 +307,22 @@ public final class Deployment implements AutoCloseable {
         connection.close();
       }
     } finally {
-      if (releasing) {
+      if (releasing && endMark()) {
         store.release();
         Followers.releaseAll(plan.store(), followers);
       }
+    }
+  }
+
+  /** False if a later run has the prefix, as when this host stood still for a night. */
+  private boolean endMark() {
+    Optional<String> run =
+        Identity.read(folder).map(Identity::run).or(() -> RunFolder.read(folder.claimed()));
+    if (plan.fleet() == null || !store.needsClaim() || run.isEmpty()) {
+      return true;
+    }
+    try (Store real = store.adapter().open(store.settings())) {
+      return new RunMark(real).end(run.get());
     }
   }
 }

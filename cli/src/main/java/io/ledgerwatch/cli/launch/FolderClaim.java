@@ -1,5 +1,6 @@
 package io.ledgerwatch.cli.launch;
 
+import io.ledgerwatch.cli.node.Identity;
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.UsageException;
@@ -38,6 +39,10 @@ final class FolderClaim {
       if (!RunFolder.read(folder.plan()).equals(Optional.of(text))) {
         throw new UsageException(
             folder.root() + " holds a run of another plan or host; name another folder with --out");
+      }
+      if (Files.exists(folder.data()) && Identity.read(folder).isEmpty()) {
+        throw new UsageException(
+            folder.root() + " holds a run of an earlier release; name another folder with --out");
       }
       return true;
     } catch (IOException e) {

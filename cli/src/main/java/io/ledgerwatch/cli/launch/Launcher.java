@@ -4,7 +4,6 @@ import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.Verdict;
-import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.plan.ExitStatus;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.UsageException;
@@ -15,7 +14,6 @@ import io.ledgerwatch.report.Reporter;
 import io.ledgerwatch.report.View;
 import io.ledgerwatch.report.view.ReportFiles;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -32,8 +30,8 @@ public final class Launcher {
 
   private static final Logger LOG = LoggerFactory.getLogger(Launcher.class);
 
-  /** For the auditors of a live run to answer a process that has only just started. */
-  private static final Duration SECOND_LOOK = Duration.ofSeconds(5);
+  /** For a host that has come back, beyond the plan's longest pause. */
+  private static final Duration TO_REJOIN = Duration.ofSeconds(60);
 
   private final Plan plan;
   private final boolean keepStore;
@@ -138,22 +136,16 @@ public final class Launcher {
     reporter().coverage(Coverages.by(deployment));
     RunStore store = deployment.store();
     reporter().labels(at -> store.adapter().label(store.settings(), at));
+    if (!enter(deployment, interrupt)) {
+      String text = "Too few of the other hosts have answered, or none that can begin the run.";
+      return List.of(
+          interrupt.happened() ? Interrupt.REASON : new Reason(ReasonCode.NO_LEADER, text));
+    }
     RunObserver observer =
         new RunObserver(
             deployment.topology().spec(plan),
             deployment.connection().network(),
             deployment.site().first());
-    if (plan.fleet() != null && !deployment.rejoined() && isOverAlready(observer)) {
-      throw new UsageException(Watch.OVER_ALREADY);
-    }
-    if (store.needsClaim() && !Files.exists(deployment.folder().claimed())) {
-      if (!claimed(deployment, observer, interrupt)) {
-        String text = "The first host, which claims the store's prefix, has not started.";
-        return List.of(
-            interrupt.happened() ? Interrupt.REASON : new Reason(ReasonCode.NO_LEADER, text));
-      }
-      RunFolder.replaceDurably(deployment.folder().claimed(), "");
-    }
     deployment.start(node -> true);
     watch = new Watch(deployment, observer, reporter(), interrupt, keepStore);
     List<Reason> objections;
@@ -175,48 +167,24 @@ public final class Launcher {
     return objections;
   }
 
-  /**
-   * Claiming empties the prefix, so it must come before any node writes. The first host claims and
-   * then starts an auditor; the others wait until an auditor answers. So does a first host that
-   * replaces another: the store refuses its claim, because the run holds the prefix already.
-   */
-  private boolean claimed(Deployment deployment, RunObserver observer, Interrupt interrupt) {
-    if (!deployment.site().first()) {
-      return auditorAnswers(observer, Watchdog.FLEET_START_UP, interrupt);
-    }
-    boolean fleet = plan.fleet() != null;
-    if (fleet && auditorAnswers(observer, Duration.ZERO, interrupt)) {
+  /** Claiming empties the prefix, so it must come before any node of any host writes. */
+  private boolean enter(Deployment deployment, Interrupt interrupt) throws IOException {
+    Runnable claim = () -> deployment.claim().forEach(reporter()::warn);
+    if (plan.fleet() == null) {
+      if (deployment.store().needsClaim()) {
+        claim.run();
+      }
       return true;
     }
-    try {
-      deployment.claim().forEach(reporter()::warn);
-    } catch (UsageException refusal) {
-      if (!fleet || !auditorAnswers(observer, SECOND_LOOK, interrupt)) {
-        throw refusal;
-      }
-    }
-    return true;
-  }
-
-  /** A poll that follows an unanswered one waits longer. */
-  private static boolean isOverAlready(RunObserver observer) {
-    return observer
-        .poll()
-        .join()
-        .or(() -> observer.poll().join())
-        .map(known -> known.state().ending())
-        .isPresent();
-  }
-
-  private static boolean auditorAnswers(RunObserver observer, Duration limit, Interrupt interrupt) {
-    long deadline = System.nanoTime() + limit.toNanos();
-    while (observer.poll().join().isEmpty()) {
-      if (interrupt.happened() || System.nanoTime() - deadline >= 0) {
-        return false;
-      }
-      interrupt.sleep(Duration.ofSeconds(1));
-    }
-    return true;
+    Duration wait =
+        earlier.map(Report::loadStartedAt).isEmpty() ? Watchdog.FLEET_START_UP : TO_REJOIN;
+    return deployment.join(
+        claim,
+        wait.plus(plan.pass().maxPause()),
+        () -> {
+          interrupt.sleep(deployment.site().pollPeriod());
+          return !interrupt.happened();
+        });
   }
 
   private void startReport(Deployment deployment) {

@@ -6,7 +6,8 @@ import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.cli.fault.Injector;
-import io.ledgerwatch.cli.node.Secret;
+import io.ledgerwatch.cli.fleet.Joining;
+import io.ledgerwatch.cli.node.Survivors;
 import io.ledgerwatch.cli.plan.Node;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.process.Meter;
@@ -38,12 +39,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The launcher's loop while the nodes run. It never waits for a node, so faults come on time. */
 final class Watch {
-
-  /** Hosts linger after a run, and the next run of the same plan has the same secret. */
-  static final String OVER_ALREADY =
-      "The other hosts tell of a run that ended without this one. Start again once they have exited, or with a new "
-          + Secret.VARIABLE
-          + ".";
 
   private static final Duration TICK = Duration.ofMillis(25);
 
@@ -148,7 +143,7 @@ final class Watch {
         interrupt.sleep(TICK);
       }
       if (passed() && !tookPart) {
-        objections.add(new Reason(ReasonCode.NO_LEADER, OVER_ALREADY));
+        objections.add(new Reason(ReasonCode.NO_LEADER, Joining.OVER_ALREADY));
       } else if (passed()) {
         injector.neverBegun().forEach(this::faultFailed);
       } else if (keepStore && failed() && !interrupt.happened()) {

@@ -62,6 +62,11 @@ public final class NodeMain {
 
     RunConnection connection =
         new RunConnection(folder, wiring, name, wiring.networkThreads(), cuts);
+    if (!Files.exists(folder.secret())) {
+      Identity identity = Identity.read(folder).orElseThrow();
+      Greeting.serve(
+          connection.network(), Secret.ofVisitors(wiring), new NodeGreeting(folder, identity));
+    }
     connection.listen();
     LOG.info("{} starts as process {}", name, ProcessHandle.current().pid());
     Network network = connection.network();

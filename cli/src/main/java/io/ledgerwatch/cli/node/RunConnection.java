@@ -5,7 +5,6 @@ import io.ledgerwatch.api.RowHistory;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreWrapper;
 import io.ledgerwatch.cli.adapter.AdapterLoader;
-import io.ledgerwatch.cli.plan.Address;
 import io.ledgerwatch.cli.plan.Follower;
 import io.ledgerwatch.cli.plan.Topology;
 import io.ledgerwatch.cli.plan.UsageException;
@@ -17,7 +16,6 @@ import java.net.BindException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.UnaryOperator;
@@ -34,7 +32,7 @@ public final class RunConnection implements AutoCloseable {
     String secret = Secret.of(folder, wiring);
     network =
         new SocketNetwork(
-            new SocketNetwork.Settings(self, this::resolve, secret, wiring.tls(), threads), gate);
+            new SocketNetwork.Settings(self, wiring::resolve, secret, wiring.tls(), threads), gate);
   }
 
   /** For a process that is no node: it only calls, and no partition applies to it. */
@@ -88,7 +86,8 @@ public final class RunConnection implements AutoCloseable {
    * refused. One that was killed a moment ago gets the time to let go.
    */
   void listen() throws InterruptedException {
-    InetSocketAddress own = new InetSocketAddress(wiring.bind(), address(network.self()).port());
+    InetSocketAddress own =
+        new InetSocketAddress(wiring.bind(), wiring.address(network.self()).port());
     for (int attempt = 1; ; attempt++) {
       try {
         network.listen(own);
@@ -125,15 +124,6 @@ public final class RunConnection implements AutoCloseable {
 
   private AdapterLoader adapters() {
     return new AdapterLoader(wiring.jars().stream().map(Path::of).toList());
-  }
-
-  private InetSocketAddress resolve(String node) {
-    Address address = address(node);
-    return new InetSocketAddress(address.host(), address.port());
-  }
-
-  private Address address(String node) {
-    return Objects.requireNonNull(wiring.addresses().get(node), node);
   }
 
   private static final class WithoutHistory extends ForwardingStore {

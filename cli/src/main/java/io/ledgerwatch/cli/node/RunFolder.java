@@ -58,6 +58,11 @@ public record RunFolder(Path root) {
     return state().resolve("wiring.json");
   }
 
+  /** Holds the run's {@link Identity}. */
+  public Path identity() {
+    return state().resolve("identity");
+  }
+
   public Path secret() {
     return state().resolve("secret");
   }
@@ -77,7 +82,7 @@ public record RunFolder(Path root) {
     return state().resolve("pids");
   }
 
-  /** Says that a real store's prefix was claimed for this run, so that nodes may write to it. */
+  /** Holds the run for which a fleet's first host has claimed a real store's prefix. */
   public Path claimed() {
     return state().resolve("claimed");
   }

@@ -1,17 +1,12 @@
 package io.ledgerwatch.cli.node;
 
 import io.ledgerwatch.cli.plan.UsageException;
-import io.ledgerwatch.wire.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
-import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Objects;
-import java.util.TreeMap;
 
 /**
  * What the nodes of a run know and nobody else. On one machine it is random, and in a file that
@@ -43,20 +38,18 @@ public final class Secret {
     return token;
   }
 
-  /** A host with another plan would place nodes elsewhere, so the plan is part of the secret. */
   static String of(RunFolder folder, Wiring wiring) {
-    byte[] plan =
-        Json.MAPPER.writeValueAsBytes(
-            Arrays.asList(
-                wiring.spec(),
-                wiring.size(),
-                wiring.size() == null ? null : new TreeMap<>(wiring.settings().options()),
-                new TreeMap<>(wiring.addresses())));
-    try {
-      return RunFolder.read(folder.secret()).orElseGet(() -> token(wiring.loopback()))
-          + HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(plan));
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException(e);
-    }
+    return RunFolder.read(folder.secret())
+        .orElseGet(() -> inFleet(wiring, Identity.read(folder).map(Identity::run).orElse("")));
+  }
+
+  /** The run's identity is part of it, so the nodes of two runs never exchange a word. */
+  public static String inFleet(Wiring wiring, String run) {
+    return token(wiring.loopback()) + " in run " + run;
+  }
+
+  /** With this, a host can only ask another for its {@link Greeting}. */
+  public static String ofVisitors(Wiring wiring) {
+    return token(wiring.loopback()) + " as a visitor";
   }
 }

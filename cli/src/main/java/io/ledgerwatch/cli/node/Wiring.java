@@ -10,6 +10,7 @@ import io.ledgerwatch.hosted.HostedAdapter;
 import io.ledgerwatch.hosted.HostedStore;
 import io.ledgerwatch.wire.Json;
 import io.ledgerwatch.wire.Tls;
+import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -50,6 +51,14 @@ public record Wiring(
     return Optional.ofNullable(size)
         .flatMap(
             known -> AdapterLoader.hosted(kind).map(adapter -> adapter.layOut(settings, known)));
+  }
+
+  public Address address(String node) {
+    return Objects.requireNonNull(addresses.get(node), node);
+  }
+
+  public InetSocketAddress resolve(String node) {
+    return new InetSocketAddress(address(node).host(), address(node).port());
   }
 
   public static Wiring read(RunFolder folder) {

@@ -1,8 +1,7 @@
-package io.ledgerwatch.cli.launch;
+package io.ledgerwatch.cli.node;
 
 import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Intents;
-import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.harness.facts.FactFiles;
 import io.ledgerwatch.harness.facts.Saved;
 import io.ledgerwatch.harness.log.Testimony;
@@ -22,18 +21,18 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** What is known of a run from folders alone: what its nodes kept, and what its launchers saw. */
-final class Survivors {
+public final class Survivors {
   private static final Logger LOG = LoggerFactory.getLogger(Survivors.class);
 
   private Survivors() {}
 
   /** A host with no auditor can then still be the one that tells how the run ended. */
-  static void keep(RunFolder folder, Saved seen) {
+  public static void keep(RunFolder folder, Saved seen) {
     files(folder.state()).save(seen);
   }
 
   /** The furthest state of all, with the faults of all. */
-  static Optional<Saved> load(List<RunFolder> folders) {
+  public static Optional<Saved> load(List<RunFolder> folders) {
     return folders.stream()
         .flatMap(folder -> Stream.concat(dataFolders(folder), Stream.of(folder.state())))
         .flatMap(dir -> files(dir).load().stream())
@@ -41,7 +40,7 @@ final class Survivors {
   }
 
   /** What every node's disk in these folders knows of the store's replies. */
-  static List<Testimony> testimony(List<RunFolder> folders, Bank bank) {
+  public static List<Testimony> testimony(List<RunFolder> folders, Bank bank) {
     return folders.stream()
         .flatMap(Survivors::dataFolders)
         .flatMap(dir -> testimony(dir, bank).stream())
@@ -49,7 +48,7 @@ final class Survivors {
   }
 
   /** The same of one node. One that is neither a worker nor a log node knows nothing. */
-  static List<Testimony> testimony(Path dataDir, Bank bank) {
+  public static List<Testimony> testimony(Path dataDir, Bank bank) {
     Intents intents = new Intents(bank);
     List<Testimony> all = new ArrayList<>(ReplyBook.read(new ReplyFile(dataDir), intents));
     try {

@@ -1,0 +1,139 @@
+package io.ledgerwatch.cli.fleet;
+
+import io.ledgerwatch.cli.node.Greeting;
+import io.ledgerwatch.cli.node.Greeting.Stage;
+import io.ledgerwatch.cli.node.Identity;
+import io.ledgerwatch.cli.plan.UsageException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * Decides which run a host of a fleet may start its nodes in. One host, without which no run could
+ * open, is the founder: it offers a new run, and starts once a quorum has taken that up. Every
+ * other way in needs proof that the run is still going on.
+ */
+final class Entrance {
+  static final String ENDED =
+      "The run of this folder has ended without this host. Name another folder with --out.";
+  static final String OTHER_PLAN =
+      "The other hosts have another plan, so this one does not know this run's secret and takes no"
+          + " part. Give every host the same plan.";
+
+  /** What a real store says when it is asked whether a run holds its prefix. */
+  enum Word {
+    HOLDS,
+    DOES_NOT_HOLD,
+    NO_ANSWER,
+    /** The store's nodes are the run's own, so no other run can have touched it. */
+    NO_PREFIX
+  }
+
+  private final Panel panel;
+  private final String host;
+  private final String plan;
+  private final boolean bound;
+  private final Function<Identity, Word> store;
+  private final Supplier<Optional<Identity>> founding;
+  private volatile Greeting own;
+
+  /**
+   * Begins with no word from any other host.
+   *
+   * @param plan the digest of this host's
+   * @param kept the identity in this host's folder, which can take part in no other run
+   * @param founding readies the store for a new run, or gives nothing if it must be asked again
+   */
+  Entrance(
+      Panel panel,
+      String host,
+      String plan,
+      Optional<Identity> kept,
+      Function<Identity, Word> store,
+      Supplier<Optional<Identity>> founding) {
+    this.panel = panel;
+    this.host = host;
+    this.plan = plan;
+    this.store = store;
+    this.founding = founding;
+    bound = kept.isPresent();
+    own = kept.map(run -> new Greeting(Stage.WAITS, run)).orElse(Greeting.NEW);
+  }
+
+  /** What this host tells the others meanwhile. */
+  Greeting greeting() {
+    return own;
+  }
+
+  /**
+   * The run to enter, if these greetings of the other hosts settle it.
+   *
+   * @throws UsageException if this host must take no part
+   */
+  Optional<Identity> hear(Map<String, Greeting> others) {
+    Identity mine = own.identity();
+    return bound && mine != null ? back(mine, others) : fresh(others);
+  }
+
+  private Optional<Identity> back(Identity mine, Map<String, Greeting> others) {
+    Map<String, Greeting> heard = withOwn(others);
+    Optional<Identity> live = panel.live(heard);
+    if (live.equals(Optional.of(mine))) {
+      return live;
+    }
+    if (live.isPresent() || Panel.at(Stage.OVER, heard).contains(mine)) {
+      throw new UsageException(ENDED);
+    }
+    boolean quorum = panel.isQuorum(panel.holders(heard, mine));
+    boolean admitted =
+        switch (store.apply(mine)) {
+          case HOLDS -> quorum || Panel.atWork(heard).contains(mine);
+          case NO_PREFIX -> quorum;
+          case NO_ANSWER -> false;
+          case DOES_NOT_HOLD -> throw new UsageException(ENDED);
+        };
+    return admitted ? Optional.of(mine) : Optional.empty();
+  }
+
+  private Optional<Identity> fresh(Map<String, Greeting> others) {
+    Map<String, Greeting> heard = withOwn(others);
+    List<Identity> atWork = Panel.atWork(heard);
+    Optional<Identity> live =
+        panel
+            .live(heard)
+            .or(() -> atWork.stream().filter(run -> store.apply(run) == Word.HOLDS).findFirst());
+    if (live.isPresent()) {
+      return live.map(this::ofThisPlan);
+    }
+    if (!Panel.at(Stage.OVER, heard).isEmpty()) {
+      throw new UsageException(Joining.OVER_ALREADY);
+    }
+    if (!host.equals(panel.founder())) {
+      Panel.at(Stage.OFFERS, heard)
+          .forEach(offer -> own = new Greeting(Stage.WAITS, ofThisPlan(offer)));
+      return Optional.empty();
+    }
+    // A host that is still at work may be writing to the store.
+    if (own.stage() == Stage.NEW && atWork.isEmpty()) {
+      founding.get().ifPresent(run -> own = new Greeting(Stage.OFFERS, run));
+    }
+    return Optional.ofNullable(own.identity())
+        .filter(run -> panel.isQuorum(panel.holders(withOwn(others), run)));
+  }
+
+  private Identity ofThisPlan(Identity run) {
+    if (!run.plan().equals(plan)) {
+      throw new UsageException(OTHER_PLAN);
+    }
+    return run;
+  }
+
+  private Map<String, Greeting> withOwn(Map<String, Greeting> others) {
+    Map<String, Greeting> all = new HashMap<>(others);
+    all.put(host, own);
+    return all;
+  }
+}

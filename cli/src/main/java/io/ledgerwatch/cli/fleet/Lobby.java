@@ -1,0 +1,135 @@
+package io.ledgerwatch.cli.fleet;
+
+import io.ledgerwatch.cli.node.Greeting;
+import io.ledgerwatch.cli.node.Identity;
+import io.ledgerwatch.cli.node.Secret;
+import io.ledgerwatch.cli.node.Wiring;
+import io.ledgerwatch.wire.Gate;
+import io.ledgerwatch.wire.Out;
+import io.ledgerwatch.wire.SocketNetwork;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a launcher talks to the other hosts before it has a run. It answers on the port of its first
+ * node, so a fleet needs no more ports than its nodes have.
+ */
+final class Lobby implements AutoCloseable {
+  /** A host that is down usually says so at once. This is for one that is slow. */
+  private static final Duration TO_ANSWER = Duration.ofSeconds(5);
+
+  /** A fault may have stopped some of a host's nodes. */
+  private static final int DOORS = 3;
+
+  private final Wiring wiring;
+  private final String host;
+  private final Map<String, List<String>> nodesByHost;
+  private final SocketNetwork caller;
+  private final Set<Identity> expected = new HashSet<>();
+  private @Nullable SocketNetwork listener;
+  private volatile Greeting shown = Greeting.NEW;
+
+  Lobby(Wiring wiring, String host) {
+    this.wiring = wiring;
+    this.host = host;
+    nodesByHost =
+        wiring.addresses().keySet().stream()
+            .collect(
+                Collectors.groupingBy(
+                    node -> wiring.address(node).host(), LinkedHashMap::new, Collectors.toList()));
+    caller = network("client-lobby", Secret.ofVisitors(wiring));
+  }
+
+  List<String> hostsWithNodes() {
+    return List.copyOf(nodesByHost.keySet());
+  }
+
+  /** The greetings of those of these hosts that answer, less this one. */
+  Map<String, Greeting> ask(List<String> hosts) {
+    Map<String, CompletableFuture<Optional<Greeting>>> asked = new HashMap<>();
+    hosts.stream()
+        .filter(other -> !other.equals(host))
+        .forEach(other -> asked.put(other, ask(other, 0)));
+    Map<String, Greeting> heard = new HashMap<>();
+    asked.forEach((other, answer) -> answer.join().ifPresent(its -> heard.put(other, its)));
+    return heard;
+  }
+
+  /** Gives this answer from now on. */
+  void show(Greeting greeting) {
+    shown = greeting;
+    SocketNetwork open = listener;
+    if (open == null) {
+      String node = nodes(host).get(0);
+      open = network(node, UUID.randomUUID().toString());
+      listener = open;
+      Greeting.serve(open, Secret.ofVisitors(wiring), this::answer);
+      open.listen(new InetSocketAddress(wiring.bind(), wiring.address(node).port()));
+    }
+    // The run's first nodes call a moment before this host learns of them. They are no strangers.
+    Identity run = greeting.identity();
+    if (run != null && expected.add(run)) {
+      Greeting.serve(open, Secret.inFleet(wiring, run.run()), this::answer);
+    }
+  }
+
+  /** Whether a host can be reached, and has nothing listening. */
+  boolean isIdle(String other) {
+    return nodes(other).stream().limit(DOORS).allMatch(this::refuses);
+  }
+
+  @Override
+  public void close() {
+    caller.close();
+    if (listener != null) {
+      listener.close();
+    }
+  }
+
+  private CompletableFuture<Greeting> answer() {
+    return CompletableFuture.completedFuture(shown);
+  }
+
+  private CompletableFuture<Optional<Greeting>> ask(String other, int door) {
+    if (door == Math.min(DOORS, nodes(other).size())) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    return caller
+        .call(nodes(other).get(door), Greeting.ASK, new Out(), TO_ANSWER)
+        .thenApply(reply -> Optional.of(reply.json(Greeting.class)))
+        .exceptionallyCompose(silent -> ask(other, door + 1));
+  }
+
+  private boolean refuses(String node) {
+    try (Socket socket = new Socket()) {
+      socket.connect(wiring.resolve(node), (int) TO_ANSWER.toMillis());
+      return false;
+    } catch (IOException e) {
+      return e instanceof ConnectException;
+    }
+  }
+
+  private SocketNetwork network(String self, String secret) {
+    return new SocketNetwork(
+        new SocketNetwork.Settings(self, wiring::resolve, secret, wiring.tls(), 1), Gate.OPEN);
+  }
+
+  private List<String> nodes(String of) {
+    return Objects.requireNonNull(nodesByHost.get(of));
+  }
+}

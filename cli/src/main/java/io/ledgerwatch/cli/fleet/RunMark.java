@@ -1,0 +1,65 @@
+package io.ledgerwatch.cli.fleet;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.ledgerwatch.api.Commits;
+import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.api.LatestRows;
+import io.ledgerwatch.api.Store;
+import io.ledgerwatch.api.Transactions;
+import io.ledgerwatch.cli.fleet.Entrance.Word;
+import io.ledgerwatch.cli.node.Identity;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/**
+ * The row of a real store that says which run of a fleet holds the prefix. It is a marker, so every
+ * adapter can keep it, and a claim or {@code clean} removes it with the run's other rows.
+ */
+public record RunMark(Store store) {
+  private static final long KEY = Keys.of(Keys.MARKERS, 1 << 22);
+  private static final String ENDED = " ended";
+
+  Word says(Identity run) {
+    return read()
+        .map(row -> text(row).equals(run.run()) ? Word.HOLDS : Word.DOES_NOT_HOLD)
+        .orElse(Word.NO_ANSWER);
+  }
+
+  /** Marks a prefix that has just been claimed, and tells whether that is known to be done. */
+  boolean put(Identity run) {
+    return replace(now -> now.isEmpty() || now.equals(run.run()), run.run());
+  }
+
+  /** Lets no host come back to this run, and tells whether the prefix is still its to release. */
+  public boolean end(String run) {
+    Predicate<String> ours = now -> now.isEmpty() || now.startsWith(run);
+    return replace(ours, run + ENDED) || read().map(RunMark::text).filter(ours.negate()).isEmpty();
+  }
+
+  private boolean replace(Predicate<String> may, String value) {
+    return read()
+        .filter(row -> may.test(text(row)))
+        .map(
+            row -> {
+              byte[] bytes = value.getBytes(UTF_8);
+              Transactions batch = new Transactions(1);
+              batch.write(KEY, row, 0, bytes, bytes.length);
+              batch.end();
+              return store.commit(batch).join().status(0) == Commits.Status.COMMITTED;
+            })
+        .orElse(false);
+  }
+
+  private Optional<LatestRows> read() {
+    return store
+        .readLatest(new long[] {KEY})
+        .handle((row, failure) -> Optional.ofNullable(row))
+        .join();
+  }
+
+  private static String text(LatestRows row) {
+    byte[] value = row.values().get(0);
+    return value == null ? "" : new String(value, UTF_8);
+  }
+}
