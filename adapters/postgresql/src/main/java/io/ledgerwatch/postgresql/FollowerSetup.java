@@ -6,11 +6,12 @@ import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.kit.Retry;
 import io.ledgerwatch.postgresql.client.Position;
 import io.ledgerwatch.postgresql.client.PostgresOptions;
-import io.ledgerwatch.postgresql.client.PostgresSchema;
 import io.ledgerwatch.postgresql.client.PostgresServer;
+import io.ledgerwatch.postgresql.client.Publication;
 import io.ledgerwatch.postgresql.client.Room;
 import io.ledgerwatch.postgresql.client.SchemaNames;
 import io.ledgerwatch.postgresql.history.Slot;
+import io.ledgerwatch.postgresql.history.SlotGuard;
 import io.ledgerwatch.sql.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -67,11 +68,11 @@ final class FollowerSetup {
       on(
           settings,
           (server, connection) -> {
-            new PostgresSchema(server.layout()).publish(connection);
-            Slot slot = Slot.of(server.layout());
-            slot.drop(connection);
-            slot.ensure(connection);
-            slot.guard(server);
+            unready(server, connection);
+            Publication.of(server.layout()).publish(connection, server.layout());
+            PostgresServer.limit(connection, SchemaClaim.SLOT_MAKING);
+            Slot.of(server.layout()).ensure(connection);
+            SlotGuard.ensure(server);
           });
     }
   }
@@ -146,7 +147,7 @@ final class FollowerSetup {
   private static void unready(PostgresServer server, Connection connection) throws SQLException {
     String published = "SELECT 1 FROM pg_publication WHERE pubname = ? AND NOT pg_is_in_recovery()";
     if (Sql.text(connection, published, server.layout().runName()).isPresent()) {
-      new PostgresSchema(server.layout()).unpublish(connection);
+      Publication.of(server.layout()).drop(connection);
     }
     Slot.of(server.layout()).drop(connection);
   }

@@ -15,15 +15,19 @@ import io.ledgerwatch.api.kit.Pool;
 import io.ledgerwatch.postgresql.client.Members;
 import io.ledgerwatch.postgresql.client.PostgresOptions;
 import io.ledgerwatch.postgresql.client.PostgresSchema;
+import io.ledgerwatch.postgresql.client.PostgresSchema.Mark;
 import io.ledgerwatch.postgresql.client.PostgresServer;
 import io.ledgerwatch.postgresql.client.Room;
 import io.ledgerwatch.postgresql.client.SchemaNames;
+import io.ledgerwatch.postgresql.client.Seats;
 import io.ledgerwatch.postgresql.history.Slot;
 import io.ledgerwatch.sql.Connections;
 import io.ledgerwatch.sql.Reads;
 import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlTable;
 import io.ledgerwatch.sql.Writers;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,6 +38,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 /** Reads for writing, commits and fills, all on whichever member is the primary. */
 final class PrimaryWriter implements AutoCloseable {
   private static final int FILL_ROWS = 20_000;
+  private static final int FILLERS = 4;
 
   /** What has not been sent this long after it was handed in is refused. */
   private static final Duration MAX_WAIT = Duration.ofSeconds(1);
@@ -47,12 +52,19 @@ final class PrimaryWriter implements AutoCloseable {
   private final Writers commits;
   private final AtomicInteger lastPrimary = new AtomicInteger();
   private final Pool reads;
-  private final Pool fills = new Pool("fill", 4, Duration.ofMinutes(1));
+  private final Pool fills = new Pool("fill", FILLERS, Duration.ofMinutes(1));
+
+  /** For each server, in order. */
+  private final List<Seats> commitSeats;
+
+  private final List<Seats> fillSeats;
 
   PrimaryWriter(Members members, PostgresOptions options, Style style) {
     this.members = members;
     this.options = options;
     this.style = style;
+    commitSeats = members.servers().stream().map(one -> new Seats(one, one.writes())).toList();
+    fillSeats = members.servers().stream().map(one -> new Seats(one, one.reads())).toList();
     commits = new Writers(options.inFlight(), this::moreWriters, MAX_WAIT);
     reads = new Pool("read-latest", Math.max(2, options.inFlight() / 4), PostgresServer.QUICK);
   }
@@ -132,23 +144,20 @@ final class PrimaryWriter implements AutoCloseable {
       commits.startOver();
     }
     PostgresServer primary = members.servers().get(index);
+    Seats seats = commitSeats.get(index);
     group.forEach(transaction -> answers.sentTo(transaction, index));
     for (int at = 0; at < group.size() && System.nanoTime() - deadline < 0; at += options.batch()) {
       RoundTrip trip =
           new RoundTrip(
               batch, group.subList(at, Math.min(group.size(), at + options.batch())), style);
       try {
-        primary
-            .writes()
-            .call(
-                connection -> {
-                  trip.send(connection, primary.layout(), options, answers);
-                  return true;
-                });
+        seats.run(
+            commits.size(),
+            connection -> trip.send(connection, primary.layout(), options, answers));
       } catch (StoreException e) {
         if (GONE.contains(Connections.state(e))
             && SqlTable.of(batch.keys().get(0)) == SqlTable.MARKER) {
-          remake(primary);
+          seats.run(commits.size(), connection -> remake(connection, primary));
         }
         throw e;
       }
@@ -157,20 +166,19 @@ final class PrimaryWriter implements AutoCloseable {
   }
 
   /** A store that lost its tables must take the next heartbeat, which then proves the loss. */
-  private static void remake(PostgresServer primary) {
+  private static void remake(Connection connection, PostgresServer primary) throws SQLException {
     PostgresSchema schema = new PostgresSchema(primary.layout());
-    primary.run(
-        PostgresServer.USUAL,
-        connection -> {
-          schema.begin(connection);
-          schema.create(connection);
-          schema.mark(connection, PostgresSchema.IN_USE);
-          Sql.execute(connection, "COMMIT");
-        });
+    PostgresServer.limit(connection, PostgresServer.USUAL);
+    schema.begin(connection);
+    schema.create(connection);
+    long accounts = schema.mark(connection).map(Mark::accounts).orElse(Mark.ANY_SIZE);
+    schema.mark(connection, new Mark(true, accounts));
+    Sql.execute(connection, "COMMIT");
   }
 
   private void fillPart(KeyRange part, String value) {
-    PostgresServer primary = members.primary();
+    int index = members.primaryIndex();
+    PostgresServer primary = members.servers().get(index);
     SqlTable table = SqlTable.of(part.from());
     String insert =
         "INSERT INTO %s (id, %s) SELECT generate_series(?, ?), ?::%s ON CONFLICT DO NOTHING"
@@ -178,10 +186,14 @@ final class PrimaryWriter implements AutoCloseable {
                 primary.layout().name(table),
                 table.column(),
                 table == SqlTable.ACCOUNT ? "bigint" : "text");
-    primary.run(
-        PostgresServer.USUAL,
-        connection ->
-            Sql.update(
-                connection, insert, Keys.index(part.from()), Keys.index(part.to() - 1), value));
+    fillSeats
+        .get(index)
+        .run(
+            FILLERS,
+            connection -> {
+              PostgresServer.limit(connection, PostgresServer.USUAL);
+              Sql.update(
+                  connection, insert, Keys.index(part.from()), Keys.index(part.to() - 1), value);
+            });
   }
 }

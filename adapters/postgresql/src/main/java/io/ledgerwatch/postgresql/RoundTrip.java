@@ -25,11 +25,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Some transactions of a batch, sent in one call. The server commits each by itself, in order. */
 final class RoundTrip {
-  /** Errors after which a transaction has certainly rolled back: a conflict, a deadlock, a lock. */
-  private static final Set<String> ROLLED_BACK = Set.of("40001", "40P01", "55P03");
+  /** A conflict, a deadlock, a lock. The connection stays fit for use. */
+  private static final Set<String> CONFLICTS = Set.of("40001", "40P01", "55P03");
 
-  /** Errors that come before anything is written: a standby, no such schema or procedure. */
-  private static final Set<String> NOT_STARTED = Set.of("25006", "3F000", "42883");
+  /** A server that takes no writes, no such schema or procedure. */
+  private static final Set<String> REFUSALS = Set.of("25006", "3F000", "42883");
 
   private final List<Integer> transactions;
   private final int[] ends;
@@ -82,9 +82,10 @@ final class RoundTrip {
       }
     } catch (SQLException e) {
       String state = String.valueOf(e.getSQLState());
-      // An error does not say how many transactions had committed before it.
-      boolean conflict = ends.length == 1 && ROLLED_BACK.contains(state);
-      if (conflict || NOT_STARTED.contains(state)) {
+      // Any error can come after a commit in the procedure, which has none for a lone transaction.
+      boolean alone = ends.length == 1;
+      boolean conflict = alone && CONFLICTS.contains(state);
+      if (conflict || (alone && REFUSALS.contains(state))) {
         setAll(answers, Status.REFUSED);
       }
       if (!conflict) {

@@ -4,13 +4,18 @@ import io.ledgerwatch.api.StoreAdapter.Needs;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.kit.Retry;
+import io.ledgerwatch.postgresql.client.FoundTable;
 import io.ledgerwatch.postgresql.client.Members;
 import io.ledgerwatch.postgresql.client.PostgresOptions;
 import io.ledgerwatch.postgresql.client.PostgresSchema;
+import io.ledgerwatch.postgresql.client.PostgresSchema.Mark;
 import io.ledgerwatch.postgresql.client.PostgresServer;
+import io.ledgerwatch.postgresql.client.Publication;
 import io.ledgerwatch.postgresql.client.Room;
+import io.ledgerwatch.postgresql.client.RunRows;
 import io.ledgerwatch.postgresql.client.SchemaNames;
 import io.ledgerwatch.postgresql.history.Slot;
+import io.ledgerwatch.postgresql.history.SlotGuard;
 import io.ledgerwatch.sql.Connections;
 import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlTable;
@@ -18,12 +23,20 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** Takes, frees and removes a run's schema, with its publication and its slots. */
 final class SchemaClaim implements AutoCloseable {
   static final Duration PATIENCE = Duration.ofSeconds(5);
+
+  /** Making a slot waits for every open transaction that has written, in any database. */
+  static final Duration SLOT_MAKING = Duration.ofMinutes(2);
+
   private static final String FAILURE = "cannot use PostgreSQL";
 
   /** Long enough for several heartbeats of a live run. */
@@ -31,11 +44,9 @@ final class SchemaClaim implements AutoCloseable {
 
   /** Every table, view and sequence in a schema, with its columns. */
   private static final String RELATIONS =
-      """
-      SELECT format('%s(%s)', relname, (
-        SELECT string_agg(attname || ' ' || format_type(atttypid, atttypmod), ', ' ORDER BY attnum)
-        FROM pg_attribute WHERE attrelid = pg_class.oid AND attnum > 0 AND NOT attisdropped))
-      FROM pg_class WHERE relnamespace = to_regnamespace(?) AND relkind NOT IN ('i', 'I')""";
+      "SELECT format('%s(%s)', relname, "
+          + FoundTable.COLUMNS
+          + ") FROM pg_class c WHERE relnamespace = to_regnamespace(?) AND relkind NOT IN ('i', 'I')";
 
   private static final String PROCEDURE =
       "SELECT 1 FROM pg_proc WHERE pronamespace = to_regnamespace(?) AND proname = 'write_rows'";
@@ -46,10 +57,9 @@ final class SchemaClaim implements AutoCloseable {
           + " AND relkind IN ('r', 'p') AND relreplident <> 'f'";
 
   private static final List<String> OURS =
-      List.of(
-          "account(id bigint, balance bigint)",
-          "receipt(id bigint, body text)",
-          "marker(id bigint, body text)");
+      Stream.of(SqlTable.values())
+          .map(table -> table.label() + "(" + FoundTable.columns(table) + ")")
+          .toList();
 
   private final StoreSettings settings;
   private final PostgresOptions options;
@@ -77,13 +87,12 @@ final class SchemaClaim implements AutoCloseable {
             need -> {
               throw new IllegalArgumentException("to read PostgreSQL's history, a run " + need);
             });
-    members.servers().forEach(server -> requireRoom(server, needs));
-    onPrimary(this::takeSchema);
+    members.servers().forEach(server -> requireFit(server, needs));
+    onPrimary(connection -> takeSchema(connection, needs));
     try {
-      // Making a slot waits for every open transaction that has written, in any database.
-      Retry.within(Duration.ofSeconds(30), "cannot make a replication slot", this::makeSlot);
+      Retry.within(PATIENCE, "cannot make a replication slot", this::makeSlot);
     } catch (IllegalArgumentException e) {
-      end(schema::drop);
+      end((connection, mark) -> schema.drop(connection));
       throw e;
     }
     List<String> warnings =
@@ -91,7 +100,7 @@ final class SchemaClaim implements AutoCloseable {
     if (!settings.owned() && "-1".equals(facts.settings().get("max_slot_wal_keep_size"))) {
       warnings.add(
           ("max_slot_wal_keep_size is not set. If this run is killed, the server drops its slot %s"
-                  + " by itself, unless the server restarts first: then run `ledgerwatch clean`")
+                  + " by itself, unless the server stops at the same time: then run `ledgerwatch clean`")
               .formatted(slot.name()));
     }
     return warnings;
@@ -99,7 +108,7 @@ final class SchemaClaim implements AutoCloseable {
 
   /** Leaves the tables, so that a finding can be looked up. */
   void release() {
-    end(connection -> schema.mark(connection, PostgresSchema.FREE));
+    end((connection, mark) -> schema.mark(connection, new Mark(false, mark.accounts())));
   }
 
   void remove() {
@@ -110,14 +119,17 @@ final class SchemaClaim implements AutoCloseable {
           }
           return true;
         });
-    end(schema::drop);
+    Set<String> held = new TreeSet<>();
+    end((connection, mark) -> held.addAll(schema.drop(connection)));
+    requireNoneHeld(held);
   }
 
   /** Sentences for the user on the tables that {@link #remove} has left. */
   List<String> remains() {
-    return onPrimary(connection -> relations(connection).containsAll(OURS))
+    return onPrimary(connection -> relations(connection).stream().filter(OURS::contains).count())
+            > 0
         ? List.of(
-            "The three tables stay in %s: they are yours, or a publication, subscription or view uses them."
+            "The three tables stay in %s: they are yours, or something of yours is in them or uses them."
                 .formatted(description()))
         : List.of();
   }
@@ -128,11 +140,11 @@ final class SchemaClaim implements AutoCloseable {
   }
 
   /** A standby that does not answer now is waited for by the run. */
-  private void requireRoom(PostgresServer server, Needs needs) {
+  private void requireFit(PostgresServer server, Needs needs) {
     boolean primary = server.equals(members.primary());
     Room free;
     try {
-      free = primary ? onPrimary(Room::on) : server.call(PostgresServer.QUICK, Room::on);
+      free = primary ? onPrimary(Room::on) : server.call(PostgresServer.USUAL, this::onStandby);
     } catch (StoreException away) {
       return;
     }
@@ -143,21 +155,43 @@ final class SchemaClaim implements AutoCloseable {
     }
   }
 
-  private boolean takeSchema(Connection connection) throws SQLException {
+  /** From release 16, a standby can have logical slots of its own. */
+  private Room onStandby(Connection connection) throws SQLException {
+    Recipients.requireMeant(connection, layout, options, false);
+    return Room.on(connection);
+  }
+
+  private boolean takeSchema(Connection connection, Needs needs) throws SQLException {
     schema.begin(connection);
     List<String> relations = relations(connection);
     requireFree(connection, relations);
+    RunRows rows = schema.lockRows(connection);
+    Optional<String> row = rows.foreign(connection);
+    if (row.isPresent()) {
+      throw foreign(row.get());
+    }
     boolean tablesAreNew = relations.isEmpty();
     Recipients.requireMeant(connection, layout, options, tablesAreNew);
+    if (!settings.owned()) {
+      Publication.of(layout).drop(connection);
+    }
     schema.create(connection);
     // An event trigger may have added the new tables to a publication.
     Recipients.requireMeant(connection, layout, options, tablesAreNew);
-    if (tableWithRows(connection).isPresent()) {
-      schema.empty(connection);
+    if (rows.any(connection)) {
+      requireNoneHeld(rows.delete(connection));
     }
-    schema.mark(connection, PostgresSchema.IN_USE);
+    schema.mark(connection, new Mark(true, needs.accounts()));
     Sql.execute(connection, "COMMIT");
     return true;
+  }
+
+  private void requireNoneHeld(Collection<String> tables) {
+    if (!tables.isEmpty()) {
+      throw new IllegalArgumentException(
+          "the last run's rows stay in %s of %s, as rows of yours refer to them; drop that foreign key"
+              .formatted(String.join(" and ", tables), description()));
+    }
   }
 
   private void requireFree(Connection connection, List<String> relations) throws SQLException {
@@ -169,17 +203,21 @@ final class SchemaClaim implements AutoCloseable {
         throw foreign(relation.replaceAll("\\p{Cntrl}", "?"));
       }
     }
-    if (schema.mark(connection).equals(Optional.of(PostgresSchema.IN_USE))) {
+    if (schema.mark(connection).filter(Mark::inUse).isPresent()) {
       throw new IllegalArgumentException(
           "another run holds "
               + description()
               + "; choose another store.prefix or, if that run was killed, remove its rows with"
               + " `ledgerwatch clean PLAN`");
     }
-    Optional<SqlTable> filled =
-        marked || relations.isEmpty() ? Optional.empty() : tableWithRows(connection);
-    if (filled.isPresent()) {
-      throw foreign("the rows of " + filled.get().label());
+    for (FoundTable found : FoundTable.all(connection, layout)) {
+      if (found.partitioned() || found.inherited()) {
+        throw new IllegalArgumentException(
+            "a run needs plain tables, and %s %s; choose another store.prefix"
+                .formatted(
+                    found.name(),
+                    found.partitioned() ? "is partitioned" : "has a table that inherits from it"));
+      }
     }
     if (!marked
         && !schema.madeTables(connection)
@@ -199,39 +237,31 @@ final class SchemaClaim implements AutoCloseable {
         connection, row -> row.getString(1), RELATIONS, SchemaNames.quote(layout.schema()));
   }
 
-  private Optional<SqlTable> tableWithRows(Connection connection) throws SQLException {
-    for (SqlTable table : SqlTable.values()) {
-      if (Sql.text(connection, "SELECT id FROM " + layout.name(table) + " LIMIT 1").isPresent()) {
-        return Optional.of(table);
-      }
-    }
-    return Optional.empty();
-  }
-
   /** A throwaway cluster has its slot already, with a copy on each standby. */
   private void makeSlot() {
     PostgresServer primary = members.primary();
     if (!settings.owned()) {
-      primary.run(
-          PostgresServer.SLOW,
-          connection -> {
-            slot.drop(connection);
-            slot.ensure(connection);
-          });
-      slot.guard(primary);
+      primary.run(PostgresServer.SLOW, slot::drop);
+      primary.call(SLOT_MAKING, slot::ensure);
+      SlotGuard.ensure(primary);
     }
   }
 
+  private interface Ending {
+    void on(Connection connection, Mark mark) throws SQLException;
+  }
+
   /** The slots go even if no member takes writes, since they are what fills a disk. */
-  private void end(PostgresServer.Step ifMarked) {
+  private void end(Ending ifMarked) {
     try {
       onPrimary(
           connection -> {
             schema.begin(connection);
-            if (isMarked(connection)) {
-              ifMarked.on(connection);
+            Publication.of(layout).drop(connection);
+            Optional<Mark> mark = schema.mark(connection);
+            if (mark.isPresent()) {
+              ifMarked.on(connection, mark.get());
             }
-            schema.unpublish(connection);
             Sql.execute(connection, "COMMIT");
             return true;
           });

@@ -342,7 +342,7 @@ class UsersClusterTest {
         """
         SELECT 'schema' FROM pg_namespace WHERE nspname = ?
         UNION SELECT 'publication' FROM pg_publication WHERE pubname = ?
-        UNION SELECT 'slot' FROM pg_replication_slots WHERE slot_name = ?""",
+        UNION SELECT 'slot' FROM pg_replication_slots WHERE starts_with(slot_name, ?)""",
         layout.schema(),
         layout.runName(),
         layout.runName());

@@ -8,6 +8,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /** One-line forms of JDBC, for statements that are not on a hot path. */
 public final class Sql {
@@ -23,6 +24,24 @@ public final class Sql {
     try (Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
       statement.execute(sql);
+    }
+  }
+
+  /**
+   * Runs a statement inside a transaction, and says whether it worked. An error whose SQLSTATE is
+   * expected undoes that statement alone.
+   */
+  public static boolean tries(Connection connection, String sql, Predicate<String> expected)
+      throws SQLException {
+    try {
+      execute(connection, "SAVEPOINT attempt; " + sql + "; RELEASE SAVEPOINT attempt");
+      return true;
+    } catch (SQLException e) {
+      if (!expected.test(String.valueOf(e.getSQLState()))) {
+        throw e;
+      }
+      execute(connection, "ROLLBACK TO SAVEPOINT attempt; RELEASE SAVEPOINT attempt");
+      return false;
     }
   }
 

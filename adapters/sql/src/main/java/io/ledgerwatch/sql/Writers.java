@@ -44,6 +44,10 @@ public final class Writers implements AutoCloseable {
         });
   }
 
+  public int size() {
+    return count.count();
+  }
+
   /** For another server, which may be further away, or have less room. */
   public void startOver() {
     count.forget();

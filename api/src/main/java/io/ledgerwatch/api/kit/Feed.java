@@ -25,6 +25,14 @@ public interface Feed extends AutoCloseable {
    */
   default void idle() {}
 
+  /**
+   * Whether it is stuck if it keeps answering but gets no further. If not, the server is at work,
+   * as on someone's large transaction, and a new feed would only begin that work again.
+   */
+  default boolean canStick() {
+    return true;
+  }
+
   @Override
   void close();
 }

@@ -27,6 +27,7 @@ public final class StreamedHistory implements AutoCloseable {
   private static final int MAX_FEEDS = 8;
   private static final int MAX_IDLE_FEEDS = 3;
   private static final Duration MAX_WAIT = Duration.ofSeconds(5);
+  private static final Duration MAX_STALL = Duration.ofSeconds(10);
 
   private final String name;
   private final FeedSource source;
@@ -54,7 +55,7 @@ public final class StreamedHistory implements AutoCloseable {
 
   private static StreamedHistory keptFor(Duration silence, String name, FeedSource source) {
     return new StreamedHistory(
-        name, source, new Tail.Limits(CacheBudget.OF_HEAP, LEAST_BYTES, silence));
+        name, source, new Tail.Limits(CacheBudget.OF_HEAP, LEAST_BYTES, silence, MAX_STALL));
   }
 
   /** Does what {@link io.ledgerwatch.api.RowHistory#changes} describes, and blocks meanwhile. */

@@ -24,9 +24,6 @@ final class Tail {
   private static final Duration MAX_WAIT = Duration.ofSeconds(2);
   private static final Duration IDLE_TURN = Duration.ofMillis(200);
 
-  /** A feed that keeps answering, but gets no further for this long, is stuck. */
-  private static final Duration MAX_STALL = Duration.ofSeconds(10);
-
   private final Limits limits;
   private final Pages all;
   private final Pages markers;
@@ -45,8 +42,10 @@ final class Tail {
    * @param leastBytes kept even behind every reader, for a search that looks back. A quarter as
    *     much is read ahead, and a quarter is for markers
    * @param silence a reader that has not asked for this long is gone
+   * @param stall a feed that {@link Feed#canStick can stick} is stuck after this long with no
+   *     headway
    */
-  record Limits(CacheBudget budget, long leastBytes, Duration silence) {}
+  record Limits(CacheBudget budget, long leastBytes, Duration silence, Duration stall) {}
 
   /**
    * The start of a window.
@@ -179,7 +178,7 @@ final class Tail {
       synchronized (this) {
         advancedAt = System.nanoTime();
       }
-      while (wanted()) {
+      while (wanted(feed.canStick())) {
         if (hasRoom()) {
           Changes changes = new Changes(64);
           long through = feed.next(changes);
@@ -196,11 +195,11 @@ final class Tail {
     }
   }
 
-  private synchronized boolean wanted() {
+  private synchronized boolean wanted(boolean canStick) {
     long now = System.nanoTime();
     return end == null
-        && now - askedAt < Math.max(limits.silence().toNanos(), MAX_STALL.toNanos())
-        && now - advancedAt < MAX_STALL.toNanos();
+        && now - askedAt < Math.max(limits.silence().toNanos(), limits.stall().toNanos())
+        && (!canStick || now - advancedAt < limits.stall().toNanos());
   }
 
   /** Waits a moment for the readers, if they are far behind. */

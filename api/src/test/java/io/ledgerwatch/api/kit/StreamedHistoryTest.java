@@ -93,7 +93,10 @@ class StreamedHistoryTest {
   void aFeedThatIsRefusedSaysNothingOfTheWindowsThatItWasReadingTowards() {
     server.oldest = 50;
     Tail tail =
-        new Tail(0, new Tail.Limits(new CacheBudget(LEAST_BYTES), LEAST_BYTES, Duration.ZERO));
+        new Tail(
+            0,
+            new Tail.Limits(
+                new CacheBudget(LEAST_BYTES), LEAST_BYTES, Duration.ZERO, Duration.ofSeconds(10)));
     Tail.Cursor gone = tail.open(KeyRange.ALL, 0).orElseThrow();
     Tail.Cursor kept = tail.open(KeyRange.ALL, 50).orElseThrow();
     tail.start("test", server);
@@ -153,10 +156,25 @@ class StreamedHistoryTest {
     assertThat(server.opened).hasValue(2);
   }
 
+  @Test
+  void aFeedThatCannotStickIsLeftToItsWork() throws Exception {
+    Tail.Limits impatient =
+        new Tail.Limits(new CacheBudget(FAR), LEAST_BYTES, Duration.ofHours(1), Duration.ZERO);
+    history = new StreamedHistory("test", server, impatient);
+    server.canStick = false;
+    assertThat(values(KeyRange.ALL, 0, 2000)).hasSize(2000);
+
+    history.close();
+    server.canStick = true;
+    assertThrows(StoreException.class, () -> values(KeyRange.ALL, 0, 2000));
+  }
+
   private void cache(long bytes, Duration silence) {
     history =
         new StreamedHistory(
-            "test", server, new Tail.Limits(new CacheBudget(bytes), LEAST_BYTES, silence));
+            "test",
+            server,
+            new Tail.Limits(new CacheBudget(bytes), LEAST_BYTES, silence, Duration.ofSeconds(10)));
   }
 
   private void readInWindows(long after, long through) throws Exception {
@@ -192,6 +210,7 @@ class StreamedHistoryTest {
     volatile boolean namesBranch;
     volatile boolean readsThePast;
     volatile boolean idled;
+    volatile boolean canStick = true;
 
     @Override
     public long newest() {
@@ -227,6 +246,11 @@ class StreamedHistoryTest {
           }
           delivered.addAndGet(into.size());
           return complete;
+        }
+
+        @Override
+        public boolean canStick() {
+          return canStick;
         }
 
         @Override

@@ -120,7 +120,7 @@ class ContinuityIT {
   }
 
   @Test
-  void oneKilledBackendChangesPostgresTailAndANewSlotItsHistory() throws Exception {
+  void oneKilledBackendChangesPostgresTailAndANewSlotExcusesNoLostHistory() throws Exception {
     Program.assumeInstalled("psql", "pg_config");
     try (Run run = Run.openEnded(dir, "postgresql.toml")) {
       run.awaitLoad();
@@ -145,18 +145,20 @@ class ContinuityIT {
       assertThat(psql(run.address(1), "SELECT pg_postmaster_start_time()")).isEqualTo(started);
       assertThat(states.get(1).history()).isEqualTo(states.get(0).history());
 
-      // Readers stream from temporary copies of the slot, and make it again when they next start.
+      // Readers stream from temporary copies. The lock keeps them from copying the slot back.
       psql(
           run.address(1),
-          "SELECT pg_drop_replication_slot(pubname) FROM pg_publication",
-          "SELECT pg_terminate_backend(active_pid) FROM pg_replication_slots WHERE temporary");
+          "SELECT pg_advisory_lock(hashtext(pubname), 2) FROM pg_publication",
+          "DO 'BEGIN LOOP BEGIN PERFORM pg_drop_replication_slot(pubname) FROM pg_publication; EXIT;"
+              + " EXCEPTION WHEN object_in_use THEN NULL; END; END LOOP; END'",
+          "SELECT pg_terminate_backend(active_pid, 30000) FROM pg_replication_slots WHERE temporary");
       List<String> gone = List.of(states.get(1).history(), "");
       try (RunConnection connection = connect();
           Store store = connection.openStore()) {
         eventually(() -> store.state("primary").join().historyStart() > 0);
         assertThat(store.state("primary").join().history()).isNotIn(gone);
       }
-      run.finish().expectPass();
+      run.finish().expectLostHistory();
     }
   }
 

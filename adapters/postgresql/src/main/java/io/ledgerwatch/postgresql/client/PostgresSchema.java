@@ -1,61 +1,42 @@
 package io.ledgerwatch.postgresql.client;
 
-import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlTable;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Makes and drops what a run has in a database. Every step may be done twice. The three tables may
  * be the user's, made for a pipeline; those are borrowed, and given back as they were found.
  */
 public record PostgresSchema(SchemaNames layout) {
-  /** The last line of the marker table's comment, which says that the rows are Ledgerwatch's. */
-  public static final String IN_USE = "Ledgerwatch: a run is using this schema";
-
-  public static final String FREE = "Ledgerwatch: the last run is over";
+  private static final String IN_USE = "Ledgerwatch: a run is using this schema";
+  private static final String FREE = "Ledgerwatch: the last run is over";
+  private static final String ACCOUNTS = "; its accounts are below ";
+  private static final Pattern MARK =
+      Pattern.compile("\n?(" + IN_USE + "|" + FREE + ")(?:" + ACCOUNTS + "([0-9]{1,18}))?\\z");
 
   /** The comment on a schema or a table that Ledgerwatch made. */
   private static final String MADE_HERE = "Made by Ledgerwatch";
 
-  /** The schema, and those of the three tables that are there. */
-  private static final String WITH_TABLES =
-      """
-      WITH run AS (SELECT to_regnamespace(?) AS schema, ?::name AS publication),
-        tables AS (SELECT c.* FROM run, pg_class c
-          WHERE relnamespace = schema AND relname IN ('account', 'receipt', 'marker'))
-      """;
-
   /**
-   * A publication, a subscription, a view or a foreign key of someone else's. A publication of the
-   * schema counts if it was made for these tables, as it was if they came with the schema.
+   * The last line of the marker table's comment, which says that a run has used the tables.
+   *
+   * @param accounts how many its bank has
    */
-  private static final String NEEDED_BY_OTHERS =
-      WITH_TABLES
-          + """
-          SELECT 1 FROM run, tables t WHERE EXISTS (SELECT FROM pg_publication_rel
-              JOIN pg_publication p ON p.oid = prpubid WHERE prrelid = t.oid AND pubname <> publication)
-            OR EXISTS (SELECT FROM pg_publication_namespace WHERE pnnspid = schema
-              AND obj_description(schema, 'pg_namespace') = '{made}')
-            OR EXISTS (SELECT FROM pg_subscription_rel WHERE srrelid = t.oid)
-            OR EXISTS (SELECT FROM pg_depend
-              WHERE refclassid = 'pg_class'::regclass AND refobjid = t.oid AND deptype = 'n')"""
-              .replace("{made}", MADE_HERE);
-
-  private static final String PUBLISHED_WHOLE =
-      WITH_TABLES
-          + """
-          SELECT 1 FROM run WHERE NOT EXISTS (SELECT FROM tables t WHERE NOT EXISTS (
-            SELECT FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid
-            WHERE pubname = publication AND pubinsert AND pubupdate AND pubdelete
-              AND prrelid = t.oid AND prqual IS NULL AND prattrs IS NULL))""";
+  public record Mark(boolean inUse, long accounts) {
+    /** For a bank whose size is not on record. */
+    public static final long ANY_SIZE = Keys.FIRST_STRAY;
+  }
 
   /** Starts a transaction that no other change to this schema overlaps. */
   public void begin(Connection connection) throws SQLException {
-    Sql.execute(connection, "BEGIN");
+    Sql.execute(connection, "BEGIN ISOLATION LEVEL READ COMMITTED");
     Sql.text(connection, "SELECT pg_advisory_xact_lock(hashtext(?), 0)", layout.runName());
   }
 
@@ -63,7 +44,7 @@ public record PostgresSchema(SchemaNames layout) {
   public void create(Connection connection) throws SQLException {
     createTables(connection);
     Sql.execute(connection, Write.createProcedure(layout));
-    publish(connection);
+    Publication.of(layout).publish(connection, layout);
   }
 
   public void createTables(Connection connection) throws SQLException {
@@ -74,7 +55,7 @@ public record PostgresSchema(SchemaNames layout) {
           connection, "COMMENT ON SCHEMA " + schema + " IS " + SchemaNames.literal(MADE_HERE));
     }
     for (SqlTable table : SqlTable.values()) {
-      if (Sql.text(connection, "SELECT to_regclass(?)::text", layout.name(table)).isEmpty()) {
+      if (!exists(connection, table)) {
         createTable(connection, table);
       }
     }
@@ -88,70 +69,74 @@ public record PostgresSchema(SchemaNames layout) {
     String name = layout.name(table);
     Sql.execute(
         connection,
-        "CREATE TABLE %s (id bigint PRIMARY KEY, %s %s) WITH (fillfactor = 60)"
-            .formatted(name, table.column(), table == SqlTable.ACCOUNT ? "bigint" : "text"));
+        "CREATE TABLE %s (%s, PRIMARY KEY (id)) WITH (fillfactor = 60)"
+            .formatted(name, FoundTable.columns(table)));
     Sql.execute(connection, "ALTER TABLE " + name + " REPLICA IDENTITY FULL");
     comment(connection, table, MADE_HERE);
   }
 
-  public void publish(Connection connection) throws SQLException {
-    boolean exists =
-        Sql.text(connection, "SELECT 1 FROM pg_publication WHERE pubname = ?", layout.runName())
-            .isPresent();
-    Sql.execute(
-        connection,
-        (exists ? "ALTER PUBLICATION %s SET TABLE %s" : "CREATE PUBLICATION %s FOR TABLE %s")
-            .formatted(layout.runName(), layout.tables()));
+  public Optional<Mark> mark(Connection connection) throws SQLException {
+    Matcher line = MARK.matcher(comment(connection, SqlTable.MARKER));
+    return line.find()
+        ? Optional.of(
+            new Mark(
+                line.group(1).equals(IN_USE),
+                line.group(2) == null ? Mark.ANY_SIZE : Long.parseLong(line.group(2))))
+        : Optional.empty();
   }
 
-  public void unpublish(Connection connection) throws SQLException {
-    Sql.execute(connection, "DROP PUBLICATION IF EXISTS " + layout.runName());
+  public void mark(Connection connection, Mark mark) throws SQLException {
+    String rest = unmarked(connection, SqlTable.MARKER);
+    String line = (mark.inUse ? IN_USE : FREE) + ACCOUNTS + mark.accounts;
+    comment(connection, SqlTable.MARKER, rest.isEmpty() ? line : rest + "\n" + line);
+  }
+
+  /** The rows of the tables that are there, which stay locked until the transaction ends. */
+  public RunRows lockRows(Connection connection) throws SQLException {
+    RunRows rows =
+        new RunRows(FoundTable.all(connection, layout), mark(connection).map(Mark::accounts));
+    rows.lock(connection);
+    return rows;
   }
 
   /**
-   * Fails as "collected" unless the run's publication gives every change to the tables. The server
-   * leaves changes out with no error if a table is taken from it and, from release 18, if it is
-   * dropped. Call it after decoding, and before trusting that nothing more was committed.
+   * Whether the tables are Ledgerwatch's own, and not borrowed. Earlier releases put their comment
+   * on the schema alone.
    */
-  public void requirePublished(Connection connection) throws SQLException {
-    if (!holds(connection, PUBLISHED_WHOLE)) {
-      throw new StoreException(
-          StoreException.Kind.COLLECTED,
-          "the run's publication " + layout.runName() + " was dropped or altered");
-    }
-  }
-
-  /** {@link #IN_USE} or {@link #FREE}, if the tables have been a run's. */
-  public Optional<String> mark(Connection connection) throws SQLException {
-    String comment = comment(connection, SqlTable.MARKER);
-    return Stream.of(IN_USE, FREE).filter(comment::endsWith).findFirst();
-  }
-
-  public void mark(Connection connection, String mark) throws SQLException {
-    String rest = unmarked(connection);
-    comment(connection, SqlTable.MARKER, rest.isEmpty() ? mark : rest + "\n" + mark);
-  }
-
-  /** Whether the tables are Ledgerwatch's own, and not borrowed. */
   public boolean madeTables(Connection connection) throws SQLException {
-    return comment(connection, SqlTable.ACCOUNT).equals(MADE_HERE) || madeSchema(connection);
+    int there = 0;
+    int made = 0;
+    for (SqlTable table : SqlTable.values()) {
+      there += exists(connection, table) ? 1 : 0;
+      made += unmarked(connection, table).equals(MADE_HERE) ? 1 : 0;
+    }
+    return made > 0 ? made == there : madeSchema(connection);
   }
 
   /**
-   * Drops the tables only if Ledgerwatch made them and nothing of anyone else's rests on them, and
-   * otherwise empties them. Leaves the schema if someone else made it, or has put anything in it.
+   * Drops the tables only if Ledgerwatch made them and nothing of anyone else's is in them or rests
+   * on them, and otherwise deletes its own rows. Leaves the schema if someone else made it, or has
+   * put anything in it. The run's publication must be gone.
+   *
+   * @return as {@link RunRows#delete}
    */
-  public void drop(Connection connection) throws SQLException {
+  public List<String> drop(Connection connection) throws SQLException {
     String schema = SchemaNames.quote(layout.schema());
-    Sql.execute(connection, "DROP PROCEDURE IF EXISTS " + layout.procedure());
-    if (!madeTables(connection)) {
-      empty(connection);
-      comment(connection, SqlTable.MARKER, unmarked(connection));
-    } else if (holds(connection, NEEDED_BY_OTHERS)) {
-      empty(connection);
-      mark(connection, FREE);
-    } else {
+    Sql.execute(connection, Write.dropProcedure(layout));
+    RunRows rows = lockRows(connection);
+    boolean made = madeTables(connection);
+    List<String> held = List.of();
+    if (made && mayGo(connection, rows)) {
       Sql.execute(connection, "DROP TABLE IF EXISTS " + layout.tables());
+    } else {
+      held = rows.delete(connection);
+      // The run's accounts may also be left in a table to which someone has added a column.
+      boolean clear = held.isEmpty() && rows.tables().size() == SqlTable.values().length;
+      if (made || !clear) {
+        mark(connection, new Mark(false, clear ? 0 : rows.accounts().orElseThrow()));
+      } else {
+        comment(connection, SqlTable.MARKER, unmarked(connection, SqlTable.MARKER));
+      }
     }
     String used =
         "SELECT 1 FROM pg_depend"
@@ -159,12 +144,25 @@ public record PostgresSchema(SchemaNames layout) {
     if (madeSchema(connection) && Sql.text(connection, used, schema).isEmpty()) {
       Sql.execute(connection, "DROP SCHEMA " + schema);
     }
+    return held;
   }
 
-  public void empty(Connection connection) throws SQLException {
-    String there =
-        WITH_TABLES + "SELECT string_agg(oid::regclass::text, ', ' ORDER BY oid) FROM tables";
-    Sql.execute(connection, "TRUNCATE " + answer(connection, there).orElseThrow());
+  /** A publication of the schema was made for these tables, if they came with the schema. */
+  private boolean mayGo(Connection connection, RunRows rows) throws SQLException {
+    for (SqlTable table : SqlTable.values()) {
+      if (exists(connection, table)
+          && rows.tables().stream().noneMatch(found -> found.kind() == table && !found.needed())) {
+        return false;
+      }
+    }
+    String published = "SELECT 1 FROM pg_publication_namespace WHERE pnnspid = to_regnamespace(?)";
+    return rows.foreign(connection).isEmpty()
+        && !(madeSchema(connection)
+            && Sql.text(connection, published, SchemaNames.quote(layout.schema())).isPresent());
+  }
+
+  private boolean exists(Connection connection, SqlTable table) throws SQLException {
+    return Sql.text(connection, "SELECT to_regclass(?)::text", layout.name(table)).isPresent();
   }
 
   private boolean madeSchema(Connection connection) throws SQLException {
@@ -173,9 +171,8 @@ public record PostgresSchema(SchemaNames layout) {
         .equals(Optional.of(MADE_HERE));
   }
 
-  private String unmarked(Connection connection) throws SQLException {
-    return comment(connection, SqlTable.MARKER)
-        .replaceFirst("\n?(" + IN_USE + "|" + FREE + ")$", "");
+  private String unmarked(Connection connection, SqlTable table) throws SQLException {
+    return MARK.matcher(comment(connection, table)).replaceFirst("");
   }
 
   private String comment(Connection connection, SqlTable table) throws SQLException {
@@ -192,13 +189,5 @@ public record PostgresSchema(SchemaNames layout) {
   private void comment(Connection connection, SqlTable table, String text) throws SQLException {
     Sql.execute(
         connection, "COMMENT ON TABLE " + layout.name(table) + " IS " + SchemaNames.literal(text));
-  }
-
-  private boolean holds(Connection connection, String question) throws SQLException {
-    return answer(connection, question).isPresent();
-  }
-
-  private Optional<String> answer(Connection connection, String question) throws SQLException {
-    return Sql.text(connection, question, SchemaNames.quote(layout.schema()), layout.runName());
   }
 }

@@ -10,6 +10,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.Locale;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.CRC32;
@@ -20,6 +21,9 @@ import org.postgresql.core.TransactionState;
 public record SchemaNames(String database, String schema) implements Dialect {
   static final int MAX_NAME_BYTES = 63;
   public static final String NO_SUCH_TABLE = "42P01";
+
+  /** No such table or schema; or, on a follower, no table, or one that is granted by column. */
+  private static final Set<String> UNLOCKABLE = Set.of(NO_SUCH_TABLE, "3F000", "42809", "42501");
 
   /**
    * Finds rows by the index, and then visits each page once. Beside a long transaction every dead
@@ -75,6 +79,13 @@ public record SchemaNames(String database, String schema) implements Dialect {
     return Stream.of(SqlTable.values()).map(this::name).collect(Collectors.joining(", "));
   }
 
+  /** The same, without the tables that inherit from them. */
+  String tablesAlone() {
+    return Stream.of(SqlTable.values())
+        .map(table -> "ONLY " + name(table))
+        .collect(Collectors.joining(", "));
+  }
+
   @Override
   public String name(SqlTable table) {
     return quote(schema) + "." + table.label();
@@ -98,13 +109,24 @@ public record SchemaNames(String database, String schema) implements Dialect {
     return "hashtextextended(%s::text, id::bigint)".formatted(table.column());
   }
 
+  /**
+   * The locks come before the snapshot. To an older snapshot, a table that {@code ALTER TABLE} has
+   * rewritten, or that was emptied and filled again, looks empty.
+   */
   @Override
   public void beginSnapshot(Connection connection) throws SQLException {
     PostgresServer.limit(connection, PostgresServer.USUAL);
-    Sql.execute(
-        connection,
-        "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; %s; SELECT 1; SAVEPOINT taken"
-            .formatted(IN_HEAP_ORDER));
+    Sql.execute(connection, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; " + IN_HEAP_ORDER);
+    if (!lock(connection, tables())) {
+      for (SqlTable table : SqlTable.values()) {
+        lock(connection, name(table));
+      }
+    }
+    Sql.execute(connection, "SELECT 1; SAVEPOINT taken");
+  }
+
+  private static boolean lock(Connection connection, String tables) throws SQLException {
+    return Sql.tries(connection, "LOCK " + tables + " IN ACCESS SHARE MODE", UNLOCKABLE::contains);
   }
 
   @Override

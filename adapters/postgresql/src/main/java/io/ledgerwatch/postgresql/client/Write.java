@@ -43,10 +43,17 @@ public record Write(SqlTable table, Kind kind) {
   /** The procedure tests for them in this order, so the frequent ones come first. */
   private static final List<Write> ALL = all();
 
+  private static final String PARAMETERS =
+      "(wait_for_each boolean, ends integer[], codes integer[], ids bigint[], olds text[],"
+          + " news text[], INOUT refused integer[])";
+
   /**
    * {@code ends} gives the last write of each transaction. With {@code wait_for_each} false, the
    * transactions commit without waiting, and one more at the end waits as the server is set to. The
    * WAL is flushed and replicated in order, so that wait covers them all.
+   *
+   * <p>A lone transaction is committed by the end of the call. So nothing can fail after its
+   * commit.
    */
   private static final String BODY =
       """
@@ -71,7 +78,9 @@ public record Write(SqlTable table, Kind kind) {
             END IF;
             w := w + 1;
           END LOOP;
-          COMMIT;
+          IF cardinality(ends) > 1 OR NOT wait_for_each THEN
+            COMMIT;
+          END IF;
         END LOOP;
         IF NOT wait_for_each THEN
           RESET synchronous_commit;
@@ -89,11 +98,12 @@ public record Write(SqlTable table, Kind kind) {
         IntStream.range(0, ALL.size())
             .mapToObj(code -> "codes[w] = " + code + " THEN " + ALL.get(code).statements(layout))
             .collect(Collectors.joining("\n      ELSIF "));
-    return "CREATE OR REPLACE PROCEDURE "
-        + layout.procedure()
-        + "(wait_for_each boolean, ends integer[], codes integer[], ids bigint[], olds text[],"
-        + " news text[], INOUT refused integer[]) LANGUAGE plpgsql AS "
-        + SchemaNames.literal(BODY.formatted(branches));
+    return "CREATE OR REPLACE PROCEDURE %s%s LANGUAGE plpgsql AS %s"
+        .formatted(layout.procedure(), PARAMETERS, SchemaNames.literal(BODY.formatted(branches)));
+  }
+
+  static String dropProcedure(SchemaNames layout) {
+    return "DROP PROCEDURE IF EXISTS " + layout.procedure() + PARAMETERS;
   }
 
   private String statements(SchemaNames layout) {

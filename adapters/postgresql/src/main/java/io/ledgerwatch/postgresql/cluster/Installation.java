@@ -122,7 +122,9 @@ record Installation(Path bin) {
         root
             ? "exec 7<\"$home\" 8<\"$control\"; here=/proc/self/fd/7 shared=/proc/self/fd/8"
             : "here=$home shared=$control",
-        "gate() { exec " + tied + gate + "; }");
+        // Java reads the names of files by the locale, which the script sets for the servers.
+        "launchers_locale=${LC_ALL-}",
+        "gate() { LC_ALL=$launchers_locale; exec " + tied + gate + "; }");
   }
 
   static String script() {

@@ -2,6 +2,7 @@ package io.ledgerwatch.postgresql.cluster;
 
 import io.ledgerwatch.postgresql.client.PostgresSchema;
 import io.ledgerwatch.postgresql.client.PostgresServer;
+import io.ledgerwatch.postgresql.client.Publication;
 import io.ledgerwatch.postgresql.client.SchemaNames;
 import io.ledgerwatch.postgresql.history.Slot;
 import io.ledgerwatch.sql.Connections;
@@ -49,7 +50,7 @@ record Subscriber(ManagedServer node, int gatePort) {
     PostgresSchema schema = new PostgresSchema(layout);
     schema.begin(to);
     schema.createTables(to);
-    schema.publish(to);
+    Publication.of(layout).publish(to, layout);
     // The subscription runs as its tables' owner or above, so the run's role must not own them.
     Sql.execute(
         to,

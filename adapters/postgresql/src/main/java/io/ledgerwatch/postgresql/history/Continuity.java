@@ -36,13 +36,11 @@ public final class Continuity {
           long timeline = Position.on(connection).timeline();
           // Asked first: a slot is named before it is made, so its start never gets an older name.
           long start = slot.start(connection).orElse(0L);
-          String identity = slot.identity(connection);
-          String history = timeline + (start == 0 ? " after " : " ") + identity;
+          String note = slot.note(connection);
+          String history = timeline + (start == 0 ? " after " : " ") + Slot.identity(note);
           return new CopyState(own.life(), own.tail(), history, Math.max(0, start - 1))
               .begunAt(
-                  Slot.began(identity, timeline)
-                      .map(lsn -> lsn - 1)
-                      .orElse(CopyState.NOT_RECORDED));
+                  Slot.began(note, timeline).map(lsn -> lsn - 1).orElse(CopyState.NOT_RECORDED));
         });
   }
 }

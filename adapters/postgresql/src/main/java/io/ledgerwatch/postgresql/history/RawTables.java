@@ -1,5 +1,6 @@
 package io.ledgerwatch.postgresql.history;
 
+import io.ledgerwatch.postgresql.client.FoundTable;
 import io.ledgerwatch.postgresql.client.SchemaNames;
 import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlTable;
@@ -53,7 +54,7 @@ record RawTables(List<Table> tables, List<Integer> statistics) {
                       (int) row.getLong(5)),
               PLAIN,
               layout.name(kind),
-              "id bigint, " + kind.column() + (kind == SqlTable.ACCOUNT ? " bigint" : " text")));
+              FoundTable.columns(kind)));
     }
     return Optional.of(
             new RawTables(tables, Sql.list(connection, row -> (int) row.getLong(1), STATISTICS)))

@@ -1,16 +1,16 @@
 package io.ledgerwatch.postgresql.history;
 
+import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.postgresql.client.Lsn;
 import io.ledgerwatch.postgresql.client.Position;
 import io.ledgerwatch.postgresql.client.PostgresServer;
+import io.ledgerwatch.postgresql.client.Publication;
 import io.ledgerwatch.postgresql.client.SchemaNames;
-import io.ledgerwatch.sql.Connections;
 import io.ledgerwatch.sql.Sql;
-import java.net.SocketTimeoutException;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 
 /**
@@ -19,56 +19,16 @@ import java.util.stream.Stream;
  * move the pin whoever is reading.
  */
 public record Slot(String name) {
-  /** How long the slot outlives the last session of its run. */
-  static final Duration ORPHANED = Duration.ofSeconds(20);
+  /** The second key of the advisory lock under which the slot is made, parked or dropped. */
+  static final int LOCK = 2;
 
   private static final String UNDEFINED_FILE = "58P01";
+  private static final String BEGAN = ", on timeline ";
 
-  private static final String GUARD =
-      """
-      DECLARE
-        needed timestamptz := clock_timestamp();
-      BEGIN
-        IF NOT pg_try_advisory_lock(hashtext('{slot}'), 1) THEN
-          RETURN;
-        END IF;
-        SET application_name = '{slot}_guard';
-        SET client_connection_check_interval = 0;
-        PERFORM set_config(name, '0', false) FROM pg_settings WHERE name = 'transaction_timeout';
-        WHILE EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = '{slot}') LOOP
-          IF EXISTS (SELECT FROM pg_stat_activity WHERE application_name = '{slot}') THEN
-            needed := clock_timestamp();
-          ELSIF clock_timestamp() > needed + interval '{seconds} seconds' THEN
-            RAISE LOG 'dropping the slot {slot}: its Ledgerwatch run is gone';
-            PERFORM pg_drop_replication_slot('{slot}');
-            RETURN;
-          END IF;
-          COMMIT;
-          PERFORM pg_sleep(0.2);
-        END LOOP;
-      END""";
-
-  /**
-   * The server keeps nothing that tells one slot from the next, so its publication is told: before,
-   * so that no slot shows under an older name, and after, with where it began.
-   */
-  private static final String MAKING =
-      """
-      DECLARE
-        named boolean := EXISTS (SELECT FROM pg_publication
-            WHERE pubname = '{slot}' AND pg_has_role(pubowner, 'USAGE'));
-        naming text := 'SET LOCAL synchronous_commit = local; COMMENT ON PUBLICATION {slot} IS %L';
-        began pg_lsn;
-      BEGIN
-        IF named THEN
-          EXECUTE format(naming, 'slot of ' || clock_timestamp());
-          COMMIT;
-        END IF;
-        SELECT lsn INTO began FROM pg_create_logical_replication_slot('{slot}', 'pgoutput');
-        IF named THEN
-          EXECUTE format(naming, 'slot of ' || clock_timestamp() || '{began}' || began);
-        END IF;
-      END""";
+  /** Temporary slots that are named after it: the readers' copies, and one that is being made. */
+  private static final String TEMPORARY =
+      " FROM pg_replication_slots WHERE temporary AND starts_with(slot_name, ? || '_')"
+          + " AND wal_status IS DISTINCT FROM 'lost'";
 
   public static Slot of(SchemaNames layout) {
     return new Slot(layout.runName());
@@ -95,40 +55,112 @@ public record Slot(String name) {
   }
 
   /**
-   * Makes the slot unless it is there and sound, and says whether it did. It exports no snapshot:
-   * on some releases, reading through a slot's snapshot damages the tables.
+   * Makes the slot unless it is there and sound or can be {@link #restore restored}, and says
+   * whether it did. That waits for the write transactions that are open in any database, for as
+   * long as the connection's timeout allows. The slot is temporary until then, so a caller that has
+   * gone leaves none. It exports no snapshot: on some releases, reading through a slot's snapshot
+   * damages the tables.
    */
   public boolean ensure(Connection connection) throws SQLException {
-    if (start(connection).isPresent()) {
+    if (restore(connection)) {
       return false;
     }
-    Sql.text(
+    if (Sql.text(connection, "SELECT 1" + TEMPORARY + " AND confirmed_flush_lsn IS NULL", name)
+        .isPresent()) {
+      throw new StoreException(
+          StoreException.Kind.UNAVAILABLE,
+          "the making of the replication slot waits for a transaction that is open");
+    }
+    rename(connection);
+    String draft = name + "_" + Long.toHexString(ThreadLocalRandom.current().nextLong());
+    Sql.execute(
         connection,
-        "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots"
-            + " WHERE slot_name = ? AND wal_status = 'lost'",
-        name);
-    String making =
-        MAKING
-            .replace("{slot}", name)
-            .replace("{began}", beganOn(Position.on(connection).timeline()));
-    Sql.execute(connection, "DO " + SchemaNames.literal(making));
+        "BEGIN; SET LOCAL lock_timeout = 0; SET LOCAL statement_timeout = "
+            + connection.getNetworkTimeout() * 9L / 10);
+    Sql.text(connection, "SELECT pg_create_logical_replication_slot(?, 'pgoutput', true)", draft);
+    restoreInTransaction(connection);
+    Sql.text(connection, "SELECT pg_drop_replication_slot(?)", draft);
+    Sql.execute(connection, "COMMIT");
     return true;
   }
 
-  /** Text that is new each time that {@link #ensure} makes the slot. */
-  String identity(Connection connection) throws SQLException {
-    String comment =
-        "SELECT obj_description(oid, 'pg_publication') FROM pg_publication WHERE pubname = ?";
-    return Sql.text(connection, comment, name).orElse("");
+  /**
+   * Says whether the slot is there and sound. If someone has dropped it, it is first copied back
+   * from the oldest temporary one, and so loses nothing that a reader still holds.
+   */
+  boolean restore(Connection connection) throws SQLException {
+    if (start(connection).isPresent()
+        && began(note(connection), Position.on(connection).timeline()).isPresent()) {
+      return true;
+    }
+    Sql.execute(connection, "BEGIN");
+    boolean sound = restoreInTransaction(connection);
+    Sql.execute(connection, "COMMIT");
+    return sound;
   }
 
-  /** The {@link #start} that a slot had at first. A standby's copy of it may have begun later. */
-  static Optional<Long> began(String identity, long timeline) {
-    return Stream.of(identity.split(beganOn(timeline), 2)).skip(1).findFirst().map(Lsn::parse);
+  private boolean restoreInTransaction(Connection connection) throws SQLException {
+    lock(connection);
+    if (start(connection).isEmpty()) {
+      dropItself(connection);
+      Sql.text(
+          connection,
+          "SELECT pg_copy_logical_replication_slot(slot_name, ?, false) FROM (SELECT slot_name"
+              + TEMPORARY
+              + " AND confirmed_flush_lsn IS NOT NULL ORDER BY confirmed_flush_lsn LIMIT 1) oldest",
+          name,
+          name);
+    }
+    Optional<Long> start = start(connection);
+    String note = note(connection);
+    long timeline = Position.on(connection).timeline();
+    if (start.isPresent() && began(note, timeline).isEmpty()) {
+      new Publication(name)
+          .note(connection, identity(note) + beganOn(timeline) + Lsn.text(start.get()));
+    }
+    return start.isPresent();
+  }
+
+  /**
+   * The server keeps nothing that tells one slot from the next, so the next is named beforehand.
+   */
+  private void rename(Connection connection) throws SQLException {
+    Sql.execute(connection, "BEGIN");
+    lock(connection);
+    String note = note(connection);
+    String now = Sql.text(connection, "SELECT clock_timestamp()::text").orElseThrow();
+    new Publication(name)
+        .note(connection, "slot of " + now + note.substring(identity(note).length()));
+    Sql.execute(connection, "COMMIT");
+  }
+
+  /** No note waits for a standby, which may need this slot before it can be cloned. */
+  private void lock(Connection connection) throws SQLException {
+    Sql.execute(connection, "SET LOCAL synchronous_commit = local");
+    Sql.text(connection, "SELECT pg_advisory_xact_lock(hashtext(?), ?)", name, LOCK);
+  }
+
+  /** What its publication has on record for {@link #identity} and {@link #began}. */
+  String note(Connection connection) throws SQLException {
+    return new Publication(name).note(connection);
+  }
+
+  /** Text that is new each time that {@link #ensure} makes the slot. */
+  static String identity(String note) {
+    return note.split(BEGAN, 2)[0];
+  }
+
+  /**
+   * The {@link #start} of the first slot that the run had on a timeline. A later slot does not move
+   * it: only a promotion replaces a server's history, and what lies before any other new slot is
+   * lost.
+   */
+  static Optional<Long> began(String note, long timeline) {
+    return Stream.of(note.split(beganOn(timeline), 2)).skip(1).findFirst().map(Lsn::parse);
   }
 
   private static String beganOn(long timeline) {
-    return ", on timeline " + timeline + " from ";
+    return BEGAN + timeline + " from ";
   }
 
   static boolean walIsGone(SQLException failure) {
@@ -189,31 +221,16 @@ public record Slot(String name) {
           JOIN pg_stat_activity ON pid = active_pid
         WHERE starts_with(slot_name, ?) AND pg_has_role(usesysid, 'USAGE')""",
         name);
+    Sql.execute(connection, "BEGIN");
+    lock(connection);
+    dropItself(connection);
+    Sql.execute(connection, "COMMIT");
+  }
+
+  private void dropItself(Connection connection) throws SQLException {
     Sql.text(
         connection,
         "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = ?",
         name);
-  }
-
-  /**
-   * Leaves a loop running in the server that drops the slot once no session of the run is left. A
-   * slot keeps WAL for ever, and a run that is killed cannot drop its own. The server does not
-   * notice that a busy session's client has gone, so the loop needs nobody.
-   */
-  public void guard(PostgresServer server) {
-    String loop =
-        GUARD.replace("{slot}", name).replace("{seconds}", Long.toString(ORPHANED.toSeconds()));
-    Connections connections = server.reads();
-    Connection connection = connections.take();
-    try {
-      PostgresServer.limit(connection, Duration.ofMillis(100));
-      Sql.execute(connection, "DO " + SchemaNames.literal(loop));
-    } catch (SQLException e) {
-      if (!(e.getCause() instanceof SocketTimeoutException)) {
-        throw connections.failed(e);
-      }
-    } finally {
-      connections.giveBack(connection, false);
-    }
   }
 }

@@ -4,6 +4,7 @@ import io.ledgerwatch.api.Pins;
 import io.ledgerwatch.api.kit.Pool;
 import io.ledgerwatch.postgresql.client.Members;
 import io.ledgerwatch.postgresql.client.PostgresServer;
+import io.ledgerwatch.postgresql.client.Publication;
 import io.ledgerwatch.sql.Sql;
 import java.time.Duration;
 import java.util.HashMap;
@@ -52,7 +53,7 @@ public final class SlotPins implements Pins, AutoCloseable {
   public CompletableFuture<Double> pin(String name, long version, Duration lease) {
     // A move that fails is made up for by the next, and until then shows in the share.
     note(name, version, lease).ifPresent(lowest -> moves.run(() -> move(lowest)));
-    strays.filter(any -> sweepIsDue()).ifPresent(slots -> sweeps.run(slots::sweep));
+    strays.filter(any -> sweepIsDue()).ifPresent(slots -> sweeps.run(() -> tend(slots)));
     return questions.call(
         () -> {
           PostgresServer primary = members.primary();
@@ -77,6 +78,19 @@ public final class SlotPins implements Pins, AutoCloseable {
     questions.close();
     moves.close();
     sweeps.close();
+  }
+
+  /** Others may drop the slot, or end its guard, at any time. */
+  private void tend(StraySlots slots) {
+    PostgresServer primary = members.primary();
+    try {
+      if (primary.call(PostgresServer.QUICK, Publication.of(primary.layout())::exists)) {
+        primary.call(PostgresServer.USUAL, Slot.of(primary.layout())::restore);
+      }
+    } finally {
+      SlotGuard.ensure(primary);
+      slots.sweep();
+    }
   }
 
   private synchronized boolean sweepIsDue() {

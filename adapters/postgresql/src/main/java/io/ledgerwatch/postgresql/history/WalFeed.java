@@ -90,6 +90,12 @@ final class WalFeed implements Feed {
     look();
   }
 
+  /** A sender that answers is decoding, or has reached the end of the WAL. */
+  @Override
+  public boolean canStick() {
+    return false;
+  }
+
   @Override
   public void close() {
     stream.close();

@@ -5,21 +5,24 @@ import io.ledgerwatch.api.kit.Feed;
 import io.ledgerwatch.api.kit.FeedSource;
 import io.ledgerwatch.postgresql.client.Members;
 import io.ledgerwatch.postgresql.client.Position;
-import io.ledgerwatch.postgresql.client.PostgresSchema;
 import io.ledgerwatch.postgresql.client.PostgresServer;
-import io.ledgerwatch.sql.Sql;
+import io.ledgerwatch.postgresql.client.Publication;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongFunction;
 
 /** The WAL of whichever server is the primary. */
 public final class WalSource implements FeedSource {
+  /** A try that is given up would only begin again, and wait for newer transactions. */
+  private static final Duration SLOT_MAKING = Duration.ofMinutes(10);
+
   private final Members members;
   private final boolean guarded;
 
   /** Where the raw WAL last had something that only the server can decode. */
   private final AtomicLong notPlainAt = new AtomicLong(-1);
 
-  /** {@code guarded} is for a server that outlives the run: see {@link Slot#guard}. */
+  /** {@code guarded} is for a server that outlives the run: see {@link SlotGuard}. */
   public WalSource(Members members, boolean guarded) {
     this.members = members;
     this.guarded = guarded;
@@ -40,7 +43,8 @@ public final class WalSource implements FeedSource {
   @Override
   public void requireKept(long after) {
     PostgresServer primary = members.primary();
-    primary.run(PostgresServer.QUICK, new PostgresSchema(primary.layout())::requirePublished);
+    Publication publication = Publication.of(primary.layout());
+    primary.run(PostgresServer.QUICK, on -> publication.requireWhole(on, primary.layout()));
   }
 
   @Override
@@ -70,20 +74,14 @@ public final class WalSource implements FeedSource {
    */
   private long prepare(PostgresServer primary, long after) {
     Slot slot = Slot.of(primary.layout());
-    long start =
-        primary.call(
-            PostgresServer.USUAL,
-            connection -> {
-              // The publication goes when the run ends, and nobody would drop a later slot.
-              if (Sql.text(
-                      connection, "SELECT 1 FROM pg_publication WHERE pubname = ?", slot.name())
-                  .isPresent()) {
-                slot.ensure(connection);
-              }
-              return slot.start(connection).orElse(Long.MAX_VALUE);
-            });
+    // The publication goes when the run ends, and nobody would drop a later slot.
+    if (primary.call(PostgresServer.USUAL, Publication.of(primary.layout())::exists)
+        && !primary.call(PostgresServer.USUAL, slot::restore)) {
+      primary.call(SLOT_MAKING, slot::ensure);
+    }
+    long start = primary.call(PostgresServer.USUAL, slot::start).orElse(Long.MAX_VALUE);
     if (guarded) {
-      slot.guard(primary);
+      SlotGuard.ensure(primary);
     }
     WalStream.requireKept(start, after);
     return primary.call(PostgresServer.QUICK, slot::restartPoint);

@@ -1,0 +1,115 @@
+package io.ledgerwatch.postgresql.client;
+
+import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.sql.Connections;
+import io.ledgerwatch.sql.Sql;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.postgresql.PGConnection;
+
+/**
+ * Bounds the backends that write for one process on one server. A backend whose commit waits for a
+ * standby does not notice that its client has given up, so it keeps its seat until the server says
+ * that it is done. To end it would show others a commit that no standby has.
+ */
+public final class Seats {
+  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(100);
+  private static final String STILL_BUSY =
+      """
+      SELECT pid FROM pg_stat_activity WHERE pid = ANY (?) AND NOT starts_with(state, 'idle')
+        AND application_name = current_setting('application_name') AND pid <> pg_backend_pid()""";
+
+  private final PostgresServer server;
+  private final Connections connections;
+  private final Set<Integer> abandoned = new HashSet<>();
+  private int calls;
+  private boolean looking;
+  private long lookedAt = System.nanoTime() - BETWEEN_LOOKS.toNanos();
+
+  public Seats(PostgresServer server, Connections connections) {
+    this.server = server;
+    this.connections = connections;
+  }
+
+  /** Fails before anything is sent if abandoned backends leave none of these seats free. */
+  public void run(int seats, PostgresServer.Step step) {
+    forgetFinished();
+    sit(seats);
+    try {
+      connections.call(connection -> watched(connection, step));
+    } finally {
+      leave();
+    }
+  }
+
+  private boolean watched(Connection connection, PostgresServer.Step step) throws SQLException {
+    int backend = connection.unwrap(PGConnection.class).getBackendPID();
+    try {
+      step.on(connection);
+      return true;
+    } catch (SQLException e) {
+      if (String.valueOf(e.getSQLState()).startsWith("08")) {
+        abandon(backend);
+      }
+      throw e;
+    }
+  }
+
+  /** One caller asks at a time, and the others go by the last answer. */
+  private void forgetFinished() {
+    int[] asked = beginLook();
+    if (asked.length == 0) {
+      return;
+    }
+    try {
+      List<Integer> busy =
+          server.call(
+              PostgresServer.QUICK, on -> Sql.list(on, row -> row.getInt(1), STILL_BUSY, asked));
+      for (int backend : asked) {
+        if (!busy.contains(backend)) {
+          forget(backend);
+        }
+      }
+    } finally {
+      endLook();
+    }
+  }
+
+  private synchronized int[] beginLook() {
+    if (abandoned.isEmpty() || looking || System.nanoTime() - lookedAt < BETWEEN_LOOKS.toNanos()) {
+      return new int[0];
+    }
+    looking = true;
+    return abandoned.stream().mapToInt(Integer::intValue).toArray();
+  }
+
+  private synchronized void endLook() {
+    looking = false;
+    lookedAt = System.nanoTime();
+  }
+
+  private synchronized void sit(int seats) {
+    if (!abandoned.isEmpty() && calls + abandoned.size() >= seats) {
+      throw new StoreException(
+          StoreException.Kind.UNAVAILABLE,
+          "PostgreSQL at " + server.endpoint() + " is still busy with writes that timed out");
+    }
+    calls++;
+  }
+
+  private synchronized void leave() {
+    calls--;
+  }
+
+  private synchronized void abandon(int backend) {
+    abandoned.add(backend);
+  }
+
+  private synchronized void forget(int backend) {
+    abandoned.remove(backend);
+  }
+}

@@ -1,0 +1,168 @@
+package io.ledgerwatch.postgresql;
+
+import static io.ledgerwatch.postgresql.Bank.soon;
+import static io.ledgerwatch.postgresql.TestCluster.ADAPTER;
+import static io.ledgerwatch.postgresql.TestCluster.NEEDS;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.api.StoreSettings;
+import io.ledgerwatch.sql.Sql;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A run and its removal take nothing that is someone else's, and send nobody its rows. */
+class OthersDataTest {
+  @TempDir static Path dir;
+  private static SharedServer server;
+
+  @BeforeAll
+  static void start() throws Exception {
+    server = new SharedServer(dir);
+  }
+
+  @AfterAll
+  static void stop() throws SQLException {
+    if (server != null) {
+      server.close();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "below  | account | -7  | 5",
+        "beyond | account | 100 | 5",
+        "words  | receipt | 9   | 'invoice 2291'",
+        "blank  | marker  | 3   | NULL"
+      })
+  void aRowThatNoRunWroteStays(String schema, String table, String id, String value)
+      throws SQLException {
+    StoreSettings settings = afterARun(schema);
+    server.execute("INSERT INTO %s.%s VALUES (%s, %s)".formatted(schema, table, id, value));
+
+    assertThatThrownBy(() -> ADAPTER.claim(settings, NEEDS))
+        .hasMessageContaining("did not write, such as the row of " + table + " with the id " + id);
+    ADAPTER.remove(settings);
+
+    String ids = "SELECT id FROM %1$s.account UNION ALL SELECT id FROM %1$s.receipt";
+    assertThat(server.column((ids + " UNION ALL SELECT id FROM %1$s.marker").formatted(schema)))
+        .containsExactly(id);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "heir     | CREATE TABLE saved () INHERITS (heir.account); INSERT INTO saved VALUES (1, 1)"
+            + "   | saved",
+        "widened  | ALTER TABLE widened.receipt ADD note text DEFAULT 1 | widened.receipt",
+        "replaced | DROP TABLE replaced.receipt; CREATE TABLE replaced.receipt AS SELECT 1 AS paid"
+            + "   | replaced.receipt"
+      })
+  void aTableThatIsNoLongerTheRunsAloneIsRefusedAndKept(String schema, String change, String theirs)
+      throws SQLException {
+    StoreSettings settings = afterARun(schema);
+    server.execute("SET ROLE postgres; CREATE SCHEMA IF NOT EXISTS own; SET search_path = own");
+    server.execute(change + "; RESET ROLE");
+
+    assertThatThrownBy(() -> ADAPTER.claim(settings, NEEDS))
+        .hasMessageContaining("choose another store.prefix");
+    ADAPTER.remove(settings);
+
+    assertThat(server.column("SELECT count(*) FROM " + theirs)).containsExactly("1");
+    assertThat(server.column("SELECT id FROM ONLY " + schema + ".account")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"cascade", "restrict"})
+  void rowsThatOthersReferToStayUntilTheyDoNot(String action) throws SQLException {
+    String schema = "on_" + action;
+    StoreSettings settings = afterARun(schema);
+    String notes = "public.notes_" + action;
+    server.execute(
+        ("CREATE TABLE %s (account bigint REFERENCES %s.account ON DELETE %s);"
+                + " INSERT INTO %1$s VALUES (1); GRANT SELECT ON %1$s TO postgres")
+            .formatted(notes, schema, action));
+
+    assertThatThrownBy(() -> ADAPTER.claim(settings, NEEDS)).hasMessageContaining("foreign key");
+    assertThatThrownBy(() -> ADAPTER.remove(settings)).hasMessageContaining("foreign key");
+    assertThat(server.column("DELETE FROM " + notes + " RETURNING account")).containsExactly("1");
+
+    ADAPTER.remove(settings);
+    assertThat(server.column("SELECT id FROM " + schema + ".account")).isEmpty();
+  }
+
+  @Test
+  void theAccountsOfAReleaseThatKeptNoCountAreStillTheRuns() throws SQLException {
+    StoreSettings settings = afterARun("older");
+    server.execute(
+        "COMMENT ON TABLE older.marker IS 'Ledgerwatch: the last run is over';"
+            + " COMMENT ON TABLE older.account IS NULL; COMMENT ON TABLE older.receipt IS NULL;"
+            + " INSERT INTO older.account VALUES (5000, 1)");
+    ADAPTER.remove(settings);
+    assertThat(server.column("SELECT 1 FROM pg_namespace WHERE nspname = 'older'")).isEmpty();
+  }
+
+  @Test
+  void aPartitionedTableIsRefused() throws SQLException {
+    server.execute(
+        """
+        SET ROLE postgres; CREATE SCHEMA split;
+        CREATE TABLE split.account (id bigint PRIMARY KEY, balance bigint) PARTITION BY HASH (id);
+        CREATE TABLE split.receipt (id bigint PRIMARY KEY, body text);
+        CREATE TABLE split.marker (id bigint PRIMARY KEY, body text); RESET ROLE""");
+    assertThatThrownBy(() -> ADAPTER.claim(server.settings("split"), NEEDS))
+        .hasMessageContaining("account is partitioned");
+  }
+
+  /** Before release 16, a standby gets a logical slot only as a copied file. */
+  @Test
+  void aSlotOnAStandbyThatWouldBeFedTheRowsIsRefused() throws Exception {
+    TestCluster cluster = server.cluster;
+    server.execute("SELECT pg_create_logical_replication_slot('capture', 'test_decoding')");
+    Path slot = Path.of("pg_replslot", "capture");
+    Files.createDirectory(cluster.data(2).resolve(slot));
+    Files.copy(
+        cluster.data(0).resolve(slot).resolve("state"),
+        cluster.data(2).resolve(slot).resolve("state"));
+    server.execute("SELECT pg_drop_replication_slot('capture')");
+    cluster.kill(2);
+    cluster.start(2);
+    StoreSettings settings = server.settings("captured");
+    soon().until(() -> ADAPTER.members(settings).size() == 3);
+
+    try (Connection standby = cluster.asSuperuser(2)) {
+      Throwable refusal = catchThrowable(() -> ADAPTER.claim(settings, NEEDS));
+      Sql.text(standby, "SELECT pg_drop_replication_slot('capture')");
+      assertThat(refusal).hasMessageContaining("slot capture");
+    }
+  }
+
+  private static StoreSettings afterARun(String schema) {
+    StoreSettings settings = server.settings(schema);
+    ADAPTER.claim(settings, NEEDS);
+    try (Bank bank = new Bank(ADAPTER.open(settings))) {
+      bank.store().fill(new KeyRange(0, NEEDS.accounts()), "10".getBytes(UTF_8)).join();
+      bank.insist(Keys.of(Keys.RECEIPTS, 1), "0 1 2 3");
+      bank.insist(Keys.of(Keys.MARKERS, 0), "1 2 3");
+    }
+    ADAPTER.release(settings);
+    return settings;
+  }
+}

@@ -1,0 +1,251 @@
+package io.ledgerwatch.postgresql;
+
+import static io.ledgerwatch.postgresql.Bank.soon;
+import static io.ledgerwatch.postgresql.TestCluster.ADAPTER;
+import static io.ledgerwatch.postgresql.TestCluster.NEEDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.ledgerwatch.api.Commits;
+import io.ledgerwatch.api.Commits.Status;
+import io.ledgerwatch.api.CopyState;
+import io.ledgerwatch.api.Snapshots;
+import io.ledgerwatch.api.StoreSettings;
+import io.ledgerwatch.api.Transactions;
+import io.ledgerwatch.postgresql.Bank.Change;
+import io.ledgerwatch.sql.Sql;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What operators and other users do to a server in the middle of a run. */
+class UpkeepTest {
+  private static final String SLOTS =
+      "SELECT temporary FROM pg_replication_slots WHERE starts_with(slot_name, ?)";
+  private static final String GUARDS =
+      " FROM pg_stat_activity WHERE application_name = ? || '_guard'";
+
+  @TempDir static Path dir;
+  private static SharedServer server;
+
+  @BeforeAll
+  static void start() throws Exception {
+    server = new SharedServer(dir);
+  }
+
+  @AfterAll
+  static void stop() throws SQLException {
+    if (server != null) {
+      server.close();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"25006", "42883", "3F000", "55P03"})
+  void anErrorIsNoAbortOfTheCommitsBeforeIt(String state) throws SQLException {
+    String schema = "error_" + state.toLowerCase(Locale.ROOT);
+    try (Run run = new Run(schema)) {
+      server.execute(
+          """
+          CREATE FUNCTION %1$s.fail() RETURNS trigger LANGUAGE plpgsql
+            AS 'BEGIN RAISE SQLSTATE ''%2$s''; END';
+          CREATE CONSTRAINT TRIGGER fail AFTER INSERT ON %1$s.account INITIALLY DEFERRED
+            FOR EACH ROW WHEN (NEW.id = 2) EXECUTE FUNCTION %1$s.fail()"""
+              .formatted(schema, state));
+      Transactions batch = new Transactions(2);
+      for (long account : List.of(1L, 2L)) {
+        Bank.write(batch, account, null, "5");
+        batch.end();
+      }
+
+      Commits answers = run.bank.store().commit(batch).join();
+
+      assertThat(run.bank.latest(1)).isEqualTo("5");
+      assertThat(answers.status(0)).isEqualTo(Status.UNKNOWN);
+      assertThat(run.bank.put(2, null, "5")).as("alone").isEqualTo(Status.REFUSED);
+      assertThat(run.bank.latest(2)).isNull();
+    }
+  }
+
+  @Test
+  void aRewriteEmptiesNoTableUnderASnapshot() throws SQLException {
+    try (Run run = new Run("rewritten")) {
+      run.bank.insist(1, "5");
+      try (Snapshots.Snapshot now = run.bank.store().snapshots().get().open("primary").join()) {
+        server.execute(
+            """
+            DO $$ BEGIN
+              LOCK rewritten.account NOWAIT;
+              ALTER TABLE rewritten.account ALTER balance TYPE bigint USING balance + 0;
+            EXCEPTION WHEN lock_not_available THEN NULL; END $$""");
+        assertThat(Bank.text(now.read(new long[] {1}).join().values(), 0)).isEqualTo("5");
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "taken | ALTER PUBLICATION %s DROP TABLE taken.account"
+            + "| ALTER PUBLICATION %s ADD TABLE taken.account",
+        "muted | ALTER PUBLICATION %s SET (publish = 'delete')"
+            + "| ALTER PUBLICATION %s SET (publish = 'insert, update, delete, truncate')",
+        "anew  | DROP PUBLICATION %s"
+            + "| CREATE PUBLICATION %s FOR TABLE anew.account, anew.receipt, anew.marker"
+      })
+  void aPublicationThatWasPutBackVouchesForNothing(String schema, String change, String undo)
+      throws SQLException {
+    try (Run run = new Run(schema)) {
+      long start = run.bank.newest("primary");
+      server.execute(change.formatted(run.name));
+      run.bank.insist(1, "5");
+      server.execute(undo.formatted(run.name));
+      server.execute("ALTER PUBLICATION " + run.name + " OWNER TO postgres");
+
+      assertThatThrownBy(() -> run.bank.changes("primary", start))
+          .hasMessageContaining("was dropped or altered");
+    }
+  }
+
+  @Test
+  void aNewSlotOnTheSameTimelineDoesNotMoveWhereTheHistoryBegan() throws SQLException {
+    try (Run run = new Run("lost")) {
+      CopyState before = run.bank.store().state("primary").join();
+      run.bank.insist(1, "5");
+      server.column("SELECT pg_drop_replication_slot(?)", run.name);
+      assertThatThrownBy(() -> run.bank.changes("primary", before.historyStart()))
+          .hasMessageContaining("the replication slot starts at");
+
+      CopyState after = run.bank.store().state("primary").join();
+      assertThat(after.historyBegan())
+          .isEqualTo(before.historyStart())
+          .isLessThan(after.historyStart());
+    }
+  }
+
+  @Test
+  void aSlotThatIsDroppedComesBackFromAReadersCopy() throws SQLException {
+    try (Run run = new Run("copied")) {
+      long start = run.bank.newest("primary");
+      run.bank.insist(1, "5");
+      assertThat(run.bank.changes("primary", start)).hasSize(1);
+      server.column("SELECT pg_drop_replication_slot(?)", run.name);
+
+      try (Bank other = new Bank(ADAPTER.open(run.settings))) {
+        assertThat(other.changes("primary", start)).extracting(Change::after).containsExactly("5");
+      }
+    }
+  }
+
+  @Test
+  void aSlotIsMadeOnceATenantsTransactionEnds() throws Exception {
+    StoreSettings settings = server.settings("patient");
+    try (Connection tenant = server.cluster.asSuperuser(0)) {
+      Sql.execute(tenant, "BEGIN; SELECT pg_current_xact_id()");
+      CompletableFuture<?> claim = CompletableFuture.runAsync(() -> ADAPTER.claim(settings, NEEDS));
+      String waiting =
+          "SELECT 1 FROM pg_stat_activity WHERE application_name = ? AND wait_event_type = 'Lock'"
+              + " AND clock_timestamp() - query_start > '2.5 s'";
+      soon()
+          .until(
+              () ->
+                  claim.isDone()
+                      || !server.column(waiting, SharedServer.runName(settings)).isEmpty());
+      Sql.execute(tenant, "COMMIT");
+      claim.join();
+    }
+    assertThat(server.column(SLOTS, SharedServer.runName(settings))).isNotEmpty();
+    ADAPTER.release(settings);
+  }
+
+  @Test
+  void aGuardThatIsEndedComesBackWithThePin() throws SQLException {
+    try (Run run = new Run("guarded")) {
+      String end = "SELECT pg_terminate_backend(pid, 30000)" + GUARDS;
+      soon().until(() -> !server.column(end, run.name).isEmpty());
+      soon()
+          .until(
+              () -> {
+                run.bank.store().pins().get().pin("audit", 1, Duration.ofSeconds(5)).join();
+                return !server.column("SELECT pid" + GUARDS, run.name).isEmpty();
+              });
+    }
+  }
+
+  @Test
+  void aRunThatIsAwayHasOnlyATemporarySlotAndLosesNothingIfItReturns() throws SQLException {
+    StoreSettings settings = server.settings("away");
+    String name = SharedServer.runName(settings);
+    ADAPTER.claim(settings, NEEDS);
+    long start;
+    try (Bank bank = new Bank(ADAPTER.open(settings))) {
+      start = bank.newest("primary");
+      bank.insist(1, "5");
+    }
+    soon().until(() -> server.column(SLOTS, name).equals(List.of("t")));
+
+    try (Bank bank = new Bank(ADAPTER.open(settings))) {
+      soon().until(() -> server.column(SLOTS, name).equals(List.of("f")));
+      assertThat(bank.changes("primary", start)).extracting(Change::after).containsExactly("5");
+    }
+    soon().until(() -> server.column(SLOTS, name).equals(List.of("t")));
+    server.column("SELECT pg_terminate_backend(pid, 30000)" + GUARDS, name);
+    assertThat(server.column(SLOTS, name)).isEmpty();
+  }
+
+  @Test
+  void aCommitThatWaitsForAStandbyKeepsItsConnectionFromBeingReplaced() throws SQLException {
+    try (Run run = new Run("stalled");
+        Bank one = new Bank(ADAPTER.open(run.settings.withOptions(Map.of("in_flight", "1"))))) {
+      server.execute("ALTER SYSTEM SET synchronous_standby_names = nobody");
+      try {
+        server.execute("SELECT pg_reload_conf()");
+        long[] account = {0};
+        soon().until(() -> one.put(++account[0], null, "5") == Status.UNKNOWN);
+
+        assertThat(one.put(0, null, "5")).isEqualTo(Status.REFUSED);
+        String waiting =
+            "SELECT pid FROM pg_stat_activity WHERE application_name = ? AND wait_event = 'SyncRep'";
+        assertThat(server.column(waiting, run.name)).hasSize(1);
+      } finally {
+        server.execute("ALTER SYSTEM RESET synchronous_standby_names");
+        server.execute("SELECT pg_reload_conf()");
+      }
+      one.insist(0, "5");
+    }
+  }
+
+  /** Its sessions are there from the start, so its slot is never parked. */
+  private static final class Run implements AutoCloseable {
+    final StoreSettings settings;
+    final String name;
+    final Bank bank;
+
+    Run(String schema) {
+      settings = server.settings(schema);
+      name = SharedServer.runName(settings);
+      bank = new Bank(ADAPTER.open(settings));
+      ADAPTER.claim(settings, NEEDS);
+    }
+
+    @Override
+    public void close() {
+      bank.close();
+      ADAPTER.release(settings);
+    }
+  }
+}

@@ -1,0 +1,9 @@
+# A publication that was altered and put back gave a false finding
+
+Found by a model tester. A table was taken out of the run's publication for a second, and a sound commit was named as a `missing-leg`.
+The same trick could hide a write from the history.
+
+The check looked at what the publication is now, while the server decodes by what it was at each commit. Its comment now holds a seal: the
+publication's OID, and the `xmin` of its rows in the catalog. No change can be undone without breaking that, and the run is inconclusive.
+
+Test: `UpkeepTest.aPublicationThatWasPutBackVouchesForNothing`.
