@@ -162,21 +162,37 @@ public final class RaftMember<M extends StateMachine> implements AutoCloseable {
       return;
     }
     try {
-      if (failedStarts >= FAILED_STARTS_OF_A_DAMAGED_DISK) {
+      if (failedStarts >= FAILED_STARTS_OF_A_DAMAGED_DISK && bothPeersHaveLogs()) {
         warn("The Raft files are damaged; setting them aside to catch up from the peers");
         disk.setAside();
         failedStarts = 0;
       }
       writeFailed = false;
-      server =
+      disk.mendEmptyFiles();
+      RatisServer<M> started =
           new RatisServer<>(
               network, members, disk.raftDir(), machines.apply(() -> writeFailed = true));
       failedStarts = 0;
+      Standing standing = started.standing();
+      if (standing.term() >= standing.lastTerm()) {
+        server = started;
+      } else {
+        // Its term was lost. Were all three to begin below their logs, terms would come twice.
+        started.ratis().close();
+        disk.writeTerm(standing.lastTerm());
+      }
     } catch (IOException | RuntimeException e) {
       warn("Raft did not start: " + e);
       troubled = true;
       failedStarts++;
     }
+  }
+
+  /** Every commit is on two disks, so only then can this one's log be done without. */
+  private boolean bothPeersHaveLogs() {
+    return peers.stream()
+        .map(peer -> askStanding(peer).handle((its, away) -> its != null && !its.emptied()))
+        .allMatch(CompletableFuture::join);
   }
 
   private void stop() {

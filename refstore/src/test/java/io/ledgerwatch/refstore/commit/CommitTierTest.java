@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.Commits.Status;
 import io.ledgerwatch.api.Transactions;
+import io.ledgerwatch.api.kit.AtomicFile;
 import io.ledgerwatch.hosted.Strike;
 import io.ledgerwatch.refstore.Arming;
 import io.ledgerwatch.refstore.Bug;
@@ -182,6 +183,51 @@ class CommitTierTest {
       tier.start(node);
       write(1);
       assertEveryNodeHasWhatWasAcknowledged(0);
+    }
+  }
+
+  /** That is what an election on a full disk leaves. */
+  @Test
+  void keepsEveryLogThoughAllThreeHaveLostTheirTerm() throws IOException {
+    String leader = tier.leader();
+    tier.stop(leader);
+    write(1);
+    tier.start(leader);
+    assertEveryNodeHasWhatWasAcknowledged(0);
+    RefStoreLayout.COMMIT_NODES.forEach(tier::stop);
+    for (String node : RefStoreLayout.COMMIT_NODES) {
+      Files.write(termFile(node), new byte[0]);
+    }
+    RefStoreLayout.COMMIT_NODES.forEach(tier::start);
+    write(1);
+    assertEveryNodeHasWhatWasAcknowledged(0);
+  }
+
+  @Test
+  void noLogIsSetAsideWhileNoOtherCanBeOpened() throws IOException {
+    assertEveryNodeHasWhatWasAcknowledged(0);
+    RefStoreLayout.COMMIT_NODES.forEach(tier::stop);
+    Map<Path, byte[]> whole = new TreeMap<>();
+    for (String node : RefStoreLayout.COMMIT_NODES) {
+      whole.put(termFile(node), Files.readAllBytes(termFile(node)));
+      Files.writeString(termFile(node), "term=damaged");
+    }
+    RefStoreLayout.COMMIT_NODES.forEach(tier::start);
+    await()
+        .atMost(Tier.PATIENCE)
+        .during(SEVERAL_ELECTIONS.multipliedBy(2))
+        .until(tier::leaderNow, Optional::isEmpty);
+
+    for (Map.Entry<Path, byte[]> file : whole.entrySet()) {
+      AtomicFile.replace(file.getKey(), file.getValue(), false);
+    }
+    write(1);
+    assertEveryNodeHasWhatWasAcknowledged(0);
+  }
+
+  private Path termFile(String node) throws IOException {
+    try (Stream<Path> files = Files.walk(tier.disk(node))) {
+      return files.filter(file -> file.endsWith("raft-meta")).findAny().orElseThrow();
     }
   }
 
