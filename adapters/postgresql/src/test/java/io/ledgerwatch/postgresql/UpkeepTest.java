@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -135,6 +136,44 @@ class UpkeepTest {
           .isEqualTo(before.historyStart())
           .isLessThan(after.historyStart());
     }
+  }
+
+  /** A recovery that ends at a damaged page of the WAL leaves a server and its slot like this. */
+  @Test
+  void aSlotThatIsAheadOfItsServerIsReplaced() throws Exception {
+    TestCluster cluster = server.cluster;
+    String slot = SharedServer.runName(cluster.settings);
+    Path data = cluster.data(TestCluster.SUBSCRIBER);
+    cluster.kill(TestCluster.SUBSCRIBER);
+    shell(data, "cp -a data earlier");
+    cluster.start(TestCluster.SUBSCRIBER);
+    try (Connection admin =
+        soon().until(() -> cluster.asSuperuser(TestCluster.SUBSCRIBER), Objects::nonNull)) {
+      Sql.execute(admin, "SELECT pg_logical_emit_message(true, '', repeat('x', 5000000))");
+      Sql.text(admin, "SELECT pg_replication_slot_advance(?, pg_current_wal_lsn())", slot);
+      Sql.execute(admin, "CHECKPOINT");
+    }
+    cluster.kill(TestCluster.SUBSCRIBER);
+    shell(data, "cp -a data/pg_replslot earlier && mv data later && mv earlier data");
+    cluster.start(TestCluster.SUBSCRIBER);
+
+    try (Bank restored = new Bank(ADAPTER.openFollower(cluster.follower()));
+        Bank source = new Bank(ADAPTER.open(cluster.settings))) {
+      soon()
+          .until(
+              () -> {
+                long start = restored.newest("primary");
+                source.insist(1, Long.toString(start));
+                soon().until(() -> Long.toString(start).equals(restored.now("primary", 1)));
+                return !restored.changes("primary", start).isEmpty();
+              });
+    }
+  }
+
+  private static void shell(Path beside, String script) throws Exception {
+    Process shell =
+        new ProcessBuilder("sh", "-c", script).directory(beside.getParent().toFile()).start();
+    assertThat(shell.waitFor()).as(script).isZero();
   }
 
   @Test

@@ -12,6 +12,8 @@ import java.sql.SQLException;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
+import org.postgresql.util.PSQLException;
+import org.postgresql.util.ServerErrorMessage;
 
 /**
  * A logical replication slot. The run's own only marks the pin: nobody streams from it, and each
@@ -34,12 +36,18 @@ public record Slot(String name) {
     return new Slot(layout.runName());
   }
 
-  /** The lowest LSN at which it has commits; empty if it is missing, or has lost its WAL. */
+  /**
+   * The lowest LSN at which it has commits; empty if it is missing, or has lost its WAL. A slot
+   * outlives a recovery that ends too early, and is then ahead of the server.
+   */
   public Optional<Long> start(Connection connection) throws SQLException {
     return Sql.text(
             connection,
-            "SELECT confirmed_flush_lsn::text FROM pg_replication_slots"
-                + " WHERE slot_name = ? AND wal_status IS DISTINCT FROM 'lost'",
+            """
+            SELECT confirmed_flush_lsn::text FROM pg_replication_slots
+            WHERE slot_name = ? AND wal_status IS DISTINCT FROM 'lost' AND CASE
+              WHEN pg_is_in_recovery() THEN true
+              ELSE confirmed_flush_lsn <= pg_current_wal_insert_lsn() END""",
             name)
         .map(Lsn::parse);
   }
@@ -163,8 +171,12 @@ public record Slot(String name) {
     return BEGAN + timeline + " from ";
   }
 
+  /** A file is missing, or the sender finds no record where the slot says that one begins. */
   static boolean walIsGone(SQLException failure) {
-    return UNDEFINED_FILE.equals(failure.getSQLState());
+    ServerErrorMessage said =
+        failure instanceof PSQLException own ? own.getServerErrorMessage() : null;
+    return UNDEFINED_FILE.equals(failure.getSQLState())
+        || (said != null && "XLogSendLogical".equals(said.getRoutine()));
   }
 
   /**
