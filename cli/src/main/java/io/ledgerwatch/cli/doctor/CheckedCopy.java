@@ -10,6 +10,7 @@ import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Snapshots;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -18,6 +19,8 @@ import java.util.stream.IntStream;
 
 /** One copy, asked only for what it declares that it can give. */
 final class CheckedCopy {
+  private static final Duration HELD_UP = Duration.ofSeconds(3);
+
   private final CheckedStore patient;
   private final Store store;
   private final String name;
@@ -86,6 +89,27 @@ final class CheckedCopy {
             view.close();
             throw e;
           }
+        });
+  }
+
+  /**
+   * Gives the copy time to apply a commit while an older view is open. That view may itself hold
+   * the copy up, as on a PostgreSQL standby without {@code hot_standby_feedback}.
+   */
+  void letApply(Commit commit) {
+    if (kind().oldReads()) {
+      showing(commit).close();
+      return;
+    }
+    long began = System.nanoTime();
+    patient.until(
+        () -> {
+          if (System.nanoTime() - began < HELD_UP.toNanos()) {
+            try (View view = snapshot()) {
+              requireShown(view.read(commit.first().key()).get(0), commit);
+            }
+          }
+          return true;
         });
   }
 

@@ -92,7 +92,7 @@ final class ReadChecks {
     for (CheckedCopy copy : copies) {
       Commit last = bank.write(keys);
       try (CheckedCopy.View old = copy.showing(last)) {
-        copy.showing(bank.write(keys)).close();
+        copy.letApply(patient.write(keys));
         List<String> held = old.read(keys);
         require(
             held.equals(last.changes().stream().map(Change::after).toList()),
@@ -105,6 +105,7 @@ final class ReadChecks {
             "a snapshot of %s has a row that was never written",
             copy);
       }
+      bank.settle(bank.now());
       for (int round = 0; round < ROUNDS; round++) {
         Transactions batch = new Transactions(2);
         patient.prepare(batch, slot(260), slot(261));
@@ -176,7 +177,7 @@ final class ReadChecks {
     try (CheckedCopy.View view = copy.showing(after)) {
       long later = Keys.of(Keys.MARKERS, 1 + bank.copies().indexOf(copy));
       Commit unseen = patient.write(later);
-      copy.showing(unseen).close();
+      copy.letApply(unseen);
       for (Rows page : view.scan(KeyRange.single(later))) {
         require(
             page.size() == 0 || !unseen.first().isIn(Change.text(page.values(), 0)),
