@@ -10,6 +10,7 @@ import io.ledgerwatch.audit.Verdict;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -53,7 +54,8 @@ public final class Reporter {
   private List<String> nodesDown = List.of();
   private Resources resources = Resources.NONE;
   private Resources peaks = Resources.NONE;
-  private int faultsApplied;
+  private final BitSet faultNumbers = new BitSet();
+  private int faultsBefore;
   private Coverage coverage = Coverage.UNKNOWN;
   private LongFunction<String> label = Long::toString;
   private final Set<String> warnings = new LinkedHashSet<>();
@@ -88,9 +90,9 @@ public final class Reporter {
             Objects.requireNonNullElseGet(
                 labels.get(Long.toString(version)), () -> asked.apply(version));
     timeline.resume(earlier.timeline());
-    earlier.faults().forEach(fault -> keep(faults, fault.number(), fault));
+    earlier.faults().forEach(this::fault);
     earlier.pauses().forEach(pause -> keep(pauses, pause.atMillis(), pause));
-    faultsApplied = earlier.faultsApplied();
+    faultsBefore = earlier.faultsApplied();
     peaks = earlier.resources();
     coverage = earlier.coverage();
     warnings.addAll(earlier.warnings());
@@ -156,11 +158,9 @@ public final class Reporter {
     }
   }
 
-  /** Takes a fault when it is applied, and again under the same number when it is undone. */
+  /** Takes a fault when it is applied, and again under the same number when more is known. */
   public synchronized void fault(AppliedFault fault) {
-    if (fault.untilMillis() == null && !faults.containsKey(fault.number())) {
-      faultsApplied++;
-    }
+    faultNumbers.set(fault.number());
     keep(faults, fault.number(), fault);
   }
 
@@ -264,7 +264,7 @@ public final class Reporter {
         known.notChecked(),
         coverage,
         List.copyOf(warnings),
-        faultsApplied,
+        Math.max(faultsBefore, faultNumbers.cardinality()),
         faults(),
         List.copyOf(pauses.values()),
         chronicle.story(known.loadStartedAt(), violations, label),

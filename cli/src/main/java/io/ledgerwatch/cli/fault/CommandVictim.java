@@ -2,29 +2,21 @@ package io.ledgerwatch.cli.fault;
 
 import io.ledgerwatch.cli.plan.Action;
 import io.ledgerwatch.cli.plan.Effect;
-import io.ledgerwatch.cli.process.Shell;
+import io.ledgerwatch.harness.facts.Deed;
+import io.ledgerwatch.harness.facts.Deeds;
 import io.ledgerwatch.report.AppliedFault;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.time.Duration;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.Supplier;
+import java.util.function.Predicate;
 
 /** A node that is reached through the plan's {@code [store.commands]}. */
 final class CommandVictim implements Victim {
-  private static final Duration LIMIT = Duration.ofMinutes(1);
-
-  private final Map<String, String> scripts;
-  private final List<String> arguments;
-  private final Supplier<Map<String, String>> variables;
-  private final Path log;
-  private final Lock turn;
+  private final StoreCommands commands;
+  private final DeedBook book;
+  private final StoreCommands.Target target;
 
   /** The faults to undo, by their commands. */
   private final Map<String, Effect> applied = new LinkedHashMap<>();
@@ -32,53 +24,64 @@ final class CommandVictim implements Victim {
   /** Whether a command has killed it, so that there is no pause left to end. */
   private boolean killed;
 
-  /**
-   * Runs nothing yet.
-   *
-   * @param turn shared by all nodes, because tools such as iptables fail when run twice at once
-   */
-  CommandVictim(
-      Map<String, String> scripts,
-      List<String> arguments,
-      Supplier<Map<String, String>> variables,
-      Path log,
-      Lock turn) {
-    this.scripts = scripts;
-    this.arguments = arguments;
-    this.variables = variables;
-    this.log = log;
-    this.turn = turn;
+  CommandVictim(StoreCommands commands, DeedBook book, StoreCommands.Target target) {
+    this.commands = commands;
+    this.book = book;
+    this.target = target;
   }
 
   /** Without the command, the one for {@code restore} has a backup of its own. */
   @Override
   public void backUp(int number) throws IOException {
-    run(Effect.BACKUP, Map.of("LEDGERWATCH_FAULT", Integer.toString(number)));
+    commands.run(
+        Effect.BACKUP,
+        target,
+        Map.of("LEDGERWATCH_FAULT", Integer.toString(number)),
+        commands::requireGoingOn);
   }
 
   /** A command that fails may have acted, as when ssh cuts its own link, so it is undone too. */
   @Override
   public Optional<String> apply(Episode episode) throws IOException {
     Effect effect = episode.effect();
+    StoreCommands.Prelude writeDown =
+        () -> {
+          commands.requireGoingOn();
+          Deed deed = episode.deed(target.node());
+          book.intend(commands.has(effect.undoCommand()) ? deed.with(Deed.Undo.OWED) : deed);
+          applied.put(effect.command(), effect);
+        };
     boolean state = List.of(Action.KILL, Action.PAUSE, Action.PARTITION).contains(effect.action());
-    if (applied.put(effect.command(), effect) == null || !state) {
-      run(
+    if (state && applied.containsKey(effect.command())) {
+      writeDown.run();
+    } else {
+      commands.run(
           effect.command(),
+          target,
           Map.of(
               "LEDGERWATCH_FAULT", Integer.toString(episode.number()),
-              "LEDGERWATCH_MILLIS", Long.toString(effect.amount().toMillis())));
+              "LEDGERWATCH_MILLIS", Long.toString(effect.amount().toMillis())),
+          writeDown);
       killed |= effect.action().kills();
     }
     return Optional.of(AppliedFault.ONLY_RAN);
   }
 
-  /** A command that fails is tried again at the next call, and so at the end of the run. */
+  /**
+   * It also ends what an earlier launcher left. A command that fails is tried again at the next
+   * call, and so at the end of the run.
+   */
   @Override
   public void release(List<Episode> inForce) throws IOException {
+    for (Deed deed : owed()) {
+      Effect effect = commands.effect(deed);
+      applied.putIfAbsent(effect.command(), effect);
+      killed |= deed.applied() && effect.action().kills();
+    }
     boolean stopped = inForce.stream().anyMatch(episode -> episode.action().stops());
     List<String> held = inForce.stream().map(episode -> episode.effect().undoCommand()).toList();
     if (killed) {
-      applied.values().removeIf(effect -> effect.action() == Action.PAUSE);
+      undone(effect -> effect.action() == Action.PAUSE);
     }
     killed &= stopped;
     IOException failure = null;
@@ -90,8 +93,8 @@ final class CommandVictim implements Victim {
             && !(stops ? stopped : held.contains(undo))
             && applied.containsValue(effect)) {
           try {
-            run(undo, Map.of());
-            applied.values().removeIf(other -> other.undoCommand().equals(undo));
+            commands.run(undo, target, Map.of(), () -> {});
+            undone(other -> other.undoCommand().equals(undo));
           } catch (IOException e) {
             failure = e;
           }
@@ -103,23 +106,40 @@ final class CommandVictim implements Victim {
     }
   }
 
-  private void run(String name, Map<String, String> more) throws IOException {
-    String script = scripts.get(name);
-    if (script == null) {
-      return;
-    }
-    Map<String, String> all = new HashMap<>(variables.get());
-    all.putAll(more);
-    // Members that lose power one after another would have the time to save each other.
-    Lock lock = name.equals(Action.POWER_LOSS.verb()) ? new ReentrantLock() : turn;
-    lock.lock();
+  /** A signal from a terminal also ends the command that is running, so each has a second try. */
+  @Override
+  public void abandon() throws IOException {
+    List<Deed> left = owed();
     try {
-      Optional<String> failure = Shell.run(script, arguments, all, log, LIMIT);
-      if (failure.isPresent()) {
-        throw new IOException("store.commands.%s %s; see %s".formatted(name, failure.get(), log));
-      }
+      release(List.of());
+    } catch (IOException first) {
+      release(List.of());
     } finally {
-      lock.unlock();
+      long now = System.currentTimeMillis();
+      List<Integer> still = owed().stream().map(Deed::number).toList();
+      book.keep(
+          Deeds.of(
+              left.stream()
+                  .filter(deed -> !still.contains(deed.number()))
+                  .map(deed -> deed.endedAt(deed.atMillis() + now - deed.wallMillis()))
+                  .toList()));
+    }
+  }
+
+  private List<Deed> owed() {
+    return book.known().inForce().stream()
+        .filter(deed -> deed.node().equals(target.node()))
+        .toList();
+  }
+
+  private void undone(Predicate<Effect> which) {
+    if (applied.values().removeIf(which)) {
+      book.keep(
+          Deeds.of(
+              owed().stream()
+                  .filter(deed -> which.test(commands.effect(deed)))
+                  .map(deed -> deed.with(Deed.Undo.DONE))
+                  .toList()));
     }
   }
 }

@@ -3,6 +3,7 @@ package io.ledgerwatch.cli.fault;
 import io.ledgerwatch.cli.plan.Action;
 import io.ledgerwatch.cli.plan.Effect;
 import io.ledgerwatch.cli.plan.Plan;
+import io.ledgerwatch.harness.facts.Deed;
 import java.util.List;
 
 /**
@@ -29,6 +30,11 @@ record Episode(
 
   Action action() {
     return fault.effect().action();
+  }
+
+  /** The record of it on one node, begun now. */
+  Deed deed(String node) {
+    return Deed.begun(index, number, node, atMillis, System.currentTimeMillis());
   }
 
   /** It lasts as long as planned, though it begins late. */

@@ -17,19 +17,18 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Applies the schedule to the nodes within this launcher's reach. In a fleet the other hosts apply
- * the same schedule to theirs. One thread uses it, and only {@link #settle}, {@link #mend} and
- * {@link #close} make that thread wait.
+ * the same schedule to theirs. It does nothing twice that its {@link DeedBook} tells of. One thread
+ * at a time uses it, and only {@link #settle}, {@link #mend} and {@link #close} make that thread
+ * wait.
  */
 public final class Injector implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(Injector.class);
   private static final long PUNCTUAL_MILLIS = 250;
 
   private final Plan plan;
@@ -39,6 +38,9 @@ public final class Injector implements AutoCloseable {
   private final Schedule schedule;
   private final Operations operations;
   private final Leaders leaders;
+  private final DeedBook book;
+  private final StoreCommands commands;
+  private final Listener listener;
 
   /** By episode, how late the copy for a restore was taken. */
   private final Map<Integer, Long> lateBackups = new HashMap<>();
@@ -75,6 +77,7 @@ public final class Injector implements AutoCloseable {
       Supervisor supervisor,
       StoreControl store,
       boolean runsCommands,
+      DeedBook book,
       Listener listener) {
     this.plan = plan;
     this.topology = topology;
@@ -82,8 +85,11 @@ public final class Injector implements AutoCloseable {
     folder = supervisor.folder();
     schedule = new Schedule(plan.seed(), plan.faults(), topology);
     leaders = new Leaders(store);
-    Victims victims = new Victims(plan, folder, supervisor, store, runsCommands);
-    operations = new Operations(victims, folder, store, listener, () -> nowMillis);
+    this.book = book;
+    this.listener = listener;
+    commands = new StoreCommands(plan, plan.store().commands(), folder, book);
+    Victims victims = new Victims(commands, supervisor, store, runsCommands);
+    operations = new Operations(victims, folder, book, store, listener, () -> nowMillis);
   }
 
   /**
@@ -93,13 +99,24 @@ public final class Injector implements AutoCloseable {
   public void joinAt(long missedMillis, long nowMillis) {
     this.nowMillis = nowMillis;
     schedule.backupsDue(missedMillis, true);
-    for (Episode episode : schedule.due(missedMillis, true)) {
-      begun.add(episode.index());
-      // Who led at an earlier moment is not known, so a fault of the leader has no node.
-      if (episode.untilMillis() > nowMillis && !episode.nodes().isEmpty()) {
+    List<Episode> over = new ArrayList<>();
+    for (Episode missed : schedule.due(missedMillis, true)) {
+      boolean recurs =
+          !begun.add(missed.index()) || book.known().applied().contains(missed.index());
+      Episode episode = asRecorded(missed);
+      if (book.of(episode.number()).isEmpty()) {
+        // Who led at an earlier moment is not known, and a user's action is not made up for.
+        if (episode.nodes().isEmpty() || (recurs && episode.action() == Action.NAMED)) {
+          continue;
+        }
+      } else if (episode.untilMillis() <= nowMillis && !operations.isOver(episode)) {
+        over.add(episode);
+      }
+      if (episode.untilMillis() > nowMillis) {
         begin(episode);
       }
     }
+    over.forEach(episode -> operations.end(episode, inForce));
   }
 
   /**
@@ -112,6 +129,9 @@ public final class Injector implements AutoCloseable {
     this.nowMillis = nowMillis;
     for (Episode restore : schedule.backupsDue(nowMillis, repeats)) {
       long dueAt = Math.max(0, restore.atMillis() - restore.effect().amount().toMillis());
+      if (operations.isOver(restore)) {
+        continue;
+      }
       lateBackups.put(restore.number(), nowMillis - dueAt);
       boolean drawn = !restore.nodes().isEmpty();
       operations.backUp(
@@ -129,7 +149,7 @@ public final class Injector implements AutoCloseable {
     }
     for (Episode episode : List.copyOf(waiting)) {
       boolean over = !repeats && episode.nodes().isEmpty() && begun.contains(episode.index());
-      if (episode.atMillis() <= nowMillis && (over || aim(episode, auditor))) {
+      if (episode.atMillis() <= nowMillis && (over || aim(asRecorded(episode), auditor))) {
         waiting.remove(episode);
       }
     }
@@ -137,9 +157,11 @@ public final class Injector implements AutoCloseable {
       if (episode.untilMillis() <= nowMillis) {
         inForce.remove(episode);
         operations.end(episode, inForce);
+        var unused = rewires(episode, "ended");
       }
     }
-    writeCuts();
+    // A cut that could not be ended in time is ended at the first step that finds room on the disk.
+    var unused = writeCuts();
     supervisor.nodes().stream().filter(this::needsReplacing).forEach(operations::replace);
     operations.report();
   }
@@ -174,9 +196,9 @@ public final class Injector implements AutoCloseable {
   public List<String> neverBegun() {
     List<String> sentences = new ArrayList<>();
     for (int index = 0; index < plan.faults().size(); index++) {
-      if (!begun.contains(index)) {
+      if (!begun.contains(index) && !book.known().applied().contains(index)) {
         sentences.add(
-            Operations.sentence(
+            Dues.sentence(
                 index,
                 plan.faults().get(index),
                 "applied",
@@ -184,6 +206,16 @@ public final class Injector implements AutoCloseable {
       }
     }
     return sentences;
+  }
+
+  /** Whether all that was due has been done. */
+  public boolean idle() {
+    return waiting.isEmpty() && operations.idle();
+  }
+
+  /** Drops the commands that have not begun, but for those that end a fault. For any thread. */
+  public void cutShort() {
+    commands.stop();
   }
 
   /** Waits for all that was started. */
@@ -195,7 +227,7 @@ public final class Injector implements AutoCloseable {
   public void mend() {
     List<Episode> ended = List.copyOf(inForce);
     inForce.clear();
-    writeCuts();
+    var unused = writeCuts();
     ended.forEach(episode -> operations.end(episode, inForce));
     settle();
   }
@@ -246,8 +278,35 @@ public final class Injector implements AutoCloseable {
 
   private void begin(Episode episode) {
     begun.add(episode.index());
+    if (operations.isOver(episode)) {
+      return;
+    }
     inForce.add(episode);
-    operations.begin(episode);
+    if (rewires(episode, "applied")) {
+      operations.begin(episode);
+    } else {
+      inForce.remove(episode);
+    }
+  }
+
+  /** A fault of a leader keeps the node and the time that some launcher has given it. */
+  private Episode asRecorded(Episode episode) {
+    return book.of(episode.number()).values().stream()
+        .filter(deed -> episode.nodes().isEmpty())
+        .findFirst()
+        .map(deed -> episode.at(deed.atMillis(), List.of(deed.node())))
+        .orElse(episode);
+  }
+
+  /** Whether the nodes have been told of a fault of the network. A user's members need not be. */
+  private boolean rewires(Episode episode, String stage) {
+    boolean byCommands =
+        !plan.store().endpoints().isEmpty()
+            && topology.names(Node.Role.MEMBER).containsAll(episode.nodes());
+    Optional<String> failure =
+        writeCuts().filter(any -> episode.effect().onNetwork() && !byCommands);
+    failure.ifPresent(why -> listener.failed().accept(Operations.sentence(episode, stage, why)));
+    return failure.isEmpty();
   }
 
   /** Emptying a node loses nothing only while the nodes that back it up are well. */
@@ -262,7 +321,8 @@ public final class Injector implements AutoCloseable {
             .allMatch(other -> other.alive() && !down.contains(other.node().name()));
   }
 
-  private void writeCuts() {
+  /** Gives the cause, if it fails. */
+  private Optional<String> writeCuts() {
     String latest =
         NetworkFault.format(
             inForce.stream()
@@ -279,8 +339,9 @@ public final class Injector implements AutoCloseable {
         RunFolder.replace(folder.cuts(), latest);
         cuts = latest;
       } catch (IOException e) {
-        LOG.debug("The partitions are written at the next step that finds room on the disk", e);
+        return Optional.of("%s could not be written (%s)".formatted(folder.cuts(), e.getMessage()));
       }
     }
+    return Optional.empty();
   }
 }

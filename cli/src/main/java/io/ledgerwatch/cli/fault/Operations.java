@@ -2,13 +2,11 @@ package io.ledgerwatch.cli.fault;
 
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.plan.Action;
-import io.ledgerwatch.cli.plan.Plan;
-import io.ledgerwatch.cli.plan.Units;
 import io.ledgerwatch.cli.process.NodeProcess;
-import io.ledgerwatch.report.AppliedFault;
+import io.ledgerwatch.harness.facts.Deed;
+import io.ledgerwatch.harness.facts.Deeds;
 import java.io.File;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,24 +14,29 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import org.apache.commons.io.FileUtils;
 
-/** The work that faults have started on nodes. It tells the listener how each piece turned out. */
+/**
+ * The work that faults have started on nodes. It writes down how each piece turned out, and knows
+ * nothing of the nodes on other hosts: their own launchers speak for them.
+ */
 final class Operations implements AutoCloseable {
   private static final Optional<String> DONE = Optional.of("");
 
   private final Victims victims;
   private final RunFolder folder;
+  private final DeedBook book;
   private final StoreControl store;
   private final Injector.Listener listener;
   private final LongSupplier nowMillis;
   private final List<Operation> pending = new ArrayList<>();
-  private final Map<Integer, AppliedFault> applied = new HashMap<>();
   private final Set<String> replacing = new HashSet<>();
   private int failovers;
 
@@ -51,20 +54,20 @@ final class Operations implements AutoCloseable {
   Operations(
       Victims victims,
       RunFolder folder,
+      DeedBook book,
       StoreControl store,
       Injector.Listener listener,
       LongSupplier nowMillis) {
     this.victims = victims;
     this.folder = folder;
+    this.book = book;
     this.store = store;
     this.listener = listener;
     this.nowMillis = nowMillis;
   }
 
-  static String sentence(int index, Plan.Fault fault, String stage, String cause) {
-    return "The fault \"%s %s at %s\" (faults[%d]) was not %s: %s."
-        .formatted(
-            fault.effect().verb(), fault.target(), Units.timeText(fault.at()), index, stage, cause);
+  static String sentence(Episode episode, String stage, String cause) {
+    return Dues.sentence(episode.index(), episode.fault(), stage, cause);
   }
 
   void backUp(Episode restore, List<String> nodes) {
@@ -75,27 +78,57 @@ final class Operations implements AutoCloseable {
               victim.backUp(restore.number());
               return DONE;
             },
-        cause -> sentence(restore.index(), restore.fault(), "prepared", cause),
+        cause -> sentence(restore, "prepared", cause),
         answers -> {});
   }
 
+  /** Applies it, or takes it up on the nodes where an earlier launcher began it. */
   void begin(Episode episode) {
-    long at = nowMillis.getAsLong();
-    failovers += episode.action() == Action.FAILOVER ? 1 : 0;
-    CompletableFuture<Void> looked = victims.lookBefore(episode);
+    Set<String> before = book.of(episode.number()).keySet();
+    Function<String, String> failure = cause -> sentence(episode, "applied", cause);
     start(
-        episode.nodes(),
+        List.copyOf(before),
         node ->
             victim -> {
-              if (episode.action() == Action.FAILOVER && victim instanceof ProcessVictim) {
-                store.failover(node);
-                return DONE;
+              victim.takeUp(episode);
+              return DONE;
+            },
+        failure,
+        answers -> {});
+    List<String> nodes = episode.nodes().stream().filter(node -> !before.contains(node)).toList();
+    Episode timed = episode.at(nowMillis.getAsLong(), nodes);
+    Map<String, Deed> deeds = nodes.stream().collect(Collectors.toMap(node -> node, timed::deed));
+    failovers += episode.action() == Action.FAILOVER ? 1 : 0;
+    CompletableFuture<Void> looked = victims.lookBefore(episode, nodes);
+    start(
+        nodes,
+        node ->
+            victim -> {
+              if (victim instanceof ProcessVictim) {
+                book.note(Deeds.of(List.of(timed.deed(node))));
+                if (episode.action() == Action.FAILOVER) {
+                  store.failover(node);
+                  return DONE;
+                }
               }
               looked.join();
               return victim.apply(episode);
             },
-        cause -> sentence(episode.index(), episode.fault(), "applied", cause),
-        answers -> began(episode, at, answers));
+        failure,
+        answers -> began(episode, deeds, answers));
+  }
+
+  /** Whether this launcher's part in it was ended already, by an earlier one. */
+  boolean isOver(Episode episode) {
+    List<Deed> own =
+        book.of(episode.number()).values().stream()
+            .filter(deed -> victims.names().contains(deed.node()))
+            .toList();
+    return !own.isEmpty() && own.stream().allMatch(deed -> deed.untilMillis() != null);
+  }
+
+  boolean idle() {
+    return pending.isEmpty();
   }
 
   /** Whether the store is changing its leader on our order. */
@@ -114,13 +147,14 @@ final class Operations implements AutoCloseable {
             return DONE;
           };
         },
-        cause -> sentence(episode.index(), episode.fault(), "ended", cause),
-        answers -> {
-          AppliedFault fault = applied.remove(episode.number());
-          if (fault != null && answers.keySet().containsAll(fault.nodes())) {
-            listener.applied().accept(fault.undoneAt(nowMillis.getAsLong()));
-          }
-        });
+        cause -> sentence(episode, "ended", cause),
+        answers ->
+            book.note(
+                Deeds.of(
+                    book.of(episode.number()).values().stream()
+                        .filter(deed -> answers.containsKey(deed.node()))
+                        .map(deed -> deed.endedAt(nowMillis.getAsLong()))
+                        .toList())));
   }
 
   /** Empties and restarts a node that has refused its damaged files. */
@@ -181,7 +215,6 @@ final class Operations implements AutoCloseable {
     FileUtils.deleteQuietly(folder.backups().toFile());
   }
 
-  /** Nodes on other hosts are taken to be hit by their own launchers. */
   private void start(
       List<String> nodes,
       Function<String, Victims.Work<Optional<String>>> work,
@@ -189,11 +222,9 @@ final class Operations implements AutoCloseable {
       Consumer<Map<String, Optional<String>>> then) {
     Map<String, CompletableFuture<Optional<String>>> byNode = new LinkedHashMap<>();
     for (String node : nodes) {
-      byNode.put(
-          node,
-          victims.names().contains(node)
-              ? victims.submit(node, work.apply(node))
-              : CompletableFuture.completedFuture(DONE));
+      if (victims.names().contains(node)) {
+        byNode.put(node, victims.submit(node, work.apply(node)));
+      }
     }
     pending.add(new Operation(byNode, failure, then));
   }
@@ -207,33 +238,29 @@ final class Operations implements AutoCloseable {
           } catch (CompletionException e) {
             Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
             String why = Objects.requireNonNullElse(cause.getMessage(), cause.toString());
-            listener.failed().accept(operation.failure.apply("on " + node + ", " + why));
+            if (!(cause instanceof CancellationException)) {
+              listener.failed().accept(operation.failure.apply("on " + node + ", " + why));
+            }
           }
         });
     operation.then.accept(answers);
+    book.tellFaults(listener.applied());
   }
 
-  private void began(Episode episode, long atMillis, Map<String, Optional<String>> answers) {
+  private void began(
+      Episode episode, Map<String, Deed> deeds, Map<String, Optional<String>> answers) {
     failovers -= episode.action() == Action.FAILOVER ? 1 : 0;
     File backups = folder.backups().resolve(Integer.toString(episode.number())).toFile();
     FileUtils.deleteQuietly(backups);
-    List<String> hit = new ArrayList<>();
-    List<String> details = new ArrayList<>(List.of(episode.effect().detail()));
+    List<Deed> hits = new ArrayList<>();
     answers.forEach(
-        (node, answer) -> {
-          answer.ifPresent(any -> hit.add(node));
-          answer.filter(text -> !text.isEmpty()).ifPresent(text -> details.add(node + ": " + text));
-        });
-    details.removeIf(String::isEmpty);
-    if (!hit.isEmpty()) {
-      String verb = episode.effect().verb();
-      AppliedFault fault =
-          new AppliedFault(episode.number(), verb, hit, atMillis, null, String.join("; ", details));
-      applied.put(episode.number(), fault);
-      listener.applied().accept(fault);
+        (node, answer) ->
+            answer.map(Objects.requireNonNull(deeds.get(node))::seen).ifPresent(hits::add));
+    if (!hits.isEmpty()) {
+      book.note(Deeds.of(hits));
     } else if (answers.size() == episode.nodes().size()) {
       String cause = String.join(", ", episode.nodes()) + " had died already";
-      listener.failed().accept(sentence(episode.index(), episode.fault(), "applied", cause));
+      listener.failed().accept(sentence(episode, "applied", cause));
     }
   }
 }

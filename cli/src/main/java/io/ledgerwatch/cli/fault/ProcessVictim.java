@@ -69,9 +69,8 @@ final class ProcessVictim implements Victim {
     if (action == Action.NAMED) {
       return commands.apply(episode);
     }
-    if (action.kills() && process.alive()) {
-      process.kill();
-      killedPid = process.pid();
+    if (action.kills()) {
+      kill();
     }
     if (action.kills() && action != Action.KILL) {
       process.kill();
@@ -87,6 +86,18 @@ final class ProcessVictim implements Victim {
     }
     adjust(false);
     return Optional.of("").filter(none -> ours || episode.effect().onNetwork());
+  }
+
+  @Override
+  public void takeUp(Episode episode) throws IOException {
+    if (episode.action().kills()) {
+      inForce.add(episode);
+      kill();
+    } else if (episode.action() == Action.NAMED) {
+      inForce.add(episode);
+    } else if (episode.action() != Action.FAILOVER) {
+      var unused = apply(episode);
+    }
   }
 
   @Override
@@ -124,8 +135,18 @@ final class ProcessVictim implements Victim {
   @Override
   public void abandon() throws IOException {
     inForce.clear();
-    adjust(false);
-    commands.release(inForce);
+    try {
+      adjust(false);
+    } finally {
+      commands.abandon();
+    }
+  }
+
+  private void kill() {
+    if (process.alive()) {
+      process.kill();
+      killedPid = process.pid();
+    }
   }
 
   private String changeFiles(Episode episode) throws IOException {

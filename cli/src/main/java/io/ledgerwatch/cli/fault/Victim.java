@@ -21,6 +21,12 @@ interface Victim {
   Optional<String> apply(Episode episode) throws IOException;
 
   /**
+   * Goes on with a fault that an earlier launcher applied. No command runs twice, and no file is
+   * harmed again.
+   */
+  default void takeUp(Episode episode) throws IOException {}
+
+  /**
    * Undoes what no fault asks for any more.
    *
    * @param inForce the faults that still hold this node

@@ -1,15 +1,10 @@
 package io.ledgerwatch.cli.fault;
 
-import io.ledgerwatch.cli.node.RunFolder;
-import io.ledgerwatch.cli.plan.Node;
-import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.process.NodeProcess;
 import io.ledgerwatch.cli.process.Supervisor;
-import io.ledgerwatch.cli.process.ToolLogin;
 import io.ledgerwatch.wire.Threads;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -19,9 +14,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.Supplier;
 
 /**
  * The nodes within this launcher's reach. Each has a thread that does its work in order, so the
@@ -36,45 +28,19 @@ final class Victims implements AutoCloseable {
     T on(Victim victim) throws IOException;
   }
 
-  Victims(
-      Plan plan,
-      RunFolder folder,
-      Supervisor supervisor,
-      StoreControl store,
-      boolean runsCommands) {
-    Map<String, String> scripts = new HashMap<>(plan.store().commands());
-    scripts.replaceAll((name, script) -> ToolLogin.before(folder, script));
-    String run = folder.root().toString();
-    Lock turn = new ReentrantLock(true);
+  Victims(StoreCommands commands, Supervisor supervisor, StoreControl store, boolean runsCommands) {
     for (NodeProcess node : supervisor.nodes()) {
       String name = node.node().name();
-      Supplier<Map<String, String>> variables =
-          () ->
-              Map.of(
-                  "LEDGERWATCH_RUN",
-                  run,
-                  "LEDGERWATCH_NODE",
-                  name,
-                  "LEDGERWATCH_PID",
-                  Long.toString(node.pid()),
-                  "LEDGERWATCH_DATA",
-                  node.dataDir().toString());
-      List<String> arguments = List.of(node.address(), name.substring(name.lastIndexOf('-') + 1));
-      // In the node's own log, its lines would be taken for a command's last words.
-      Path log = folder.log(name + "-commands");
-      Victim commands = new CommandVictim(scripts, arguments, variables, log, turn);
-      byName.put(name, new ProcessVictim(node, folder, commands));
+      Victim named = commands.process(name, node.address(), node.dataDir().toString(), node::pid);
+      byName.put(name, new ProcessVictim(node, supervisor.folder(), named));
     }
-    if (!runsCommands || !(store instanceof MemberProbe probe)) {
-      return;
-    }
-    List<String> endpoints = plan.store().endpoints();
-    for (int i = 0; i < endpoints.size(); i++) {
-      String name = Node.memberName(i);
-      List<String> arguments = List.of(endpoints.get(i), Integer.toString(i + 1));
-      Map<String, String> variables = Map.of("LEDGERWATCH_RUN", run, "LEDGERWATCH_NODE", name);
-      var commands = new CommandVictim(scripts, arguments, () -> variables, folder.log(name), turn);
-      byName.put(name, new WatchedMember(name, commands, probe));
+    if (runsCommands && store instanceof MemberProbe probe) {
+      commands
+          .members()
+          .forEach(
+              (name, member) ->
+                  byName.put(
+                      name, new WatchedMember(name, member, probe, commands::requireGoingOn)));
     }
   }
 
@@ -83,9 +49,9 @@ final class Victims implements AutoCloseable {
   }
 
   /** Looks at every member of a fault before it strikes one, which may silence the others. */
-  CompletableFuture<Void> lookBefore(Episode episode) {
+  CompletableFuture<Void> lookBefore(Episode episode, List<String> nodes) {
     List<CompletableFuture<?>> looks = new ArrayList<>();
-    for (String name : episode.nodes()) {
+    for (String name : nodes) {
       if (byName.get(name) instanceof WatchedMember member) {
         looks.add(CompletableFuture.runAsync(() -> member.lookBefore(episode), thread(name)));
       }

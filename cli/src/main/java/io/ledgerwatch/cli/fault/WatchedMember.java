@@ -21,15 +21,21 @@ import java.util.function.Predicate;
 final class WatchedMember implements Victim {
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(50);
 
+  /** A launcher that is stopped waits this long still, as it may rejoin. */
+  private static final Duration USUAL_SHOWING = Duration.ofSeconds(5);
+
   private final String name;
   private final CommandVictim commands;
   private final MemberProbe store;
+  private final Runnable requireGoingOn;
   private final List<Episode> inForce = new ArrayList<>();
 
   /** What the member answered just before the fault that is about to be applied. */
   private Optional<String> lifeBefore = Optional.empty();
 
-  WatchedMember(String name, CommandVictim commands, MemberProbe store) {
+  /** {@code requireGoingOn} throws once a fault's effect is no longer worth waiting for. */
+  WatchedMember(String name, CommandVictim commands, MemberProbe store, Runnable requireGoingOn) {
+    this.requireGoingOn = requireGoingOn;
     this.name = name;
     this.commands = commands;
     this.store = store;
@@ -79,6 +85,12 @@ final class WatchedMember implements Victim {
     commands.release(remaining);
   }
 
+  @Override
+  public void abandon() throws IOException {
+    inForce.clear();
+    commands.abandon();
+  }
+
   /** A member that another fault has silenced, or may have, shows nothing more. */
   private boolean showsAsSilence(Episode episode) {
     return episode.action().stops()
@@ -113,13 +125,17 @@ final class WatchedMember implements Victim {
   }
 
   private boolean within(BooleanSupplier condition) {
+    long start = System.nanoTime();
     BooleanSupplier paced =
         () -> {
           boolean holds = condition.getAsBoolean();
+          if (!holds && System.nanoTime() - start > USUAL_SHOWING.toNanos()) {
+            requireGoingOn.run();
+          }
           LockSupport.parkNanos(holds ? 0 : BETWEEN_LOOKS.toNanos());
           return holds;
         };
-    return Shell.await(paced, System.nanoTime() + store.patience().toNanos());
+    return Shell.await(paced, start + store.patience().toNanos());
   }
 
   private IOException unseen(Episode episode, String what) {

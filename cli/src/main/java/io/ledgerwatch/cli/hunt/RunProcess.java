@@ -1,6 +1,7 @@
 package io.ledgerwatch.cli.hunt;
 
 import io.ledgerwatch.cli.plan.Plan;
+import io.ledgerwatch.cli.plan.Topology;
 import io.ledgerwatch.cli.process.Jvm;
 import io.ledgerwatch.report.Report;
 import java.io.IOException;
@@ -24,7 +25,7 @@ public record RunProcess(Path parent, String name, Plan plan) {
   /** Beyond the plan's own times: start-up on a busy machine, and the promised time to name. */
   private static final Duration GRACE = Duration.ofMinutes(8);
 
-  /** How long a run that is told to stop gets to end its faults and its processes. */
+  /** How long a run that is told to stop gets to end its processes. */
   private static final Duration STOPPING = Duration.ofSeconds(30);
 
   public Path folder() {
@@ -64,7 +65,7 @@ public record RunProcess(Path parent, String name, Plan plan) {
       process.waitFor(limit.toSeconds(), TimeUnit.SECONDS);
     } finally {
       process.destroy();
-      if (!process.waitFor(STOPPING.toSeconds(), TimeUnit.SECONDS)) {
+      if (!process.waitFor(stopping().toSeconds(), TimeUnit.SECONDS)) {
         process.destroyForcibly();
       }
       Runtime.getRuntime().removeShutdownHook(stopWithUs);
@@ -87,6 +88,13 @@ public record RunProcess(Path parent, String name, Plan plan) {
         PathUtils.delete(path);
       }
     }
+  }
+
+  /** Each command may be under way for a node, and be tried twice more, as may freeing a prefix. */
+  private Duration stopping() {
+    long commands = (long) plan.store().commands().size() * Topology.of(plan).nodes().size();
+    boolean shared = !plan.store().endpoints().isEmpty() || !plan.followers().isEmpty();
+    return STOPPING.plusMinutes(3 * (commands + (shared ? 1 : 0)));
   }
 
   private Path planFile() {

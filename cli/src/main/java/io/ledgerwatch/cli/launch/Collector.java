@@ -4,6 +4,9 @@ import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState;
+import io.ledgerwatch.audit.Verdict;
+import io.ledgerwatch.cli.fault.DeedBook;
+import io.ledgerwatch.cli.fault.Dues;
 import io.ledgerwatch.cli.fleet.OneRun;
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.node.Survivors;
@@ -14,6 +17,7 @@ import io.ledgerwatch.cli.plan.UsageException;
 import io.ledgerwatch.cli.store.Adapters;
 import io.ledgerwatch.cli.store.BugPlanter;
 import io.ledgerwatch.cli.store.Lookups;
+import io.ledgerwatch.harness.facts.Deeds;
 import io.ledgerwatch.harness.facts.Saved;
 import io.ledgerwatch.hosted.Strike;
 import io.ledgerwatch.report.Report;
@@ -37,10 +41,6 @@ import org.slf4j.LoggerFactory;
 /** Builds one run's report from the folders of whichever hosts survived, with no node running. */
 public final class Collector {
   private static final Logger LOG = LoggerFactory.getLogger(Collector.class);
-
-  /** What one host says of planted bugs. The strikes of all the hosts say it better. */
-  private static final Set<ReasonCode> OF_BUGS =
-      Set.of(ReasonCode.BUG_PLANTED, ReasonCode.BUG_MISSED, ReasonCode.BUG_NEVER_STRUCK);
 
   private Collector() {}
 
@@ -90,15 +90,31 @@ public final class Collector {
     List<Reason> objections = new ArrayList<>();
     reports.stream()
         .flatMap(report -> report.reasons().stream())
-        .filter(reason -> !reason.code().yieldsToProof() && !OF_BUGS.contains(reason.code()))
+        .filter(Dues::stands)
         .distinct()
         .forEach(objections::add);
     if (findings.isEmpty()) {
       objections.addAll(BugPlanter.unfound(plan, strikes));
     }
-    if (state.map(RunState::ending).isEmpty()) {
+    Deeds heard = saved.map(all -> all.facts().part(Deeds.NONE)).orElse(Deeds.NONE);
+    Optional<Deeds> deeds = DeedBook.read(folders, plan, heard, reporter::fault);
+    Optional<Verdict> verdict = state.map(RunState::ending).map(RunState.Ending::verdict);
+    boolean finished =
+        deeds
+            .map(known -> known.steps().contains(Deeds.Step.FINISHED))
+            .orElseGet(() -> reports.stream().anyMatch(Report::ended));
+    if (deeds.isPresent()) {
+      Dues dues = new Dues(plan, folders.get(0).root(), deeds.get());
+      objections.addAll(deeds.get().reasons());
+      objections.addAll(dues.inForce(node -> true));
+      objections.addAll(verdict.orElse(null) == Verdict.PASS ? dues.unproven() : List.of());
+    }
+    if (verdict.isEmpty()) {
       objections.add(
           new Reason(ReasonCode.UNFINISHED, "None of these folders holds the end of the run."));
+    } else if (!finished) {
+      objections.add(
+          new Reason(ReasonCode.UNFINISHED, "No launcher of these folders finished the run."));
     }
     Report report = reporter.finish(objections);
     saved.ifPresent(all -> evidence.write(findings, all::evidence));

@@ -5,6 +5,7 @@ import io.ledgerwatch.audit.ReasonCode;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 
 /** Turns a signal into an orderly end, with the run's own exit status rather than the JVM's. */
@@ -16,20 +17,26 @@ final class Interrupt implements AutoCloseable {
   private final CountDownLatch signalled = new CountDownLatch(1);
   private final CountDownLatch finished = new CountDownLatch(1);
   private final Thread hook;
+  private volatile long signalledAt;
 
   /**
    * Starts to listen.
    *
+   * @param mustWait is asked if the end takes long: whether to wait on, as the run has more to undo
+   *     than its reaper would
    * @param finish writes the last report, unless that is done, and gives the exit status
    */
-  Interrupt(IntSupplier finish) {
+  Interrupt(BooleanSupplier mustWait, IntSupplier finish) {
     hook =
         new Thread(
             () -> {
               int status = 3;
               try {
+                signalledAt = System.nanoTime();
                 signalled.countDown();
-                await(finished, TO_WIND_DOWN);
+                if (!await(finished, TO_WIND_DOWN) && mustWait.getAsBoolean()) {
+                  await(finished, Duration.ofNanos(Long.MAX_VALUE));
+                }
                 status = finish.getAsInt();
               } finally {
                 Runtime.getRuntime().halt(status);
@@ -40,6 +47,10 @@ final class Interrupt implements AutoCloseable {
 
   boolean happened() {
     return signalled.getCount() == 0;
+  }
+
+  boolean isOlderThan(Duration time) {
+    return happened() && System.nanoTime() - signalledAt > time.toNanos();
   }
 
   /** Sleeps for this long, or until the signal. */

@@ -4,11 +4,16 @@ import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.Verdict;
+import io.ledgerwatch.cli.fault.DeedBook;
+import io.ledgerwatch.cli.fault.Dues;
+import io.ledgerwatch.cli.fault.Leftovers;
 import io.ledgerwatch.cli.plan.ExitStatus;
+import io.ledgerwatch.cli.plan.Node;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.UsageException;
 import io.ledgerwatch.cli.store.RunStore;
 import io.ledgerwatch.harness.auditor.RunObserver;
+import io.ledgerwatch.harness.facts.Deeds;
 import io.ledgerwatch.report.Report;
 import io.ledgerwatch.report.Reporter;
 import io.ledgerwatch.report.View;
@@ -21,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,6 +46,7 @@ public final class Launcher {
   private Optional<Report> earlier = Optional.empty();
   private volatile @Nullable Reporter reporter;
   private @Nullable Watch watch;
+  private @Nullable DeedBook book;
 
   private Launcher(Plan plan, Path dir, List<View> moreViews, boolean keepStore) {
     this.plan = plan;
@@ -67,8 +74,15 @@ public final class Launcher {
   }
 
   private Report run(Path dir, @Nullable String host) throws IOException {
-    try (Interrupt interrupt = new Interrupt(this::interrupted)) {
-      return finish(new Deployment(plan, dir, host), interrupt);
+    try (Interrupt interrupt = new Interrupt(this::mustWait, this::interrupted)) {
+      Deployment deployment = new Deployment(plan, dir, host);
+      try {
+        return finish(deployment, interrupt);
+      } finally {
+        if (book != null) {
+          book.close();
+        }
+      }
     }
   }
 
@@ -91,15 +105,18 @@ public final class Launcher {
       LOG.error("The launcher failed", failure);
       objections.add(new Reason(ReasonCode.INTERNAL_ERROR, "The launcher failed: " + failure));
     }
-    Report report = conclude(deployment, objections);
+    Report report = conclude(deployment, objections, interrupt);
     if (report.verdict() == Verdict.PASS && !files.written()) {
       throw new IOException("the run passed, but its report could not be written");
     }
     return report;
   }
 
-  private Report conclude(Deployment deployment, List<Reason> objections) {
+  private Report conclude(Deployment deployment, List<Reason> objections, Interrupt interrupt) {
     deployment.space().giveBack();
+    if (book != null) {
+      account(book, deployment, objections, interrupt);
+    }
     if (watch != null) {
       watch.writeEvidence();
     }
@@ -114,9 +131,37 @@ public final class Launcher {
     return report;
   }
 
+  /** Adds what the launchers owe to the objections, and writes down this one's last word. */
+  private void account(
+      DeedBook deeds, Deployment deployment, List<Reason> objections, Interrupt interrupt) {
+    objections.forEach(deeds::object);
+    DeedExchange.report(deeds, reporter());
+    Dues dues = new Dues(plan, deployment.folder().root(), deeds.known());
+    Predicate<String> own =
+        node ->
+            deployment.site().nodes().stream().anyMatch(each -> each.name().equals(node))
+                || (deployment.site().first()
+                    && deployment.topology().names(Node.Role.MEMBER).contains(node));
+    objections.addAll(dues.inForce(own));
+    List<Reason> others = new ArrayList<>(dues.inForce(own.negate()));
+    boolean passed = watch != null && watch.passed();
+    others.addAll(passed ? dues.unproven() : List.of());
+    if (plan.fleet() != null && interrupt.happened()) {
+      // The other hosts have not been heard out, and may yet do all that they owe.
+      others.stream().findAny().ifPresent(any -> objections.add(Interrupt.REASON));
+    } else if (passed) {
+      objections.addAll(others);
+    } else {
+      others.forEach(reason -> reporter().warn(reason.text()));
+    }
+    if (watch != null && watch.ended()) {
+      deeds.keep(Deeds.of(Deeds.Step.FINISHED));
+    }
+  }
+
   private void keep(Deployment deployment, List<Reason> objections, Interrupt interrupt) {
     deployment.supervisor().stop(node -> node.role().harness());
-    conclude(deployment, objections);
+    conclude(deployment, objections, interrupt);
     List<String> endpoints = deployment.store().settings().endpoints();
     String where = endpoints.isEmpty() ? "" : " at " + String.join(", ", endpoints);
     reporter().note("The store stays up%s until you interrupt this command.".formatted(where));
@@ -130,13 +175,18 @@ public final class Launcher {
     earlier = deployment.rejoined() ? Collector.readReport(deployment.folder()) : Optional.empty();
     // A report exists from the start, but a store names its copies only once it is up.
     startReport(deployment);
+    DeedBook deeds = new DeedBook(deployment.folder(), plan);
+    book = deeds;
+    // The store may answer nothing while they last.
+    Leftovers.end(deployment.folder(), plan, deeds, reporter()::note);
     deployment.space().reserve();
     deployment.connect();
     startReport(deployment);
+    DeedExchange.report(deeds, reporter());
     reporter().coverage(Coverages.by(deployment));
     RunStore store = deployment.store();
     reporter().labels(at -> store.adapter().label(store.settings(), at));
-    if (!enter(deployment, interrupt)) {
+    if (interrupt.happened() || !enter(deployment, interrupt)) {
       String text = "Too few of the other hosts have answered, or none that can begin the run.";
       return List.of(
           interrupt.happened() ? Interrupt.REASON : new Reason(ReasonCode.NO_LEADER, text));
@@ -147,7 +197,7 @@ public final class Launcher {
             deployment.connection().network(),
             deployment.site().first());
     deployment.start(node -> true);
-    watch = new Watch(deployment, observer, reporter(), interrupt, keepStore);
+    watch = new Watch(deployment, observer, reporter(), interrupt, deeds, keepStore);
     List<Reason> objections;
     Chronicler chronicler = new Chronicler(deployment, reporter());
     try (chronicler) {
@@ -160,9 +210,12 @@ public final class Launcher {
           .ifPresent(why -> objections.add(new Reason(ReasonCode.WRONG_ENDPOINTS, why + ".")));
       reporter().coverage(Coverages.by(deployment));
     }
-    if (watch.ended() && deployment.site().host() != null) {
-      deployment.endFleetRun();
-      interrupt.sleep(deployment.site().linger());
+    if (watch.ended()) {
+      objections.forEach(deeds::object);
+      if (deployment.site().host() != null) {
+        deployment.endFleetRun();
+      }
+      watch.linger();
     }
     return objections;
   }
@@ -196,14 +249,24 @@ public final class Launcher {
             deployment.copies());
     reporter = new Reporter(setup, InstantSource.system(), views);
     earlier.ifPresent(reporter::resume);
-    earlier.stream()
-        .flatMap(report -> report.reasons().stream())
-        .filter(reason -> reason.code() == ReasonCode.FAULT_FAILED)
-        .forEach(reporter::cause);
   }
 
   private Reporter reporter() {
     return Objects.requireNonNull(reporter, "no report could be started");
+  }
+
+  /** The reaper ends nodes at once, but frees no prefix, and tells no report of a fault. */
+  private boolean mustWait() {
+    boolean owes =
+        !plan.store().endpoints().isEmpty()
+            || !plan.followers().isEmpty()
+            || !plan.store().commands().isEmpty()
+            || plan.hooks().onViolation() != null;
+    Reporter started = reporter;
+    if (owes && started != null) {
+      started.note("Interrupted. The run first ends its faults, and frees what it holds.");
+    }
+    return owes;
   }
 
   private int interrupted() {

@@ -5,6 +5,8 @@ import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Verdict;
+import io.ledgerwatch.cli.fault.DeedBook;
+import io.ledgerwatch.cli.fault.Dues;
 import io.ledgerwatch.cli.fault.Injector;
 import io.ledgerwatch.cli.fleet.Joining;
 import io.ledgerwatch.cli.node.Survivors;
@@ -20,11 +22,13 @@ import io.ledgerwatch.cli.store.StoreCrashes;
 import io.ledgerwatch.harness.auditor.Hearing;
 import io.ledgerwatch.harness.auditor.RunObserver;
 import io.ledgerwatch.harness.auditor.RunObserver.Known;
+import io.ledgerwatch.harness.facts.Deeds;
 import io.ledgerwatch.harness.facts.Saved;
 import io.ledgerwatch.harness.log.writer.Courier;
 import io.ledgerwatch.hosted.Strike;
 import io.ledgerwatch.report.Reporter;
 import io.ledgerwatch.wire.ThreadLoop;
+import io.ledgerwatch.wire.Threads;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -34,6 +38,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +54,8 @@ final class Watch {
   private final RunObserver observer;
   private final Reporter reporter;
   private final Interrupt interrupt;
+  private final DeedBook book;
+  private final DeedExchange exchange;
 
   private final BugPlanter planter;
   private final EvidenceWriter evidence;
@@ -70,6 +77,7 @@ final class Watch {
 
   private @Nullable CompletableFuture<Optional<Known>> poll;
   private Optional<Known> known = Optional.empty();
+  private Supplier<List<String>> neverBegun = List::of;
 
   /** Whether the run that the auditors tell of is known to be this launcher's. */
   private boolean tookPart;
@@ -83,6 +91,7 @@ final class Watch {
       RunObserver observer,
       Reporter reporter,
       Interrupt interrupt,
+      DeedBook book,
       boolean keepStore) {
     this.keepStore = keepStore;
     this.deployment = deployment;
@@ -92,6 +101,8 @@ final class Watch {
     plan = deployment.plan();
     site = deployment.site();
     supervisor = deployment.supervisor();
+    this.book = book;
+    exchange = new DeedExchange(site, observer, book, reporter);
     tookPart = site.host() == null || deployment.rejoined();
 
     planter = new BugPlanter(plan, deployment.connection().network());
@@ -100,7 +111,9 @@ final class Watch {
         Optional.of(new Lookups(store.adapter(), store.settings()))
             .filter(any -> keepStore || !store.settings().owned());
     evidence = new EvidenceWriter(deployment.folder(), plan, reporter, lookups);
-    hook = new ViolationHook(site.first() ? plan.hooks().onViolation() : null, deployment.folder());
+    hook =
+        new ViolationHook(
+            plan.hooks().onViolation(), site.first(), deployment.folder(), book, interrupt);
     crashes = new StoreCrashes(supervisor);
     if (deployment.rejoined()) {
       onDisk().ifPresent(kept -> know(observer.recall(kept)));
@@ -119,15 +132,16 @@ final class Watch {
     List<Reason> objections = new ArrayList<>();
     Injector.Listener listener =
         new Injector.Listener(reporter::fault, this::faultFailed, reporter::warn);
-    try (ThreadLoop loop = new ThreadLoop("hearing");
-        Injector injector =
-            new Injector(
-                plan,
-                deployment.topology(),
-                supervisor,
-                deployment.control(),
-                site.first(),
-                listener)) {
+    Injector injector =
+        new Injector(
+            plan,
+            deployment.topology(),
+            supervisor,
+            deployment.control(),
+            site.first(),
+            book,
+            listener);
+    try (ThreadLoop loop = new ThreadLoop("hearing")) {
       Hearing hearing =
           new Hearing(
               new Courier(
@@ -142,26 +156,31 @@ final class Watch {
         step(injector, hearing).ifPresent(objections::add);
         interrupt.sleep(TICK);
       }
+      objections.forEach(book::object);
       if (passed() && !tookPart) {
         objections.add(new Reason(ReasonCode.NO_LEADER, Joining.OVER_ALREADY));
-      } else if (passed()) {
-        injector.neverBegun().forEach(this::faultFailed);
       } else if (keepStore && failed() && !interrupt.happened()) {
         injector.mend();
       }
+    } finally {
+      close(injector);
     }
-    crashes.news().forEach(reporter::cause);
-    crashes.leftDown().forEach(reporter::cause);
+    crashes.news().forEach(this::cause);
+    crashes.leftDown().forEach(this::cause);
     if (objections.isEmpty()) {
       crash().ifPresent(objections::add);
+      objections.forEach(book::object);
     }
+    neverBegun = injector::neverBegun;
+    noteRecurrences(injector);
+    exchange.tell();
     reporter.resources(meter.sample(supervisor.nodes()));
     gatherEvidence();
     if (failed()) {
       reporter.publish();
       hook.start();
     }
-    hook.await().ifPresent(reporter::warn);
+    exchange.during(hook.end(), () -> {}).ifPresent(reporter::warn);
     if (!failed() && BugPlanter.plants(plan)) {
       objections.addAll(unfoundBugs());
     }
@@ -171,6 +190,50 @@ final class Watch {
           .forEach(reporter::note);
     }
     return objections;
+  }
+
+  /** For a run that has ended. In a fleet it keeps the nodes up, and waits for the other hosts. */
+  void linger() {
+    if (site.host() != null) {
+      exchange.linger(
+          () ->
+              !dues().inForce(node -> true).isEmpty() || (passed() && !dues().unproven().isEmpty()),
+          interrupt);
+    }
+    // Whoever is interrupted has not heard the other hosts out.
+    if (site.host() == null || !interrupt.happened()) {
+      if (passed()) {
+        neverBegun.get().forEach(this::faultFailed);
+      } else if (failed()) {
+        hook.doubt().ifPresent(reporter::warn);
+      }
+    }
+  }
+
+  private Dues dues() {
+    return new Dues(plan, deployment.folder().root(), book.known());
+  }
+
+  /** Ends the faults, which may take minutes, while the other hosts wait. */
+  private void close(Injector injector) {
+    exchange.during(
+        CompletableFuture.runAsync(
+            injector::close, task -> Threads.daemons("undo").newThread(task).start()),
+        () -> {
+          if (interrupt.happened() || !ended()) {
+            injector.cutShort();
+          }
+          if (ended()) {
+            exchange.beat();
+          }
+        });
+  }
+
+  private void noteRecurrences(Injector injector) {
+    boolean closing = state().filter(now -> now.phase() == RunState.Phase.CLOSING).isPresent();
+    if (site.first() && (ended() || (closing && injector.idle()))) {
+      book.note(Deeds.of(Deeds.Step.RECURRENCES_OVER));
+    }
   }
 
   /** Whether the harness itself has ended the run. */
@@ -205,12 +268,17 @@ final class Watch {
   }
 
   private void faultFailed(String sentence) {
-    reporter.cause(new Reason(ReasonCode.FAULT_FAILED, sentence));
+    cause(new Reason(ReasonCode.FAULT_FAILED, sentence));
+  }
+
+  private void cause(Reason reason) {
+    book.object(reason);
+    reporter.cause(reason);
   }
 
   private Optional<Reason> step(Injector injector, Hearing hearing) {
     if (poll == null && polls.due()) {
-      poll = observer.poll();
+      poll = exchange.poll();
     }
     if (poll != null && poll.isDone()) {
       poll.join().ifPresent(polled -> take(polled, injector));
@@ -226,6 +294,7 @@ final class Watch {
       if (state.phase() == RunState.Phase.CLOSING && known.orElseThrow().saved().facts().clean()) {
         woken.addAll(injector.wakeWorkers());
       }
+      noteRecurrences(injector);
     }
     if (readings.due()) {
       reporter.resources(meter.sample(supervisor.nodes()));
@@ -245,7 +314,7 @@ final class Watch {
       reporter.publish();
       hook.start();
     }
-    crashes.news().forEach(reporter::cause);
+    crashes.news().forEach(this::cause);
     deployment.space().look();
     return crash().or(() -> watchdog.exhausted(awake.nanoTime()));
   }
@@ -267,6 +336,7 @@ final class Watch {
       saving = CompletableFuture.runAsync(save);
     }
     know(latest);
+    exchange.hear(latest);
     tookPart |= polled.loadStartedAt() != null && polled.ending() == null;
     if (polled.loadStartedAt() != null && (originNanos != null || polled.reachesStore())) {
       long origin = now - TimeUnit.MILLISECONDS.toNanos(polled.elapsedMillis());

@@ -81,7 +81,7 @@ public final class NodeProcess {
   }
 
   /** An entry of {@code nodes.json}. The pid is that of the latest life, even if it is over. */
-  record Entry(
+  public record Entry(
       String name,
       String role,
       String side,

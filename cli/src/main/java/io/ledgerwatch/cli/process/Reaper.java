@@ -12,6 +12,7 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermission;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -27,6 +28,11 @@ import org.apache.commons.io.FileUtils;
 public final class Reaper implements AutoCloseable {
   private static final String WAIT = "trap '' HUP INT TERM; read -r line; exec \"$@\"";
 
+  /** Ends the faults that the plan's commands applied. By name, as it uses this package. */
+  private static final String LEFTOVERS = "io.ledgerwatch.cli.fault.Leftovers";
+
+  private static final Duration TO_BE_FREE = Duration.ofSeconds(3);
+
   /** The descriptor on which each process of the run holds its node's registration open. */
   static final int MARK = 9;
 
@@ -38,7 +44,7 @@ public final class Reaper implements AutoCloseable {
   Reaper(RunFolder folder) throws IOException {
     this.folder = folder;
     lock = openLock(folder);
-    if (!Shell.await(() -> tryLock(lock), System.nanoTime() + TimeUnit.SECONDS.toNanos(3))) {
+    if (!Shell.await(() -> tryLock(lock), System.nanoTime() + TO_BE_FREE.toNanos())) {
       lock.close();
       throw new UsageException("a run is under way in " + folder.root());
     }
@@ -49,7 +55,7 @@ public final class Reaper implements AutoCloseable {
     shell =
         new ProcessBuilder(command)
             .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-            .redirectErrorStream(true)
+            .redirectError(ProcessBuilder.Redirect.INHERIT)
             .start();
     RunFolder.replace(folder.running(), Long.toString(ProcessHandle.current().pid()));
   }
@@ -63,6 +69,18 @@ public final class Reaper implements AutoCloseable {
       }
     } finally {
       Disks.sweep(folder);
+      if (Underway.any(folder)) {
+        List<String> command = Jvm.command(LEFTOVERS, List.of("-Xmx256m", "-XX:+UseSerialGC"));
+        command.add(args[0]);
+        new ProcessBuilder(command).inheritIO().start().onExit().join();
+      }
+    }
+  }
+
+  /** Whether a launcher has the folder. That of a killed one is free within a moment. */
+  public static boolean isInUse(RunFolder folder) throws IOException {
+    try (FileChannel lock = openLock(folder)) {
+      return !Shell.await(() -> tryLock(lock), System.nanoTime() + TO_BE_FREE.toNanos());
     }
   }
 

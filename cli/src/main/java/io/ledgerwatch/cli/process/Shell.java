@@ -28,6 +28,7 @@ public final class Shell {
   /**
    * Runs a user's script, and appends its output to one of a run's logs, less the run's secrets.
    *
+   * @param cutShort says when it is to be killed before its limit
    * @return how it failed, with its last line of output, if it did
    */
   public static Optional<String> run(
@@ -35,13 +36,14 @@ public final class Shell {
       List<String> arguments,
       Map<String, String> variables,
       Path log,
-      Duration limit) {
+      Duration limit,
+      BooleanSupplier cutShort) {
     long logged = log.toFile().length();
     ProcessBuilder builder =
         builder(script, arguments).redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()));
     builder.environment().putAll(variables);
     try {
-      OptionalInt status = statusOf(builder.start(), limit);
+      OptionalInt status = statusOf(builder.start(), limit, cutShort);
       Secrets.of(RunFolder.ofLog(log)).mask(log);
       if (status.orElse(-1) == 0) {
         return Optional.empty();
@@ -49,7 +51,9 @@ public final class Shell {
       List<String> said = log.toFile().length() > logged ? lastLines(log, 1) : List.of();
       return Optional.of(
           (status.isEmpty()
-                  ? "did not end within " + limit.toSeconds() + " s"
+                  ? cutShort.getAsBoolean()
+                      ? "was cut short"
+                      : "did not end within " + limit.toSeconds() + " s"
                   : "ended with status " + status.getAsInt())
               + (said.isEmpty() ? "" : " (\"%.200s\")".formatted(said.get(0))));
     } catch (IOException e) {
@@ -118,12 +122,19 @@ public final class Shell {
         .redirectErrorStream(true);
   }
 
-  private static OptionalInt statusOf(Process process, Duration limit) {
-    if (await(() -> !process.isAlive(), System.nanoTime() + limit.toNanos())) {
+  static void kill(ProcessHandle process) {
+    List<ProcessHandle> below = process.descendants().toList();
+    // Were it to outlive its child, it would go on with its next line.
+    process.destroyForcibly();
+    below.forEach(ProcessHandle::destroyForcibly);
+  }
+
+  private static OptionalInt statusOf(Process process, Duration limit, BooleanSupplier cutShort) {
+    await(() -> !process.isAlive() || cutShort.getAsBoolean(), System.nanoTime() + limit.toNanos());
+    if (!process.isAlive()) {
       return OptionalInt.of(process.exitValue());
     }
-    process.descendants().forEach(ProcessHandle::destroyForcibly);
-    process.destroyForcibly();
+    kill(process.toHandle());
     return OptionalInt.empty();
   }
 }

@@ -18,6 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tools.jackson.core.JacksonException;
 
 /**
  * The nodes on this machine, and {@code nodes.json}. It restarts nothing by itself: a node that is
@@ -39,6 +40,17 @@ public final class Supervisor implements AutoCloseable {
     Files.createDirectories(folder.logs());
     reaper = new Reaper(folder);
     Files.deleteIfExists(folder.cuts());
+  }
+
+  /** The nodes that a folder's last launcher listed. */
+  public static List<NodeProcess.Entry> listed(RunFolder folder) {
+    try {
+      return List.of(
+          ReportJson.MAPPER.readValue(folder.nodesFile().toFile(), NodeProcess.Entry[].class));
+    } catch (JacksonException e) {
+      LOG.debug("No node was started, or the list did not survive", e);
+      return List.of();
+    }
   }
 
   public void start(List<NodeProcess> more) throws IOException {

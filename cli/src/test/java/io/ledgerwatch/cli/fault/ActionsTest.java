@@ -40,6 +40,7 @@ class ActionsTest {
   private RunFolder folder;
   private Supervisor supervisor;
   private Injector injector;
+  private DeedBook book;
   private NodeProcess member;
   private Path data;
 
@@ -57,9 +58,10 @@ class ActionsTest {
             .fit(folder, topology.target("member").get(0), "", data, program);
     supervisor.start(List.of(member));
     Injector.Listener listener = new Injector.Listener(reported::add, said::add, said::add);
+    book = new DeedBook(folder, plan);
     injector =
         new Injector(
-            plan, topology, supervisor, new HostedControl(null, null, null), true, listener);
+            plan, topology, supervisor, new HostedControl(null, null, null), true, book, listener);
   }
 
   private void advance(long millis) {
@@ -82,6 +84,7 @@ class ActionsTest {
   void stop() throws IOException {
     if (supervisor != null) {
       injector.close();
+      book.close();
       supervisor.close();
     }
   }

@@ -10,6 +10,8 @@ import io.ledgerwatch.cli.plan.Topology;
 import io.ledgerwatch.cli.process.Meter;
 import io.ledgerwatch.cli.process.NodeProcess;
 import io.ledgerwatch.cli.process.Supervisor;
+import io.ledgerwatch.harness.facts.Deed;
+import io.ledgerwatch.harness.facts.Deeds;
 import io.ledgerwatch.report.AppliedFault;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -37,9 +39,11 @@ class InjectorTest {
   private RunFolder folder;
   private Supervisor supervisor;
   private NodeProcess node;
+  private DeedBook book;
+  private Plan plan;
 
   private Injector start(String toml) throws IOException {
-    Plan plan =
+    plan =
         PlanFile.of(
                 "plan", toml.replace("STOP", "touch " + SILENT).replace("START", "rm -f " + SILENT))
             .plan();
@@ -55,8 +59,28 @@ class InjectorTest {
             folder.data("log-1"),
             NodeProcess.Program.always(program));
     supervisor.start(List.of(node));
+    book = new DeedBook(folder, plan);
+    return injector();
+  }
+
+  private Injector injector() {
     Injector.Listener listener = new Injector.Listener(reported::add, failed::add, text -> {});
-    return new Injector(plan, topology, supervisor, new Leader(), true, listener);
+    return new Injector(plan, Topology.of(plan), supervisor, new Leader(), true, book, listener);
+  }
+
+  /** A new launcher, which has only what the last one left on disk. */
+  private Injector restartAt(long millis) throws IOException {
+    book.close();
+    book = new DeedBook(folder, plan);
+    Leftovers.end(folder, plan, book, line -> {});
+    Injector injector = injector();
+    injector.joinAt(millis - 4000, millis);
+    advance(injector, millis);
+    return injector;
+  }
+
+  private Dues dues() {
+    return new Dues(plan, dir, book.known());
   }
 
   private static void advance(Injector injector, long millis) {
@@ -94,6 +118,7 @@ class InjectorTest {
 
   @AfterEach
   void stop() throws IOException {
+    book.close();
     supervisor.close();
     assertThat(node.alive()).isFalse();
   }
@@ -180,6 +205,93 @@ class InjectorTest {
     injector.joinAt(20_000, 24_000);
     advance(injector, 24_000);
     assertThat(reported).extracting(AppliedFault::action).containsExactly("partition");
+  }
+
+  @Test
+  void aFaultThatWasMissedOrIsAnotherHostsDoesNotCount() throws IOException {
+    Injector injector =
+        start(
+            """
+            faults = [{at='1s', action='kill', target='log-1', for='1s'},
+                      {at='9s', action='kill', target='log-2', for='1s'}]""");
+    injector.joinAt(5000, 9000);
+    advance(injector, 9000);
+    assertThat(reported).isEmpty();
+    assertThat(dues().unproven()).hasSize(2);
+
+    book.note(Deeds.of(List.of(Deed.begun(1, 2, "log-2", 9001, 0).seen(""))));
+    advance(injector, 10_000);
+    assertThat(reported)
+        .containsExactly(new AppliedFault(2, "kill", List.of("log-2"), 9001, null, ""));
+    assertThat(dues().unproven()).singleElement().asString().contains("faults[0]", "not applied");
+  }
+
+  @Test
+  void aPartitionThatTheNodesCannotBeToldOfIsNoFault() throws IOException {
+    Injector injector = onLog1("at='1s', action='partition', for='5s'");
+    Files.createDirectories(folder.cuts().resolve("in the way"));
+    advance(injector, 1000);
+    assertThat(reported).isEmpty();
+    assertThat(injector.down()).isEmpty();
+    assertThat(failed).singleElement().asString().contains("partition log-1", "not applied");
+  }
+
+  @Test
+  void aRestartEndsWhatWasInForceAndRunsNoCommandTwice() throws IOException {
+    Injector first =
+        start(
+            """
+            faults = [{at='1s', action='chore', target='member-1', every='2s'},
+                      {at='1s', action='pause', target='member-2', for='60s'}]
+            [store]
+            kind = 'etcd'
+            endpoints = ['a:1', 'b:2']
+            [store.commands]
+            chore = 'echo $LEDGERWATCH_FAULT'
+            pause = 'grep -c OWED "$LEDGERWATCH_RUN/state/deeds.jsonl"; STOP'
+            resume = 'echo resumed; START'
+            """);
+    advance(first, 7000);
+    assertThat(dues().inForce(node -> true))
+        .singleElement()
+        .asString()
+        .contains("on member-2", "clean");
+
+    restartAt(9000).close();
+    assertThat(folder.log("member-1")).hasContent("1\n3\n5\n7\n9");
+    assertThat(folder.log("member-2")).hasContent("1\nresumed");
+    assertThat(dues().inForce(node -> true)).isEmpty();
+    assertThat(dues().unproven()).isEmpty();
+    assertThat(failed).isEmpty();
+  }
+
+  @Test
+  void aRestartKeepsAWipedNodeDownAndDoesNotWipeItAgain() throws IOException {
+    advance(onLog1("at='1s', action='wipe', for='60s'"), 1000);
+    node.restart();
+    Path caughtUp = Files.writeString(folder.data("log-1").resolve("segment"), "intents");
+    Injector second = restartAt(20_000);
+    node.awaitDeath();
+    assertThat(caughtUp).exists();
+    advance(second, 61_000);
+    assertThat(node.alive()).isTrue();
+  }
+
+  @Test
+  void aReplacementEndsWhatItHearsThatTheLostHostApplied() throws IOException {
+    try (Injector injector =
+        start(
+            """
+            faults = [{at='1s', action='pause', target='member-2', for='2s'}]
+            store = {kind = 'etcd', endpoints = ['a:1', 'b:2'], commands = {pause = 'echo again', resume = 'echo resumed'}}
+            """)) {
+      Deed heard = Deed.begun(0, 1, "member-2", 1000, 0).with(Deed.Undo.OWED).seen("");
+      book.note(Deeds.of(List.of(heard)));
+      injector.joinAt(20_000, 24_000);
+      advance(injector, 24_000);
+      assertThat(folder.log("member-2")).hasContent("resumed");
+      assertThat(reported).last().extracting(AppliedFault::untilMillis).isEqualTo(24_000L);
+    }
   }
 
   @Test

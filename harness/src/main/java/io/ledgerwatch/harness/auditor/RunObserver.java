@@ -106,7 +106,7 @@ public final class RunObserver {
   }
 
   /** Adds what the launcher has seen for itself. The next poll passes it on. */
-  synchronized void learn(Facts more) {
+  public synchronized void learn(Facts more) {
     Saved before = known;
     known = before == null ? null : before.learn(more);
   }

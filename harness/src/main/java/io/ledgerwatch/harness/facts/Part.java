@@ -22,6 +22,7 @@ import java.util.List;
   @JsonSubTypes.Type(value = FollowerMarks.class, name = "followers"),
   @JsonSubTypes.Type(value = Chain.class, name = "chain"),
   @JsonSubTypes.Type(value = HistoryCoverage.class, name = "history"),
+  @JsonSubTypes.Type(value = Deeds.class, name = "deeds"),
 })
 public interface Part<P extends Part<P>> {
   /** What both know. The order of merges makes no difference, and nor does a repeat. */

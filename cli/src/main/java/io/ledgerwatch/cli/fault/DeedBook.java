@@ -1,0 +1,152 @@
+package io.ledgerwatch.cli.fault;
+
+import io.ledgerwatch.audit.Reason;
+import io.ledgerwatch.cli.node.RunFolder;
+import io.ledgerwatch.cli.plan.Plan;
+import io.ledgerwatch.harness.facts.Deed;
+import io.ledgerwatch.harness.facts.Deeds;
+import io.ledgerwatch.report.AppliedFault;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What the launchers of one folder have done, and have heard of others, in memory and on disk. Any
+ * thread may call it.
+ */
+public final class DeedBook implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(DeedBook.class);
+
+  private final RunFolder folder;
+  private final DeedFile file;
+  private final FaultHistory history;
+  private final List<Deeds> unwritten = new ArrayList<>();
+  private Deeds known;
+
+  /** Waits for whoever else is ending this folder's faults. */
+  public DeedBook(RunFolder folder, Plan plan) throws IOException {
+    this.folder = folder;
+    file = new DeedFile(folder);
+    history = new FaultHistory(plan);
+    file.found().forEach(record -> history.add(record.deeds()));
+    known = Deeds.merged(file.found());
+  }
+
+  /**
+   * What some folders' books say, or nothing if they are of a release that kept none.
+   *
+   * @param faults is given each fault that was applied
+   */
+  public static Optional<Deeds> read(
+      List<RunFolder> folders, Plan plan, Deeds heard, Consumer<AppliedFault> faults)
+      throws IOException {
+    List<RunFolder> kept = folders.stream().filter(DeedFile::exists).toList();
+    List<Deeds> records = new ArrayList<>();
+    for (RunFolder folder : kept) {
+      records.addAll(DeedFile.read(folder));
+    }
+    records.add(heard);
+    FaultHistory history = new FaultHistory(plan);
+    records.forEach(record -> history.add(record.deeds()));
+    history.tellChanges(faults);
+    return Optional.of(Deeds.merged(records)).filter(any -> !kept.isEmpty());
+  }
+
+  public synchronized Deeds known() {
+    return known;
+  }
+
+  /** Takes what is new of these records. If the disk takes nothing now, it gets them later. */
+  public synchronized void note(Deeds more) {
+    Deeds before = known;
+    known = before.merge(more);
+    Deeds news =
+        new Deeds(
+            history.add(more.deeds()),
+            lacking(known.applied(), before.applied()),
+            lacking(known.reasons(), before.reasons()),
+            lacking(known.steps(), before.steps()),
+            0);
+    if (!news.equals(Deeds.NONE)) {
+      unwritten.add(news);
+      try {
+        flush();
+      } catch (IOException e) {
+        LOG.debug("The record is written with the next", e);
+      }
+    }
+  }
+
+  /** The same, and waits for the disk. */
+  public void keep(Deeds more) {
+    note(more);
+    try {
+      flush();
+      file.sync();
+    } catch (IOException e) {
+      LOG.warn("Cannot write down what the launcher did: {}", e.getMessage());
+    }
+  }
+
+  /** Keeps a reason, if it stands whoever else reaches the end. */
+  public void object(Reason reason) {
+    if (Dues.stands(reason)) {
+      keep(Deeds.of(reason));
+    }
+  }
+
+  /** Gives each fault whose entry in the report has changed since the last call. */
+  public synchronized void tellFaults(Consumer<AppliedFault> listener) {
+    history.tellChanges(listener);
+  }
+
+  /** Writes down what a command is about to do. If this throws, the command must not run. */
+  void intend(Deed deed) throws IOException {
+    Deeds record = Deeds.of(List.of(deed));
+    if (deed.undo() == Deed.Undo.OWED) {
+      OwingRuns.add(folder);
+    }
+    try {
+      synchronized (this) {
+        flush();
+        file.append(List.of(record));
+        history.add(record.deeds());
+        known = known.merge(record);
+      }
+      file.sync();
+    } catch (IOException e) {
+      throw new IOException("it could not be written down first (" + e.getMessage() + ")", e);
+    }
+  }
+
+  /** By node, the deeds of one application. */
+  synchronized Map<String, Deed> of(int number) {
+    return history.of(number);
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    try (file) {
+      if (known.inForce().isEmpty()) {
+        OwingRuns.remove(folder);
+      }
+    }
+  }
+
+  private synchronized void flush() throws IOException {
+    file.append(unwritten);
+    unwritten.clear();
+  }
+
+  private static <T> List<T> lacking(List<T> some, List<T> had) {
+    return some.stream().filter(Predicate.not(Set.copyOf(had)::contains)).toList();
+  }
+}

@@ -1,0 +1,81 @@
+package io.ledgerwatch.cli.fault;
+
+import io.ledgerwatch.cli.plan.Effect;
+import io.ledgerwatch.cli.plan.Plan;
+import io.ledgerwatch.harness.facts.Deed;
+import io.ledgerwatch.report.AppliedFault;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Every deed that is known, and the report's faults that follow from them. */
+final class FaultHistory {
+  private final Plan plan;
+  private final Map<Integer, Map<String, Deed>> byNumber = new HashMap<>();
+  private final Set<Integer> changed = new LinkedHashSet<>();
+
+  FaultHistory(Plan plan) {
+    this.plan = plan;
+  }
+
+  /** Gives the deeds of which more is known now. */
+  List<Deed> add(List<Deed> deeds) {
+    List<Deed> news = new ArrayList<>();
+    for (Deed deed : deeds) {
+      Map<String, Deed> nodes =
+          byNumber.computeIfAbsent(deed.number(), any -> new LinkedHashMap<>());
+      Deed before = nodes.get(deed.node());
+      Deed now = before == null ? deed : before.merge(deed);
+      boolean wasApplied = before != null && before.applied();
+      if (now.applied() && !wasApplied) {
+        // The report lists the nodes in the order in which they were counted.
+        nodes.remove(now.node());
+      }
+      nodes.put(now.node(), now);
+      if (!now.equals(before)) {
+        news.add(now);
+        if (now.applied() && (before == null || !now.equals(before.with(now.undo())))) {
+          changed.add(now.number());
+        }
+      }
+    }
+    return news;
+  }
+
+  Map<String, Deed> of(int number) {
+    return new LinkedHashMap<>(byNumber.getOrDefault(number, Map.of()));
+  }
+
+  void tellChanges(Consumer<AppliedFault> listener) {
+    for (int number : changed) {
+      listener.accept(fault(of(number).values().stream().filter(Deed::applied).toList()));
+    }
+    changed.clear();
+  }
+
+  private AppliedFault fault(List<Deed> hits) {
+    Effect effect = plan.faults().get(hits.get(0).fault()).effect();
+    Stream<String> details =
+        hits.stream()
+            .filter(hit -> !hit.detail().isEmpty())
+            .map(hit -> hit.node() + ": " + hit.detail());
+    List<Long> ends = hits.stream().map(Deed::untilMillis).filter(Objects::nonNull).toList();
+    return new AppliedFault(
+        hits.get(0).number(),
+        effect.verb(),
+        hits.stream().map(Deed::node).toList(),
+        hits.stream().mapToLong(Deed::atMillis).min().orElseThrow(),
+        ends.size() < hits.size() ? null : ends.stream().max(Long::compare).orElseThrow(),
+        Stream.concat(Stream.of(effect.detail()), details)
+            .filter(text -> !text.isEmpty())
+            .collect(Collectors.joining("; ")));
+  }
+}

@@ -1,0 +1,123 @@
+package io.ledgerwatch.cli.fault;
+
+import io.ledgerwatch.audit.Reason;
+import io.ledgerwatch.cli.node.RunFolder;
+import io.ledgerwatch.cli.plan.Plan;
+import io.ledgerwatch.cli.plan.PlanFile;
+import io.ledgerwatch.cli.process.Reaper;
+import io.ledgerwatch.cli.process.Supervisor;
+import io.ledgerwatch.cli.process.Underway;
+import io.ledgerwatch.harness.facts.Deed;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** Ends the faults that a launcher left in force: for its reaper, its restart, and `clean`. */
+public final class Leftovers {
+  private Leftovers() {}
+
+  /** The reaper runs this for a launcher that was killed. */
+  public static void main(String[] args) throws IOException {
+    RunFolder folder = new RunFolder(Path.of(args[0]));
+    Consumer<String> terminal = line -> System.err.println("ledgerwatch: " + line);
+    if (!Reaper.isInUse(folder)) {
+      end(folder, Map.of(), terminal).forEach(reason -> terminal.accept(reason.text()));
+    }
+    Underway.hook(folder).awaitEnd();
+  }
+
+  /** The folders of this user's runs that may have left a fault in force on the same store. */
+  public static List<RunFolder> on(Plan.Store store) {
+    OwingRuns.all().stream()
+        .filter(folder -> Files.notExists(folder.plan()))
+        .forEach(OwingRuns::remove);
+    return OwingRuns.all().stream()
+        .filter(folder -> Files.isReadable(folder.plan()))
+        .filter(folder -> isSame(store, PlanFile.read(folder.plan()).plan().store()))
+        .toList();
+  }
+
+  /**
+   * Ends those of a folder that no launcher is using, and gives what is still in force.
+   *
+   * @param mended commands that take the place of the run's own
+   */
+  public static List<Reason> end(RunFolder folder, Map<String, String> mended, Consumer<String> say)
+      throws IOException {
+    if (!DeedFile.exists(folder)) {
+      return List.of();
+    }
+    Plan plan = PlanFile.read(folder.plan()).plan();
+    Map<String, String> scripts = new HashMap<>(plan.store().commands());
+    scripts.putAll(mended);
+    try (DeedBook book = new DeedBook(folder, plan)) {
+      Predicate<String> tried =
+          end(new StoreCommands(plan, scripts, folder, book), folder, plan, book, say);
+      return new Dues(plan, folder.root(), book.known()).inForce(tried);
+    }
+  }
+
+  /** The same, for a launcher that has taken the folder. */
+  public static void end(RunFolder folder, Plan plan, DeedBook book, Consumer<String> say) {
+    var unused =
+        end(
+            new StoreCommands(plan, plan.store().commands(), folder, book),
+            folder,
+            plan,
+            book,
+            say);
+  }
+
+  /** A book also tells of other hosts' faults. This gives the nodes that are this host's own. */
+  private static Predicate<String> end(
+      StoreCommands commands, RunFolder folder, Plan plan, DeedBook book, Consumer<String> say) {
+    // A command that is still running could apply its fault after the undo.
+    Underway.commands(folder).awaitEnd();
+    Map<String, CommandVictim> own = new HashMap<>();
+    if (reachesMembers(folder, plan)) {
+      own.putAll(commands.members());
+    }
+    Supervisor.listed(folder)
+        .forEach(
+            node ->
+                own.put(
+                    node.name(),
+                    commands.process(node.name(), node.address(), node.dataDir(), node::pid)));
+    List<String> nodes =
+        book.known().inForce().stream().map(Deed::node).distinct().sorted().toList();
+    for (String node : nodes) {
+      CommandVictim victim = own.get(node);
+      if (victim != null) {
+        try {
+          victim.abandon();
+          say.accept("Ended the faults that the run had left in force on " + node + ".");
+        } catch (IOException e) {
+          say.accept("A fault was not ended: on " + node + ", " + e.getMessage() + ".");
+        }
+      }
+    }
+    return own::containsKey;
+  }
+
+  /** In a fleet only the first host does. The folder's plan begins with its host's name. */
+  private static boolean reachesMembers(RunFolder folder, Plan plan) {
+    Plan.Fleet fleet = plan.fleet();
+    return fleet == null
+        || RunFolder.read(folder.plan())
+            .orElse("")
+            .startsWith("# On host " + fleet.hosts().get(0) + "\n");
+  }
+
+  private static boolean isSame(Plan.Store one, Plan.Store other) {
+    return one.prefix().equals(other.prefix())
+        && (one.endpoints().isEmpty()
+            ? one.equals(other)
+            : !Collections.disjoint(one.endpoints(), other.endpoints()));
+  }
+}

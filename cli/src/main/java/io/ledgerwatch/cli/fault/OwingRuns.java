@@ -1,0 +1,59 @@
+package io.ledgerwatch.cli.fault;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.ledgerwatch.cli.node.RunFolder;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** This user's run folders that may have a fault in force, so that `clean` finds them by a plan. */
+final class OwingRuns {
+  private static final Logger LOG = LoggerFactory.getLogger(OwingRuns.class);
+
+  private OwingRuns() {}
+
+  /** A user with no home can still name the folder to `clean`. */
+  static synchronized void add(RunFolder folder) {
+    try {
+      if (!Files.exists(entry(folder))) {
+        Files.createDirectories(dir());
+        RunFolder.replaceDurably(entry(folder), folder.root().toString());
+      }
+    } catch (IOException e) {
+      LOG.debug("Only `clean --out` will find this run", e);
+    }
+  }
+
+  static void remove(RunFolder folder) {
+    entry(folder).toFile().delete();
+  }
+
+  static List<RunFolder> all() {
+    File[] entries = dir().toFile().listFiles((any, name) -> !name.startsWith("."));
+    return Stream.of(Objects.requireNonNullElse(entries, new File[0]))
+        .flatMap(entry -> RunFolder.read(entry.toPath()).stream())
+        .map(root -> new RunFolder(Path.of(root)))
+        .toList();
+  }
+
+  private static Path entry(RunFolder folder) {
+    return dir().resolve(UUID.nameUUIDFromBytes(folder.root().toString().getBytes(UTF_8)) + "");
+  }
+
+  private static Path dir() {
+    return Optional.ofNullable(System.getenv("XDG_STATE_HOME"))
+        .filter(value -> value.startsWith("/"))
+        .map(Path::of)
+        .orElse(Path.of(System.getProperty("user.home"), ".local", "state"))
+        .resolve("ledgerwatch/owing");
+  }
+}

@@ -1,0 +1,132 @@
+package io.ledgerwatch.cli.fault;
+
+import io.ledgerwatch.cli.node.RunFolder;
+import io.ledgerwatch.cli.plan.Action;
+import io.ledgerwatch.cli.plan.Effect;
+import io.ledgerwatch.cli.plan.Node;
+import io.ledgerwatch.cli.plan.Plan;
+import io.ledgerwatch.cli.process.Shell;
+import io.ledgerwatch.cli.process.ToolLogin;
+import io.ledgerwatch.cli.process.Underway;
+import io.ledgerwatch.harness.facts.Deed;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+
+/** Runs the plan's {@code [store.commands]}, for all nodes. */
+final class StoreCommands {
+  private final Plan plan;
+  private final Map<String, String> scripts;
+  private final RunFolder folder;
+  private final DeedBook book;
+
+  /** Tools such as iptables fail when run twice at once. */
+  private final Lock turn = new ReentrantLock(true);
+
+  private volatile boolean stopping;
+
+  /** A node as its commands see it. */
+  record Target(
+      String node, List<String> arguments, Supplier<Map<String, String>> variables, Path log) {}
+
+  /** What comes just before a command, in its turn. If it throws, the command does not run. */
+  interface Prelude {
+    void run() throws IOException;
+  }
+
+  StoreCommands(Plan plan, Map<String, String> scripts, RunFolder folder, DeedBook book) {
+    this.plan = plan;
+    this.scripts = scripts;
+    this.folder = folder;
+    this.book = book;
+  }
+
+  /** By name, the members of a user's own cluster. */
+  Map<String, CommandVictim> members() {
+    Map<String, CommandVictim> members = new LinkedHashMap<>();
+    List<String> endpoints = plan.store().endpoints();
+    for (int i = 0; i < endpoints.size(); i++) {
+      String name = Node.memberName(i);
+      List<String> arguments = List.of(endpoints.get(i), Integer.toString(i + 1));
+      Target target = new Target(name, arguments, Map::of, folder.log(name));
+      members.put(name, new CommandVictim(this, book, target));
+    }
+    return members;
+  }
+
+  /** A node that the run started. */
+  CommandVictim process(String name, String address, String dataDir, LongSupplier pid) {
+    return new CommandVictim(
+        this,
+        book,
+        new Target(
+            name,
+            List.of(address, name.substring(name.lastIndexOf('-') + 1)),
+            () ->
+                Map.of(
+                    "LEDGERWATCH_PID", Long.toString(pid.getAsLong()), "LEDGERWATCH_DATA", dataDir),
+            // In the node's own log, its lines would be taken for a command's last words.
+            folder.log(name + "-commands")));
+  }
+
+  Effect effect(Deed deed) {
+    return plan.faults().get(deed.fault()).effect();
+  }
+
+  boolean has(String name) {
+    return scripts.containsKey(name);
+  }
+
+  /** From now on faults are only ended. */
+  void stop() {
+    stopping = true;
+  }
+
+  void requireGoingOn() {
+    if (stopping) {
+      throw new CancellationException();
+    }
+  }
+
+  void run(String name, Target target, Map<String, String> more, Prelude prelude)
+      throws IOException {
+    String script = scripts.get(name);
+    if (script == null) {
+      return;
+    }
+    // Members that lose power one after another would have the time to save each other.
+    Lock lock = name.equals(Action.POWER_LOSS.verb()) ? new ReentrantLock() : turn;
+    lock.lock();
+    try {
+      prelude.run();
+      Map<String, String> all = new HashMap<>(target.variables().get());
+      all.put("LEDGERWATCH_RUN", folder.root().toString());
+      all.put("LEDGERWATCH_NODE", target.node());
+      all.putAll(more);
+      Underway underway = Underway.commands(folder);
+      Optional<String> failure =
+          Shell.run(
+              underway.registered(ToolLogin.before(folder, script)),
+              target.arguments(),
+              all,
+              target.log(),
+              underway.limit(),
+              () -> false);
+      if (failure.isPresent()) {
+        throw new IOException(
+            "store.commands.%s %s; see %s".formatted(name, failure.get(), target.log()));
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+}

@@ -1,0 +1,44 @@
+package io.ledgerwatch.cli.fault;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ledgerwatch.audit.Reason;
+import io.ledgerwatch.audit.ReasonCode;
+import io.ledgerwatch.cli.node.RunFolder;
+import io.ledgerwatch.harness.facts.Deeds;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DeedFileTest {
+  private static final Deeds FIRST = Deeds.of(Deeds.Step.HOOK_BEGUN);
+  private static final Deeds SECOND = Deeds.of(Deeds.Step.HOOK_ENDED);
+
+  @TempDir Path dir;
+
+  @Test
+  void aLineThatWasNeverFinishedIsDroppedAndADamagedOneBarsAPass() throws IOException {
+    RunFolder folder = new RunFolder(dir);
+    Path path = Files.createDirectory(folder.state()).resolve("deeds.jsonl");
+    try (DeedFile file = new DeedFile(folder)) {
+      file.append(List.of(FIRST));
+    }
+    Files.writeString(path, "{\"deeds\":[" + "1,".repeat(200), StandardOpenOption.APPEND);
+    try (DeedFile file = new DeedFile(folder)) {
+      assertThat(file.found()).containsExactly(FIRST);
+      long size = Files.size(path);
+      file.append(List.of(SECOND));
+      assertThat(path).as("a full disk would have taken it").hasSize(size);
+    }
+    assertThat(DeedFile.read(folder)).containsExactly(FIRST, SECOND);
+
+    Files.writeString(path, Files.readString(path).replaceFirst("steps", "stops"));
+    assertThat(Deeds.merged(DeedFile.read(folder)).reasons())
+        .extracting(Reason::code)
+        .containsExactly(ReasonCode.INTERNAL_ERROR);
+  }
+}

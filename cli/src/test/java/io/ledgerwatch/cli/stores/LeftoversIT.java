@@ -1,0 +1,110 @@
+package io.ledgerwatch.cli.stores;
+
+import static io.ledgerwatch.cli.Program.PATIENCE;
+import static io.ledgerwatch.cli.Program.run;
+import static io.ledgerwatch.cli.Program.start;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.ledgerwatch.audit.Reason;
+import io.ledgerwatch.audit.ReasonCode;
+import io.ledgerwatch.cli.OpenEnded;
+import io.ledgerwatch.report.Report;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** However a run on a user's cluster ends, its faults end too. This one is a file, {@code held}. */
+class LeftoversIT {
+  @TempDir Path dir;
+  private OwnEtcd etcd;
+
+  @BeforeEach
+  void startEtcd() throws Exception {
+    Program.assumeInstalled("etcd", "etcdctl");
+    etcd = new OwnEtcd(dir, "http");
+    assertThat(rows()).isEmpty();
+  }
+
+  @AfterEach
+  void stopEtcd() throws Exception {
+    if (etcd != null) {
+      etcd.close();
+    }
+  }
+
+  @Test
+  void aSignalWaitsForASlowUndoAndThePrefixIsFreed() throws Exception {
+    plan("touch held", "sleep 11; rm held");
+    try (var launcher = start(dir, "run plan.toml --out run")) {
+      awaitFile("held");
+      launcher.process().destroy();
+      assertThat(launcher.status()).isEqualTo(3);
+    }
+    assertThat(dir.resolve("held")).doesNotExist();
+    assertThat(rows()).contains("owner").doesNotContain("in-use");
+  }
+
+  @Test
+  void aKilledLaunchersCommandIsAwaitedAndThenUndone() throws Exception {
+    plan("touch begun; sleep 4; touch held", "rm held && touch undone");
+    try (var launcher = start(dir, "run plan.toml --out run")) {
+      awaitFile("begun");
+      launcher.process().destroyForcibly();
+      await().atMost(PATIENCE).until(() -> launcher.errors().contains("Ended the faults"));
+    }
+    assertThat(dir.resolve("undone")).exists();
+    assertThat(dir.resolve("held")).doesNotExist();
+  }
+
+  @Test
+  void whatNobodyCouldEndIsToldAndCleanEndsItButCollectDoesNotPass() throws Exception {
+    plan("touch held", "if mkdir undoing; then kill -9 $PPID; fi; false");
+    try (var launcher = start(dir, "run plan.toml --out run")) {
+      awaitFile("held");
+      OpenEnded.finish(dir.resolve("run"));
+      assertThat(launcher.status()).isEqualTo(137);
+      await()
+          .atMost(PATIENCE)
+          .until(() -> launcher.errors().contains("in force on member-1. To end it, run"));
+    }
+    var failing = run(dir, "clean plan.toml --out run");
+    assertThat(failing.status()).isEqualTo(3);
+    assertThat(failing.output()).contains("still be in force on member-1");
+
+    plan("touch held", "rm held");
+    assertThat(run(dir, "clean plan.toml").status()).isZero();
+    assertThat(dir.resolve("held")).doesNotExist();
+    assertThat(rows()).isEmpty();
+
+    assertThat(run(dir, "collect run --out all").status()).isEqualTo(3);
+    assertThat(Report.read(dir.resolve("all")).reasons())
+        .extracting(Reason::code)
+        .containsExactly(ReasonCode.UNFINISHED);
+  }
+
+  private void plan(String hold, String undo) throws Exception {
+    Files.writeString(
+        dir.resolve("plan.toml"),
+        """
+        duration = "10m"
+        bank = {accounts = 100, total = 10000}
+        load = {workers = 4, rate = 300}
+        pass = {min_load = 0}
+        faults = [{at = "0s", action = "hold", target = "member"}]
+        store = {kind = "etcd", endpoints = ["%s"], commands = {hold = '%s', undo-hold = '%s'}}
+        """
+            .formatted(etcd.address(), hold, undo));
+  }
+
+  private String rows() throws Exception {
+    return etcd.ask("get --prefix --keys-only ledgerwatch/");
+  }
+
+  private void awaitFile(String name) {
+    await().atMost(PATIENCE).until(() -> Files.exists(dir.resolve(name)));
+  }
+}
