@@ -15,10 +15,12 @@ import io.ledgerwatch.mariadb.cluster.LocalGalera;
 import io.ledgerwatch.mariadb.server.Database;
 import io.ledgerwatch.mariadb.server.MariaOptions;
 import io.ledgerwatch.mariadb.server.MariaServer;
+import io.ledgerwatch.sql.Connections;
 import io.ledgerwatch.sql.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
@@ -130,7 +132,8 @@ public final class MariaAdapter implements StoreAdapter {
       throw new IllegalArgumentException(
           "all nodes need the same wsrep_gtid_domain_id, and the same server_id");
     }
-    onSchema(settings, MariaSchema::claim);
+    Contents contents = contents(settings);
+    onSchema(settings, (schema, on) -> schema.claim(on, contents, needs.accounts()));
     return List.copyOf(warnings);
   }
 
@@ -141,12 +144,18 @@ public final class MariaAdapter implements StoreAdapter {
 
   @Override
   public void remove(StoreSettings settings) {
-    onSchema(settings, MariaSchema::remove);
+    Contents contents = contents(settings);
+    onSchema(settings, (schema, on) -> schema.remove(on, contents));
   }
 
   @Override
   public List<String> remains(StoreSettings settings) {
-    return List.of("The run's commits stay in each node's binlog until that expires.");
+    List<String> remains = new ArrayList<>();
+    if (!settings.endpoints().isEmpty()) {
+      remains.addAll(caughtUp(first(settings), new MariaSchema(Database.of(settings))::remains));
+    }
+    remains.add("The run's commits stay in each node's binlog until that expires.");
+    return remains;
   }
 
   @Override
@@ -168,30 +177,45 @@ public final class MariaAdapter implements StoreAdapter {
 
   /** Returns once every node that is up has done the step, so that none shows the old tables. */
   private void onSchema(StoreSettings settings, Step step) {
-    List<MariaServer> servers = MariaServer.all(settings);
     MariaSchema schema = new MariaSchema(Database.of(settings));
-    refusing(
-        () ->
-            servers
-                .get(leader(settings).orElse(0))
-                .once(
-                    DDL_LIMIT,
-                    connection -> {
-                      catchUp(connection);
-                      step.on(schema, connection);
-                      return true;
-                    }));
-    for (MariaServer server : servers) {
-      if (ask(server).anyMatch(NodeSettings::isSynced)) {
-        refusing(() -> server.once(DDL_LIMIT, MariaAdapter::catchUp));
-      }
-    }
+    caughtUp(
+        first(settings),
+        connection -> {
+          step.on(schema, connection);
+          return true;
+        });
+    synced(settings).forEach(server -> caughtUp(server, connection -> true));
   }
 
-  private static boolean catchUp(Connection connection) throws SQLException {
-    Sql.execute(connection, "SET SESSION wsrep_sync_wait = 15");
-    Sql.execute(connection, "SELECT 1");
-    return true;
+  private Contents contents(StoreSettings settings) {
+    List<MariaServer> synced = synced(settings).toList();
+    return (synced.isEmpty() ? List.of(first(settings)) : synced)
+        .stream()
+            .map(server -> caughtUp(server, on -> Contents.of(on, Database.of(settings))))
+            .reduce(Contents::and)
+            .orElseThrow();
+  }
+
+  private MariaServer first(StoreSettings settings) {
+    return MariaServer.all(settings).get(leader(settings).orElse(0));
+  }
+
+  private static Stream<MariaServer> synced(StoreSettings settings) {
+    return MariaServer.all(settings).stream()
+        .filter(server -> ask(server).anyMatch(NodeSettings::isSynced));
+  }
+
+  /** Does some work on a node, once that has all that the cluster has committed. */
+  private static <T> T caughtUp(MariaServer server, Connections.Work<T> work) {
+    return refusing(
+        () ->
+            server.once(
+                DDL_LIMIT,
+                connection -> {
+                  Sql.execute(connection, "SET SESSION wsrep_sync_wait = 15");
+                  Sql.execute(connection, "SELECT 1");
+                  return work.on(connection);
+                }));
   }
 
   private static Stream<NodeSettings> answering(StoreSettings settings) {

@@ -6,32 +6,30 @@ import io.ledgerwatch.sql.SqlTable;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
- * The run's tables, and the rules for taking and clearing them. What Ledgerwatch creates carries a
- * comment that says so. The empty table {@code in_use} stands from the claim to the release; Galera
- * orders DDL across the cluster, so of two claims at once only one can create it.
+ * The run's tables, and the rules for taking and clearing them. Only what {@link Contents} knows to
+ * be Ledgerwatch's is dropped. The empty table {@code in_use} stands from the claim to the release;
+ * Galera orders DDL across the cluster, so of two claims at once only one can create it.
  */
 record MariaSchema(Database database) {
-  private static final String MARK = "made by Ledgerwatch";
-  private static final String IN_USE = "in_use";
   private static final int EXISTS = 1050;
+  private static final int REFERENCED = 1451;
 
   /** Long enough for several heartbeats of a live run. */
   private static final Duration QUIET = Duration.ofMillis(1500);
 
-  void claim(Connection connection) throws SQLException {
-    List<String> foreign = tables(connection, false);
-    if (!foreign.isEmpty()) {
-      throw new IllegalArgumentException(
-          "the database %s holds data that Ledgerwatch did not write, such as the table %s; choose another store.prefix"
-              .formatted(database.quoted(), foreign.get(0).replaceAll("\\p{Cntrl}", "?")));
+  void claim(Connection connection, Contents contents, long accounts) throws SQLException {
+    if (!contents.others().isEmpty()) {
+      throw foreign(contents.others().values().iterator().next());
     }
     createDatabase(connection);
     try {
-      createTable(connection, "TABLE " + inUse(), "");
+      createTable(connection, "TABLE", Contents.IN_USE, "", OptionalLong.empty());
     } catch (SQLException e) {
       if (e.getErrorCode() != EXISTS) {
         throw e;
@@ -43,63 +41,110 @@ record MariaSchema(Database database) {
               + " `ledgerwatch clean PLAN`",
           e);
     }
-    dropTables(connection);
-    create(connection);
+    if (!dropTables(connection, contents)) {
+      release(connection);
+      throw foreign("a foreign key that refers to a table of the last run");
+    }
+    create(connection, OptionalLong.of(accounts));
   }
 
   void release(Connection connection) throws SQLException {
-    if (tables(connection, true).contains(IN_USE)) {
-      alterTables(connection, "DROP TABLE IF EXISTS " + inUse());
+    if (Contents.isMarked(connection, database, Contents.IN_USE)) {
+      alterTables(connection, "DROP TABLE IF EXISTS " + database.quoted() + "." + Contents.IN_USE);
     }
   }
 
-  void remove(Connection connection) throws SQLException {
-    if (tables(connection, true).contains(SqlTable.MARKER.label())) {
+  void remove(Connection connection, Contents contents) throws SQLException {
+    if (contents.marked().contains(SqlTable.MARKER.label())) {
       requireQuiet(connection);
     }
-    dropTables(connection);
+    boolean dropped = dropTables(connection, contents);
     release(connection);
-    String comment = "SELECT schema_comment FROM information_schema.schemata WHERE schema_name = ?";
-    String programs =
-        "SELECT 1 FROM information_schema.routines WHERE routine_schema = ?"
-            + " UNION SELECT 1 FROM information_schema.events WHERE event_schema = ?";
-    if (tables(connection, false).isEmpty()
-        && Sql.text(connection, programs, database.name(), database.name()).isEmpty()
-        && Sql.text(connection, comment, database.name()).equals(Optional.of(MARK))) {
+    // Others have had time to add something since the contents were read.
+    Contents left = contents.and(Contents.of(connection, database));
+    if (dropped && left.others().isEmpty() && left.hasNoPrograms() && madeDatabase(connection)) {
       alter(connection, "DROP DATABASE " + database.quoted());
     }
   }
 
-  void create(Connection connection) throws SQLException {
+  /** Says what {@link #remove} has left of Ledgerwatch's, and why. */
+  List<String> remains(Connection connection) throws SQLException {
+    Contents left = Contents.of(connection, database);
+    List<String> stays = new ArrayList<>();
+    for (String table : left.marked()) {
+      stays.add(
+          "But the table %s stays, for %s."
+              .formatted(table, left.others().getOrDefault(table, "a foreign key onto it")));
+    }
+    if (stays.isEmpty() && left.others().isEmpty() && madeDatabase(connection)) {
+      stays.add(
+          "The database %s stays, as it may hold routines or events. A login needs EXECUTE and EVENT on it to see that it has none."
+              .formatted(database.quoted()));
+    }
+    return stays;
+  }
+
+  void create(Connection connection, OptionalLong accounts) throws SQLException {
     createDatabase(connection);
     for (SqlTable table : SqlTable.values()) {
-      String type = table == SqlTable.ACCOUNT ? " bigint" : " varbinary(255)";
+      boolean account = table == SqlTable.ACCOUNT;
       createTable(
-          connection, "TABLE IF NOT EXISTS " + database.name(table), ", " + table.column() + type);
+          connection,
+          "TABLE IF NOT EXISTS",
+          table.label(),
+          ", " + table.column() + (account ? " bigint" : " varbinary(255)"),
+          account ? accounts : OptionalLong.empty());
     }
+  }
+
+  private IllegalArgumentException foreign(String what) {
+    return new IllegalArgumentException(
+        "the database %s holds data that Ledgerwatch did not write, such as %s; choose another store.prefix"
+            .formatted(database.quoted(), what));
+  }
+
+  private boolean madeDatabase(Connection connection) throws SQLException {
+    String comment = "SELECT schema_comment FROM information_schema.schemata WHERE schema_name = ?";
+    return Sql.text(connection, comment, database.name()).equals(Optional.of(Contents.MARK));
   }
 
   private void createDatabase(Connection connection) throws SQLException {
     alter(
         connection,
-        "CREATE DATABASE IF NOT EXISTS " + database.quoted() + " COMMENT '" + MARK + "'");
+        "CREATE DATABASE IF NOT EXISTS " + database.quoted() + " COMMENT '" + Contents.MARK + "'");
   }
 
-  private void createTable(Connection connection, String what, String moreColumns)
+  private void createTable(
+      Connection connection, String how, String name, String moreColumns, OptionalLong accounts)
       throws SQLException {
+    String comment = Contents.comment(database, name, accounts);
     alterTables(
         connection,
-        "CREATE %s (id bigint PRIMARY KEY%s) ENGINE = InnoDB COMMENT '%s'"
-            .formatted(what, moreColumns, MARK));
+        "CREATE %s %s.%s (id bigint PRIMARY KEY%s) ENGINE = InnoDB COMMENT '%s'"
+            .formatted(
+                how,
+                database.quoted(),
+                name,
+                moreColumns,
+                comment.replace("\\", "\\\\").replace("'", "''")));
   }
 
-  private void dropTables(Connection connection) throws SQLException {
-    List<String> ours = tables(connection, true);
+  /** False if the server kept one, because someone's table refers to it. */
+  private boolean dropTables(Connection connection, Contents contents) throws SQLException {
+    boolean all = true;
     for (SqlTable table : SqlTable.values()) {
-      if (ours.contains(table.label())) {
-        alterTables(connection, "DROP TABLE IF EXISTS " + database.name(table));
+      try {
+        if (contents.mayDrop(table.label())) {
+          alterTables(connection, "DROP TABLE IF EXISTS " + database.name(table));
+        }
+      } catch (SQLException e) {
+        if (e.getErrorCode() != REFERENCED) {
+          throw e;
+        }
+        all = false;
       }
     }
+    return all;
   }
 
   /**
@@ -119,18 +164,6 @@ record MariaSchema(Database database) {
     Sql.execute(connection, ddl);
   }
 
-  /** The database's tables and views: those that Ledgerwatch made, or the others. */
-  private List<String> tables(Connection connection, boolean ours) throws SQLException {
-    return Sql.list(
-        connection,
-        row -> row.getString(1),
-        "SELECT table_name FROM information_schema.tables WHERE table_schema = ?"
-            + " AND (table_comment <=> ?) = ?",
-        database.name(),
-        MARK,
-        ours);
-  }
-
   private void requireQuiet(Connection connection) throws SQLException {
     String markers =
         "SELECT body FROM " + database.name(SqlTable.MARKER) + " ORDER BY id LIMIT 1000";
@@ -142,9 +175,5 @@ record MariaSchema(Database database) {
               + database.quoted()
               + "; stop it, or choose another store.prefix");
     }
-  }
-
-  private String inUse() {
-    return database.quoted() + "." + IN_USE;
   }
 }

@@ -41,6 +41,9 @@ final class MariaStore implements Store {
       "SET SESSION TRANSACTION ISOLATION LEVEL REPEATABLE READ";
   private static final String TIMEOUT = "SET SESSION idle_transaction_timeout = 30";
 
+  /** A member is read with no wait for the others, and not while it is outside the cluster. */
+  private static final String AS_IT_IS = ", wsrep_sync_wait = 0, wsrep_dirty_reads = OFF";
+
   private final Map<String, Copy> copies = new LinkedHashMap<>();
   private final MariaWriter writer;
   private final Reads reads;
@@ -59,7 +62,11 @@ final class MariaStore implements Store {
     kind = new CopyKind(history, false, true, false);
     for (MariaServer server : servers) {
       String name = BlockingStore.copyName(copies.size());
-      Connections connections = server.connections(READ_LIMIT, REPEATABLE, TIMEOUT);
+      Connections connections =
+          server.connections(
+              READ_LIMIT,
+              REPEATABLE,
+              history == CopyKind.History.NONE ? TIMEOUT : TIMEOUT + AS_IT_IS);
       copies.put(
           name,
           new Copy(
@@ -69,7 +76,7 @@ final class MariaStore implements Store {
                       READ_LIMIT,
                       REPEATABLE,
                       TIMEOUT + ", wsrep_dirty_reads = ON, wsrep_sync_wait = 0")),
-              new Binlog(name, server, connections, database),
+              new Binlog(name, server, connections, database, this::binlogs),
               new Pool(name + "-read", THREADS, READ_LIMIT),
               new Pool(name + "-history", THREADS, READ_LIMIT)));
     }
@@ -117,7 +124,11 @@ final class MariaStore implements Store {
   @Override
   public CompletableFuture<CopyState> state(String name) {
     Copy copy = copy(name);
-    return copy.reads.call(copy.binlog::state);
+    return copy.reads.call(
+        () ->
+            kind.history() == CopyKind.History.NONE
+                ? copy.connections.call(copy.binlog::tokens)
+                : copy.binlog.state());
   }
 
   /** A follower may be any MariaDB server, and has neither a cluster nor a binlog that is read. */
@@ -173,6 +184,10 @@ final class MariaStore implements Store {
       copy.votedOut.close();
       copy.connections.close();
     }
+  }
+
+  private List<Binlog> binlogs() {
+    return copies.values().stream().map(Copy::binlog).toList();
   }
 
   private Copy copy(String name) {

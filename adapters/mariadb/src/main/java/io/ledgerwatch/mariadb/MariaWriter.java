@@ -19,6 +19,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -133,7 +134,7 @@ final class MariaWriter implements AutoCloseable {
       if (lacksTable && marker) {
         // A cluster that lost everything must take a heartbeat, which is what proves the loss.
         Sql.execute(connection, "ROLLBACK");
-        new MariaSchema(database).create(connection);
+        new MariaSchema(database).create(connection, OptionalLong.empty());
       }
     }
     Sql.execute(connection, "ROLLBACK");

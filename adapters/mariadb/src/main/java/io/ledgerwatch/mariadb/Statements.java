@@ -47,8 +47,7 @@ record Statements(Database database, Style style) {
     String literal = literal(table, value);
     return LongStream.range(range.from(), range.to())
         .mapToObj(key -> "(" + Keys.index(key) + "," + literal + ")")
-        .collect(
-            Collectors.joining(",", "INSERT IGNORE INTO " + database.name(table) + " VALUES ", ""));
+        .collect(Collectors.joining(",", "INSERT IGNORE" + into(table), ""));
   }
 
   private Stream<Step> write(long key, byte @Nullable [] expected, byte @Nullable [] value) {
@@ -59,8 +58,8 @@ record Statements(Database database, Style style) {
       throw new IllegalArgumentException("a run deletes no row");
     }
     if (expected == null) {
-      String values = " VALUES (" + Keys.index(key) + ", " + literal(table, value) + ")";
-      return Stream.of(new Step("INSERT INTO " + name + values, false));
+      String values = "(" + Keys.index(key) + ", " + literal(table, value) + ")";
+      return Stream.of(new Step("INSERT" + into(table) + values, false));
     }
     String update = "UPDATE " + name + " SET " + table.column() + " = ";
     if (table != SqlTable.ACCOUNT || style == Style.CONDITIONAL) {
@@ -78,6 +77,10 @@ record Statements(Database database, Style style) {
       case LOCKING -> Stream.of(new Step(read + " FOR UPDATE", false), write);
       default -> Stream.of(write);
     };
+  }
+
+  private String into(SqlTable table) {
+    return " INTO " + database.name(table) + " (id, " + table.column() + ") VALUES ";
   }
 
   private static String literal(SqlTable table, byte[] value) {

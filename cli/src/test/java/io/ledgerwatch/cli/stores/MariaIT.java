@@ -36,7 +36,7 @@ class MariaIT {
   void aClusterThatSyncsPassesThoughAllOfItsNodesCrash() throws Exception {
     try (Run run =
         Run.light(
-            dir,
+            Files.createDirectory(dir.resolve("03:00")), // A colon separates the items of a list.
             "mariadb.toml",
             "duration=8s",
             "pass.min_load=0.1",

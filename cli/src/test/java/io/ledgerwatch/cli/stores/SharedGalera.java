@@ -28,7 +28,7 @@ final class SharedGalera implements AutoCloseable {
       CREATE DATABASE shop;
       CREATE TABLE shop.orders (id bigint PRIMARY KEY AUTO_INCREMENT) ENGINE = InnoDB;
       CREATE USER tester@'127.0.0.1' IDENTIFIED BY '%1$s';
-      GRANT SELECT, INSERT, UPDATE, CREATE, DROP ON `ledgerwatch%%`.* TO tester@'127.0.0.1';
+      GRANT SELECT, INSERT, UPDATE, CREATE, DROP, EXECUTE, EVENT ON `ledgerwatch%%`.* TO tester@'127.0.0.1';
       GRANT REPLICATION SLAVE, BINLOG MONITOR ON *.* TO tester@'127.0.0.1';
       CREATE USER replica@'127.0.0.1' IDENTIFIED BY '%1$s';
       GRANT REPLICATION SLAVE ON *.* TO replica@'127.0.0.1';
@@ -212,7 +212,7 @@ final class SharedGalera implements AutoCloseable {
                     .isEqualTo(answer));
   }
 
-  private String run(String... command) throws Exception {
+  String run(String... command) throws Exception {
     return folder.start(List.of(command)).expect(0);
   }
 }

@@ -16,9 +16,16 @@ import io.ledgerwatch.sql.SqlTable;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,14 +51,58 @@ public final class Binlog implements FeedSource, AutoCloseable {
   private final Database database;
   private final StreamedHistory history;
   private final Landmarks landmarks = new Landmarks();
+  private final Omissions omissions = new Omissions();
   private final LocalCommits localCommits;
+  private final Borrower borrower;
 
-  public Binlog(String copy, MariaServer server, Connections connections, Database database) {
+  /** The last state transfer, as the binlog showed it in one life of the server. */
+  private volatile Map.Entry<String, Long> transferred = Map.entry("", 0L);
+
+  /** {@code cluster} gives every node's binlog. */
+  public Binlog(
+      String copy,
+      MariaServer server,
+      Connections connections,
+      Database database,
+      Supplier<List<Binlog>> cluster) {
     this.server = server;
     this.connections = connections;
     this.database = database;
     localCommits = new LocalCommits(database, landmarks);
     history = StreamedHistory.of(copy, this);
+    borrower =
+        new Borrower(
+            omissions,
+            () -> cluster.get().stream().filter(node -> node != this).map(Lent::new).toList());
+  }
+
+  /** A node's own rows, for another node's blanks. */
+  private record Lent(Binlog node) implements Borrower.Lender {
+    @Override
+    public NavigableMap<Long, List<CommitReader.Change>> logged(long after, long through)
+        throws InterruptedException {
+      NavigableMap<Long, List<CommitReader.Change>> commits = new TreeMap<>();
+      node.history.changes(
+          KeyRange.ALL,
+          after,
+          through,
+          page -> {
+            for (int i = 0; i < page.size(); i++) {
+              commits
+                  .computeIfAbsent(page.versions().get(i), any -> new ArrayList<>())
+                  .add(
+                      new CommitReader.Change(
+                          page.keys().get(i), page.before().get(i), page.after().get(i)));
+            }
+          });
+      node.landmarks.requireNoGap(after, through);
+      return commits;
+    }
+
+    @Override
+    public boolean lacksRows(long after, long through) {
+      return node.omissions.open(after, through).stream().anyMatch(Omissions.Blank::ours);
+    }
   }
 
   /** The name of the file that holds a position, if the node still has it. */
@@ -65,7 +116,7 @@ public final class Binlog implements FeedSource, AutoCloseable {
   /** Fails unless the login may list the node's binlog and stream it. Gives its newest position. */
   public static long tryReading(MariaServer server, Database database) {
     try (Connections connections = server.connections(TRIAL);
-        Binlog binlog = new Binlog("trial", server, connections, database)) {
+        Binlog binlog = new Binlog("trial", server, connections, database, List::of)) {
       long newest = binlog.newest();
       if (!server.mayStreamInClear()
           && connections.call(c -> Sql.text(c, CIPHER).orElse("")).isEmpty()) {
@@ -85,15 +136,29 @@ public final class Binlog implements FeedSource, AutoCloseable {
   public void changes(KeyRange range, long after, long through, Consumer<Changes> pages)
       throws InterruptedException {
     landmarks.requireNoGap(after, through);
-    history.changes(
-        range,
-        after,
-        through,
-        page -> {
+    AtomicLong passed = new AtomicLong(after);
+    BiConsumer<Changes, Long> pass =
+        (page, last) -> {
           landmarks.requireNoGap(after, through);
-          pages.accept(page);
-        });
-    landmarks.requireNoGap(after, through);
+          Changes whole = whole(page, range, passed.getAndSet(last), last);
+          if (whole.size() > 0) {
+            pages.accept(whole);
+          }
+        };
+    history.changes(
+        range, after, through, page -> pass.accept(page, page.versions().get(page.size() - 1)));
+    pass.accept(new Changes(0), through);
+  }
+
+  private Changes whole(Changes page, KeyRange range, long after, long through) {
+    try {
+      borrower.fill(after, through);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw StoreException.of(e);
+    }
+    omissions.requireNone(range, after, through);
+    return omissions.with(page, range, after, through);
   }
 
   /** The first commit above a position that the node made outside the cluster, if there is one. */
@@ -108,30 +173,45 @@ public final class Binlog implements FeedSource, AutoCloseable {
   }
 
   /**
-   * A full state transfer replaces the binlog, and writes each table's definition anew. InnoDB
-   * gives the time of that file as the table's creation, and a restart leaves it alone.
+   * A full state transfer writes each table's definition anew, and InnoDB gives the time of that
+   * file as the table's creation. So do other things, and only the binlog shows where a transfer
+   * has replaced it.
    */
   public CopyState state() {
     return connections.call(
-        connection ->
-            Sql.list(
-                    connection,
-                    row -> {
-                      String life = row.getString(1);
-                      String tail = life + " " + row.getString(2);
-                      return new CopyState(
-                          life,
-                          tail,
-                          row.getString(3),
-                          0,
-                          false,
-                          landmarks.breaks(),
-                          CopyState.NOT_RECORDED);
-                    },
-                    STATE,
-                    database.name(),
-                    SqlTable.ACCOUNT.label())
-                .get(0));
+        connection -> {
+          CopyState state = tokens(connection);
+          Map.Entry<String, Long> known = transferred;
+          if (!known.getKey().equals(state.life()) || known.getValue() == BinlogFile.NONE) {
+            known =
+                Map.entry(
+                    state.life(), BinlogFile.transferredThrough(connection, domain(connection)));
+            transferred = known;
+          }
+          return state.begunAt(known.getValue());
+        });
+  }
+
+  /** The state, as far as it needs no binlog. */
+  public CopyState tokens(Connection connection) throws SQLException {
+    return Sql.list(
+            connection,
+            row -> {
+              String life = row.getString(1);
+              String tail = life + " " + row.getString(2);
+              return new CopyState(
+                  life,
+                  tail,
+                  row.getString(3),
+                  0,
+                  false,
+                  landmarks.breaks(),
+                  CopyState.NOT_RECORDED);
+            },
+            STATE,
+            database.name(),
+            SqlTable.ACCOUNT.label())
+        .get(0);
   }
 
   /** A node that is catching up is not asked, since it is still repeating old positions. */
@@ -163,8 +243,15 @@ public final class Binlog implements FeedSource, AutoCloseable {
           "the binlog of " + server.endpoint() + " begins after position " + (after + 1));
     }
     Landmarks.Place start = landmarks.before(files.get(0), after);
+    Supplier<CommitEvents> gatherers =
+        () ->
+            new CommitEvents(
+                database.name(),
+                table -> connections.call(on -> Columns.present(on, database, table)));
     return new BinlogFeed(
-        server, start, new CommitReader(database.name(), domain, files, start, after, landmarks));
+        server,
+        start,
+        new CommitReader(gatherers, domain, files, start, after, landmarks, omissions));
   }
 
   @Override

@@ -1,8 +1,8 @@
 package io.ledgerwatch.mariadb.binlog;
 
 import com.github.shyiko.mysql.binlog.BinaryLogClient;
-import com.github.shyiko.mysql.binlog.event.deserialization.EventDeserializer;
 import com.github.shyiko.mysql.binlog.network.SSLMode;
+import com.github.shyiko.mysql.binlog.network.protocol.command.QueryCommand;
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.kit.Feed;
@@ -86,6 +86,12 @@ final class BinlogFeed extends BinaryLogClient.AbstractLifecycleListener impleme
     }
   }
 
+  /** A server that is silent ends the feed. One that is not may be sending another's big commit. */
+  @Override
+  public boolean canStick() {
+    return false;
+  }
+
   @Override
   public void close() {
     end(new IOException("the feed was closed"));
@@ -99,11 +105,7 @@ final class BinlogFeed extends BinaryLogClient.AbstractLifecycleListener impleme
 
   @Override
   public void onEventDeserializationFailure(BinaryLogClient client, Exception cause) {
-    try {
-      reader.unreadable();
-    } catch (StoreException e) {
-      end(e);
-    }
+    reader.unreadable();
   }
 
   private void run(Landmarks.Place start) {
@@ -112,7 +114,14 @@ final class BinlogFeed extends BinaryLogClient.AbstractLifecycleListener impleme
             server.endpoint().host(),
             server.endpoint().port(),
             server.login().user(),
-            server.login().password());
+            server.login().password()) {
+          @Override
+          protected void setupConnection() throws IOException {
+            channel.write(new QueryCommand(MariaServer.SESSION));
+            checkError(channel.read());
+            super.setupConnection();
+          }
+        };
     client.setBinlogFilename(start.file());
     client.setBinlogPosition(start.offset());
     // The server ends an earlier reader that has the same id.
@@ -120,9 +129,7 @@ final class BinlogFeed extends BinaryLogClient.AbstractLifecycleListener impleme
     client.setKeepAlive(false);
     client.setHeartbeatInterval(HEARTBEAT_MILLIS);
     client.setSocketFactory(() -> socket);
-    EventDeserializer events = new EventDeserializer();
-    events.setCompatibilityMode(EventDeserializer.CompatibilityMode.CHAR_AND_BINARY_AS_BYTE_ARRAY);
-    client.setEventDeserializer(events);
+    client.setEventDeserializer(OwnRows.of(reader::reads));
     if (server.prefersTls()) {
       client.setSSLMode(server.mayStreamInClear() ? SSLMode.PREFERRED : SSLMode.REQUIRED);
     }

@@ -5,7 +5,10 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * One file of a node's binlog.
@@ -17,10 +20,22 @@ import java.util.Optional;
  * @param first the position of its first commit, or {@link #NONE}
  * @param limit the lowest position at which a later file begins, or {@link #NONE}
  */
-record BinlogFile(String name, long first, long limit) {
+record BinlogFile(String name, long first, long limit, Head head) {
   static final long NONE = Long.MAX_VALUE;
 
   private static final int EVENTS_PER_QUERY = 100;
+
+  /** Above the size of a file that has only its head. */
+  private static final int SMALL_BYTES = 1 << 16;
+
+  /**
+   * What the events before its first commit tell.
+   *
+   * @param after the last position that the server had logged before it, or 0
+   * @param byRotation whether a running server began it, and not one that was starting
+   * @param isAll whether the file has nothing else, not even an event that ends it
+   */
+  record Head(long after, boolean byRotation, boolean isAll) {}
 
   /**
    * The files, oldest first, from the one that holds a position; all, if none reaches back to it.
@@ -31,26 +46,78 @@ record BinlogFile(String name, long first, long limit) {
     List<BinlogFile> files = new ArrayList<>();
     long limit = NONE;
     for (int i = names.size() - 1; i >= 0 && limit > position; i--) {
-      long first = first(connection, domain, names.get(i));
-      files.add(0, new BinlogFile(names.get(i), first, limit));
-      limit = Math.min(limit, first);
+      files.add(0, read(connection, domain, names.get(i), limit));
+      limit = Math.min(limit, files.get(0).first);
     }
     return files;
   }
 
-  private static long first(Connection connection, long domain, String name) throws SQLException {
-    for (long offset = 4; ; ) {
-      List<BinlogEvent> events = BinlogEvent.list(connection, name, offset, EVENTS_PER_QUERY);
-      for (BinlogEvent event : events) {
-        Optional<Long> sequence = event.sequenceIn(domain);
-        if (sequence.isPresent()) {
-          return sequence.get();
+  /**
+   * The position up to which the last full state transfer stands for the node's commits: 0 if the
+   * binlog shows none, and {@link #NONE} if no commit has followed it yet.
+   *
+   * <p>A donor begins a new file, and sends it along. So the joiner has a file that a rotation
+   * began, and nothing ended, and goes on from the same position in one of its own.
+   */
+  static long transferredThrough(Connection connection, long domain) throws SQLException {
+    List<Map.Entry<String, Long>> sizes =
+        Sql.list(
+            connection, row -> Map.entry(row.getString(1), row.getLong(2)), "SHOW BINARY LOGS");
+    for (int i = sizes.size() - 2; i >= 0; i--) {
+      if (sizes.get(i).getValue() < SMALL_BYTES) {
+        Head sent = read(connection, domain, sizes.get(i).getKey(), NONE).head;
+        if (sent.byRotation && sent.isAll) {
+          BinlogFile own = read(connection, domain, sizes.get(i + 1).getKey(), NONE);
+          long first = own.first;
+          for (int later = i + 2; first == NONE && later < sizes.size(); later++) {
+            first = read(connection, domain, sizes.get(later).getKey(), NONE).first;
+          }
+          return own.head.after > sent.after ? sent.after : first == NONE ? NONE : first - 1;
         }
-        offset = Math.max(offset, event.end());
-      }
-      if (events.size() < EVENTS_PER_QUERY) {
-        return NONE;
       }
     }
+    return 0;
+  }
+
+  /** Whether one name is the next after another, such as {@code binlog.000008}. */
+  static boolean follows(String next, String name) {
+    return number(next) == number(name) + 1;
+  }
+
+  private static long number(String name) {
+    return Long.parseLong(name.substring(name.lastIndexOf('.') + 1));
+  }
+
+  private static BinlogFile read(Connection connection, long domain, String name, long limit)
+      throws SQLException {
+    List<BinlogEvent> events = BinlogEvent.list(connection, name, 4, EVENTS_PER_QUERY);
+    Head head = head(events, domain, name);
+    while (true) {
+      Optional<Long> first =
+          events.stream().flatMap(event -> event.sequenceIn(domain).stream()).findFirst();
+      if (first.isPresent() || events.size() < EVENTS_PER_QUERY) {
+        return new BinlogFile(name, first.orElse(NONE), limit, head);
+      }
+      long offset = events.stream().mapToLong(BinlogEvent::end).max().orElseThrow();
+      events = BinlogEvent.list(connection, name, offset, EVENTS_PER_QUERY);
+    }
+  }
+
+  /** A file's first checkpoint names the file before it, unless the server is starting. */
+  private static Head head(List<BinlogEvent> events, long domain, String name) {
+    return new Head(
+        events.stream()
+            .filter(event -> event.type().equals("Gtid_list"))
+            .flatMap(event -> Stream.of(event.info().split("[\\[\\],]", -1)))
+            .filter(gtid -> gtid.startsWith(domain + "-"))
+            .mapToLong(gtid -> Long.parseLong(gtid.substring(gtid.lastIndexOf('-') + 1)))
+            .max()
+            .orElse(0),
+        events.stream()
+            .filter(event -> event.type().equals("Binlog_checkpoint"))
+            .limit(1)
+            .anyMatch(checkpoint -> number(checkpoint.info()) != number(name)),
+        events.stream()
+            .noneMatch(event -> Set.of("Gtid", "Rotate", "Stop").contains(event.type())));
   }
 }

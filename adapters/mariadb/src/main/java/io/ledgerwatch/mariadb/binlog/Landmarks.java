@@ -17,8 +17,10 @@ final class Landmarks {
 
   private final NavigableMap<Long, Place> places = new TreeMap<>();
 
-  /** From the first position of each gap to its last. */
-  private final NavigableMap<Long, Long> gaps = new TreeMap<>();
+  /** By their first position. */
+  private final NavigableMap<Long, Gap> gaps = new TreeMap<>();
+
+  private record Gap(long last, boolean byCrash) {}
 
   /** Where a commit begins. The position is {@link BinlogFile#NONE} in a file with none yet. */
   record Place(String file, long offset, long position) {}
@@ -41,19 +43,24 @@ final class Landmarks {
     places.clear();
   }
 
-  synchronized void addGap(long first, long last) {
-    gaps.put(first, last);
+  /** {@code byCrash} is false if the node had logged those commits, and they were taken away. */
+  synchronized void addGap(long first, long last, boolean byCrash) {
+    gaps.put(first, new Gap(last, byCrash));
     trim(gaps);
   }
 
-  /** The last position of each of the latest gaps. */
+  /** The last position of each of the latest gaps that a crash left. */
   synchronized List<Long> breaks() {
-    return gaps.descendingMap().values().stream().limit(BREAKS_TOLD).toList();
+    return gaps.descendingMap().values().stream()
+        .filter(Gap::byCrash)
+        .map(Gap::last)
+        .limit(BREAKS_TOLD)
+        .toList();
   }
 
   synchronized void requireNoGap(long after, long through) {
-    Map.Entry<Long, Long> gap = gaps.floorEntry(through);
-    if (gap != null && gap.getValue() > after && after < through) {
+    Map.Entry<Long, Gap> gap = gaps.floorEntry(through);
+    if (gap != null && gap.getValue().last > after && after < through) {
       throw new StoreException(
           StoreException.Kind.COLLECTED, "its binlog has a break at position " + gap.getKey());
     }

@@ -7,9 +7,11 @@ import io.ledgerwatch.sql.SqlTable;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class LocalCommits {
   private static final int EVENTS_PER_QUERY = 5000;
   private static final int QUERIES_PER_CALL = 10;
+  private static final Pattern STATEMENT = Pattern.compile("(?s)(?:use (`(?:[^`]|``)++`); )?(.*)");
 
   private final Database database;
   private final Landmarks landmarks;
@@ -31,6 +34,10 @@ final class LocalCommits {
   /** The node's GTIDs of other domains when the search last reached the binlog's end. */
   private List<String> searched = List.of();
 
+  /** Whether the node had logged a commit of the cluster's since it started, up to there. */
+  private boolean inCluster;
+
+  private boolean rotated;
   private Mishaps.@Nullable LocalCommit found;
 
   LocalCommits(Database database, Landmarks landmarks) {
@@ -67,6 +74,7 @@ final class LocalCommits {
         next != null && next.position() >= after && names.contains(next.file())
             ? next
             : landmarks.before(files.get(0), after);
+    inCluster &= at.equals(next);
     next = null; // A state transfer can replace the file, and the query then fails.
     for (int queries = 0; queries < QUERIES_PER_CALL; queries++) {
       List<BinlogEvent> events =
@@ -100,33 +108,44 @@ final class LocalCommits {
         resume = event.start() > from.offset() ? event.start() : resume;
         position = event.sequenceIn(domain).orElse(position);
       }
+      inCluster =
+          event.sequenceIn(domain).isPresent()
+              || (inCluster && (rotated || !event.type().equals("Format_desc")));
+      rotated = event.type().equals("Rotate");
       commit.add(event);
       BinlogEvent first = commit.get(0);
       boolean local = first.gtid().isPresent() && first.sequenceIn(domain).isEmpty();
-      boolean ends = event.type().equals("Xid") || commit.size() == EVENTS_PER_QUERY;
-      if (found == null && local && ends && position >= after && isNoneOfOurs(commit)) {
+      boolean ends =
+          Set.of("Xid", "XA_prepare").contains(event.type())
+              || event.info().equals("COMMIT")
+              || commit.size() == EVENTS_PER_QUERY;
+      if (found == null
+          && local
+          && ends
+          && position >= after
+          && writes(commit).isLocal(inCluster)) {
         found = new Mishaps.LocalCommit(first.gtid().orElseThrow(), position);
       }
     }
     return new Landmarks.Place(from.file(), resume, position);
   }
 
-  /**
-   * Whether it writes to the run's tables as no commit of the run does. A node that rejoined with
-   * no state transfer logs the cluster's commits under another domain, and those are not local.
-   */
-  private boolean isNoneOfOurs(List<BinlogEvent> commit) {
-    Set<SqlTable> tables = EnumSet.noneOf(SqlTable.class);
-    for (SqlTable table : SqlTable.values()) {
-      String name = "(" + database.name() + "." + table.label() + ")";
-      if (commit.stream()
-          .anyMatch(one -> one.type().equals("Table_map") && one.info().endsWith(name))) {
-        tables.add(table);
+  private Writes writes(List<BinlogEvent> commit) {
+    Writes writes = new Writes();
+    for (BinlogEvent event : commit) {
+      Matcher text = STATEMENT.matcher(event.info());
+      if (event.type().equals("Table_map")) {
+        Stream.of(SqlTable.values())
+            .filter(
+                table -> event.info().endsWith("(" + database.name() + "." + table.label() + ")"))
+            .forEach(writes::rows);
+      } else if (event.type().startsWith("Delete_rows")) {
+        writes.deletion();
+      } else if (event.type().equals("Query") && text.matches()) {
+        String current = LoggedStatement.unquoted(Objects.requireNonNullElse(text.group(1), ""));
+        writes.statement(LoggedStatement.of(database.name(), current, text.group(2)));
       }
     }
-    boolean deletes = commit.stream().anyMatch(one -> one.type().startsWith("Delete_rows"));
-    return deletes
-        ? !tables.isEmpty()
-        : tables.contains(SqlTable.ACCOUNT) && !tables.contains(SqlTable.RECEIPT);
+    return writes;
   }
 }

@@ -6,6 +6,9 @@ import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlTable;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The database that a plan's prefix names. */
 public record Database(String name) implements Dialect {
@@ -19,6 +22,11 @@ public record Database(String name) implements Dialect {
           "store.prefix names a database, so it must be ASCII and not end in a space");
     }
     return new Database(name);
+  }
+
+  /** The run's table of this name, if it has one. */
+  public static Optional<SqlTable> table(String label) {
+    return Stream.of(SqlTable.values()).filter(table -> table.label().equals(label)).findFirst();
   }
 
   public String quoted() {
@@ -47,9 +55,25 @@ public record Database(String name) implements Dialect {
     return "crc32(concat(id, ' ', %s))".formatted(table.column());
   }
 
+  /**
+   * The first read takes the snapshot, after it has locked every table's definition. A table that
+   * was rebuilt or swapped between a snapshot and its lock could look empty.
+   */
   @Override
   public void beginSnapshot(Connection connection) throws SQLException {
-    Sql.execute(connection, "START TRANSACTION WITH CONSISTENT SNAPSHOT, READ ONLY");
+    Sql.execute(connection, "START TRANSACTION READ ONLY");
+    try {
+      Sql.execute(
+          connection,
+          Stream.of(SqlTable.values())
+              .map(table -> "(SELECT id FROM " + name(table) + " LIMIT 1)")
+              .collect(Collectors.joining(", ", "SELECT ", "")));
+    } catch (SQLException e) {
+      if (!lacksTable(connection, e)) {
+        throw e;
+      }
+      Sql.execute(connection, "START TRANSACTION WITH CONSISTENT SNAPSHOT, READ ONLY");
+    }
   }
 
   @Override

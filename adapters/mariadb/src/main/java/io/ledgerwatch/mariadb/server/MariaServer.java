@@ -33,10 +33,23 @@ public record MariaServer(
     boolean prefersTls,
     MariaOptions options) {
 
-  /** A server's own defaults for these would cut answers short, or change what statements mean. */
-  private static final String SESSION =
-      "sql_select_limit=18446744073709551615,completion_type=NO_CHAIN,sql_safe_updates=OFF,"
-          + "sql_mode='STRICT_ALL_TABLES,NO_ENGINE_SUBSTITUTION'";
+  /**
+   * Undoes each default of a server's that would cut an answer short, refuse or end a statement or
+   * a session, or change what a statement means. What is in the comment runs only on a release that
+   * is supported, so that another can be refused by its name.
+   */
+  public static final String SESSION =
+      """
+      SET SESSION sql_mode = 'STRICT_ALL_TABLES,NO_ENGINE_SUBSTITUTION', autocommit = ON,
+        sql_select_limit = 18446744073709551615, max_join_size = 18446744073709551615,
+        sql_big_selects = ON, sql_safe_updates = OFF, completion_type = NO_CHAIN,
+        unique_checks = ON, foreign_key_checks = ON, group_concat_max_len = 1048576,
+        time_zone = '+00:00', lc_messages = 'en_US', wait_timeout = 28800, net_read_timeout = 30,
+        net_write_timeout = 60, lock_wait_timeout = 86400, innodb_lock_wait_timeout = 50
+        /*M!101100 , tx_read_only = OFF, max_statement_time = 0, query_cache_type = OFF,
+        idle_transaction_timeout = 0, idle_readonly_transaction_timeout = 0,
+        idle_write_transaction_timeout = 0, max_session_mem_used = 9223372036854775807,
+        tmp_disk_table_size = 18446744073709551615, big_tables = OFF, sql_buffer_result = OFF */""";
 
   private static final int CONNECT_MILLIS = 2000;
 
@@ -74,6 +87,7 @@ public record MariaServer(
         () -> {
           Connection connection = connect(limit);
           try {
+            Sql.execute(connection, SESSION);
             for (String statement : setUp) {
               Sql.execute(connection, statement);
             }
@@ -130,7 +144,6 @@ public record MariaServer(
     properties.setProperty("socketTimeout", Long.toString(limit.toMillis()));
     properties.setProperty("allowMultiQueries", Boolean.toString(options.oneString()));
     properties.setProperty("allowLocalInfile", "false");
-    properties.setProperty("sessionVariables", SESSION);
     if (tls.isPresent()) {
       PemTls.configure(properties, options.values());
     }

@@ -12,7 +12,9 @@ cd "$dir"
 chmod 700 .
 mkdir -p bin tmp
 : >my.cnf
-set -- --defaults-file="$dir/my.cnf" --user="$(id -un)" --datadir="$dir/data" --tmpdir="$dir/tmp" "$@"
+# This folder, by a name with no colon: PATH and tmpdir are lists, which a colon would split.
+here=/proc/$$/cwd
+set -- --defaults-file="$dir/my.cnf" --user="$(id -un)" --datadir="$dir/data" --tmpdir="$here/tmp" "$@"
 
 # State transfers use MariaDB's own rsync script, with two of its programs replaced. Started as root,
 # the rsync daemon would become nobody, who cannot write here; it would let anyone in; and sync would
@@ -38,7 +40,7 @@ wsrep_sst_rsync "$@" | while read -r line; do
 done
 END
 chmod +x bin/wsrep_sst_rsync_local
-PATH=$dir/bin:$tools:$PATH
+PATH=$here/bin:$tools:$PATH
 export RSYNC_SECRETS="$keys/rsync.secrets"
 
 # Peers dial the port on which a node says it listens, which would go round the relay at FRONT. So the
@@ -55,7 +57,7 @@ if [ ! -d data ] && ! "$server" "$@" --help --verbose >/dev/null 2>options.log; 
 fi
 
 install() {
-  TMPDIR=$dir/tmp mariadb-install-db --no-defaults --datadir="$dir/data" --skip-test-db --skip-name-resolve \
+  TMPDIR=$here/tmp mariadb-install-db --no-defaults --datadir="$dir/data" --skip-test-db --skip-name-resolve \
     --auth-root-socket-user="$(id -un)" --extra-file="$keys/login.sql" --innodb-log-file-size=8M >install.log 2>&1 ||
     { cat install.log && exit 1; }
 }

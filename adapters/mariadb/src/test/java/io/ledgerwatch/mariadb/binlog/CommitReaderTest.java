@@ -16,8 +16,10 @@ import com.github.shyiko.mysql.binlog.event.XidEventData;
 import io.ledgerwatch.api.StoreException;
 import java.io.Serializable;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /** The shapes that a binlog has after a crash. Each commit sets one balance. */
@@ -26,15 +28,16 @@ class CommitReaderTest {
 
   private final Landmarks landmarks = new Landmarks();
   private final List<String> delivered = new ArrayList<>();
+  private final Omissions omissions = new Omissions();
   private CommitReader reader;
 
   @Test
   void aLaterFileReplacesThePositionsThatItRepeats() {
-    open(0, new BinlogFile("a", 1, 2), new BinlogFile("b", 2, NONE));
+    open(0, file("log.1", 1, 2), file("log.2", 2, NONE));
     commit(1, 10);
     commit(2, 20);
     commit(3, 30);
-    nextFile("b", CommitReader.ARTIFICIAL);
+    nextFile("log.2", CommitReader.ARTIFICIAL);
     commit(2, 21);
     commit(3, 31);
     assertThat(delivered).containsExactly("1=10", "2=21", "3=31");
@@ -43,10 +46,10 @@ class CommitReaderTest {
 
   @Test
   void numbersThatRunOnAcrossACrashAreABreak() {
-    open(0, new BinlogFile("a", 1, 3), new BinlogFile("b", 3, NONE));
+    open(0, file("log.1", 1, 3), file("log.2", 3, NONE));
     commit(1, 10);
     commit(2, 20);
-    nextFile("b", CommitReader.ARTIFICIAL);
+    nextFile("log.2", CommitReader.ARTIFICIAL);
     commit(3, 20);
     commit(4, 30);
     landmarks.requireNoGap(0, 2);
@@ -57,13 +60,13 @@ class CommitReaderTest {
 
   @Test
   void aRotationOrAShutdownIsNoBreak() {
-    open(0, new BinlogFile("a", 1, NONE));
+    open(0, file("log.1", 1, NONE));
     commit(1, 10);
-    nextFile("b", 0);
-    nextFile("b", CommitReader.ARTIFICIAL);
+    nextFile("log.2", 0);
+    nextFile("log.2", CommitReader.ARTIFICIAL);
     commit(2, 20);
     accept(EventType.STOP, null, 0);
-    nextFile("c", CommitReader.ARTIFICIAL);
+    nextFile("log.3", CommitReader.ARTIFICIAL);
     commit(3, 30);
     assertThat(delivered).containsExactly("1=10", "2=20", "3=30");
     landmarks.requireNoGap(0, 3);
@@ -71,11 +74,11 @@ class CommitReaderTest {
 
   @Test
   void positionsThatARunningServerSkipsAreEmpty() {
-    open(0, new BinlogFile("a", 1, NONE));
+    open(0, file("log.1", 1, NONE));
     commit(1, 10);
     commit(4, 40);
-    nextFile("b", 0);
-    nextFile("b", CommitReader.ARTIFICIAL);
+    nextFile("log.2", 0);
+    nextFile("log.2", CommitReader.ARTIFICIAL);
     commit(6, 60);
 
     assertThat(delivered).containsExactly("1=10", "4=40", "6=60");
@@ -84,11 +87,11 @@ class CommitReaderTest {
 
   @Test
   void positionsThatAreMissingAfterARestartAreABreak() {
-    open(1, new BinlogFile("a", 1, NONE));
+    open(1, file("log.1", 1, NONE));
     commit(1, 10);
     commit(2, 20);
     accept(EventType.STOP, null, 0);
-    nextFile("b", CommitReader.ARTIFICIAL);
+    nextFile("log.2", CommitReader.ARTIFICIAL);
     commit(5, 50);
     assertThat(delivered).containsExactly("2=20", "5=50");
     assertCollected(2, 5);
@@ -98,22 +101,62 @@ class CommitReaderTest {
 
   @Test
   void aFeedThatWasOpenedBeforeTheNodeWentBackFails() {
-    open(0, new BinlogFile("a", 1, NONE), new BinlogFile("b", NONE, NONE));
+    open(0, file("log.1", 1, NONE), file("log.2", NONE, NONE));
     commit(1, 10);
     commit(2, 20);
-    nextFile("b", CommitReader.ARTIFICIAL);
+    nextFile("log.2", CommitReader.ARTIFICIAL);
     assertThatThrownBy(() -> commit(2, 21)).hasMessageContaining("went back");
   }
 
   @Test
   void aFileWithAnOldNameAndOtherContentsFails() {
-    open(0, new BinlogFile("a", 1, NONE));
+    open(0, file("log.1", 1, NONE));
     assertThatThrownBy(() -> commit(7, 70)).hasMessageContaining("replaced");
+  }
+
+  @Test
+  void aFileThatWasTakenOutIsALossAndNoBreak() {
+    open(0, file("log.1", 1, 5), file("log.3", 5, NONE));
+    commit(1, 10);
+    nextFile("log.2", 0);
+    nextFile("log.3", CommitReader.ARTIFICIAL);
+    commit(5, 50);
+    assertCollected(1, 5);
+    assertThat(landmarks.breaks()).isEmpty();
+  }
+
+  @Test
+  void soIsOneWhoseNameTheServerUsedAgain() {
+    BinlogFile again = new BinlogFile("log.2", 5, NONE, new BinlogFile.Head(1, false, false));
+    open(0, file("log.1", 1, 5), again);
+    commit(1, 10);
+    nextFile("log.2", 0);
+    nextFile("log.2", CommitReader.ARTIFICIAL);
+    commit(5, 50);
+    assertCollected(1, 5);
+    assertThat(landmarks.breaks()).isEmpty();
+  }
+
+  @Test
+  void soIsTheFileOfAWholeLife() {
+    BinlogFile later = new BinlogFile("log.2", 5, NONE, new BinlogFile.Head(4, false, false));
+    open(0, file("log.1", 1, 5), later);
+    commit(1, 10);
+    accept(EventType.STOP, null, 0);
+    nextFile("log.2", CommitReader.ARTIFICIAL);
+    commit(5, 50);
+    assertCollected(1, 5);
+    assertThat(landmarks.breaks()).isEmpty();
+  }
+
+  private static BinlogFile file(String name, long first, long limit) {
+    return new BinlogFile(name, first, limit, new BinlogFile.Head(0, true, false));
   }
 
   private void open(long after, BinlogFile... files) {
     Landmarks.Place start = landmarks.before(files[0], after);
-    reader = new CommitReader("bank", 1, List.of(files), start, after, landmarks);
+    Supplier<CommitEvents> gatherers = () -> new CommitEvents("bank", table -> List.of());
+    reader = new CommitReader(gatherers, 1, List.of(files), start, after, landmarks, omissions);
     nextFile(start.file(), 0);
   }
 
@@ -138,9 +181,13 @@ class CommitReaderTest {
     map.setTableId(tableId);
     map.setDatabase(database);
     map.setTable("account");
+    map.setColumnTypes(new byte[] {8, 8});
+    map.setColumnNullability(BitSet.valueOf(new long[] {2}));
     accept(EventType.TABLE_MAP, map, 0);
     UpdateRowsEventData update = new UpdateRowsEventData();
     update.setTableId(tableId);
+    update.setIncludedColumns(BitSet.valueOf(new long[] {3}));
+    update.setIncludedColumnsBeforeUpdate(update.getIncludedColumns());
     update.setRows(
         List.of(Map.entry(new Serializable[] {7L, 0L}, new Serializable[] {7L, balance})));
     accept(EventType.UPDATE_ROWS, update, 0);

@@ -23,12 +23,22 @@ class LocalCommitsTest {
   @Test
   void theRunsOwnCommitsInAnotherDomainAndOtherTablesAreNotLocal() {
     commit("1-1-7", "Update_rows_v1", "bank.marker");
+    add("Format_desc", "");
     commit("0-1-1", "Update_rows_v1", "bank.account", "bank.receipt");
     commit("0-1-2", "Update_rows_v1", "bank.marker");
     commit("103-1-1", "Delete_rows_v1", "shop.account");
     assertThat(found(7)).isNull();
     commit("103-1-2", "Delete_rows_v1", "bank.receipt");
     assertThat(found(7)).isEqualTo(new Mishaps.LocalCommit("103-1-2", 7));
+  }
+
+  @Test
+  void aTransferInAnotherDomainIsLocalOnANodeThatWasInTheClusters() {
+    commit("1-1-7", "Update_rows_v1", "bank.marker");
+    add("Rotate", "");
+    add("Format_desc", "");
+    commit("103-1-1", "Update_rows_v1", "bank.account", "bank.receipt");
+    assertThat(found(7)).isEqualTo(new Mishaps.LocalCommit("103-1-1", 7));
   }
 
   private Mishaps.LocalCommit found(long after) {

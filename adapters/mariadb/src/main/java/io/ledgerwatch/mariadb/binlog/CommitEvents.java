@@ -1,0 +1,117 @@
+package io.ledgerwatch.mariadb.binlog;
+
+import com.github.shyiko.mysql.binlog.event.DeleteRowsEventData;
+import com.github.shyiko.mysql.binlog.event.EventData;
+import com.github.shyiko.mysql.binlog.event.QueryEventData;
+import com.github.shyiko.mysql.binlog.event.TableMapEventData;
+import com.github.shyiko.mysql.binlog.event.UpdateRowsEventData;
+import com.github.shyiko.mysql.binlog.event.WriteRowsEventData;
+import io.ledgerwatch.mariadb.binlog.CommitReader.Change;
+import io.ledgerwatch.mariadb.server.Database;
+import io.ledgerwatch.sql.SqlTable;
+import java.io.Serializable;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Gathers what the events of one commit do to the run's tables. */
+final class CommitEvents {
+  private static final Pattern CONTROL = Pattern.compile("(SAVEPOINT|ROLLBACK TO|XA) ");
+
+  private final String database;
+  private final Function<SqlTable, List<String>> presentColumns;
+  private final Map<Long, Columns> tables = new HashMap<>();
+  private final Map<Long, Change> changes = new LinkedHashMap<>();
+  private final Writes writes = new Writes();
+  private boolean lacksRows;
+  private boolean hasStatements;
+
+  CommitEvents(String database, Function<SqlTable, List<String>> presentColumns) {
+    this.database = database;
+    this.presentColumns = presentColumns;
+  }
+
+  void accept(@Nullable EventData data) {
+    if (data instanceof TableMapEventData map && map.getDatabase().equals(database)) {
+      Database.table(map.getTable()).ifPresent(table -> map(table, map));
+    } else if (data instanceof WriteRowsEventData write) {
+      write
+          .getRows()
+          .forEach(row -> add(write.getTableId(), row, write.getIncludedColumns(), false));
+    } else if (data instanceof DeleteRowsEventData delete) {
+      writes.deletion();
+      delete
+          .getRows()
+          .forEach(row -> add(delete.getTableId(), row, delete.getIncludedColumns(), true));
+    } else if (data instanceof UpdateRowsEventData update) {
+      for (Map.Entry<Serializable[], Serializable[]> row : update.getRows()) {
+        add(update.getTableId(), row.getKey(), update.getIncludedColumnsBeforeUpdate(), true);
+        add(update.getTableId(), row.getValue(), update.getIncludedColumns(), false);
+      }
+    } else if (data instanceof QueryEventData query
+        && !CONTROL.matcher(query.getSql()).lookingAt()) {
+      LoggedStatement statement = LoggedStatement.of(database, query.getDatabase(), query.getSql());
+      writes.statement(statement);
+      hasStatements = true;
+      lacksRows |= statement.mayWrite() || !statement.written().isEmpty();
+    }
+  }
+
+  /** An event that cannot be decoded matters only in a commit that writes to the run's tables. */
+  void unreadable() {
+    lacksRows |= !writes.reach().isEmpty();
+  }
+
+  /** Whether rows with this table id are the run's, and can be read. */
+  boolean reads(long tableId) {
+    return tables.containsKey(tableId);
+  }
+
+  Writes writes() {
+    return writes;
+  }
+
+  /** Whether it has, or may have, changes to the run's tables that its events do not give. */
+  boolean lacksRows() {
+    return lacksRows;
+  }
+
+  /** Whether only a view, trigger or function could have taken its statements to those tables. */
+  boolean isOthersText() {
+    return hasStatements && writes.reach().isEmpty();
+  }
+
+  List<Change> changes() {
+    return List.copyOf(changes.values());
+  }
+
+  private void map(SqlTable table, TableMapEventData map) {
+    writes.rows(table);
+    Columns.of(table, map, presentColumns)
+        .ifPresentOrElse(columns -> tables.put(map.getTableId(), columns), this::unreadable);
+  }
+
+  /** Keeps a row's first value before, and its last value after. */
+  private void add(long tableId, Serializable[] image, BitSet included, boolean before) {
+    Columns columns = tables.get(tableId);
+    if (columns == null) {
+      return;
+    }
+    columns
+        .read(image, included)
+        .ifPresentOrElse(
+            row ->
+                changes.merge(
+                    row.getKey(),
+                    before
+                        ? new Change(row.getKey(), row.getValue(), null)
+                        : new Change(row.getKey(), null, row.getValue()),
+                    (first, last) -> new Change(first.key(), first.before(), last.after())),
+            this::unreadable);
+  }
+}

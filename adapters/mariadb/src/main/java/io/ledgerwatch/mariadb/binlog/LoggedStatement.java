@@ -1,0 +1,66 @@
+package io.ledgerwatch.mariadb.binlog;
+
+import static java.util.regex.Pattern.CASE_INSENSITIVE;
+
+import io.ledgerwatch.mariadb.server.Database;
+import io.ledgerwatch.sql.SqlTable;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * A write that a session logged as its text, and not as rows.
+ *
+ * @param written the run's table, if that is the statement's one target
+ * @param mayWrite whether it has several targets, and names a table of the run's
+ */
+record LoggedStatement(Set<SqlTable> written, boolean mayWrite) {
+  private static final String NAME = "`(?:[^`]|``)++`|\"[^\"]++\"|[\\p{L}\\p{N}_$]++";
+  private static final String TABLE =
+      "(?:(?<db>" + NAME + ")\\s*+\\.\\s*+)?+(?<table>" + NAME + ")";
+  private static final String MODIFIERS =
+      "\\b\\s*+(?:(?:LOW_PRIORITY|HIGH_PRIORITY|DELAYED|QUICK|IGNORE|INTO|FROM)\\b\\s*+)*+";
+  private static final Pattern COMMENT = Pattern.compile("(?s)/\\*.*?\\*/|(?:#|--\\s)[^\\n]*+");
+  private static final Pattern ANY_TABLE = Pattern.compile(TABLE);
+  private static final Pattern CHANGE = Pattern.compile("(?i)\\b(?:UPDATE|DELETE)\\b");
+  private static final List<Pattern> ONE_TARGET =
+      Stream.of(
+              "(?:INSERT|REPLACE)" + MODIFIERS + TABLE,
+              "UPDATE" + MODIFIERS + TABLE + "(?:\\s++AS)?(?:\\s++(?:" + NAME + "))??\\s++SET\\b",
+              "DELETE" + MODIFIERS + TABLE + "\\s*+(?:\\z|(?:WHERE|ORDER|LIMIT|RETURNING)\\b)")
+          .map(form -> Pattern.compile("\\s*+" + form, CASE_INSENSITIVE))
+          .toList();
+
+  /** {@code current} is the session's database, or empty. */
+  static LoggedStatement of(String database, String current, String sql) {
+    String bare = COMMENT.matcher(sql).replaceAll(" ");
+    for (Pattern form : ONE_TARGET) {
+      Matcher target = form.matcher(bare);
+      if (target.lookingAt()) {
+        return new LoggedStatement(
+            table(database, current, target).map(Set::of).orElse(Set.of()), false);
+      }
+    }
+    boolean named = false;
+    if (CHANGE.matcher(sql).find()) {
+      for (Matcher name = ANY_TABLE.matcher(sql); !named && name.find(); ) {
+        named = table(database, current, name).isPresent();
+      }
+    }
+    return new LoggedStatement(Set.of(), named);
+  }
+
+  private static Optional<SqlTable> table(String database, String current, Matcher name) {
+    String its = name.group("db") == null ? current : unquoted(name.group("db"));
+    return its.equals(database) ? Database.table(unquoted(name.group("table"))) : Optional.empty();
+  }
+
+  static String unquoted(String name) {
+    return name.startsWith("`") || name.startsWith("\"")
+        ? name.substring(1, name.length() - 1).replace("``", "`")
+        : name;
+  }
+}

@@ -1,0 +1,30 @@
+package io.ledgerwatch.mariadb.binlog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class LoggedStatementTest {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          shop | UPDATE bank.account SET balance = 1                    | [ACCOUNT] | false
+          bank | /* fix */ update ignore `account` AS a set balance = 1 | [ACCOUNT] | false
+          shop | DELETE FROM `bank` . `receipt` WHERE id = 3            | [RECEIPT] | false
+          bank | REPLACE marker VALUES (1, 2)                           | [MARKER]  | false
+          shop | UPDATE account SET balance = 1                         | []        | false
+          shop | INSERT INTO saved SELECT * FROM bank.account           | []        | false
+          bank | UPDATE shop.sums SET n = (SELECT 1 FROM account)       | []        | false
+          shop | UPDATE orders JOIN bank.account USING (id) SET n = 1   | []        | true
+          bank | DELETE account FROM account, shop.orders               | []        | true
+          shop | DELETE orders FROM orders, account                     | []        | false
+          """)
+  void onlyAStatementsTargetIsWritten(String current, String sql, String written, boolean may) {
+    LoggedStatement statement = LoggedStatement.of("bank", current, sql);
+    assertThat(statement.written()).hasToString(written);
+    assertThat(statement.mayWrite()).isEqualTo(may);
+  }
+}

@@ -1,0 +1,293 @@
+package io.ledgerwatch.cli.stores;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.ledgerwatch.api.Changes;
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.api.Mishaps;
+import io.ledgerwatch.api.Snapshots;
+import io.ledgerwatch.api.Store;
+import io.ledgerwatch.api.StoreAdapter;
+import io.ledgerwatch.api.StoreSettings;
+import io.ledgerwatch.cli.adapter.AdapterLoader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.awaitility.core.ThrowingRunnable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The adapter, beside a Galera cluster's administrators and other tenants. No run is started. */
+class GaleraNeighboursIT {
+  private static final StoreAdapter.Needs NEEDS =
+      new StoreAdapter.Needs(10, 10, Duration.ofMinutes(1), Duration.ofMinutes(1), 1, 1);
+  private static final KeyRange ACCOUNTS = KeyRange.table(Keys.ACCOUNTS);
+  private static final String EDIT = "UPDATE account SET balance = balance + %d WHERE id = 3;";
+  private static final String PRIVILEGES = "EXECUTE, EVENT ON `ledgerwatch%`.*";
+
+  @TempDir static Path dir;
+  private static SharedGalera cluster;
+  private static StoreAdapter adapter;
+  private static StoreSettings settings;
+
+  private Store store;
+  private long start;
+
+  @BeforeAll
+  static void start() throws Exception {
+    Program.assumeInstalled("mariadb-install-db", "wsrep_sst_rsync");
+    cluster = new SharedGalera(dir);
+    cluster.start();
+    cluster.stop(SharedGalera.REPLICA);
+    adapter =
+        new AdapterLoader(List.of(Program.ROOT.resolve("cli/target/lib/adapters/mariadb.jar")))
+            .adapter("mariadb");
+    settings =
+        new StoreSettings(
+            cluster.endpoints(),
+            "ledgerwatch",
+            false,
+            Map.of(
+                "user_file", Files.writeString(dir.resolve("user"), Visitor.USER).toString(),
+                "password_file",
+                    Files.writeString(dir.resolve("password"), cluster.password).toString()));
+  }
+
+  @AfterAll
+  static void stop() throws Exception {
+    if (cluster != null) {
+      cluster.close();
+    }
+  }
+
+  @BeforeEach
+  void claim() throws Exception {
+    adapter.claim(settings, NEEDS);
+    store = adapter.open(settings);
+    patiently(() -> store.fill(new KeyRange(0, 10), "100".getBytes(UTF_8)).join());
+    start = beat();
+  }
+
+  @AfterEach
+  void dropAll() throws Exception {
+    store.close();
+    cluster.sql(0, "SET wsrep_OSU_method = TOI; DROP DATABASE IF EXISTS ledgerwatch");
+  }
+
+  @Test
+  void aCopyOfTheRunsTableIsNotTheRuns() throws Exception {
+    sql("CREATE TABLE saved LIKE account; INSERT INTO saved SELECT * FROM account");
+    adapter.remove(settings);
+    assertThat(sql("SHOW TABLES; SELECT count(*) FROM saved")).isEqualTo("saved\n10");
+  }
+
+  @Test
+  void aDatabaseStaysUnlessItIsSeenToHaveNoRoutine() throws Exception {
+    sql("CREATE PROCEDURE report() SELECT 4711; REVOKE " + PRIVILEGES + " FROM tester@127.0.0.1");
+    try {
+      adapter.remove(settings);
+      assertThat(sql("SHOW TABLES; CALL report()")).isEqualTo("4711");
+      assertThat(adapter.remains(settings).get(0)).contains("EXECUTE and EVENT");
+    } finally {
+      sql("GRANT " + PRIVILEGES + " TO tester@127.0.0.1");
+    }
+  }
+
+  @Test
+  void rowsThatOthersPutIntoAFinishedRunsTablesStay() throws Exception {
+    adapter.release(settings);
+    sql("INSERT INTO account VALUES (10, 7); INSERT INTO receipt VALUES (1, 'a note')");
+    assertThatThrownBy(() -> adapter.claim(settings, NEEDS))
+        .hasMessageContaining("the row with the id 10 in the table account");
+    adapter.remove(settings);
+    assertThat(sql("SHOW TABLES; SELECT body FROM receipt")).isEqualTo("account\nreceipt\na note");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"binlog_format = ROW", "binlog_format = STATEMENT"})
+  void anEditOutsideTheClusterThatIsUndoneIsNotPassedOver(String format) throws Exception {
+    String last =
+        sql("SET wsrep_on = OFF, " + format + ";" + EDIT.formatted(5) + "SELECT @@last_gtid");
+    sql("SET wsrep_on = OFF;" + EDIT.formatted(-5));
+    long end = beat();
+    patiently(() -> assertThatThrownBy(() -> history("primary", end)).hasMessageContaining(last));
+    patiently(
+        () ->
+            assertThat(store.mishaps("primary", start).join().local())
+                .isEqualTo(new Mishaps.LocalCommit(last, start)));
+    patiently(() -> assertThat(history("replica-1", end)).isEmpty());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"binlog_format = STATEMENT", "binlog_row_image = MINIMAL", "sql_log_bin = 0"})
+  void anEditIsInItsOwnNodesHistoryHoweverItWasLogged(String setting) throws Exception {
+    sql("SET " + setting + ";" + EDIT.formatted(5));
+    long end = beat();
+    for (String copy : store.copies()) {
+      patiently(() -> assertThat(history(copy, end)).containsExactly((start + 1) + ": 3 100>105"));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a write that is in no binlog and is undone leaves no trace",
+      withExceptions = AssertionError.class)
+  void anEditThatIsInNoBinlogIsNotPassedOver() throws Exception {
+    sql("SET wsrep_on = OFF, sql_log_bin = 0;" + EDIT.formatted(5) + EDIT.formatted(-5));
+    assertThat(store.mishaps("primary", start).join()).isNotEqualTo(Mishaps.NONE);
+  }
+
+  @Test
+  void anotherTenantsRowsAreNotDecoded() throws Exception {
+    sql(
+        """
+        SET GLOBAL mysql56_temporal_format = OFF; SET wsrep_on = OFF;
+        CREATE TABLE shop.old (id int PRIMARY KEY, placed datetime(3));
+        SET GLOBAL mysql56_temporal_format = ON; INSERT INTO shop.old VALUES (1, now(3))""");
+    long end = beat();
+    patiently(() -> assertThat(history("primary", end)).isEmpty());
+  }
+
+  @Test
+  void anAddedColumnChangesNoRow() throws Exception {
+    sql("ALTER TABLE account ADD note bigint FIRST;" + EDIT.formatted(5));
+    long end = beat();
+    patiently(() -> assertThat(history("primary", end)).containsExactly((end - 1) + ": 3 100>105"));
+    patiently(() -> store.fill(new KeyRange(10, 11), "100".getBytes(UTF_8)).join());
+  }
+
+  @Test
+  void aTableThatIsSwappedUnderASnapshotIsNeverEmpty() throws Exception {
+    sql("CREATE TABLE next LIKE account");
+    Snapshots.Snapshot snapshot = store.snapshots().orElseThrow().open("primary").join();
+    sql("INSERT INTO next SELECT * FROM account; RENAME TABLE account TO old, next TO account");
+    assertThat(
+            snapshot
+                .read(new long[] {3})
+                .handle((rows, ended) -> ended != null || !rows.values().isAbsent(0))
+                .join())
+        .isTrue();
+    snapshot.close();
+  }
+
+  @Test
+  void noDefaultOfASessionStopsTheAdapter() throws Exception {
+    String[] defaults = {
+      "max_join_size = 1", "tx_read_only = ON", "max_statement_time = 0.000001", "autocommit = OFF"
+    };
+    String undo =
+        Stream.of(defaults)
+            .map(one -> "SET GLOBAL " + one.split(" ", -1)[0] + " = DEFAULT;")
+            .collect(Collectors.joining());
+    StoreSettings first =
+        new StoreSettings(
+            settings.endpoints().subList(0, 1), "ledgerwatch", false, settings.options());
+    store.close();
+    sql("SET GLOBAL " + String.join(", GLOBAL ", defaults));
+    try {
+      store = adapter.open(first);
+      patiently(() -> store.fill(new KeyRange(10, 11), "100".getBytes(UTF_8)).join());
+      patiently(
+          () ->
+              assertThat(history("primary", start + 1))
+                  .containsExactly((start + 1) + ": 10 null>100"));
+    } finally {
+      cluster.sql(0, "SET max_statement_time = 0;" + undo);
+    }
+  }
+
+  @Test
+  void aBinlogThatIsDeletedIsNoStateTransfer() throws Exception {
+    cluster.stop(2);
+    cluster.run("sh", "-c", "rm 2/binlog.* && touch 2/ledgerwatch/*");
+    beat();
+    cluster.start(2);
+    patiently(() -> assertThat(store.state("replica-2").join().historyBegan()).isZero());
+  }
+
+  @Test
+  void aFollowerWithNoRoomIsRefused() {
+    StoreAdapter.Needs many = new StoreAdapter.Needs(10, 10, Duration.ZERO, Duration.ZERO, 1, 20);
+    assertThat(adapter.examineFollower(settings, NEEDS)).isEqualTo(settings);
+    assertThatThrownBy(() -> adapter.examineFollower(settings, many))
+        .hasMessageContaining("needs 213 free connections");
+  }
+
+  /** The wildcard address leads to this machine, and is not loopback by its name. */
+  @Test
+  void aNodeOffLoopbackWithNoTlsIsRefusedUnlessThePlanAcceptsThat() {
+    List<String> remote = List.of(settings.endpoints().get(0).replace("127.0.0.1", "0.0.0.0"));
+    Map<String, String> options = new HashMap<>(settings.options());
+    adapter.release(settings);
+    assertThatThrownBy(
+            () -> adapter.claim(new StoreSettings(remote, "ledgerwatch", false, options), NEEDS))
+        .hasMessageContaining("offers no TLS");
+    options.put("tls", "false");
+    assertThat(adapter.claim(new StoreSettings(remote, "ledgerwatch", false, options), NEEDS))
+        .isEmpty();
+  }
+
+  /** Commits a marker on the first node, and gives its position. */
+  private static long beat() throws Exception {
+    String gtid =
+        sql(
+            "INSERT INTO marker SELECT count(*), count(*) FROM marker; SELECT wsrep_last_written_gtid()");
+    return Long.parseLong(gtid.substring(gtid.lastIndexOf('-') + 1));
+  }
+
+  private List<String> history(String copy, long through) {
+    List<String> changes = new ArrayList<>();
+    Consumer<Changes> pages =
+        page -> {
+          for (int i = 0; i < page.size(); i++) {
+            changes.add(
+                page.versions().get(i)
+                    + ": "
+                    + page.keys().get(i)
+                    + " "
+                    + text(page.before().get(i))
+                    + ">"
+                    + text(page.after().get(i)));
+          }
+        };
+    store.history().orElseThrow().changes(copy, ACCOUNTS, start, through, pages).join();
+    return changes;
+  }
+
+  private static String text(byte[] value) {
+    return value == null ? "null" : new String(value, UTF_8);
+  }
+
+  private static String sql(String statements) throws Exception {
+    return cluster.sql(
+        0, "SET wsrep_OSU_method = TOI, wsrep_sync_wait = 15; USE ledgerwatch; " + statements);
+  }
+
+  /** A node may lag, and a call may time out. */
+  private static void patiently(ThrowingRunnable check) {
+    await()
+        .pollDelay(Duration.ZERO)
+        .atMost(Duration.ofSeconds(45))
+        .ignoreExceptions()
+        .untilAsserted(check);
+  }
+}
