@@ -9,6 +9,7 @@ import io.ledgerwatch.postgresql.client.SchemaNames;
 import io.ledgerwatch.sql.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
@@ -23,6 +24,9 @@ import org.postgresql.util.ServerErrorMessage;
 public record Slot(String name) {
   /** The second key of the advisory lock under which the slot is made, parked or dropped. */
   static final int LOCK = 2;
+
+  /** A try that is given up would only begin again, and wait for newer transactions. */
+  private static final Duration MAKING = Duration.ofMinutes(10);
 
   private static final String UNDEFINED_FILE = "58P01";
   private static final String BEGAN = ", on timeline ";
@@ -92,11 +96,23 @@ public record Slot(String name) {
     return true;
   }
 
+  /** Sees to it in mid-run that the slot is there, and that its {@link SlotGuard} is if wanted. */
+  void keep(PostgresServer primary, boolean guarded) {
+    // The publication goes when the run ends, and nobody would drop a later slot.
+    if (primary.call(PostgresServer.USUAL, new Publication(name)::exists)
+        && !primary.call(PostgresServer.USUAL, this::restore)) {
+      primary.call(MAKING, this::ensure);
+    }
+    if (guarded) {
+      SlotGuard.ensure(primary);
+    }
+  }
+
   /**
    * Says whether the slot is there and sound. If someone has dropped it, it is first copied back
    * from the oldest temporary one, and so loses nothing that a reader still holds.
    */
-  boolean restore(Connection connection) throws SQLException {
+  private boolean restore(Connection connection) throws SQLException {
     if (start(connection).isPresent()
         && began(note(connection), Position.on(connection).timeline()).isPresent()) {
       return true;

@@ -4,7 +4,6 @@ import io.ledgerwatch.api.Pins;
 import io.ledgerwatch.api.kit.Pool;
 import io.ledgerwatch.postgresql.client.Members;
 import io.ledgerwatch.postgresql.client.PostgresServer;
-import io.ledgerwatch.postgresql.client.Publication;
 import io.ledgerwatch.sql.Sql;
 import java.time.Duration;
 import java.util.HashMap;
@@ -35,6 +34,7 @@ public final class SlotPins implements Pins, AutoCloseable {
   private final Pool questions = new Pool("pin", 2, PostgresServer.QUICK);
   private final Pool moves = new Pool("move-slot", 1, Duration.ofSeconds(1));
   private final Pool sweeps = new Pool("stray-slots", 1, BETWEEN_SWEEPS);
+  private final Pool keeping = new Pool("keep-slot", 2, BETWEEN_SWEEPS);
   private final Optional<StraySlots> strays;
   private final Map<String, Pin> pins = new HashMap<>();
   private long sweptAt = System.nanoTime() - BETWEEN_SWEEPS.toNanos();
@@ -53,7 +53,10 @@ public final class SlotPins implements Pins, AutoCloseable {
   public CompletableFuture<Double> pin(String name, long version, Duration lease) {
     // A move that fails is made up for by the next, and until then shows in the share.
     note(name, version, lease).ifPresent(lowest -> moves.run(() -> move(lowest)));
-    strays.filter(any -> sweepIsDue()).ifPresent(slots -> sweeps.run(() -> tend(slots)));
+    if (strays.isPresent() && sweepIsDue()) {
+      var unusedSweep = sweeps.run(strays.get()::sweep);
+      var unusedKeep = keeping.run(this::keep);
+    }
     return questions.call(
         () -> {
           PostgresServer primary = members.primary();
@@ -78,19 +81,13 @@ public final class SlotPins implements Pins, AutoCloseable {
     questions.close();
     moves.close();
     sweeps.close();
+    keeping.close();
   }
 
   /** Others may drop the slot, or end its guard, at any time. */
-  private void tend(StraySlots slots) {
+  private void keep() {
     PostgresServer primary = members.primary();
-    try {
-      if (primary.call(PostgresServer.QUICK, Publication.of(primary.layout())::exists)) {
-        primary.call(PostgresServer.USUAL, Slot.of(primary.layout())::restore);
-      }
-    } finally {
-      SlotGuard.ensure(primary);
-      slots.sweep();
-    }
+    Slot.of(primary.layout()).keep(primary, true);
   }
 
   private synchronized boolean sweepIsDue() {

@@ -7,15 +7,11 @@ import io.ledgerwatch.postgresql.client.Members;
 import io.ledgerwatch.postgresql.client.Position;
 import io.ledgerwatch.postgresql.client.PostgresServer;
 import io.ledgerwatch.postgresql.client.Publication;
-import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongFunction;
 
 /** The WAL of whichever server is the primary. */
 public final class WalSource implements FeedSource {
-  /** A try that is given up would only begin again, and wait for newer transactions. */
-  private static final Duration SLOT_MAKING = Duration.ofMinutes(10);
-
   private final Members members;
   private final boolean guarded;
 
@@ -74,15 +70,8 @@ public final class WalSource implements FeedSource {
    */
   private long prepare(PostgresServer primary, long after) {
     Slot slot = Slot.of(primary.layout());
-    // The publication goes when the run ends, and nobody would drop a later slot.
-    if (primary.call(PostgresServer.USUAL, Publication.of(primary.layout())::exists)
-        && !primary.call(PostgresServer.USUAL, slot::restore)) {
-      primary.call(SLOT_MAKING, slot::ensure);
-    }
+    slot.keep(primary, guarded);
     long start = primary.call(PostgresServer.USUAL, slot::start).orElse(Long.MAX_VALUE);
-    if (guarded) {
-      SlotGuard.ensure(primary);
-    }
     WalStream.requireKept(start, after);
     return primary.call(PostgresServer.QUICK, slot::restartPoint);
   }
