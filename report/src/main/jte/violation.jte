@@ -89,7 +89,7 @@
   <p class="aside">In the store, while it runs and keeps that version:</p>
   <pre>${String.join("\n", violation.lookups())}</pre>
   @elseif(!violation.copies().isEmpty())
-  <p class="aside">In the store, but only while the run lasts:</p>
+  <p class="aside">In the store, but only while the run lasts. If it cannot read the past, leave the version out:</p>
   <pre>ledgerwatch balances . --copy ${Words.argument(violation.copies().get(0))} --version ${violation.badAt()}</pre>
   @endif
   <h3>How it was found</h3>

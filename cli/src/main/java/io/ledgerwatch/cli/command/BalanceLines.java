@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Rows;
+import io.ledgerwatch.api.Snapshots;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.report.Words;
@@ -44,6 +45,18 @@ final class BalanceLines implements AutoCloseable {
       throw new CompletionException(
           new StoreException(StoreException.Kind.UNAVAILABLE, "it answered at another version"));
     }
+    requireWritten();
+  }
+
+  /** The same for a copy that cannot read the past, as it is now. */
+  void readNow(Store store, String copy) throws IOException {
+    try (Snapshots.Snapshot now = store.snapshots().orElseThrow().open(copy).join()) {
+      now.scan(KeyRange.table(Keys.ACCOUNTS), page -> add(page, page.version())).join();
+    }
+    requireWritten();
+  }
+
+  private void requireWritten() throws IOException {
     if (unwritten != null) {
       throw unwritten;
     }

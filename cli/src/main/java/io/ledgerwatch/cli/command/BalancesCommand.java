@@ -69,10 +69,15 @@ public final class BalancesCommand implements Callable<Integer> {
       if (!store.copies().contains(copy)) {
         throw new UsageException("--copy " + copy + ": " + Spelling.hint(copy, store.copies()));
       }
-      long at = version == null ? store.newest(copy).join() : version;
-      connection.hold(store, "balances-" + at, at, HOLD);
-      lines.read(store, copy, at);
-      System.err.println("version " + at);
+      if (version == null && !store.kind(copy).oldReads()) {
+        lines.readNow(store, copy);
+        System.err.println("no version: " + copy + " can be read only as it is now");
+      } else {
+        long at = version == null ? store.newest(copy).join() : version;
+        connection.hold(store, "balances-" + at, at, HOLD);
+        lines.read(store, copy, at);
+        System.err.println("version " + at);
+      }
       lines.print(BulkOutput.standardOutput());
       return 0;
     } catch (CompletionException e) {

@@ -3,6 +3,8 @@ package io.ledgerwatch.cli.stores;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -47,6 +49,23 @@ class PostgresIT {
       JsonNode violation = run.expectViolation();
       assertThat(Run.texts(violation.get("copies"))).containsExactly("follower");
       assertCommitOf(xid, violation, run.node("follower-1"), "1");
+    }
+  }
+
+  @Test
+  void printsTheBalancesOfAStandbyAsTheyAreNow() throws Exception {
+    try (Run run = Run.openEnded(dir, "postgresql.toml", "bank.accounts=50", "bank.total=5000")) {
+      run.awaitLoad();
+      String lines =
+          Program.ledgerwatch(dir, Map.of(), "balances", "run", "--copy", "replica-1").expect(0);
+      assertThat(
+              lines
+                  .lines()
+                  .filter(line -> line.matches("[0-9]+,[0-9]+"))
+                  .mapToLong(line -> Long.parseLong(line.substring(line.indexOf(',') + 1)))
+                  .summaryStatistics())
+          .returns(50L, LongSummaryStatistics::getCount)
+          .returns(5000L, LongSummaryStatistics::getSum);
     }
   }
 
