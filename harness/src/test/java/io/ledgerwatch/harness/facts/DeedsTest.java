@@ -17,7 +17,7 @@ class DeedsTest {
     List<Deed> records =
         new ArrayList<>(List.of(ended, ended.seen(""), ended.with(Deed.Undo.DONE), left));
     for (int i = 1; i <= 300; i++) {
-      Deed kill = Deed.begun(1, 2 * i, "log-1", 10 * i, 0);
+      Deed kill = Deed.begun(1, 2 * i, "log-1", 10L * i, 0);
       records.addAll(List.of(kill.seen(""), kill.seen("").endedAt(10 * i + 5)));
     }
     Deeds whole = Deeds.NONE.merge(Deeds.of(records));
