@@ -1,5 +1,6 @@
 package io.ledgerwatch.api;
 
+import java.util.List;
 import java.util.Optional;
 
 /** The keys from {@code from}, included, to {@code to}, excluded. */
@@ -19,6 +20,18 @@ public record KeyRange(long from, long to) {
 
   public static KeyRange single(long key) {
     return new KeyRange(key, key + 1);
+  }
+
+  /** Says how a store's partitions fail to cover all keys once and in order, if they do. */
+  public static Optional<String> flawIn(List<KeyRange> partitions) {
+    long next = ALL.from;
+    for (KeyRange partition : partitions) {
+      if (partition.from != next) {
+        return Optional.of("the partitions have a gap or an overlap at key " + next);
+      }
+      next = partition.to;
+    }
+    return next == ALL.to ? Optional.empty() : Optional.of("the partitions end at key " + next);
   }
 
   public boolean contains(long key) {

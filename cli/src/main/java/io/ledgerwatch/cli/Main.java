@@ -14,10 +14,13 @@ import io.ledgerwatch.cli.command.RunCommand;
 import io.ledgerwatch.cli.command.StatusCommand;
 import io.ledgerwatch.cli.hunt.ShrinkCommand;
 import io.ledgerwatch.cli.plan.ExitStatus;
+import io.ledgerwatch.cli.plan.GivenPath;
 import io.ledgerwatch.cli.plan.UsageException;
 import io.ledgerwatch.cli.trial.CampaignCommand;
 import io.ledgerwatch.cli.trial.DemoCommand;
 import io.ledgerwatch.cli.trial.SelftestCommand;
+import java.nio.file.Path;
+import java.util.Locale;
 import org.slf4j.LoggerFactory;
 import picocli.AutoComplete.GenerateCompletion;
 import picocli.CommandLine;
@@ -62,6 +65,8 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
+    // Numbers go into settings, queries and names, where a locale's own digits have no place.
+    Locale.setDefault(Locale.ROOT);
     int status = ExitStatus.INCONCLUSIVE;
     try {
       status = commandLine().execute(args);
@@ -75,6 +80,7 @@ public final class Main {
   static CommandLine commandLine() {
     return new CommandLine(new Main())
         .setExpandAtFiles(false)
+        .registerConverter(Path.class, text -> GivenPath.plain(Path.of(text)))
         .setExecutionExceptionHandler(
             (failure, command, parsed) -> {
               if (failure instanceof UsageException) {

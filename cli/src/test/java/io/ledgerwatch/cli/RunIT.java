@@ -11,6 +11,7 @@ import io.ledgerwatch.wire.Json;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -32,8 +33,21 @@ class RunIT {
     Path earlier = Files.createDirectory(dir.resolve("run")).resolve("report.json");
     Files.writeString(earlier, "last night");
     assertThat(Program.run(dir, SMALL).status()).isEqualTo(2);
+    Files.createSymbolicLink(
+        Files.createDirectory(dir.resolve("home")).resolve("link"), earlier.getParent());
+    assertThat(Program.run(dir, "run --out home/link/../run").status()).isEqualTo(2);
     assertThat(earlier.getParent().toFile().list()).containsExactly("report.json");
     assertThat(earlier).hasContent("last night");
+  }
+
+  @Test
+  void numbersHaveTheSameDigitsInEveryLocale() throws Exception {
+    Files.writeString(dir.resolve("plan.toml"), "[bank\n");
+    Map<String, String> persian = Map.of("JAVA_TOOL_OPTIONS", "-Duser.language=fa");
+    try (Program check = Program.start(dir, "check plan.toml", persian)) {
+      assertThat(check.status()).isEqualTo(2);
+      assertThat(check.errors()).contains("plan.toml:1:");
+    }
   }
 
   @Test

@@ -7,6 +7,8 @@ import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.remote.protocol.Batches;
 import io.ledgerwatch.remote.protocol.Message;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -61,12 +63,16 @@ record PagedReads(Calls calls) {
                     throw Message.garbled("through must be above after, and no higher than asked");
                   }
                   Changes page = Batches.changes(reply);
+                  Map<Long, Long> last = new HashMap<>();
                   for (int i = 0; i < page.size(); i++) {
                     long position = page.versions().get(i);
                     if (position <= from
                         || position > reached
                         || !range.contains(page.keys().get(i))) {
                       throw Message.garbled("a change is outside the keys or positions asked for");
+                    }
+                    if (last.merge(page.keys().get(i), position, Math::max) != position) {
+                      throw Message.garbled("the changes of a key are out of order");
                     }
                   }
                   out.accept(page);

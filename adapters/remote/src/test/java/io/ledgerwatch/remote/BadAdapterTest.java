@@ -113,6 +113,7 @@ class BadAdapterTest {
         "'positions': [5], 'keys': [1], 'before': ['1'], 'after': ['2'], 'through': 9",
         "'positions': [8], 'keys': [1], 'before': ['1'], 'after': ['2'], 'through': 7",
         "'positions': [6], 'keys': [11], 'before': ['1'], 'after': ['2'], 'through': 9",
+        "'positions': [7, 6], 'keys': [1, 1], 'before': ['2', '1'], 'after': ['3', '2'], 'through': 9",
         "'positions': [6], 'keys': [1], 'after': ['2'], 'through': 9"
       })
   void garbledHistoryGivesNoChanges(String fields) {
@@ -135,6 +136,13 @@ class BadAdapterTest {
   void oneFlawMakesEveryOutcomeUnknown(String fields) {
     behaviour = reply("{'id': ID, " + fields + "}");
     assertUnknown();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"read_at", "written_at"})
+  void aRowAtAPositionBelowZeroIsGarbled(String field) {
+    behaviour = reply("{'id': ID, 'values': ['5'], '" + field + "': [-1]}");
+    assertThat(failure(store.readLatest(new long[] {1}))).hasMessageContaining("latest: garbled");
   }
 
   @Test

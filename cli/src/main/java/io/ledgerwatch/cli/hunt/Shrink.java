@@ -1,10 +1,15 @@
 package io.ledgerwatch.cli.hunt;
 
+import io.ledgerwatch.cli.launch.Preflight;
+import io.ledgerwatch.cli.plan.ExitStatus;
 import io.ledgerwatch.cli.plan.Plan;
+import io.ledgerwatch.cli.plan.PlanFile;
+import io.ledgerwatch.cli.plan.UsageException;
 import io.ledgerwatch.report.Report;
 import io.ledgerwatch.report.Violation;
 import io.ledgerwatch.report.Words;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
@@ -64,13 +69,23 @@ final class Shrink {
     return Optional.ofNullable(example);
   }
 
-  /** Runs a plan several times, and counts the runs that fail in the same way. */
+  /**
+   * Runs a plan several times, and counts the runs that fail in the same way.
+   *
+   * @throws UsageException if one is refused
+   */
   int failures(Plan plan, int times) throws IOException, InterruptedException, ExecutionException {
     List<RunProcess> batch =
         Stream.generate(() -> new RunProcess(out, "try-" + ++runs, plan)).limit(times).toList();
-    for (Future<Integer> done :
-        pool.invokeAll(batch.stream().<Callable<Integer>>map(run -> run::execute).toList())) {
-      done.get();
+    List<Future<Integer>> statuses =
+        pool.invokeAll(batch.stream().<Callable<Integer>>map(run -> run::execute).toList());
+    for (int i = 0; i < times; i++) {
+      if (statuses.get(i).get() == ExitStatus.BAD_USAGE) {
+        Path log = batch.get(i).log();
+        throw new UsageException(
+            "a run was refused, which shows nothing. %s says: %.500s"
+                .formatted(log, Files.readString(log).strip()));
+      }
     }
     int failures = 0;
     for (RunProcess run : batch) {
@@ -96,7 +111,9 @@ final class Shrink {
   private Optional<Plan> firstThatFails(List<Plan> plans)
       throws IOException, InterruptedException, ExecutionException {
     for (Plan plan : plans) {
-      if ((example == null || System.nanoTime() - deadline < 0) && tried.add(plan)) {
+      if ((example == null || System.nanoTime() - deadline < 0)
+          && tried.add(plan)
+          && isValid(plan)) {
         boolean fails = false;
         for (int done = 0; done < tries && !fails; done += jobs) {
           fails = failures(plan, Math.min(jobs, tries - done)) > 0;
@@ -108,6 +125,17 @@ final class Shrink {
       }
     }
     return Optional.empty();
+  }
+
+  /** A cut may leave a fault or a bug without what it needs. */
+  private static boolean isValid(Plan plan) {
+    try {
+      Preflight.check(PlanFile.of("the smaller plan", plan.toToml()).plan());
+      return true;
+    } catch (UsageException refusal) {
+      System.err.println(size(plan) + ": not tried: " + refusal.getMessage());
+      return false;
+    }
   }
 
   /** One lost transfer and a thousand are the same failure, though their kinds differ. */

@@ -1,5 +1,6 @@
 package io.ledgerwatch.cli.hunt;
 
+import io.ledgerwatch.cli.launch.Preflight;
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.PlanFile;
@@ -29,7 +30,7 @@ import picocli.CommandLine.Parameters;
     exitCodeListHeading = "%nExit status:%n",
     exitCodeList = {
       "0:the failure was reproduced",
-      "2:RUN is no failed run",
+      "2:RUN is no failed run, or its plan is refused",
       "3:it was not reproduced"
     })
 public final class ShrinkCommand implements Callable<Integer> {
@@ -67,6 +68,7 @@ public final class ShrinkCommand implements Callable<Integer> {
     Violation violation = report.violations().get(0);
     Plan whole =
         PlanFile.read(new RunFolder(run).state().resolve("plan.toml")).plan().onOneMachine();
+    Preflight.check(whole);
     Duration seenAt =
         Duration.between(
             Objects.requireNonNullElse(report.loadStartedAt(), violation.reportedAt()),

@@ -1,5 +1,6 @@
 package io.ledgerwatch.cli.launch;
 
+import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.kit.Options;
@@ -159,6 +160,10 @@ public final class Deployment implements AutoCloseable {
       throw new UsageException("fleet: " + e.getMessage(), e);
     }
     try (Store opened = openStore()) {
+      Optional<String> flaw = KeyRange.flawIn(opened.partitions());
+      if (flaw.isPresent()) {
+        throw new UsageException("store: " + flaw.get() + ", so some rows would go unchecked");
+      }
       Optional<String> refusal = Copies.refusal(opened);
       if (refusal.isPresent()) {
         throw new UsageException(

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.UnaryOperator;
@@ -37,6 +38,7 @@ public final class NodeMain {
   }
 
   public static void main(String[] args) throws Exception {
+    Locale.setDefault(Locale.ROOT);
     NodeMain node = new NodeMain(new RunFolder(Path.of(args[0])), args[2]);
     Thread.setDefaultUncaughtExceptionHandler(node::crash);
     AutoCloseable started;

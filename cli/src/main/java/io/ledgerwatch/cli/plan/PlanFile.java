@@ -101,7 +101,7 @@ public final class PlanFile {
   }
 
   Path resolve(String path) {
-    return folder.resolve(path).normalize();
+    return GivenPath.plain(folder.resolve(path));
   }
 
   /** The override or the line that gave this key, or else its table. */
@@ -122,20 +122,30 @@ public final class PlanFile {
 
   /** The parser keeps no positions, so this finds the longest start of the text without the key. */
   private int lineOf(JsonPointer key) {
-    int before = 0;
-    int line = 0;
-    for (int end = text.indexOf('\n'); end >= 0; end = text.indexOf('\n', end + 1)) {
-      line++;
-      try {
-        if (!TOML.readTree(text.substring(0, end + 1)).at(key).isMissingNode()) {
-          break;
-        }
-        before = line;
-      } catch (JacksonException insideAValue) {
-        // A value of several lines belongs to the line where it began.
+    List<String> lines = text.lines().toList();
+    int without = 0;
+    int with = lines.size();
+    while (with - without > 1) {
+      int middle = (without + with) >>> 1;
+      if (start(lines, middle).at(key).isMissingNode()) {
+        without = middle;
+      } else {
+        with = middle;
       }
     }
-    return before + 1;
+    return with;
+  }
+
+  /** A value of several lines belongs to the line where it began. */
+  private JsonNode start(List<String> lines, int least) {
+    for (int count = least; count < lines.size(); count++) {
+      try {
+        return TOML.readTree(String.join("\n", lines.subList(0, count)));
+      } catch (JacksonException insideAValue) {
+        // It ends on a later line.
+      }
+    }
+    return TOML.readTree(text);
   }
 
   private UsageException notToml(JacksonException e) {

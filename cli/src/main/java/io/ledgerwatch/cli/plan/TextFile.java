@@ -9,9 +9,9 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 
-/** Reads a small UTF-8 file that a person wrote. */
+/** Reads a UTF-8 file that a person or a campaign wrote. */
 final class TextFile {
-  private static final int MAX_BYTES = 256 << 10;
+  private static final int MAX_BYTES = 16 << 20;
 
   private TextFile() {}
 
@@ -20,7 +20,7 @@ final class TextFile {
     try (InputStream in = Files.newInputStream(file)) {
       byte[] bytes = in.readNBytes(MAX_BYTES + 1);
       if (bytes.length > MAX_BYTES) {
-        throw new UsageException(file + ": the file is over the limit of 256 KB");
+        throw new UsageException(file + ": the file is over the limit of 16 MB");
       }
       String text = StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
       return text.replaceFirst("^\uFEFF", "").replaceAll("\r\n?", "\n");

@@ -44,6 +44,14 @@ class HuntIT {
     Plan small = PlanFile.read(dir.resolve("small/plan.toml")).plan();
     assertThat(small.faults()).isEmpty();
     assertThat(small.bugs()).hasSize(1);
+
+    // The plan is valid, and only a run finds that its adapter's program does not start.
+    Files.writeString(
+        dir.resolve("night/seed-1/state/plan.toml"),
+        "store = {kind = 'remote', endpoints = ['a'], options = {command = 'exit 7'}}");
+    Program refused = Program.run(dir, "shrink night/seed-1 --out none");
+    assertThat(refused.status()).as(refused.output()).isEqualTo(2);
+    assertThat(refused.errors()).contains("ended with status 7");
   }
 
   @Test

@@ -6,6 +6,9 @@ import io.ledgerwatch.cli.launch.Preflight;
 import io.ledgerwatch.cli.plan.Action;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.PlanFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -13,6 +16,7 @@ import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The plans that a campaign draws, and those that a shrink tries. */
 class PlansTest {
@@ -37,6 +41,13 @@ class PlansTest {
       drawn.add(plan.faults());
     }
     assertThat(drawn).hasSize(50);
+  }
+
+  @Test
+  void theDrawnPlanOfANightReadsBackFromItsFile(@TempDir Path dir) throws IOException {
+    Plan night = new FaultDraw(PlanFile.quick().set("duration=8h").plan(), Set.of()).plan(1);
+    Path file = Files.writeString(dir.resolve("plan.toml"), night.toToml());
+    assertThat(PlanFile.read(file).plan()).isEqualTo(night);
   }
 
   @Test

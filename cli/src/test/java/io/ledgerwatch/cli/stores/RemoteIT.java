@@ -45,6 +45,13 @@ class RemoteIT {
   }
 
   @Test
+  void partitionsThatLeaveKeysOutAreRefused() throws Exception {
+    copy("python");
+    edit("\"promises\":", "\"partitions\": [{\"from\": 0, \"to\": 1000}], \"promises\":");
+    assertThat(ledgerwatch(2, "run", "plan.toml", "--out", "run")).contains("end at key 1000");
+  }
+
+  @Test
   void theGoExamplePassesOnEtcd() throws Exception {
     Program.assumeInstalled("go", "etcd");
     copy("go");

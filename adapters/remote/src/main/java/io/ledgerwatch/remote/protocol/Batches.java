@@ -112,9 +112,9 @@ public final class Batches {
     return new LatestRows(
         message.values("values", size),
         message.has("stamps") ? message.numbers("stamps", size) : zeros(size),
-        message.has("written_at") ? message.numbers("written_at", size) : zeros(size),
+        message.has("written_at") ? positions(message, "written_at", size) : zeros(size),
         sources,
-        message.has("read_at") ? message.numbers("read_at", size) : zeros(0));
+        message.has("read_at") ? positions(message, "read_at", size) : zeros(0));
   }
 
   /** The rows of a read, which gives values alone. */
@@ -155,6 +155,14 @@ public final class Batches {
         keys,
         message.values("before", keys.size()),
         message.values("after", keys.size()));
+  }
+
+  private static Longs positions(Message message, String field, int size) {
+    Longs positions = message.numbers(field, size);
+    if (LongStream.of(positions.toArray()).anyMatch(position -> position < 0)) {
+      throw Message.garbled(field + " has a position below 0");
+    }
+    return positions;
   }
 
   private static long readAt(Message message, long asked) {

@@ -13,6 +13,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.security.MessageDigest;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.ServiceLoader;
 import java.util.concurrent.ExecutorService;
@@ -41,6 +42,7 @@ public final class Serve implements AutoCloseable {
   }
 
   public static void main(String[] args) throws IOException {
+    Locale.setDefault(Locale.ROOT);
     Optional<StoreAdapter> adapter =
         ServiceLoader.load(StoreAdapter.class).stream()
             .map(ServiceLoader.Provider::get)
