@@ -131,6 +131,18 @@ class SocketNetworkTest {
   }
 
   @Test
+  void aVisitorReachesItsOneMethodAndNoOther() {
+    Method open = new Method("open");
+    node("b", "secret", null, Gate.OPEN);
+    nodes.get(0).serveVisitors("other", open, (caller, body) -> completedFuture(new Out().unsigned(7)));
+    Network visitor = node("a", "other", null, Gate.OPEN);
+
+    assertThat(visitor.call("b", open, new Out(), PATIENT).join().unsigned()).isEqualTo(7);
+    assertThat(failure(hello(visitor, PATIENT)).kind()).isEqualTo(Kind.NOT_DELIVERED);
+    assertThat(callers).isEmpty();
+  }
+
+  @Test
   void otherNodeAtTheAddressIsNotTakenForThePeer() {
     node("c", "secret", null, Gate.OPEN);
     addresses.put("b", addresses.get("c"));
