@@ -134,7 +134,9 @@ class SocketNetworkTest {
   void aVisitorReachesItsOneMethodAndNoOther() {
     Method open = new Method("open");
     node("b", "secret", null, Gate.OPEN);
-    nodes.get(0).serveVisitors("other", open, (caller, body) -> completedFuture(new Out().unsigned(7)));
+    nodes
+        .get(0)
+        .serveVisitors("other", open, (caller, body) -> completedFuture(new Out().unsigned(7)));
     Network visitor = node("a", "other", null, Gate.OPEN);
 
     assertThat(visitor.call("b", open, new Out(), PATIENT).join().unsigned()).isEqualTo(7);

@@ -65,7 +65,8 @@ class FleetNightsIT {
         Program.awaitLoad(dir.resolve("new1"));
         assertRefused(host(2, "old2"), "has ended without this host");
         assertRefused(
-            Program.start(dir, "run plan.toml --set store.prefix=other/ --host 127.0.0.2 --out odd"),
+            Program.start(
+                dir, "run plan.toml --set store.prefix=other/ --host 127.0.0.2 --out odd"),
             "another plan");
         assertThat(etcd.ask("get --prefix other/")).isEmpty();
         OpenEnded.finish(dir.resolve("new1"));
