@@ -1,6 +1,7 @@
 package io.ledgerwatch.cli.stores;
 
 import static io.ledgerwatch.cli.Program.PATIENCE;
+import static io.ledgerwatch.cli.stores.Program.assumeInstalled;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -22,7 +23,7 @@ class FleetNightsIT {
 
   @Test
   void noFolderOfOneNightCountsInAnother() throws Exception {
-    Program.assumeInstalled("etcd", "etcdctl");
+    assumeInstalled("etcd", "etcdctl");
     try (Ports ports = new Ports();
         OwnEtcd etcd = new OwnEtcd(dir, "http")) {
       Files.writeString(
