@@ -41,6 +41,7 @@ import org.jspecify.annotations.Nullable;
 /** A connection to one member, or to whichever is primary. It sends each command at most once. */
 final class Client implements AutoCloseable {
   static final String ADMIN = "admin";
+  static final int UNAUTHORIZED = 13;
   static final Duration QUICK = Duration.ofSeconds(3);
   private static final Duration PATIENT = Duration.ofSeconds(10);
   static final Duration SLOW = Duration.ofSeconds(30);

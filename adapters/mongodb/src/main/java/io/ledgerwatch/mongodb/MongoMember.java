@@ -16,9 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One member as a copy, read at a cluster time over a direct connection. */
 final class MongoMember implements Member {
-  /** That release serves no snapshot from before its last start. */
-  private static final int WIRE_OF_6_0 = 17;
-
   private static final int NO_COLLECTION = 26;
   private static final BsonArray TABLE =
       BsonArray.parse(
@@ -58,8 +55,9 @@ final class MongoMember implements Member {
       throw new StoreException(StoreException.Kind.UNAVAILABLE, client + " is not in the set now");
     }
     long term = hello.getDocument("lastWrite").getDocument("opTime").getNumber("t").longValue();
-    boolean keepsSnapshots = hello.getNumber("maxWireVersion").intValue() > WIRE_OF_6_0;
-    return new CopyState(life, life + " " + term, keepsSnapshots ? table(life) : life, 0);
+    // 6.0 serves no snapshot from before its last start.
+    return new CopyState(
+        life, life + " " + term, ReplicaSet.isSixZero(hello) ? life : table(life), 0);
   }
 
   /**
@@ -105,9 +103,12 @@ final class MongoMember implements Member {
   @Override
   public Feed feed(long after, Feed.Purpose purpose) {
     // The follower can turn to another member instead.
-    return purpose == Feed.Purpose.HISTORY
-        ? new ChangeFeed(client.patient(), new MongoMember(client.patient()), after, true)
-        : new ChangeFeed(client, this, after, false);
+    boolean history = purpose == Feed.Purpose.HISTORY;
+    Client from = history ? client.patient() : client;
+    MongoMember member = history ? new MongoMember(from) : this;
+    boolean sixZero = ReplicaSet.isSixZero(ReplicaSet.ask(from, "hello"));
+    Feed stream = new ChangeFeed(from, member, after, history);
+    return sixZero ? new WithApplyOps(stream, new Oplog(from), member, after) : stream;
   }
 
   private List<NamedRow> find(Client from, long version, BsonDocument filter, int limit) {

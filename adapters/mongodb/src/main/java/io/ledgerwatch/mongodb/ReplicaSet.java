@@ -19,6 +19,7 @@ import org.bson.BsonString;
 /** Direct connections to a plan's endpoints, and what the members say of themselves. */
 record ReplicaSet(StoreSettings settings, List<Client> members) implements AutoCloseable {
   static final Release LOWEST = new Release(6, 0, 0);
+  private static final int WIRE_OF_6_0 = 17;
 
   static ReplicaSet of(StoreSettings settings, Duration limit) {
     return new ReplicaSet(settings, Client.toMembers(settings, limit));
@@ -45,6 +46,10 @@ record ReplicaSet(StoreSettings settings, List<Client> members) implements AutoC
   /** By the index of each member that answers. */
   Map<Integer, BsonDocument> hellos() {
     return Pool.askEach(members, member -> ask(member, "hello"));
+  }
+
+  static boolean isSixZero(BsonDocument hello) {
+    return hello.getNumber("maxWireVersion").intValue() == WIRE_OF_6_0;
   }
 
   static boolean says(BsonDocument hello, String flag) {
@@ -103,6 +108,9 @@ record ReplicaSet(StoreSettings settings, List<Client> members) implements AutoC
               throw new IllegalArgumentException(
                   member + " " + what + "; list the members of one replica set that hold data");
             });
+    if (isSixZero(hello)) {
+      new Oplog(member).requireReadable();
+    }
     // The set's own id is told only to a monitor. Its name and hosts tell sets apart as well.
     List<String> hosts =
         hello.getArray("hosts").stream().map(host -> host.asString().getValue()).sorted().toList();

@@ -13,7 +13,6 @@ import org.bson.BsonString;
 final class Retention {
   static final String WINDOW = "minSnapshotHistoryWindowInSeconds";
   private static final String LIFETIME = "transactionLifetimeLimitSeconds";
-  private static final int UNAUTHORIZED = 13;
 
   /** What one transfer takes in the oplog, rounded up from a measurement. */
   private static final int OPLOG_BYTES = 1000;
@@ -97,7 +96,7 @@ final class Retention {
           ? OptionalLong.of(reply.getNumber(field).longValue())
           : OptionalLong.empty();
     } catch (StoreException e) {
-      if (Client.code(e) != UNAUTHORIZED) {
+      if (Client.code(e) != Client.UNAUTHORIZED) {
         throw e;
       }
       return OptionalLong.empty();
