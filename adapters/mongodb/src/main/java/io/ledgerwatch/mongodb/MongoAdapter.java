@@ -87,6 +87,12 @@ public final class MongoAdapter implements StoreAdapter {
   }
 
   @Override
+  public StoreSettings examineFollower(StoreSettings settings, Needs needs) {
+    members(settings); // Refuses a server that cannot be audited.
+    return settings;
+  }
+
+  @Override
   public Store openFollower(StoreSettings settings) {
     return new Downstream(open(settings), MongoOptions.of(settings.options()).atomic());
   }
