@@ -8,4 +8,5 @@ left, it swaps the slot for a temporary copy, and swaps back if the run returns.
 The cost: a run that has lost all its connections to the primary, which then restarts with no failover, has lost its history, and is inconclusive.
 What remains is a run that is killed while the server is down, or in the guard's first 3 s: nothing of the run is then left to act.
 
-Test: `UpkeepTest.aRunThatIsAwayHasOnlyATemporarySlotAndLosesNothingIfItReturns`.
+Test: `UpkeepTest.aRunThatIsAwayHasOnlyATemporarySlotAndLosesNothingIfItReturns`. What remains is shown by `aRunThatGoesWhileItsGuardIsGoneLeavesNoSlot`,
+which is expected to fail.

@@ -20,7 +20,11 @@ final class SharedServer implements AutoCloseable {
   SharedServer(Path dir) throws IOException, SQLException {
     // Each of its programs must cope with such a name, if this locale has one.
     String folder = System.getProperty("native.encoding").equals("UTF-8") ? "josé" : "jose";
-    cluster = new TestCluster(Files.createDirectory(dir.resolve(folder)), "unused/", Map.of());
+    cluster =
+        new TestCluster(
+            Files.createDirectory(dir.resolve(folder)),
+            "unused/",
+            Map.of("max_prepared_transactions", "1"));
     admin = cluster.asSuperuser(0);
   }
 

@@ -30,6 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What operators and other users do to a server in the middle of a run. */
 class UpkeepTest {
@@ -209,6 +210,55 @@ class UpkeepTest {
     }
     assertThat(server.column(SLOTS, SharedServer.runName(settings))).isNotEmpty();
     ADAPTER.release(settings);
+  }
+
+  @Test
+  void aPreparedTransactionThatKeepsASlotFromBeingMadeIsNamed() throws SQLException {
+    try (Run run = new Run("prepared")) {
+      long start = run.bank.newest("primary");
+      server.execute("BEGIN; SELECT pg_current_xact_id(); PREPARE TRANSACTION 'xa-1'");
+      try {
+        server.column("SELECT pg_drop_replication_slot(?)", run.name);
+        soon()
+            .untilAsserted(
+                () ->
+                    assertThatThrownBy(() -> run.bank.changes("primary", start))
+                        .hasMessageContaining("the prepared transaction 'xa-1'"));
+      } finally {
+        server.execute("ROLLBACK PREPARED 'xa-1'");
+      }
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "money that one table rewrite makes and the next takes back is in no history",
+      withExceptions = AssertionError.class)
+  void aRewriteThatChangesBalancesIsInTheHistory() throws SQLException {
+    try (Run run = new Run("minted")) {
+      run.bank.insist(1, "5");
+      long start = run.bank.newest("primary");
+      for (String change : List.of("+ 1000", "- 1000")) {
+        server.execute(
+            "ALTER TABLE minted.account ALTER balance TYPE bigint USING balance " + change);
+      }
+      assertThat(soon().until(() -> run.bank.changes("primary", start), Objects::nonNull))
+          .isNotEmpty();
+    }
+  }
+
+  /** A restart ends the guard in the same way, and only a run that lives can start another. */
+  @Test
+  @ExpectedToFail(
+      value = "a run that is killed while its slot has no guard leaves that slot",
+      withExceptions = AssertionError.class)
+  void aRunThatGoesWhileItsGuardIsGoneLeavesNoSlot() throws SQLException {
+    try (Run run = new Run("unguarded")) {
+      String end = "SELECT pg_terminate_backend(pid, 30000)" + GUARDS;
+      soon().until(() -> !server.column(end, run.name).isEmpty());
+      run.bank.close();
+      assertThat(server.column(SLOTS, run.name)).doesNotContain("f");
+    }
   }
 
   @Test

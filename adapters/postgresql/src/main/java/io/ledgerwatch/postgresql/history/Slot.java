@@ -96,6 +96,25 @@ public record Slot(String name) {
     return true;
   }
 
+  /** Fails if it is missing, and cannot be made before someone ends a prepared transaction. */
+  void requireNotHeldUp(Connection connection) throws SQLException {
+    Optional<String> prepared =
+        Sql.text(
+            connection,
+            """
+            SELECT format('%L in the database %I', gid, database) FROM pg_prepared_xacts
+            WHERE prepared < now() - interval '2 seconds'
+              AND NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = ?)
+            ORDER BY prepared""",
+            name);
+    if (prepared.isPresent()) {
+      throw new StoreException(
+          StoreException.Kind.UNAVAILABLE,
+          "no replication slot can be made until the prepared transaction %s is committed or rolled back"
+              .formatted(prepared.get().replaceAll("\\p{Cntrl}", "?")));
+    }
+  }
+
   /** Sees to it in mid-run that the slot is there, and that its {@link SlotGuard} is if wanted. */
   void keep(PostgresServer primary, boolean guarded) {
     // The publication goes when the run ends, and nobody would drop a later slot.

@@ -40,7 +40,12 @@ public final class WalSource implements FeedSource {
   public void requireKept(long after) {
     PostgresServer primary = members.primary();
     Publication publication = Publication.of(primary.layout());
-    primary.run(PostgresServer.QUICK, on -> publication.requireWhole(on, primary.layout()));
+    primary.run(
+        PostgresServer.QUICK,
+        connection -> {
+          publication.requireWhole(connection, primary.layout());
+          Slot.of(primary.layout()).requireNotHeldUp(connection);
+        });
   }
 
   @Override
