@@ -40,6 +40,11 @@ public final class Streams {
     return Keys.of(Keys.RECEIPTS, stream << 16 | sequence % slots);
   }
 
+  /** Whether a key is the slot of a sequence number in its own stream. */
+  public static boolean isSlotOf(long key, long sequence, int slots) {
+    return key == slotKey(ofSlotKey(key), sequence, slots);
+  }
+
   /** The keys of all of a stream's slots, whatever the size of its ring. */
   public static KeyRange slotKeys(long stream) {
     long first = slotKey(stream, 0, MAX_SLOTS);

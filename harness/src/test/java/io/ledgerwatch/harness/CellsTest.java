@@ -31,7 +31,7 @@ class CellsTest {
     assertThat(cells.ofKey(Heartbeat.KEY)).isZero();
     assertThat(cells.ofKey(KeyRange.ALL.to() - 1)).isBetween(0, 2);
     assertThat(cells.ofStream(Streams.id(4, 0))).isZero();
-    assertThat(cells.ofStream(new Epochs(3).next(4, 2, 0, 1, 17))).isEqualTo(2);
+    assertThat(cells.ofStream(new Epochs(3).next(4, 2, 0, 1, 17, 99))).isEqualTo(2);
   }
 
   @Test

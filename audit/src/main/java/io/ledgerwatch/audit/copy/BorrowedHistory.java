@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -20,8 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A copy in the positions of a member, which lends its history. Each receipt in that history is
- * looked for in the copy's slots before {@link #newest} passes it, and a commit that the copy has
- * skipped is left out of its changes. Thread-safe.
+ * looked for in the copy's slots before {@link #newest} passes it. A commit that the copy has
+ * skipped is left out of its changes, and a wrong receipt is put in place of the right one.
+ * Thread-safe.
  */
 final class BorrowedHistory implements Copy {
   private static final int MAX_BEATS_IN_A_LOOK = 40;
@@ -42,6 +44,7 @@ final class BorrowedHistory implements Copy {
 
   private final Departures departures;
   private final Optional<Inventions> inventions;
+  private final WrongSlots wrongSlots;
 
   /** The stretch whose receipts have been looked for. */
   private volatile @Nullable Stretch checked;
@@ -73,6 +76,7 @@ final class BorrowedHistory implements Copy {
     patience = new LateRows(kind.ordered());
     this.departures = departures;
     this.inventions = inventions;
+    wrongSlots = new WrongSlots(lender, beats, present, waits, exact, departures);
   }
 
   /** Until it is known where the audit begins, this can only be the lender's position. */
@@ -170,33 +174,38 @@ final class BorrowedHistory implements Copy {
               return receipts
                   .read(snapshot, i -> true, (i, is) -> held[i] = is)
                   .thenCompose(
-                      slots -> {
-                        long late =
-                            judge(receipts, held, now, kind.atomic() ? shown.position() : 0);
-                        return inventions
-                            .map(some -> some.check(snapshot, slots, ahead, after))
-                            .orElse(completedFuture(late))
-                            // A row that may never come must not hide one that is wrong.
-                            .thenApply(
-                                open ->
-                                    departures.hasWrites() && !kind.ordered()
-                                        ? open
-                                        : Math.min(open, late));
-                      });
+                      slots ->
+                          inventions.isEmpty()
+                              ? wrongSlots
+                                  .check(receipts, slots, after, shown)
+                                  .thenApply(
+                                      wrong -> judge(receipts, held, wrong, now, shown.position()))
+                              : judgeRowByRow(
+                                  judge(receipts, held, Set.of(), now, 0),
+                                  inventions.get().check(snapshot, slots, ahead, after)));
             })
         .thenApply(awaited -> LongStream.of(ends).filter(at -> at < awaited).max().orElse(after));
+  }
+
+  /** A row that may never come must not hide one that is wrong. */
+  private CompletableFuture<Long> judgeRowByRow(long late, CompletableFuture<Long> inventedFrom) {
+    return inventedFrom.thenApply(
+        open -> departures.hasWrites() && !kind.ordered() ? open : Math.min(open, late));
   }
 
   /**
    * Notes the skipped transfers, and returns the first position at which one may still come.
    *
+   * @param wrong slots that cannot tell which transfers they have passed
    * @param dueBelow below this position nothing can be late
    */
-  private long judge(TransferColumns receipts, boolean[] held, long now, long dueBelow) {
+  private long judge(
+      TransferColumns receipts, boolean[] held, Set<Long> wrong, long now, long dueBelow) {
     long awaited = Long.MAX_VALUE;
     Map<TransferColumns.Id, Long> lacked = new HashMap<>();
     LongHashSet lost = new LongHashSet();
     for (int i = 0; i < held.length; i++) {
+      held[i] |= wrong.contains(receipts.slots().get(i));
       if (!held[i]) {
         TransferColumns.Id id = receipts.id(i);
         long since = lackedSince.getOrDefault(id, now);

@@ -98,9 +98,7 @@ final class Inventions {
 
   private CompletableFuture<Long> judge(Rows slots, List<SeenHeartbeat> ahead, long after) {
     if (writes.isPresent()) {
-      return writes.get().check(ahead, after);
-    } else if (!startedEmpty) {
-      return completedFuture(Long.MAX_VALUE);
+      return writes.get().check(ahead, after, !startedEmpty);
     }
     return past.invented(slots.keys(), slots.values(), after)
         .thenApply(

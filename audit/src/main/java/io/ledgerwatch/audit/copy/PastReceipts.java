@@ -71,8 +71,12 @@ final class PastReceipts {
   /** Whether it is a fence or a worker's own transfer, in its right slot. */
   boolean isAsDrawn(long slot, Receipt receipt) {
     long stream = Streams.ofSlotKey(slot);
-    return slot == Streams.slotKey(stream, receipt.sequence(), slots)
+    return Streams.isSlotOf(slot, receipt.sequence(), slots)
         && (receipt.fences() || receipt.equals(intents.draw(stream, receipt.sequence())));
+  }
+
+  boolean hasHad(long stream) {
+    return streams.containsKey(stream);
   }
 
   boolean mayHaveHad(long slot, Receipt receipt) {

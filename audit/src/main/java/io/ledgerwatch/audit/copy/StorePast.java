@@ -312,6 +312,11 @@ final class StorePast {
         .toArray();
   }
 
+  /** Whether the history that has been read has a transfer of this stream. */
+  synchronized boolean hasHad(long stream) {
+    return receipts.hasHad(stream);
+  }
+
   private boolean mayHaveHad(long key, Values values, int i) {
     if (key < bank.accounts()) {
       long balance = Decimal.read(values, i);

@@ -21,9 +21,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.agrona.collections.Long2LongHashMap;
+import org.agrona.collections.LongHashSet;
 
-/** The transfers in a stretch of history, column by column. */
-record TransferColumns(Longs positions, Longs slots, Longs sequences, BitSet fences) {
+/**
+ * The transfers in a stretch of history, column by column.
+ *
+ * @param texts a hash of each slot's key and value
+ */
+record TransferColumns(Longs positions, Longs slots, Longs sequences, Longs texts, BitSet fences) {
   /** A transfer, by its slot. */
   record Id(long slot, long sequence) {
     long stream() {
@@ -58,7 +64,8 @@ record TransferColumns(Longs positions, Longs slots, Longs sequences, BitSet fen
   private static CompletableFuture<TransferColumns> read(
       Copy history, long after, long through, boolean fences) {
     TransferColumns all =
-        new TransferColumns(new Longs(16), new Longs(16), new Longs(16), new BitSet());
+        new TransferColumns(
+            new Longs(16), new Longs(16), new Longs(16), new Longs(16), new BitSet());
     return after >= through
         ? completedFuture(all)
         : history
@@ -125,6 +132,25 @@ record TransferColumns(Longs positions, Longs slots, Longs sequences, BitSet fen
             });
   }
 
+  /** The indexes of the slots whose values are none of these transfers, and not older than all. */
+  int[] unexplained(Rows held) {
+    LongHashSet known = new LongHashSet(size());
+    Long2LongHashMap first = new Long2LongHashMap(-1);
+    for (int i = size() - 1; i >= 0; i--) {
+      known.add(texts.get(i));
+      first.put(slots.get(i), sequences.get(i));
+    }
+    return IntStream.range(0, held.size())
+        .filter(i -> !held.values().isAbsent(i))
+        .filter(i -> !known.contains(Hash.mix(held.keys().get(i), held.values(), i)))
+        .filter(
+            i -> {
+              Receipt receipt = Receipt.read(held.values(), i);
+              return receipt == null || receipt.sequence() >= first.get(held.keys().get(i));
+            })
+        .toArray();
+  }
+
   private void add(Changes page, boolean withFences) {
     for (int i = 0; i < page.size(); i++) {
       Receipt receipt = Receipt.read(page.after(), i);
@@ -138,6 +164,7 @@ record TransferColumns(Longs positions, Longs slots, Longs sequences, BitSet fen
         positions.add(page.versions().get(i));
         slots.add(page.keys().get(i));
         sequences.add(receipt.sequence());
+        texts.add(Hash.mix(page.keys().get(i), page.after(), i));
       }
     }
   }

@@ -28,6 +28,11 @@ final class UniformStore extends ForwardingStore {
     this.standIns = standIns;
   }
 
+  /** The store as its adapters give it. */
+  Store plain() {
+    return store;
+  }
+
   @Override
   public CopyKind kind(String copy) {
     return store.kind(copy);

@@ -34,12 +34,14 @@ class InventionsTest {
   /** A balance of an earlier run, which the copy's history still has. */
   private static final String LEFTOVER = "777777";
 
+  private final Map<Long, String> leftovers = new TreeMap<>();
   private Model model;
   private Store store;
 
   /** Opens the bank, and lets it run for a while with the accounts a second behind. */
   private void start(int seed, CopyKind kind) {
     model = new Model(seed, 512, kind);
+    leftovers.forEach(model::write);
     model.write(HOT, LEFTOVER);
     model.write(HOT, "1000");
     model.source.loaded = false;
@@ -173,6 +175,23 @@ class InventionsTest {
     long slot = Streams.slotKey(last.transfer().stream(), last.transfer().sequence(), 512);
     model.rows.put(slot, "99999 1 2 3");
     assertThat(found()).anyMatch(line -> line.endsWith(slot + " 99999 1 2 3"));
+  }
+
+  @Test
+  void anEarlierRunsReceiptThatComesLateIsNoInventionAndExcusesNone() {
+    long earlier = Streams.slotKey(Streams.id(0, 9), 0, 512);
+    leftovers.put(earlier, "0 1 2 3");
+    for (CopyKind kind : List.of(MIRROR, ROWS)) {
+      start(15, kind);
+      model.write(earlier + 1, "1 4 5 6");
+      assertThat(found()).isEmpty();
+      model.source.listeners.add(
+          commit ->
+              commit.after().keySet().stream()
+                  .filter(key -> Keys.table(key) == Keys.RECEIPTS)
+                  .forEach(key -> model.clock.after(2, () -> model.write(key, "99999 1 2 3"))));
+      assertThat(found()).anyMatch(line -> line.endsWith(" 99999 1 2 3"));
+    }
   }
 
   @Test

@@ -18,6 +18,7 @@ import io.ledgerwatch.harness.capture.Released;
 import io.ledgerwatch.harness.check.WindowEnd;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
+import io.ledgerwatch.harness.facts.RunEpochs;
 import io.ledgerwatch.harness.facts.Witnesses;
 import io.ledgerwatch.harness.lead.Heartbeats;
 import io.ledgerwatch.harness.lead.Leader;
@@ -268,7 +269,7 @@ public final class AuditorNode {
     }
     // A leader that has just restarted may not have heard yet that the load is over.
     return keeper.facts().phase().compareTo(Phase.CLOSING) < 0
-        ? heard.order()
+        ? heard.order().within(RunEpochs.of(tools.store(), keeper.facts()))
         : new Load.Order(Load.Mode.STOP, 0);
   }
 

@@ -7,10 +7,12 @@ import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Decimal;
+import io.ledgerwatch.audit.EpochRange;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.capture.PieceTally;
 import io.ledgerwatch.audit.capture.Tallier;
+import io.ledgerwatch.audit.copy.Leftovers;
 import io.ledgerwatch.audit.join.Join;
 import io.ledgerwatch.audit.judge.SearchExtent;
 import io.ledgerwatch.harness.ClosableLoop;
@@ -23,6 +25,7 @@ import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.HistoryCoverage;
 import io.ledgerwatch.harness.facts.Progress;
+import io.ledgerwatch.harness.facts.RunEpochs;
 import io.ledgerwatch.harness.log.LedgerKeeper;
 import io.ledgerwatch.harness.search.OpeningExaminer;
 import io.ledgerwatch.wire.Loop;
@@ -196,7 +199,21 @@ final class Opening {
           }
           Map<String, Long> positions = new TreeMap<>();
           shown.forEach((copy, its) -> positions.put(copy, its.get(common)));
-          audit(common, positions);
+          chooseEpochs(common, () -> audit(common, positions));
+        });
+  }
+
+  /** A follower that shows this run's heartbeat has by now been sent what earlier runs left. */
+  private void chooseEpochs(Heartbeat shown, Runnable next) {
+    if (Leftovers.holders(store).isEmpty()) {
+      next.run();
+      return;
+    }
+    persist(
+        () -> Leftovers.epochs(store),
+        taken -> {
+          keeper.learn(Facts.of(new RunEpochs(EpochRange.avoiding(taken, shown.nonce()))));
+          next.run();
         });
   }
 

@@ -1,5 +1,6 @@
 package io.ledgerwatch.harness.worker;
 
+import io.ledgerwatch.audit.EpochRange;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
@@ -7,6 +8,7 @@ import io.ledgerwatch.audit.WrongReads;
 import io.ledgerwatch.harness.reads.ReadDoubt;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The workers of one node, as the lead auditor steers them. It is used on that node's loop. */
 public interface Load {
@@ -32,10 +34,19 @@ public interface Load {
    *
    * @param rate committed transfers a second for this node, or 0 for as many as possible
    * @param heldBack whether the audit has lowered the rate, so that no stall may be made up
+   * @param epochs those that new streams may have; null while that is not known, and none may open
    */
-  record Order(Mode mode, double rate, boolean heldBack) {
+  record Order(Mode mode, double rate, boolean heldBack, @Nullable EpochRange epochs) {
     public Order(Mode mode, double rate) {
       this(mode, rate, false);
+    }
+
+    public Order(Mode mode, double rate, boolean heldBack) {
+      this(mode, rate, heldBack, EpochRange.ALL);
+    }
+
+    public Order within(@Nullable EpochRange others) {
+      return new Order(mode, rate, heldBack, others);
     }
   }
 

@@ -1,6 +1,7 @@
 package io.ledgerwatch.harness.worker;
 
 import io.ledgerwatch.api.Store;
+import io.ledgerwatch.audit.EpochRange;
 import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.log.IntentLog;
@@ -69,8 +70,9 @@ public final class Workers implements Load {
       pacer.pause(now);
     }
     // Only a new order replaces a sealed stream: it may have been sealed because the run is over.
-    if (!stopped) {
-      streams.replenish();
+    EpochRange epochs = order.epochs();
+    if (!stopped && epochs != null) {
+      streams.replenish(epochs);
     }
     tick();
   }

@@ -1,6 +1,7 @@
 package io.ledgerwatch.harness.log;
 
 import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.EpochRange;
 import io.ledgerwatch.audit.Ledger;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.harness.RunSpec;
@@ -144,7 +145,8 @@ public final class LogBenchmark {
     int nodes = SPEC.workerNodes().size();
     for (int worker = SPEC.workerNodes().indexOf(name); worker < SPEC.workers(); worker += nodes) {
       int number = worker;
-      loop.submit(() -> log.open(number).thenAccept(w -> sources.add(new Source(w, rate))));
+      loop.submit(
+          () -> log.open(number, EpochRange.ALL).thenAccept(w -> sources.add(new Source(w, rate))));
     }
     loop.every(TURN, () -> sources.forEach(Source::draw));
     loop.every(Duration.ofMillis(250), () -> sources.forEach(source -> source.writer.keepAlive()));

@@ -3,6 +3,7 @@ package io.ledgerwatch.harness.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Counts;
+import io.ledgerwatch.audit.EpochRange;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -214,7 +215,9 @@ class RestartTest {
     rig.log = rig.startWorker(Rig.WORKER);
     rig.tend(3);
     assertThat(rig.page().whole()).isFalse();
-    assertThat(rig.finishes(rig.log.open(0))).as("the id could be an old one").isFalse();
+    assertThat(rig.finishes(rig.log.open(0, EpochRange.ALL)))
+        .as("the id could be an old one")
+        .isFalse();
   }
 
   @Test
@@ -234,7 +237,7 @@ class RestartTest {
     rig.kill("log-3");
     rig.cut("log-1", "log-2");
     rig.wipe("log-2");
-    StreamWriter early = rig.await(rig.log.open(1));
+    StreamWriter early = rig.await(rig.log.open(1, EpochRange.ALL));
     rig.await(rig.keeper.begin());
     rig.commit(early, 2);
     rig.kill(Rig.WORKER);

@@ -2,6 +2,7 @@ package io.ledgerwatch.harness.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ledgerwatch.audit.EpochRange;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
@@ -27,7 +28,7 @@ final class MemoryLog implements IntentLog {
   }
 
   @Override
-  public CompletableFuture<StreamWriter> open(int worker) {
+  public CompletableFuture<StreamWriter> open(int worker, EpochRange within) {
     Writer writer = new Writer(Streams.id(worker, streams.size() + 1));
     streams.add(writer);
     return CompletableFuture.completedFuture(writer);

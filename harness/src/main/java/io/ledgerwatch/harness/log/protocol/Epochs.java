@@ -15,10 +15,10 @@ public record Epochs(int groups) {
   }
 
   /** The first id above an epoch that belongs to two nodes of a group, numbered 0 to 2. */
-  public long next(int worker, int group, int first, int second, int aboveEpoch) {
+  public long next(int worker, int group, int first, int second, int aboveEpoch, int lastEpoch) {
     int index = group * PAIRS + first + second - 1;
     int epoch = aboveEpoch + 1 + Math.floorMod(index - aboveEpoch, groups * PAIRS);
-    if (epoch > Streams.MAX_EPOCH) {
+    if (epoch > lastEpoch) {
       throw new IllegalStateException("worker " + worker + " has used up its stream ids");
     }
     return Streams.id(worker, epoch);

@@ -1,5 +1,6 @@
 package io.ledgerwatch.harness.log.writer;
 
+import io.ledgerwatch.audit.EpochRange;
 import io.ledgerwatch.audit.Hash;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.harness.RunSpec;
@@ -63,7 +64,7 @@ final class Opener {
   }
 
   /** Makes one attempt, and gives its result on the loop. */
-  void open(int worker, int group, Consumer<Optional<Grant>> done) {
+  void open(int worker, EpochRange within, int group, Consumer<Optional<Grant>> done) {
     Poll.Question<Offer> question =
         new Poll.Question<>(
             LogCalls.EPOCH,
@@ -75,7 +76,7 @@ final class Opener {
         new Poll(network, loop).ask(spec.logGroups().get(group), question, Opener::enough),
         (offers, never) -> {
           if (enough(offers)) {
-            claim(worker, group, offers, done);
+            claim(worker, within, group, offers, done);
           } else {
             done.accept(Optional.empty());
           }
@@ -88,12 +89,16 @@ final class Opener {
   }
 
   private void claim(
-      int worker, int group, Map<String, Offer> offers, Consumer<Optional<Grant>> done) {
+      int worker,
+      EpochRange within,
+      int group,
+      Map<String, Offer> offers,
+      Consumer<Optional<Grant>> done) {
     List<String> nodes = spec.logGroups().get(group);
     List<Long> incarnations = new ArrayList<>();
     List<Integer> ranked = new ArrayList<>();
     int remembering = 0;
-    int highest = 0;
+    int highest = within.above();
     for (int i = 0; i < nodes.size(); i++) {
       Offer offer = offers.get(nodes.get(i));
       incarnations.add(offer == null ? 0 : offer.incarnation());
@@ -107,8 +112,8 @@ final class Opener {
             .limit(2)
             .map(i -> offers.get(nodes.get(i)))
             .anyMatch(offer -> offer != null && offer.unbroken());
-    long stream =
-        epochs.next(worker, group, ranked.get(0), ranked.get(1), above(worker, highest, unbroken));
+    int above = above(worker, highest, unbroken, within);
+    long stream = epochs.next(worker, group, ranked.get(0), ranked.get(1), above, within.through());
     CompletableFuture<?>[] claims =
         ranked.stream()
             .limit(2)
@@ -132,10 +137,10 @@ final class Opener {
    * have gone back together with this worker's disk, and no disk can rule that out. Then a process
    * skips a random number, once.
    */
-  private int above(int worker, int highest, boolean unbroken) {
+  private int above(int worker, int highest, boolean unbroken, EpochRange within) {
     int known = Math.max(highest, used.getOrDefault(worker, 0));
     if (!unbroken && leapt.add(worker)) {
-      int span = 1 + Math.max(0, Streams.MAX_EPOCH / 2 - known) / LEAPS;
+      int span = 1 + Math.max(0, within.above() + within.size() / 2 - known) / LEAPS;
       known += span / 16 + Math.floorMod(Hash.key(loop.nanoTime()), span);
       used.put(worker, known);
     }

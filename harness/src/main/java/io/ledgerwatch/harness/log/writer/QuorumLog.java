@@ -1,5 +1,6 @@
 package io.ledgerwatch.harness.log.writer;
 
+import io.ledgerwatch.audit.EpochRange;
 import io.ledgerwatch.audit.Hash;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.harness.RunSpec;
@@ -63,9 +64,9 @@ public final class QuorumLog implements IntentLog {
   }
 
   @Override
-  public CompletableFuture<StreamWriter> open(int worker) {
+  public CompletableFuture<StreamWriter> open(int worker, EpochRange epochs) {
     CompletableFuture<StreamWriter> opened = new CompletableFuture<>();
-    open(worker, 0, opened);
+    open(worker, epochs, 0, opened);
     return opened;
   }
 
@@ -75,21 +76,23 @@ public final class QuorumLog implements IntentLog {
     return new Courier(spec, network, loop).handIn(new Testimony(stream, told, wholeBelow));
   }
 
-  private void open(int worker, int attempt, CompletableFuture<StreamWriter> opened) {
+  private void open(
+      int worker, EpochRange epochs, int attempt, CompletableFuture<StreamWriter> opened) {
     if (overBudget) {
-      loop.schedule(REOPEN, () -> open(worker, attempt, opened));
+      loop.schedule(REOPEN, () -> open(worker, epochs, attempt, opened));
       return;
     }
     int group = groupFor(attempt);
     opener.open(
         worker,
+        epochs,
         group,
         grant -> {
           if (grant.isPresent()) {
             opener.stayAbove(grant.get().stream());
             opened.complete(groups.computeIfAbsent(group, Group::new).add(grant.get()));
           } else {
-            loop.schedule(REOPEN, () -> open(worker, attempt + 1, opened));
+            loop.schedule(REOPEN, () -> open(worker, epochs, attempt + 1, opened));
           }
         });
   }

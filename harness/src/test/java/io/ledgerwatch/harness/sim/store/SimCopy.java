@@ -91,6 +91,11 @@ public final class SimCopy {
         });
   }
 
+  /** Has a row from before the run. */
+  public void keepFromBefore(long key, String value) {
+    rows.put(key, new Cell(0, new Commit.Write(key, value), null));
+  }
+
   /** Drops all of its history, as a store does that keeps too little. */
   public void collectAll() {
     lostThrough = newest();

@@ -1,0 +1,14 @@
+# A follower with borrowed history could hold any wrong receipt
+
+**Found by** a model tester of the followers. An atomic follower with neither history nor old reads stored every receipt with the amount 77, and the run
+passed. So did a PostgreSQL subscriber with `history = "false"`.
+
+**Cause.** Each slot was asked only whether it had reached a sequence number. The search for values that the store never had ran only on copies that are not atomic.
+
+**Fix.** `WrongSlots` holds each slot's text against the lender's writes, up to the heartbeat after the snapshot's. A wrong text is listed in place of the write that it
+stands for, so the finding names the commit, as on a follower with a history. A receipt that the lender never had may be of a commit that a failover took back,
+so it counts only once the copy shows a later heartbeat.
+
+**Not taken.** Turning that search on for atomic copies. It reads the whole history a second time, and names no commit.
+
+**Test.** `WrongSlotsTest`.
