@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -91,7 +92,27 @@ public final class FollowerNode implements AutoCloseable {
   private CompletableFuture<Void> copy(String primary, long version) {
     LOG.info("Copying the primary at version {}", version);
     host.table().reset(version);
-    return source.scan(primary, version, KeyRange.ALL, page -> loop.execute(() -> restore(page)));
+    AtomicLong read = new AtomicLong(version);
+    return source
+        .scan(
+            primary,
+            version,
+            KeyRange.ALL,
+            page -> {
+              if (page.version() == version) {
+                loop.execute(() -> restore(page));
+              } else {
+                read.set(page.version());
+              }
+            })
+        .thenRun(
+            () -> {
+              if (read.get() != version) {
+                throw new StoreException(
+                    StoreException.Kind.UNAVAILABLE,
+                    "it was asked for position " + version + " and read " + read.get());
+              }
+            });
   }
 
   private void restore(Rows page) {

@@ -30,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -47,6 +48,7 @@ class FollowerNodeTest {
   private final List<Long> scannedAt = new CopyOnWriteArrayList<>();
   private final Store source = new Source();
   private final Store store = new StoreWithFollower(source, new Direct(), "follower-1");
+  private final AtomicLong misread = new AtomicLong();
   private FollowerNode node;
   private Stream stream;
   private volatile long newest = START;
@@ -85,6 +87,16 @@ class FollowerNodeTest {
     assertThat(store.read("follower", START + 7, new long[] {1}).join().values().get(0))
         .asString()
         .isEqualTo("90");
+  }
+
+  @Test
+  void discardsAScanThatWasReadAtAnotherPosition() throws InterruptedException {
+    misread.set(3);
+    newest = START + 20;
+    stream.end.completeExceptionally(new StoreException(StoreException.Kind.COLLECTED, "gone"));
+
+    assertThat(streams.take().after).isEqualTo(START + 20);
+    assertThat(scannedAt).containsExactly(START, START + 20, START + 20);
   }
 
   @Test
@@ -212,7 +224,7 @@ class FollowerNodeTest {
     public CompletableFuture<Void> scan(
         String copy, long version, KeyRange range, Consumer<Rows> pages) {
       scannedAt.add(version);
-      Rows rows = new Rows(version, 1);
+      Rows rows = new Rows(version + misread.getAndSet(0), 1);
       rows.add(1, "100".getBytes(StandardCharsets.US_ASCII));
       return CompletableFuture.runAsync(() -> pages.accept(rows));
     }

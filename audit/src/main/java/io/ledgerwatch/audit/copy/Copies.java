@@ -28,6 +28,8 @@ import java.util.function.Predicate;
  * neither                 Borrowed         Rolled
  * no atomic commits       Borrowed         RowByRow
  * </pre>
+ *
+ * <p>A follower of the first three kinds is also {@link Ungrouped}.
  */
 public final class Copies {
   /**
@@ -60,24 +62,26 @@ public final class Copies {
               throw new IllegalArgumentException(why);
             });
     Waits waits = new Waits(afterMillis);
+    Given given = new Given(store, ledger, bank, slots, waits);
     Map<String, Copy> standIns = new HashMap<>();
-    for (String name : store.copies()) {
-      CopyKind kind = store.kind(name);
+    for (String name : names(store, kind -> !borrows(kind) && !kind.downstream())) {
       Copy plain = new Copy.Plain(store, name);
-      if (borrows(kind)) {
-        continue;
+      Copy whole = derived(rolled(plain, name, given), name, given);
+      if (!whole.equals(plain)) {
+        standIns.put(name, whole);
       }
-      if (kind.history() == History.NONE) {
-        boolean logged = !kind.downstream() && store.promises().contains(Promise.POSITION_IN_REPLY);
-        standIns.put(
-            name,
-            new DerivedHistory(new Step.Reader(plain, ledger, new Intents(bank), slots), logged));
-      } else if (!kind.oldReads()) {
-        standIns.put(
-            name,
-            new RolledBackReads(
-                plain, new CurrentSnapshots(store, name), waits, new LateCommits(ledger, slots)));
-      }
+    }
+    MembersOrder order =
+        new MembersOrder(
+            names(store, kind -> !borrows(kind) && !kind.downstream()).stream()
+                .limit(store.promises().contains(Promise.SAME_POSITIONS) ? Long.MAX_VALUE : 1)
+                .map(name -> standIns.getOrDefault(name, new Copy.Plain(store, name)))
+                .toList(),
+            waits);
+    for (String name : names(store, Copies::mayGroup)) {
+      Copy own = rolled(new Copy.Plain(store, name), name, given);
+      boolean lists = store.kind(name).history() != History.NONE;
+      standIns.put(name, derived(new Ungrouped(own, lists, order), name, given));
     }
     for (String name : borrowers(store)) {
       String source = historySource(store, name);
@@ -94,7 +98,7 @@ public final class Copies {
               : new RowByRowReads(lender, present, waits, exact, past);
       Copy.Plain own = new Copy.Plain(store, name);
       Optional<OrderedWrites> ordered =
-          Optional.of(new OrderedWrites(own, lender, departures))
+          Optional.of(new OrderedWrites(own, lender, past, departures))
               .filter(any -> exact && kind.ordered());
       Optional<OwnWrites> writes =
           Optional.of(new OwnWrites(own, past, departures, notebook, ordered))
@@ -106,6 +110,30 @@ public final class Copies {
           name, new BorrowedHistory(lender, rows, present, waits, exact, departures, inventions));
     }
     return standIns.isEmpty() ? store : new UniformStore(store, standIns, notebook);
+  }
+
+  private record Given(Store store, Ledger ledger, Bank bank, int slots, Waits waits) {}
+
+  /** Gives old reads to a copy that has only a history. */
+  private static Copy rolled(Copy copy, String name, Given given) {
+    return given.store.kind(name).oldReads()
+        ? copy
+        : new RolledBackReads(
+            copy,
+            new CurrentSnapshots(given.store, name),
+            given.waits,
+            new LateCommits(given.ledger, given.slots));
+  }
+
+  /** Gives a history to a copy that has only old reads. */
+  private static Copy derived(Copy copy, String name, Given given) {
+    CopyKind kind = given.store.kind(name);
+    boolean logged =
+        !kind.downstream() && given.store.promises().contains(Promise.POSITION_IN_REPLY);
+    return kind.history() != History.NONE
+        ? copy
+        : new DerivedHistory(
+            new Step.Reader(copy, given.ledger, new Intents(given.bank), given.slots), logged);
   }
 
   /** Why this store cannot be audited, if it cannot. */
@@ -187,6 +215,11 @@ public final class Copies {
   /** Whether a borrower has a history of its own, in which each write is checked. */
   static boolean hasOwnWrites(CopyKind kind) {
     return !kind.atomic() && kind.history() != History.NONE;
+  }
+
+  /** Whether it is an atomic follower that is audited in its own positions. */
+  static boolean mayGroup(CopyKind kind) {
+    return kind.downstream() && !borrows(kind);
   }
 
   static boolean borrows(CopyKind kind) {

@@ -4,7 +4,6 @@ import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.audit.Receipt;
-import java.util.Comparator;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -78,12 +77,7 @@ final class Departures {
                       all.add(one, 0);
                     }
                   });
-              Changes sorted = new Changes(all.size());
-              IntStream.range(0, all.size())
-                  .boxed()
-                  .sorted(Comparator.comparingLong(all.versions()::get))
-                  .forEach(i -> sorted.add(all, i));
-              pages.accept(sorted);
+              pages.accept(Differences.inOrder(all));
             });
   }
 

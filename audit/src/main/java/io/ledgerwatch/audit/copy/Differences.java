@@ -2,10 +2,22 @@ package io.ledgerwatch.audit.copy;
 
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.Rows;
+import java.util.Comparator;
+import java.util.stream.IntStream;
 
-/** Compares two reads of the same rows. */
+/** Makes lists of changes that no store gave. */
 final class Differences {
   private Differences() {}
+
+  /** The same changes by position. Those of one position keep their order. */
+  static Changes inOrder(Changes all) {
+    Changes sorted = new Changes(all.size());
+    IntStream.range(0, all.size())
+        .boxed()
+        .sorted(Comparator.comparingLong(all.versions()::get))
+        .forEach(i -> sorted.add(all, i));
+    return sorted;
+  }
 
   /**
    * The rows that differ, as changes at the position of the second read.

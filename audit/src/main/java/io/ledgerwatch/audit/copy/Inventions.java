@@ -63,6 +63,7 @@ final class Inventions {
         .mark(copy)
         .filter(mark -> noted == null || mark.through() > noted.through())
         .ifPresent(this::resume);
+    past.allowLeftovers(!startedEmpty);
     open = isOpen(ahead.get(ahead.size() - 1).text());
     return past.catchUp(after)
         .thenCompose(read -> open ? judge(slots, ahead, after) : lookAtLeftovers(snapshot))
@@ -98,7 +99,7 @@ final class Inventions {
 
   private CompletableFuture<Long> judge(Rows slots, List<SeenHeartbeat> ahead, long after) {
     if (writes.isPresent()) {
-      return writes.get().check(ahead, after, !startedEmpty);
+      return writes.get().check(ahead, after);
     }
     return past.invented(slots.keys(), slots.values(), after)
         .thenApply(

@@ -3,25 +3,33 @@ package io.ledgerwatch.audit.copy;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ledgerwatch.api.Changes;
+import io.ledgerwatch.audit.Receipt;
+import io.ledgerwatch.audit.judge.Text;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Holds the writes of a copy whose rows arrive in order against the store's of that time. Take four
  * heartbeats that the copy shows one after another, each later than the last. Whatever it writes
  * between the second and the third must be a value that the lender had between the first and the
- * fourth. That holds however rows are split, merged or sent again: a replay from further back
- * brings an old heartbeat, which breaks the four.
+ * fourth, unless it is sent again. A merged replay need not bring an old heartbeat, so any older
+ * value of the lender's may be written, if it is replaced before the fourth. A deletion is not
+ * judged.
  */
-record OrderedWrites(Copy own, Copy lender, Departures departures) {
+record OrderedWrites(Copy own, Copy lender, StorePast past, Departures departures) {
   private static final int RUN = 4;
   private static final int MAX_RUN = 40;
 
   /** A heartbeat's position on the copy, and on the lender. */
   private record Pair(long own, long lent) {}
+
+  /** What the copy wrote from a run's second heartbeat on, and the lender from its first. */
+  private record Stretch(List<Pair> run, LaterChanges made, LaterChanges due) {}
 
   /** The copy's position from which to go on, and the lender's from which more may be found. */
   record Reach(long own, long openFrom) {}
@@ -30,7 +38,9 @@ record OrderedWrites(Copy own, Copy lender, Departures departures) {
   CompletableFuture<Reach> check(List<SeenHeartbeat> ahead, long after, long through) {
     return HeartbeatIndex.read(own, after, through)
         .thenCompose(
-            shown -> {
+            written -> {
+              List<SeenHeartbeat> shown =
+                  written.stream().filter(beat -> !beat.text().isEmpty()).toList();
               List<Pair> run = run(shown, ahead);
               if (run.isEmpty()) {
                 long last = shown.isEmpty() ? after : shown.get(shown.size() - 1).position() - 1;
@@ -72,22 +82,76 @@ record OrderedWrites(Copy own, Copy lender, Departures departures) {
   private CompletableFuture<Void> compare(List<Pair> run) {
     Pair last = run.get(run.size() - 1);
     return own.changes(OwnWrites.ROWS, run.get(1).own(), last.own())
-        .thenAcceptBoth(
+        .thenCombine(
             lender.changes(OwnWrites.ROWS, run.get(0).lent(), last.lent()),
-            (written, lent) -> {
-              LaterChanges due = new LaterChanges(lent);
-              LaterChanges made = new LaterChanges(written);
-              for (int i = 0; i < written.size(); i++) {
-                long at = written.versions().get(i);
-                long key = written.keys().get(i);
-                if (at <= run.get(run.size() - 2).own()
-                    && !written.after().same(i, written.before(), i)
-                    && !due.had(key, written.after(), i)) {
-                  int end = (int) run.stream().filter(pair -> pair.own() < at).count();
-                  departures.wrote(
-                      place(written, i, made, due, run.get(end - 1), run.get(end)), written, i);
-                }
-              }
+            (written, lent) -> new Stretch(run, new LaterChanges(written), new LaterChanges(lent)))
+        .thenCompose(stretch -> untimely(stretch).thenAccept(rows -> judge(stretch, rows)));
+  }
+
+  /** The writes of values that the lender did not have at any time in the stretch. */
+  private CompletableFuture<int[]> untimely(Stretch stretch) {
+    Changes written = stretch.made.changes();
+    long through = stretch.run.get(stretch.run.size() - 2).own();
+    int[] unlisted =
+        IntStream.range(0, written.size())
+            .filter(i -> written.versions().get(i) <= through && !written.after().isAbsent(i))
+            .filter(i -> !written.after().same(i, written.before(), i))
+            .filter(i -> !stretch.due.had(written.keys().get(i), written.after(), i))
+            .toArray();
+    long[] unchanged =
+        IntStream.of(unlisted)
+            .mapToLong(written.keys()::get)
+            .filter(key -> !stretch.due.touches(key))
+            .sorted()
+            .distinct()
+            .toArray();
+    if (unchanged.length == 0) {
+      return completedFuture(unlisted);
+    }
+    return lender
+        .rows(stretch.run.get(0).lent(), WantedRows.keys(unchanged))
+        .thenApply(
+            rows ->
+                IntStream.of(unlisted)
+                    .filter(
+                        i -> {
+                          int row = Arrays.binarySearch(unchanged, written.keys().get(i));
+                          return row < 0 || !written.after().same(i, rows.values(), row);
+                        })
+                    .toArray());
+  }
+
+  private void judge(Stretch stretch, int[] untimely) {
+    Changes written = stretch.made.changes();
+    List<Pair> run = stretch.run;
+    boolean replays = untimely.length > 0 && repeatsAReceipt(written);
+    for (int i : untimely) {
+      long at = written.versions().get(i);
+      long key = written.keys().get(i);
+      int end = (int) run.stream().filter(pair -> pair.own() < at).count();
+      boolean stays = stretch.made.changesOf(key, at, run.get(end + 1).own()).length == 0;
+      boolean wrong =
+          stays
+              || past.isUnknown(key, written.after(), i)
+              || (!replays && past.isNotRecent(key, written.after(), i));
+      if (wrong && !past.mayBeLeftOver(key, written.after(), i)) {
+        departures.wrote(
+            place(written, i, stretch.made, stretch.due, run.get(end - 1), run.get(end)),
+            written,
+            i);
+      }
+    }
+  }
+
+  /** A replay from further back than the recent past writes over slots that were used again. */
+  private static boolean repeatsAReceipt(Changes written) {
+    return IntStream.range(0, written.size())
+        .filter(i -> Text.isSlot(written.keys().get(i)))
+        .anyMatch(
+            i -> {
+              Receipt receipt = Receipt.read(written.after(), i);
+              return receipt != null
+                  && Receipt.reached(Receipt.read(written.before(), i)) > receipt.sequence();
             });
   }
 

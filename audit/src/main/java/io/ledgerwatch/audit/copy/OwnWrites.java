@@ -4,9 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.KeyRange;
-import io.ledgerwatch.audit.Receipt;
-import io.ledgerwatch.audit.Streams;
-import io.ledgerwatch.audit.judge.Text;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -27,7 +24,6 @@ final class OwnWrites {
   private final Departures departures;
   private final Optional<OrderedWrites> ordered;
   private final OwnCursor cursor;
-  private boolean hadLeftovers;
 
   OwnWrites(
       Copy.Plain own,
@@ -50,10 +46,8 @@ final class OwnWrites {
    * Checks what is new, and returns the lender's position from which more may yet be found.
    *
    * @param ahead the lender's heartbeats above {@code after}, which the audit has not been shown
-   * @param hadLeftovers whether an earlier run fed the copy, whose receipts may come late or again
    */
-  CompletableFuture<Long> check(List<SeenHeartbeat> ahead, long after, boolean hadLeftovers) {
-    this.hadLeftovers = hadLeftovers;
+  CompletableFuture<Long> check(List<SeenHeartbeat> ahead, long after) {
     return cursor
         .locate()
         .thenCompose(newest -> check(ahead, after, cursor.place().written(), newest))
@@ -87,28 +81,13 @@ final class OwnWrites {
   private CompletableFuture<Void> judge(Changes written, long nextHeartbeat, long after) {
     return past.invented(written.keys(), written.after(), after)
         .thenAccept(
-            rows ->
-                IntStream.of(rows)
-                    .filter(i -> !isLeftover(written, i))
-                    .forEach(i -> departures.wrote(nextHeartbeat, written, i)));
-  }
-
-  /** Whether a write may be an earlier run's: a receipt of a stream that this run has not used. */
-  private boolean isLeftover(Changes written, int i) {
-    long key = written.keys().get(i);
-    return hadLeftovers
-        && Text.isSlot(key)
-        && Receipt.read(written.after(), i) != null
-        && !past.hasHad(Streams.ofSlotKey(key));
+            rows -> IntStream.of(rows).forEach(i -> departures.wrote(nextHeartbeat, written, i)));
   }
 
   /** The lender's history may be the one that is gone, so the copy is asked for its own alone. */
   private CompletableFuture<Long> goOn(Throwable failure, List<SeenHeartbeat> ahead, long after) {
     return (Waits.isCollected(failure) ? cursor.passGap() : completedFuture(false))
         .thenCompose(
-            moved ->
-                moved
-                    ? check(ahead, after, hadLeftovers)
-                    : CompletableFuture.failedFuture(failure));
+            moved -> moved ? check(ahead, after) : CompletableFuture.failedFuture(failure));
   }
 }

@@ -13,6 +13,10 @@ final class Recent<K, V> {
     this.limit = limit;
   }
 
+  synchronized @Nullable V get(K key) {
+    return entries.get(key);
+  }
+
   synchronized @Nullable V take(K key) {
     return entries.remove(key);
   }

@@ -16,6 +16,7 @@ import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.audit.Hash;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Receipt;
+import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.judge.Text;
 import java.util.HashSet;
 import java.util.Optional;
@@ -44,6 +45,7 @@ final class StorePast {
   private final boolean exact;
   private final Supplier<Optional<Notebook.Mark>> handedOn;
   private final PastReceipts receipts;
+  private final RecentBalances recent = new RecentBalances();
   private @Nullable PastBalances balances;
 
   /** Hashes of the store's values that no sound store has. Those are the members' fault. */
@@ -60,6 +62,7 @@ final class StorePast {
   /** The value of {@link #MARKER}, and its value as of the last heartbeat. */
   private long marker;
 
+  private boolean leftovers;
   private long markerAtHeartbeat;
   private long lastHeartbeat;
   private long heartbeatBefore;
@@ -230,6 +233,7 @@ final class StorePast {
 
   private synchronized void skipTo(long position) {
     receipts.skip();
+    recent.skip();
     moveTo(Math.max(cursor, position));
   }
 
@@ -241,6 +245,7 @@ final class StorePast {
       // If no balance has ever moved, no transfer has committed.
       if (!mark.bounds().isEmpty()) {
         receipts.skip();
+        recent.skip();
       }
       moveTo(mark.through());
     }
@@ -269,6 +274,7 @@ final class StorePast {
         heartbeatBefore = lastHeartbeat;
         lastHeartbeat = page.versions().get(i);
         markerAtHeartbeat = marker;
+        recent.heartbeat(lastHeartbeat);
       } else if (key == MARKER) {
         marker = Math.max(marker, Decimal.read(values, i));
       } else {
@@ -293,6 +299,7 @@ final class StorePast {
       long balance = Decimal.read(values, i);
       if (balance >= 0) {
         balances().had(key, balance);
+        recent.had(key, balance);
       }
       return balance >= 0;
     }
@@ -306,15 +313,38 @@ final class StorePast {
 
   /** The indexes of the rows whose values are not in the history that has been read so far. */
   synchronized int[] unknown(Longs keys, Values values) {
-    return IntStream.range(0, keys.size())
-        .filter(i -> isJudged(keys.get(i), values, i) && !mayHaveHad(keys.get(i), values, i))
-        .filter(i -> !odd.contains(Hash.mix(keys.get(i), values, i)))
-        .toArray();
+    return IntStream.range(0, keys.size()).filter(i -> isUnknown(keys.get(i), values, i)).toArray();
   }
 
-  /** Whether the history that has been read has a transfer of this stream. */
-  synchronized boolean hasHad(long stream) {
-    return receipts.hasHad(stream);
+  synchronized boolean isUnknown(long key, Values values, int i) {
+    return isJudged(key, values, i)
+        && !mayHaveHad(key, values, i)
+        && !odd.contains(Hash.mix(key, values, i))
+        && !mayBeLeftOver(key, values, i);
+  }
+
+  /** Whether a row is a balance that its account is known not to have had in the recent past. */
+  synchronized boolean isNotRecent(long key, Values values, int i) {
+    long balance = Decimal.read(values, i);
+    return key < bank.accounts()
+        && balance >= 0
+        && balance != bank.openingBalance(key)
+        && !recent.mayHaveHad(key, balance);
+  }
+
+  /** Says whether an earlier run fed the follower, whose receipts may come late or again. */
+  synchronized void allowLeftovers(boolean allow) {
+    leftovers = allow;
+  }
+
+  /**
+   * Whether a row may be such a receipt: one of a stream that this run has not been seen to use.
+   */
+  synchronized boolean mayBeLeftOver(long key, Values values, int i) {
+    return leftovers
+        && Text.isSlot(key)
+        && !receipts.hasHad(Streams.ofSlotKey(key))
+        && Receipt.read(values, i) != null;
   }
 
   private boolean mayHaveHad(long key, Values values, int i) {

@@ -52,6 +52,14 @@ record TransferColumns(Longs positions, Longs slots, Longs sequences, Longs text
     }
   }
 
+  static TransferColumns of(Changes slots) {
+    TransferColumns all =
+        new TransferColumns(
+            new Longs(16), new Longs(16), new Longs(16), new Longs(16), new BitSet());
+    all.add(slots, false);
+    return all;
+  }
+
   static CompletableFuture<TransferColumns> in(Copy history, long after, long through) {
     return read(history, after, through, false);
   }
@@ -63,9 +71,7 @@ record TransferColumns(Longs positions, Longs slots, Longs sequences, Longs text
 
   private static CompletableFuture<TransferColumns> read(
       Copy history, long after, long through, boolean fences) {
-    TransferColumns all =
-        new TransferColumns(
-            new Longs(16), new Longs(16), new Longs(16), new Longs(16), new BitSet());
+    TransferColumns all = of(new Changes(0));
     return after >= through
         ? completedFuture(all)
         : history

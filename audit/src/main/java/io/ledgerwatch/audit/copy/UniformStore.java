@@ -77,7 +77,7 @@ final class UniformStore extends ForwardingStore {
 
   /**
    * What a copy with a borrowed history needs kept is the lender's history, and its own unchecked
-   * writes.
+   * writes. One that is {@link Ungrouped} also needs the transaction at its position.
    */
   private final class LendersPins implements Pins {
     private final Pins pins;
@@ -98,7 +98,7 @@ final class UniformStore extends ForwardingStore {
           (copy, position) ->
               own.merge(
                   Copies.borrows(store.kind(copy)) ? Copies.historySource(store, copy) : copy,
-                  position,
+                  Copies.mayGroup(store.kind(copy)) ? Math.max(0, position - 1) : position,
                   Math::min));
       for (String copy : positions.keySet()) {
         notebook

@@ -14,6 +14,10 @@ record Waits(LongFunction<CompletableFuture<Void>> afterMillis) {
     return new StoreException(StoreException.Kind.NOT_YET, why);
   }
 
+  static StoreException collected(String why) {
+    return new StoreException(StoreException.Kind.COLLECTED, why);
+  }
+
   static boolean isCollected(Throwable failure) {
     return StoreException.of(failure).kind() == StoreException.Kind.COLLECTED;
   }

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("ArrayRecordComponent") // Compared by content below.
 record WantedRows(KeyRange range, long @Nullable [] keys) {
   static final WantedRows HEARTBEAT = keys(Keys.of(Keys.MARKERS, 0));
+  static final WantedRows ACCOUNTS = all(KeyRange.table(Keys.ACCOUNTS));
   static final WantedRows SLOTS = all(KeyRange.table(Keys.RECEIPTS));
 
   private static final int KEYS_IN_A_READ = 20_000;
