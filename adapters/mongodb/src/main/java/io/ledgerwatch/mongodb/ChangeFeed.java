@@ -151,13 +151,8 @@ final class ChangeFeed implements Feed {
                   operation.equals("update")));
         }
       }
-      // One event stands for the loss of every row, and then the server ends the stream.
-      case "drop", "rename" ->
-          Names.forEachPage(
-              (from, to, limit) -> member.page(heldVersion - 1, from, to, limit),
-              "",
-              null,
-              rows -> rows.forEach(row -> hold(new Images.Write(row.name(), null, false))));
+      // One event stands for every row that went or came, and then the server ends the stream.
+      case "drop", "rename" -> Images.differences(member, heldVersion).forEach(this::hold);
       default -> {}
     }
   }

@@ -3,9 +3,12 @@ package io.ledgerwatch.mongodb;
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.kit.Member;
+import io.ledgerwatch.api.kit.Names;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -31,6 +34,33 @@ final class Images {
   record Commit(long version, List<Write> writes) {}
 
   private Images() {}
+
+  /**
+   * What a version did to the rows, where it dropped the collection or put another in its place.
+   */
+  static List<Write> differences(Member member, long version) {
+    Map<String, byte[]> was = scan(member, version - 1);
+    List<Write> writes = new ArrayList<>();
+    scan(member, version)
+        .forEach(
+            (name, value) -> {
+              if (!Arrays.equals(was.remove(name), value)) {
+                writes.add(new Write(name, value, false));
+              }
+            });
+    was.keySet().forEach(name -> writes.add(new Write(name, null, false)));
+    return writes;
+  }
+
+  private static Map<String, byte[]> scan(Member member, long version) {
+    Map<String, byte[]> values = new LinkedHashMap<>();
+    Names.forEachPage(
+        (from, to, limit) -> member.page(version, from, to, limit),
+        "",
+        null,
+        rows -> rows.forEach(row -> values.put(row.name(), row.value())));
+    return values;
+  }
 
   /** Commits that write no row twice share one read, from just before the first of them. */
   static void add(Member member, List<Commit> commits, boolean withBefore, Changes into) {

@@ -1,0 +1,49 @@
+package io.ledgerwatch.mongodb;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ledgerwatch.api.kit.Feed;
+import io.ledgerwatch.api.kit.Member;
+import io.ledgerwatch.api.kit.NamedRow;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+class ImagesTest {
+  private record Versions(List<Map<String, String>> rows) implements Member {
+    @Override
+    public long newest() {
+      return rows.size() - 1;
+    }
+
+    @Override
+    public List<NamedRow> get(long version, List<String> names) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public List<NamedRow> page(long version, String from, String to, int limit) {
+      return new TreeMap<>(rows.get((int) version))
+          .entrySet().stream()
+              .map(row -> new NamedRow(row.getKey(), row.getValue().getBytes(US_ASCII)))
+              .toList();
+    }
+
+    @Override
+    public Feed feed(long after, Feed.Purpose purpose) {
+      throw new UnsupportedOperationException();
+    }
+  }
+
+  @Test
+  void aCollectionThatIsPutInAnothersPlaceWritesTheRowsThatDiffer() {
+    Member member =
+        new Versions(
+            List.of(Map.of("a", "1", "b", "2", "c", "3"), Map.of("a", "1", "b", "9", "d", "4")));
+    assertThat(Images.differences(member, 1))
+        .map(one -> one.name() + (one.after() == null ? "-" : new String(one.after(), US_ASCII)))
+        .containsExactly("b9", "d4", "c-");
+  }
+}
