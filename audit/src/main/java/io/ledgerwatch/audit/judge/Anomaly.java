@@ -2,6 +2,7 @@ package io.ledgerwatch.audit.judge;
 
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Kind;
+import io.ledgerwatch.audit.LostAmounts;
 import io.ledgerwatch.audit.Transfer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,10 @@ public record Anomaly(
     List<Finding.Account> accounts,
     Finding.@Nullable Lost lost,
     String remark) {
+  public Anomaly {
+    lost = lost == null ? null : LostAmounts.stated(lost);
+  }
+
   /** What the exhibit says of earlier anomalies. */
   public enum Blame {
     /** It is the first, if no copy shows an earlier one. */

@@ -3,7 +3,7 @@ package io.ledgerwatch.audit.offchain;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Ledger;
-import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.LostAmounts;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.copy.Present;
 import io.ledgerwatch.audit.judge.Exhibit;
@@ -158,7 +158,7 @@ public record BranchSearch(
         sides,
         new Finding.Lost(
             stranded.size(),
-            stranded.stream().map(log::transfer).mapToLong(Transfer::amount).sum(),
+            LostAmounts.of(stranded.stream().map(log::transfer)),
             timeline.exact()),
         lacked.size(),
         lacking.map(log::transfer).orElse(null),

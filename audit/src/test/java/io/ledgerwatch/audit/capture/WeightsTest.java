@@ -7,7 +7,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class WeightsTest {
-  private static final BigInteger PRIME = BigInteger.TWO.pow(61).subtract(BigInteger.ONE);
+  private static final BigInteger PRIME = BigInteger.TWO.pow(64).subtract(BigInteger.valueOf(59));
   private static final long[] EDGES = {
     0, 1, (1L << 61) - 2, (1L << 61) - 1, 1L << 61, 1L << 62, Long.MAX_VALUE
   };
@@ -17,16 +17,26 @@ class WeightsTest {
   @Test
   void aWeightIsTheExactProductModuloThePrime() {
     for (int i = 0; i < 100_000; i++) {
-      long sum = random.nextLong(PRIME.longValue());
+      long sum = random.nextInt(8) == 0 ? -60 : Long.remainderUnsigned(random.nextLong(), -59);
       long hash = random.nextInt(8) == 0 ? -1 : random.nextLong();
       long amount = amount();
       BigInteger exact =
-          BigInteger.valueOf(hash >>> 4)
+          BigInteger.valueOf(hash >>> 6)
               .multiply(BigInteger.valueOf(amount))
-              .add(BigInteger.valueOf(sum));
+              .add(new BigInteger(Long.toUnsignedString(sum)));
       assertThat(Weights.add(sum, hash, amount))
           .as("%d + %d x %d", sum, hash, amount)
           .isEqualTo(exact.mod(PRIME).longValue());
+    }
+  }
+
+  @Test
+  void noErrorInABalanceWeighsNothing() {
+    for (int bits = 1; bits < Long.SIZE; bits++) {
+      for (long below = 1; below < 100; below++) {
+        long error = Math.max(1, (1L << bits) - below);
+        assertThat(Weights.add(0, random.nextLong(), error)).as("%d", error).isNotZero();
+      }
     }
   }
 

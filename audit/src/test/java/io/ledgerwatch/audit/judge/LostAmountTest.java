@@ -1,0 +1,35 @@
+package io.ledgerwatch.audit.judge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.Finding;
+import io.ledgerwatch.audit.LostAmounts;
+import io.ledgerwatch.audit.Outcome;
+import io.ledgerwatch.audit.Transfer;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class LostAmountTest {
+  @Test
+  void anAmountThatIsTooLargeIsALowerBoundAndItsFirstCommitIsStillKnown() {
+    Transfer first = new Transfer(1, 0, 0, 1, 1L << 60, Outcome.COMMITTED, 9, false);
+    long amount = LostAmounts.of(Collections.nCopies(20, first).stream());
+    Exhibit loss =
+        new Exhibit.Loss(
+            null,
+            first,
+            9,
+            5,
+            40,
+            new Finding.Lost(20, amount, true),
+            List.of(new Exhibit.Slot("a", true, null)));
+    Setting setting = new Setting(new Bank(1, 3, 1L << 62, 0, 1L << 60), List.of("a"), false, true);
+
+    assertThat(new Judge(setting).anomalies(loss))
+        .singleElement()
+        .returns(new Finding.Lost(20, Long.MAX_VALUE, false), Anomaly::lost)
+        .returns(Anomaly.Blame.OWN, Anomaly::blame);
+  }
+}
