@@ -15,7 +15,7 @@ class ImagesTest {
   private record Versions(List<Map<String, String>> rows) implements Member {
     @Override
     public long newest() {
-      return rows.size() - 1;
+      return rows.size() - 1L;
     }
 
     @Override

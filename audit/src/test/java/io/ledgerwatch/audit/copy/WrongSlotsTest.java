@@ -24,7 +24,7 @@ class WrongSlotsTest {
             text -> text.replaceFirst(" ", " 1"),
             text -> "9999" + text,
             text -> "nonsense",
-            text -> text.split(" ")[0] + " 0 0 0");
+            text -> text.replaceFirst(" .*", " 0 0 0"));
     for (int seed = 0; seed < 2 * distortions.size(); seed++) {
       UnaryOperator<String> distort = distortions.get(seed % distortions.size());
       Model model = new Model(seed, 512, ATOMIC);
