@@ -4,10 +4,12 @@ import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.audit.Check;
+import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.WrongReads;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.audit.judge.Text;
+import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.reads.ReadDoubt;
@@ -159,10 +161,17 @@ final class DoubtAudit {
     KeyRange account = KeyRange.single(one.row().key());
     one.state = pieces.isEmpty() ? State.DONE : State.ASKING;
     if (!pieces.isEmpty()) {
+      ReadDoubt.Slot receipt = Objects.requireNonNull(one.doubt.receipt());
+      KeyRange slot = KeyRange.single(receipt.key());
       loop.when(
-          auditors.captured(pieces, account),
-          (history, failure) -> {
-            boolean wrong = failure == null && neverGoesBack(history.changesIn(account), one.row());
+          Futures.all(List.of(auditors.captured(pieces, account), auditors.captured(pieces, slot))),
+          (histories, failure) -> {
+            boolean wrong =
+                failure == null
+                    && neverGoesBack(
+                        histories.get(0).changesIn(account),
+                        committedAt(histories.get(1).changesIn(slot), receipt),
+                        one.row());
             one.state = wrong ? State.WRONG : State.DONE;
           });
     }
@@ -192,10 +201,24 @@ final class DoubtAudit {
     return pieces;
   }
 
-  /** Whether the history has the leg, and no later change leaves the balance that was read. */
-  private static boolean neverGoesBack(Changes history, WrongReads.Row read) {
+  /** Where a slot's history first has a receipt; 0 if it does not. */
+  private static long committedAt(Changes slot, ReadDoubt.Slot receipt) {
+    return IntStream.range(0, slot.size())
+        .filter(i -> Receipt.reached(Receipt.read(slot.before(), i)) < receipt.reached())
+        .filter(i -> Receipt.reached(Receipt.read(slot.after(), i)) == receipt.reached())
+        .mapToLong(slot.versions()::get)
+        .findFirst()
+        .orElse(0);
+  }
+
+  /**
+   * Whether the history has the leg in the commit of its receipt, and no later change leaves the
+   * balance that was read. Another transfer may have made the same change.
+   */
+  private static boolean neverGoesBack(Changes history, long commit, WrongReads.Row read) {
     int leg =
         IntStream.range(0, history.size())
+            .filter(i -> history.versions().get(i) == commit)
             .filter(i -> Objects.equals(Text.of(history.before(), i), read.got()))
             .filter(i -> Objects.equals(Text.of(history.after(), i), read.right()))
             .findFirst()

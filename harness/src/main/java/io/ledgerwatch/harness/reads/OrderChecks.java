@@ -98,7 +98,12 @@ final class OrderChecks implements OrderedReads.Listener {
     if (committed.length > 0) {
       OrderedReads.Batch done =
           new OrderedReads.Batch(
-              sentAt, loop.nanoTime(), shownBefore(sentAt), slots, reached, legs(batch, committed));
+              sentAt,
+              loop.nanoTime(),
+              shownBefore(sentAt),
+              slots,
+              reached,
+              legs(batch, committed, slots, reached));
       copies.forEach(reads -> reads.add(done));
     }
     replyNanos = Math.min(LONGEST_REPLY_NANOS, loop.nanoTime() - sentAt);
@@ -157,7 +162,7 @@ final class OrderChecks implements OrderedReads.Listener {
         .orElse(Heartbeat.NONE);
   }
 
-  private Map<Integer, Leg> legs(Transactions batch, int[] committed) {
+  private Map<Integer, Leg> legs(Transactions batch, int[] committed, Longs slots, Longs reached) {
     Map<Integer, Leg> legs = new HashMap<>();
     int end = Math.min(committed.length, MAX_LEGS * TRANSFERS_FOR_A_LEG);
     for (int first = 0; first < end; first += TRANSFERS_FOR_A_LEG) {
@@ -175,7 +180,8 @@ final class OrderChecks implements OrderedReads.Listener {
           new Leg(
               batch.keys().get(write),
               Decimal.read(batch.expected(), write),
-              Decimal.read(batch.values(), write)));
+              Decimal.read(batch.values(), write),
+              new ReadDoubt.Slot(slots.get(coldest / 2), reached.get(coldest / 2))));
     }
     return legs;
   }

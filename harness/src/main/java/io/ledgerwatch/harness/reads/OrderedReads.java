@@ -261,9 +261,9 @@ final class OrderedReads {
     if (found.rows().stream().anyMatch(row -> row.how() == How.ORDER)) {
       listener.wrong(found);
     } else if (overwritten == null) {
-      overwritten = new ReadDoubt(found, lackedSince, lackedUntil);
+      overwritten = new ReadDoubt(found, lackedSince, lackedUntil, null);
     } else if (overwritten.reads().subject().equals(found.subject())) {
-      overwritten = new ReadDoubt(found, overwritten.since(), overwritten.until());
+      overwritten = new ReadDoubt(found, overwritten.since(), overwritten.until(), null);
     }
   }
 

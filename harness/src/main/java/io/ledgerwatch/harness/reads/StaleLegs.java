@@ -27,8 +27,11 @@ final class StaleLegs {
   /** A doubt is repeated this long, so that a new leader hears of it too. */
   private static final long KEPT_NANOS = TimeUnit.SECONDS.toNanos(15);
 
-  /** What a committed transfer did to one account. */
-  record Leg(long account, long before, long after) {}
+  /**
+   * What a committed transfer was to do to one account. If the store applies differences, it may
+   * have met another balance.
+   */
+  record Leg(long account, long before, long after, ReadDoubt.Slot receipt) {}
 
   static final class Stale {
     final Leg leg;
@@ -121,7 +124,7 @@ final class StaleLegs {
           });
       return;
     }
-    one.doubt = new ReadDoubt(reads(one, How.RECEIPT), one.since, until);
+    one.doubt = new ReadDoubt(reads(one, How.RECEIPT), one.since, until, one.leg.receipt);
     doubted.add(one);
     if (doubted.size() > MAX_DOUBTS) {
       doubted.remove();

@@ -1,0 +1,89 @@
+package io.ledgerwatch.harness.check;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.mockito.ArgumentMatchers.any;
+import static org.mockito.Mockito.mock;
+import static org.mockito.Mockito.when;
+
+import io.ledgerwatch.api.Changes;
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.Heartbeat;
+import io.ledgerwatch.audit.Streams;
+import io.ledgerwatch.audit.WrongReads;
+import io.ledgerwatch.audit.capture.Capture;
+import io.ledgerwatch.audit.capture.Layout;
+import io.ledgerwatch.audit.capture.Piece;
+import io.ledgerwatch.audit.capture.PieceTally;
+import io.ledgerwatch.audit.judge.Setting;
+import io.ledgerwatch.harness.capture.Auditors;
+import io.ledgerwatch.harness.facts.FactKeeper;
+import io.ledgerwatch.harness.reads.ReadDoubt;
+import io.ledgerwatch.harness.sim.SimNode;
+import io.ledgerwatch.harness.sim.World;
+import java.time.Clock;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A worker meant to take account 1 from 997 to 998, and has read 997 beside its receipt. */
+class DoubtAuditTest {
+  private static final long SLOT = Streams.slotKey(Streams.id(0, 1), 0, 8);
+
+  private final Changes history = new Changes(4);
+
+  @Test
+  void theReadIsWrongIfItsCommitMadeThatChange() {
+    change(5, 1, "997", "998");
+    change(5, SLOT, null, "0 2 1 1");
+    assertThat(isFiled()).isTrue();
+  }
+
+  @Test
+  void theReadIsRightIfItsCommitMetAnotherBalanceAndALaterOneMadeThatChange() {
+    change(4, 1, "997", "996");
+    change(5, 1, "996", "997");
+    change(5, SLOT, null, "0 2 1 1");
+    change(6, 1, "997", "998");
+    assertThat(isFiled()).isFalse();
+  }
+
+  private void change(long version, long key, String before, String after) {
+    history.add(
+        version, key, before == null ? null : before.getBytes(US_ASCII), after.getBytes(US_ASCII));
+  }
+
+  private boolean isFiled() {
+    World world = new World(1);
+    SimNode node = world.start("auditor-1");
+    FactKeeper.Shelf shelf = mock(FactKeeper.Shelf.class);
+    when(shelf.save(any())).thenReturn(completedFuture(true));
+    Setting setting = new Setting(new Bank(7, 3, 3000, 0, 5), List.of("a"), false, true);
+    FactKeeper keeper = new FactKeeper(node, setting, shelf, Clock.systemUTC());
+    Layout layout = mock(Layout.class);
+    when(layout.listsCommits("a")).thenReturn(true);
+    Auditors auditors = mock(Auditors.class);
+    when(auditors.layout()).thenReturn(layout);
+    when(auditors.captured(any(), any(KeyRange.class)))
+        .thenReturn(completedFuture(new Capture(List.of(), List.of(history))));
+    Window start = new Window(new Heartbeat(1, 1, 1), 0, 1, true);
+    Window end = new Window(new Heartbeat(2, 2, 2), 0, 2, true);
+    end.histories.put(
+        "a", new TalliedRead(List.of(Piece.history("a", KeyRange.ALL, 2, 9)), PieceTally.ZERO));
+    Windows windows = mock(Windows.class);
+    when(windows.verified()).thenReturn(start, end);
+
+    DoubtAudit doubts = new DoubtAudit(node, auditors, windows, keeper);
+    doubts.marked(end);
+    WrongReads.Row row = new WrongReads.Row(WrongReads.How.RECEIPT, 1, 0, "997", "998");
+    WrongReads reads = new WrongReads("a", 1, 0, List.of(row));
+    doubts.hear(new ReadDoubt(reads, end.heartbeat, end.heartbeat, new ReadDoubt.Slot(SLOT, 1)));
+    doubts.advance(copy -> 2);
+    world.run(Duration.ofSeconds(1));
+    doubts.advance(copy -> 2);
+    assertThat(doubts.isIdle()).isTrue();
+    return !keeper.facts().filings().isEmpty();
+  }
+}
