@@ -101,8 +101,11 @@ public record BranchSearch(
     List<Unverified.Logged> lacked = agreed().filter(one -> !log.isIn(own, one)).toList();
     Optional<Unverified.Logged> lacking = lacked.stream().findFirst();
     Optional<Map.Entry<Long, Heartbeat>> beat = ownHeartbeat(copy);
+    // While heartbeats stand still, a member goes on applying the others' markers and transfers.
+    long shared = agreed().mapToLong(one -> positions.getOrDefault(one.id(), 0L)).max().orElse(0);
     Optional<Exhibit.Change> bookkeeping =
-        tail.afterItsHeartbeats(doubted.keySet()).filter(any -> first.isEmpty() && beat.isEmpty());
+        tail.afterItsHeartbeats(doubted.keySet(), shared)
+            .filter(any -> first.isEmpty() && beat.isEmpty());
     Stream<Exhibit.Side> answered =
         present.entrySet().stream()
             .map(
@@ -141,7 +144,9 @@ public record BranchSearch(
             .or(
                 () ->
                     doubted.entrySet().stream()
-                        .filter(row -> tail.afterItsHeartbeats(Set.of(row.getKey())).isPresent())
+                        .filter(
+                            row ->
+                                tail.afterItsHeartbeats(Set.of(row.getKey()), shared).isPresent())
                         .flatMap(row -> timeline.missedBy(own.heartbeat(), row.getValue()).stream())
                         .findFirst());
     return new Exhibit.Branch(
@@ -164,7 +169,11 @@ public record BranchSearch(
         lacking.map(log::transfer).orElse(null),
         missed.orElse(null),
         // With no more to show than a marker, one that gains heartbeats may only be behind.
-        tail.end() > timeline.stalledAt(copy, own.heartbeat()).orElse(Long.MAX_VALUE)
+        tail.end()
+                > timeline
+                    .stalledAt(copy, own.heartbeat())
+                    .filter(at -> at >= shared)
+                    .orElse(Long.MAX_VALUE)
             || (bookkeeping.isEmpty()
                 && earlier.filter(then -> tail.end() > then.end()).isPresent()));
   }

@@ -67,9 +67,9 @@ public record HistoryTail(List<Exhibit.Change> changes) {
     return changes.isEmpty() ? 0 : changes.get(changes.size() - 1).own();
   }
 
-  /** The first change to one of these rows after the last heartbeat. */
-  Optional<Exhibit.Change> afterItsHeartbeats(Set<Long> keys) {
-    long last = heartbeats().isEmpty() ? 0 : heartbeats().lastKey();
+  /** The first change to one of these rows after the last heartbeat, and after a position. */
+  Optional<Exhibit.Change> afterItsHeartbeats(Set<Long> keys, long shared) {
+    long last = Math.max(shared, heartbeats().isEmpty() ? 0 : heartbeats().lastKey());
     return changes.stream().filter(one -> keys.contains(one.key()) && one.own() > last).findFirst();
   }
 
