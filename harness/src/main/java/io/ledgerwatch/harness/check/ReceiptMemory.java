@@ -76,6 +76,10 @@ final class ReceiptMemory {
             cursor.fail(copy, ReceiptSource.Lack.of(failure));
             return;
           }
+          // A window that was read as the store went back has some of the lost transfers only.
+          if (!reading.total().commitsMatchReceipts()) {
+            kept.interrupt();
+          }
           kept.add(receipts, auditors.layout().hasMembersPositions(copy));
           cursor.moveTo(step.end().ordinal());
           moved.run();
