@@ -46,11 +46,12 @@ With new seeds, 10,000 schedules of a reseed and a bug then had no failure, wher
 
 Sixteen times CI's count of every seeded test, on new seeds and with deputies, was 99,328 schedules, most of them of the log alone. Six failed. Each ended as a fail, which was right, with an entry that was not:
 
-| seed | schedule | what was wrong |
-|---|---|---|
-| 9400006, 9440035 | a split brain | A missing marker is blamed on every copy. |
-| 9540007 | a split brain | `lost-history` is blamed on the side that stayed. |
-| 9540005 | a store that goes back, with cells | A later commit is named as proven first. |
-| 9440150, 9540071 | a store that goes back; a gap | The follower is listed as not examined, where the test wants it blamed. |
+| seed | schedule | what was wrong | now |
+|---|---|---|---|
+| 9400006, 9440035 | a split brain | A missing marker was blamed on every copy. | [mended](split-behind-shared-markers.md) |
+| 9540005 | a store that goes back, with cells | A later commit was named as proven first. | [mended](window-read-across-a-restore.md) |
+| 9440150 | a store that goes back | The follower was listed as not examined, though an earlier look had read it. | [mended](slow-taken-for-silent.md) |
+| 9540071 | a gap | A downstream follower was listed as not examined. | The schedule was wrong: such a follower is not judged by its slots, and its history showed nothing. |
+| 9540007 | a split brain, with no row history | `lost-history` is blamed on the side that stayed. | Open. Only the leader had seen that the other side's transfers were recorded after a heartbeat that it lacks, and the leader was killed. |
 
-None is mended.
+The seven under "What is left" are open too. `RelationTest.damageToTwoRowsOfEveryCopyIsOneEntry` shows the second, and is expected to fail.

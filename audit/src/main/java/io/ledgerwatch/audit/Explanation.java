@@ -39,8 +39,14 @@ public final class Explanation {
     return finding.unexamined().isEmpty()
         ? Optional.empty()
         : Optional.of(
-            "The fault at version %d was not examined on %s."
-                .formatted(finding.badAt(), names(finding.unexamined())));
+            "The fault %s was not examined on %s."
+                .formatted(
+                    place(finding.goodThrough(), finding.badAt()), names(finding.unexamined())));
+  }
+
+  /** Where a fault with these bounds shows, in running text. */
+  public static String place(long goodThrough, long badAt) {
+    return badAt == Finding.UNBOUNDED ? "after version " + goodThrough : "at version " + badAt;
   }
 
   /** Names in running text, such as {@code primary, replica-1 and follower}. */
@@ -57,8 +63,10 @@ public final class Explanation {
           .formatted(printable(finding.label()), finding.goodThrough(), finding.badAt());
     }
     if (finding.firstBadCommit() == null) {
-      return "No commit is named. The last version known to have been right is %d; %d is wrong."
-          .formatted(finding.goodThrough(), finding.badAt());
+      return "No commit is named. The last version known to have been right is %d; %s is wrong."
+          .formatted(
+              finding.goodThrough(),
+              finding.badAt() == Finding.UNBOUNDED ? "a later one" : finding.badAt());
     }
     return finding.firstProven()
         ? "First bad commit: " + finding.firstBadCommit() + "."

@@ -42,6 +42,9 @@ public record Finding(
     List<String> unexamined,
     @Nullable Lost lost,
     @Nullable String label) {
+  /** Stands for {@code badAt} while the store has given no version that is known to be wrong. */
+  public static final long UNBOUNDED = Long.MAX_VALUE;
+
   /** The order of a report's entries. */
   public static final Comparator<Finding> ORDER =
       Comparator.comparingLong(Finding::badAt).thenComparing(Finding::id);

@@ -49,9 +49,13 @@ public record RunState(
    * Earlier progress is not kept, so such a claim is withdrawn whole.
    */
   public RunState {
+    long verified = verifiedThrough.values().stream().min(Long::compare).orElse(0L);
     verifiedThrough = new LinkedHashMap<>(verifiedThrough);
     for (Finding finding : findings) {
       boolean convicts = finding.firstBadCommit() != null || finding.lost() != null;
+      if (convicts && verified > finding.goodThrough()) {
+        verifiedTransfers = 0;
+      }
       verifiedThrough.replaceAll(
           (copy, version) ->
               convicts && version > finding.goodThrough() && finding.copies().contains(copy)

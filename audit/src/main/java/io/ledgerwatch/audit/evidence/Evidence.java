@@ -93,6 +93,9 @@ public record Evidence(
       if (tree.path("reported") instanceof ObjectNode reported && !reported.has("label")) {
         reported.putNull("label");
       }
+      if (tree.path("coverage") instanceof ObjectNode coverage && !coverage.has("accounted")) {
+        addExtentOfTheLog(tree, coverage);
+      }
       return format.intValue() == 1 ? formatOne(tree) : MAPPER.treeToValue(tree, Evidence.class);
     } catch (JacksonException e) {
       throw new UnreadableEvidenceException(
@@ -102,6 +105,17 @@ public record Evidence(
 
   public String toJson() {
     return MAPPER.writeValueAsString(this);
+  }
+
+  /** Such a file has no record of how far the search for a loss went, other than its conclusion. */
+  private static void addExtentOfTheLog(JsonNode tree, ObjectNode coverage) {
+    coverage.putNull("accounted");
+    if (tree.path("reported").path("lost").isObject()
+        && coverage.path("examined") instanceof ObjectNode examined) {
+      tree.path("setting")
+          .path("copies")
+          .forEach(copy -> examined.put(copy.asString(), Long.MAX_VALUE));
+    }
   }
 
   private static void requireShortLists(JsonNode node) throws UnreadableEvidenceException {

@@ -110,7 +110,7 @@ record EvidenceFormatOne(Finding reported, Known setting, List<Stored> exhibits)
         Evidence.FORMAT,
         reported,
         new Setting(setting.bank, setting.copies, setting.streamFed, true),
-        new SearchExtent(examined, List.of()),
+        new SearchExtent(examined, List.of(), Long.MAX_VALUE),
         filings);
   }
 }

@@ -289,6 +289,11 @@ public sealed interface Exhibit {
       Finding.Lost lost,
       List<Slot> slots)
       implements Exhibit {
+    /** The same, with a later position that has survived. */
+    public Loss after(long survived) {
+      return new Loss(fork, first, position, survived, through, lost, slots);
+    }
+
     /** The same, with its figures as lower bounds. */
     public Loss inexact() {
       Finding.Lost atLeast = new Finding.Lost(lost.transfers(), lost.amount(), false);

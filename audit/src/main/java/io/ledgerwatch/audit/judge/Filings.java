@@ -23,6 +23,8 @@ public final class Filings {
           // A step that no member shows is placed after all that is known to precede it.
           .thenComparingLong(
               filing -> filing.exhibit() instanceof Exhibit.Step step ? -step.position() : 0)
+          .thenComparingLong(
+              filing -> filing.exhibit() instanceof Exhibit.Loss loss ? -loss.after() : 0)
           .thenComparing(Filing::namedAt)
           .thenComparing(Filing::toString);
 

@@ -41,8 +41,12 @@ final class LossRule {
               : (named && loss.lost().exact() ? "" : "no earlier than ") + goodThrough;
       // The heartbeats that were lost may never have been read on any copy.
       long from = Math.max(loss.through(), Math.max(fork.acknowledged().floor(), badAt));
-      remark.append("History went back from version %d to %s. ".formatted(from, to));
+      remark.append(
+          from == Finding.UNBOUNDED
+              ? "History went back to %s. ".formatted(to)
+              : "History went back from version %d to %s. ".formatted(from, to));
     }
+
     if (!keeping.isEmpty()) {
       remark.append(
           "The first lost transfer is still on %s.".formatted(Explanation.names(keeping)));

@@ -12,8 +12,10 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,19 +41,29 @@ final class Writeup {
         (cause.is(Kind.WRONG_AMOUNT) || cause.is(Kind.WRONG_BALANCE))
             && !Collections.disjoint(unexamined, coverage.readForWriting());
     // Once snapshots have ruled out damage, copies can differ only by the order of their commits.
+    OptionalLong damagedAfter =
+        group.stream()
+            .filter(event -> event.exhibit() instanceof Exhibit.Row && cause.involves(event))
+            .mapToLong(event -> event.anomaly().goodThrough())
+            .filter(after -> after < anomaly.goodThrough())
+            .min();
     boolean named =
         !mayBeInnocent
-            && (!cause.isInherited() || uncovered.isEmpty() || cause.showsASwap(setting));
+            && (!cause.isInherited()
+                || (uncovered.isEmpty() && damagedAfter.isEmpty())
+                || cause.showsASwap(setting));
     Long commit = named ? anomaly.commit() : null;
-    long goodThrough =
-        named
-            ? anomaly.goodThrough()
-            : Math.min(
-                anomaly.goodThrough(),
-                uncovered.stream()
-                    .mapToLong(copy -> coverage.examined().getOrDefault(copy, 0L))
-                    .min()
-                    .orElse(0));
+    long reach = coverage.reach(setting.copies());
+    // Slots show only that commits are there, and not that they are right.
+    long knownRight =
+        !named
+            ? LongStream.concat(
+                    uncovered.stream()
+                        .mapToLong(copy -> coverage.examined().getOrDefault(copy, 0L)),
+                    damagedAfter.stream())
+                .min()
+                .orElse(0)
+            : bySlots ? coverage.reach(copies) : Long.MAX_VALUE;
     String remark =
         named
             ? (anomaly.remark() + " " + ReadRule.longest(group)).strip()
@@ -70,8 +82,12 @@ final class Writeup {
         commit,
         commit != null
             && anomaly.blame() == Anomaly.Blame.OWN
-            && (bySlots || (uncovered.isEmpty() && setting.listsCommits())),
-        goodThrough,
+            && reach >= anomaly.badAt()
+            && setting.listsCommits(),
+        // A reply with no version may have come at any time.
+        commit == null && cause.exhibit() instanceof Exhibit.Disputed
+            ? 0
+            : Math.min(anomaly.goodThrough(), knownRight),
         anomaly.badAt(),
         bySlots && anomaly.kind() == Kind.LOST_HISTORY
             ? 1
@@ -119,17 +135,20 @@ final class Writeup {
       Setting setting, Anomaly anomaly, List<String> copies, String remark) {
     List<String> sentences = new ArrayList<>();
     sentences.add(
-        "On %s, at version %d, %s."
+        "On %s, %s, %s."
             .formatted(
                 copies.isEmpty()
                     ? "a member that the store does not name"
                     : Explanation.names(copies),
-                Objects.requireNonNullElse(anomaly.commit(), anomaly.badAt()),
+                Explanation.place(
+                    anomaly.goodThrough(),
+                    Objects.requireNonNullElse(anomaly.commit(), anomaly.badAt())),
                 anomaly.kind().meaning()));
     Finding.Lost lost = anomaly.lost();
     if (lost != null
         && anomaly.kind() == Kind.LOST_HISTORY
         && lost.transfers() == 0
+        && anomaly.transfers().isEmpty()
         && lost.exact()) {
       sentences.add("No transfer was among them, only Ledgerwatch's heartbeats.");
     } else if (lost != null && anomaly.kind() == Kind.LOST_HISTORY && lost.transfers() > 0) {

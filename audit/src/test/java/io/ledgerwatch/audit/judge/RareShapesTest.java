@@ -165,7 +165,7 @@ class RareShapesTest {
 
   /** No snapshot of the last copy has been examined, as after a gap. */
   private static List<String> entries(Exhibit... exhibits) {
-    SearchExtent extent = new SearchExtent(Map.of("a", 99L, "b", 99L), List.of());
+    SearchExtent extent = new SearchExtent(Map.of("a", 99L, "b", 99L), List.of(), 99L);
     return Grouping.entries(JUDGE, merged(Stream.of(exhibits)), extent).stream()
         .map(Grouping.Entry::finding)
         .map(one -> one.kind() + " " + one.copies() + " " + one.firstBadCommit())

@@ -1,6 +1,7 @@
 package io.ledgerwatch.audit.judge;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Check;
@@ -20,6 +21,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each relation, with a pair that it joins and a near one that it must leave apart. */
 class RelationTest {
@@ -27,7 +29,7 @@ class RelationTest {
   private static final Setting SETTING =
       new Setting(new Bank(1, 100, 10_000, 0, 5), ALL, false, true, List.of("sink"));
   private static final SearchExtent COVERED =
-      new SearchExtent(Map.of("a", 999L, "b", 999L, "c", 999L, "sink", 999L), List.of("a"));
+      new SearchExtent(Map.of("a", 999L, "b", 999L, "c", 999L, "sink", 999L), List.of("a"), 999L);
 
   /** An event of one account, which should have 100. Copies are written as one word each. */
   private static final class Seen {
@@ -332,6 +334,35 @@ class RelationTest {
     carried.examined = List.of("a", "b", "c");
     later.examined = List.of("a", "sink");
     assertThat(entries(cause, carried, later)).containsExactly("wrong-balance a");
+  }
+
+  @Test
+  void aCommitThatOnlyReplacedADamagedRowIsNotNamed() {
+    Seen damage = seen(Kind.DAMAGED_ROW, "sink", 20).since(5);
+    Seen commit = seen(Kind.WRONG_AMOUNT, "sink", 20).inherited();
+    assertThat(findings(commit, damage))
+        .extracting(Finding::firstBadCommit, Finding::goodThrough)
+        .containsExactly(tuple(null, 5L));
+  }
+
+  @Test
+  void aCommitThatIsWrongInItselfMayHaveComeBeforeALossWithWideBounds() {
+    Seen loss = seen(Kind.LOST_HISTORY, "a b c sink", 30).since(5);
+    assertThat(entries(loss, seen(Kind.MISSING_LEG, "a", 20).in(8))).hasSize(2);
+    assertThat(entries(loss, seen(Kind.MISSING_LEG, "a", 40).in(8))).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "damage to two rows is two entries if one copy has narrower bounds for one of them",
+      withExceptions = AssertionError.class)
+  void damageToTwoRowsOfEveryCopyIsOneEntry() {
+    assertThat(
+            entries(
+                seen(Kind.DAMAGED_ROW, "a", 10).since(5),
+                seen(Kind.DAMAGED_ROW, "b c sink", 21).since(6),
+                seen(Kind.DAMAGED_ROW, "a b c sink", 20).since(6).in(8)))
+        .hasSize(1);
   }
 
   @Test

@@ -16,6 +16,9 @@ public record Lookups(StoreAdapter adapter, StoreSettings settings) {
 
   public List<String> of(Finding finding) {
     long version = Objects.requireNonNullElse(finding.firstBadCommit(), finding.badAt());
+    if (version == Finding.UNBOUNDED) {
+      return List.of();
+    }
     // A commit that is missing leaves no wrong account, so its transfer's are shown.
     Stream<Long> accounts =
         finding.accounts().isEmpty()

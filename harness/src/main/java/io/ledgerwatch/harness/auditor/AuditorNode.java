@@ -141,7 +141,7 @@ public final class AuditorNode {
     tickedAt = loop.nanoTime();
     serve(LeaderUpdate.METHOD, (from, body) -> hear(from, body.json(LeaderUpdate.class)));
     serve(Pulse.METHOD, (from, body) -> election.hearPulse(body.json(LeadClaim.class)));
-    serve(WorkerLink.CHECK_IN, (from, body) -> checkIn(from, body.json(Load.Status.class)));
+    serve(WorkerLink.CHECK_IN, (from, body) -> checkIn(from, body.json(WorkerLink.CheckIn.class)));
     serve(RunObserver.STATE, (from, body) -> answer(body.json(RunObserver.Question.class)));
     serve(RelayLink.METHOD, (from, body) -> relay(from, body.json(RelayLink.Question.class)));
     Standby.serve(network);
@@ -233,7 +233,9 @@ public final class AuditorNode {
   private LeaderUpdate relay(String from, RelayLink.Question question) {
     LeaderUpdate.Reply told = question.told();
     keeper.learn(told.facts(), told.lastView());
-    checkIns.auditor(from, told);
+    if (question.hears()) {
+      checkIns.auditor(from, told);
+    }
     reads.changed(told.changes());
     if (heard == null) {
       throw CallException.refusal(0, "no leader yet");
@@ -258,8 +260,14 @@ public final class AuditorNode {
         && beat.facts().phase().compareTo(Phase.CLOSING) < 0;
   }
 
-  private Load.Order checkIn(String worker, Load.Status status) {
-    checkIns.worker(worker, status);
+  private Load.Order checkIn(String worker, WorkerLink.CheckIn checkIn) {
+    Load.Status status = checkIn.status();
+    boolean closing = keeper.facts().phase() == Phase.CLOSING;
+    if (closing ? checkIn.hearsOthers() : checkIn.hears()) {
+      checkIns.worker(worker, status);
+    } else if (closing) {
+      keeper.learn(Witnesses.deaf(worker));
+    }
     status.wrongReads().forEach(reads::file);
     if (!status.outlived().isEmpty() || !status.marks().isEmpty()) {
       keeper.learn(Witnesses.told(status.outlived(), status.marks()));

@@ -7,6 +7,7 @@ import io.ledgerwatch.wire.Loop;
 import io.ledgerwatch.wire.Network;
 import io.ledgerwatch.wire.Out;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,6 +18,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The auditors as a leader hears of them, through their replies to its updates. */
 final class HeardAuditors {
@@ -26,7 +28,17 @@ final class HeardAuditors {
   /** Word of a relayed auditor waits at its candidate, and it may have to find another. */
   private static final long RELAYED_SILENCE_NANOS = Duration.ofMillis(1500).toNanos();
 
-  private record Heard(LeaderUpdate.Reply reply, long at) {}
+  /** A node is far if each of its last answers took this much longer than the nearest one's. */
+  private static final long FAR_NANOS = Duration.ofMillis(400).toNanos();
+
+  private static final int TRIPS_KEPT = 8;
+
+  /** {@code trips} are the times that its last few answers took. */
+  private record Heard(LeaderUpdate.Reply reply, long at, List<Long> trips) {
+    long quickest() {
+      return trips.size() < TRIPS_KEPT ? 0 : Collections.min(trips);
+    }
+  }
 
   /** What an update depends on. */
   record Audience(Facts.Digest digest, boolean brief) {}
@@ -56,6 +68,7 @@ final class HeardAuditors {
   void send(Function<Audience, LeaderUpdate> beat, Consumer<LeaderUpdate.Reply> replied) {
     Map<Audience, Out> bodies = new HashMap<>();
     long place = turn++;
+    long sentAt = loop.nanoTime();
     for (String auditor : roster.direct()) {
       Heard last = auditors.get(auditor);
       Out body =
@@ -69,7 +82,7 @@ final class HeardAuditors {
           (in, failure) -> {
             if (failure == null) {
               LeaderUpdate.Reply reply = in.json(LeaderUpdate.Reply.class);
-              auditors.put(auditor, new Heard(reply, loop.nanoTime()));
+              hear(auditor, reply, loop.nanoTime() - sentAt);
               gone.remove(auditor);
               reply.auditors().forEach(this::hearOf);
               replied.accept(reply);
@@ -87,12 +100,13 @@ final class HeardAuditors {
   /**
    * The nodes to hand pieces to, of those that are up: the relayed auditors, or else any auditors,
    * or else the stand-ins. The leader is one only if it is alone, since rows would fill its heap
-   * and delay its beats.
+   * and delay its beats. A node behind a slow link counts as down, or it would hold up all the
+   * rest.
    */
   List<String> readers() {
     List<String> up = roster.relayed().stream().filter(this::isUp).toList();
-    up = up.isEmpty() ? roster.auditors().stream().filter(this::isUp).toList() : up;
-    up = up.isEmpty() ? roster.standIns().stream().filter(this::isUp).toList() : up;
+    up = up.isEmpty() ? roster.auditors().stream().filter(this::isNear).toList() : up;
+    up = up.isEmpty() ? roster.standIns().stream().filter(this::isNear).toList() : up;
     List<String> others = up.stream().filter(node -> !node.equals(network.self())).toList();
     return others.isEmpty() ? List.of(network.self()) : others;
   }
@@ -116,6 +130,29 @@ final class HeardAuditors {
         .skip(1)
         .findFirst()
         .orElse(0L);
+  }
+
+  private void hear(String auditor, LeaderUpdate.Reply reply, long tripNanos) {
+    Stream<Long> earlier =
+        Stream.ofNullable(auditors.get(auditor)).flatMap(heard -> heard.trips.stream());
+    List<Long> trips = Stream.concat(Stream.of(tripNanos), earlier).limit(TRIPS_KEPT).toList();
+    auditors.put(auditor, new Heard(reply, loop.nanoTime(), trips));
+  }
+
+  /** If every node is far, it is this one's link that is slow. One that is only busy says so. */
+  private boolean isNear(String auditor) {
+    Heard heard = auditors.get(auditor);
+    if (heard == null || heard.quickest() < FAR_NANOS) {
+      return isUp(auditor);
+    }
+    long nearest =
+        auditors.entrySet().stream()
+            .filter(other -> !other.getKey().equals(network.self()) && isUp(other.getKey()))
+            .mapToLong(other -> other.getValue().quickest())
+            .min()
+            .orElse(0);
+    return isUp(auditor)
+        && heard.quickest() < FAR_NANOS + 2 * nearest + heard.reply.patienceNanos() / 3;
   }
 
   private void hearOf(String relayed, long patienceNanos) {

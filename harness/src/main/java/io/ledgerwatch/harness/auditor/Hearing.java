@@ -7,6 +7,7 @@ import io.ledgerwatch.harness.facts.Witnesses;
 import io.ledgerwatch.harness.log.Testimony;
 import io.ledgerwatch.harness.log.writer.Courier;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -16,8 +17,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * A launcher hands in what the disks of its nodes know, for those that are down, stopped or cut
- * off. At the close it then tells the leader that they have nothing more to say.
+ * A launcher hands in what the disks of its nodes know, for those that are down, stopped, deaf or
+ * cut off. At the close it then tells the leader that they have nothing more to say.
  */
 public final class Hearing {
   private final Courier courier;
@@ -47,7 +48,8 @@ public final class Hearing {
     Set<String> absent =
         own.stream()
             .filter(node -> down.contains(node) || (!known.canCountLosses() && isLogNode(node)))
-            .collect(Collectors.toSet());
+            .collect(Collectors.toCollection(HashSet::new));
+    known.part(Witnesses.NONE).deaf().stream().filter(own::contains).forEach(absent::add);
     courier.loop().execute(() -> follow(absent, known.phase() == Phase.CLOSING));
   }
 

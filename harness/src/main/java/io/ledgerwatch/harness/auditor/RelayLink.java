@@ -22,7 +22,8 @@ import java.util.function.Supplier;
 final class RelayLink {
   static final Method METHOD = new Method("audit.relay");
 
-  record Question(LeaderUpdate.Reply told, boolean brief) {}
+  /** A node that {@code hears} nothing counts as down. */
+  record Question(LeaderUpdate.Reply told, boolean brief, boolean hears) {}
 
   /** Words this node's reply to a node with that digest. */
   interface Replies {
@@ -74,7 +75,7 @@ final class RelayLink {
           // A change that reached the leader twice would be counted twice as judged.
           LeaderUpdate.Reply told = replies.to(theirs, brief, first[0] ? batch : again);
           first[0] = false;
-          return new Out().json(new Question(told, brief));
+          return new Out().json(new Question(told, brief, uplink.hears()));
         });
   }
 

@@ -20,6 +20,9 @@ final class Uplink {
   /** Once all of its contacts have been silent for so many rounds, a node tries the candidates. */
   private static final int LONELY_ROUNDS = 10;
 
+  /** A node that has had no answer for so many rounds cannot be steered. */
+  private static final int DEAF_ROUNDS = 10;
+
   /** A large network lets an idle path go cold, and then it is slow just when it is needed. */
   private static final int WARMING_ROUNDS = 25;
 
@@ -48,6 +51,7 @@ final class Uplink {
   private long sent;
   private long answered;
   private long nearHeard;
+  private long othersHeard;
 
   Uplink(
       Network network,
@@ -64,6 +68,16 @@ final class Uplink {
     this.listener = listener;
     phase = network.self().hashCode();
     contact = near.get(0);
+  }
+
+  /** Whether other nodes' answers come in time. This one's calls may arrive even if none does. */
+  boolean hearsOthers() {
+    return sent - othersHeard <= DEAF_ROUNDS;
+  }
+
+  /** The same, or a leader's word comes through this node's own auditor. */
+  boolean hears() {
+    return hearsOthers() || sent - answered <= DEAF_ROUNDS;
   }
 
   /** Calls its contact, and two others as well while that is no good one. Call it each period. */
@@ -94,10 +108,9 @@ final class Uplink {
     loop.when(
         network.call(node, method, question, TIMEOUT),
         (reply, failure) -> {
-          if (isNear
-              && (failure == null
-                  || CallException.of(failure).kind() == CallException.Kind.REFUSED)) {
-            nearHeard = sent;
+          if (failure == null || CallException.of(failure).kind() == CallException.Kind.REFUSED) {
+            othersHeard = node.equals(network.self()) ? othersHeard : sent;
+            nearHeard = isNear ? sent : nearHeard;
           }
           Standing standing =
               failure == null ? listener.take(node, reply, round > answered) : Standing.NO_LEADER;

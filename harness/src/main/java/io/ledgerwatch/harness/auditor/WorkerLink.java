@@ -16,6 +16,12 @@ import java.util.List;
 public final class WorkerLink {
   static final Method CHECK_IN = new Method("audit.check-in");
 
+  /**
+   * A node counts as down unless it {@code hears} orders. At the close it needs answers from other
+   * nodes, as its own auditor may not know of the close, and cannot take its replies.
+   */
+  record CheckIn(Load.Status status, boolean hears, boolean hearsOthers) {}
+
   /** Starts checking in, on the workers' own loop. */
   public WorkerLink(RunSpec spec, Network network, Loop loop, Load load) {
     Roster roster = Roster.of(spec);
@@ -25,14 +31,15 @@ public final class WorkerLink {
           if (newest) {
             load.direct(answer.json(Load.Order.class));
           }
-          return Uplink.Standing.GOOD;
+          return contact.equals(network.self()) ? Uplink.Standing.BUSY : Uplink.Standing.GOOD;
         };
     Uplink uplink = new Uplink(network, loop, CHECK_IN, roster, contacts, orders);
     loop.every(
         Uplink.PERIOD,
         () -> {
-          Out status = new Out().json(load.status());
-          uplink.call(contact -> status);
+          Out body =
+              new Out().json(new CheckIn(load.status(), uplink.hears(), uplink.hearsOthers()));
+          uplink.call(contact -> body);
         });
   }
 }

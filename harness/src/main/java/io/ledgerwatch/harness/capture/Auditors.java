@@ -15,6 +15,7 @@ import io.ledgerwatch.audit.capture.PieceTally;
 import io.ledgerwatch.audit.capture.Versions;
 import io.ledgerwatch.harness.Cells;
 import io.ledgerwatch.harness.Futures;
+import io.ledgerwatch.harness.Patience;
 import io.ledgerwatch.wire.Columns;
 import io.ledgerwatch.wire.In;
 import io.ledgerwatch.wire.Loop;
@@ -43,7 +44,7 @@ import java.util.function.Function;
  */
 public final class Auditors {
   private static final int SNAPSHOT_PIECES_EACH = 4;
-  private static final Duration KEPT_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration KEPT_TIMEOUT = Duration.ofSeconds(5);
 
   private record Reading(String copy, boolean snapshots) {}
 
@@ -57,6 +58,7 @@ public final class Auditors {
   private final Map<Reading, Activity> activities = new HashMap<>();
   private final Map<String, Integer> refusals = new HashMap<>();
   private final Retries retries;
+  private final Patience patience = new Patience();
   private final Owners owners = new Owners();
   private final Set<String> met = new HashSet<>();
   private Map<String, Long> verified = Map.of();
@@ -81,6 +83,11 @@ public final class Auditors {
 
   public Network network() {
     return network;
+  }
+
+  /** How long to wait for an answer that can be done without. */
+  public Patience patience() {
+    return patience;
   }
 
   /** The nodes that should take new work. */
@@ -128,7 +135,12 @@ public final class Auditors {
   }
 
   public CompletableFuture<Long> newest(String copy) {
-    return about(copy, CaptureCalls.NEWEST).thenApply(In::unsigned);
+    long askedAt = loop.nanoTime();
+    return about(copy, CaptureCalls.NEWEST)
+        .whenComplete(
+            (answer, failure) ->
+                patience.roundTrip(copy, failure == null ? loop.nanoTime() - askedAt : 0))
+        .thenApply(In::unsigned);
   }
 
   public CompletableFuture<CopyState> state(String copy) {

@@ -7,6 +7,7 @@ import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.ToLongFunction;
 
 /** How far an audit has got, for those who pace the load, close the run or report on it. */
@@ -60,6 +61,21 @@ public final class AuditStatus {
   /** Whether the ledger check has been given all that it needs through a window. */
   public boolean hasJoined(long window) {
     return Math.min(ledger.joined(), ledger.polledWindow()) >= window;
+  }
+
+  /** Whether a copy's history and snapshots have been checked through a window, with any result. */
+  public boolean hasChecked(String copy, long window) {
+    return Objects.requireNonNull(copies.get(copy)).checkedThrough() >= window;
+  }
+
+  /**
+   * The last window before which the log can have nothing to add.
+   *
+   * @param counted whether the closed log has been held against the slots
+   */
+  public Window accounted(boolean counted) {
+    long through = counted ? ledger.joined() : ledger.cleared();
+    return windows.reach(window -> window.ordinal() <= through, window -> true);
   }
 
   /** The last heartbeat through which a copy's history and snapshot have been checked. */

@@ -151,7 +151,9 @@ final class Bookkeeping {
     }
     looking = true;
     long[] keys = due.stream().mapToLong(one -> one.getKey().key).toArray();
-    Futures.within(loop, LIMIT, auditors.layout().store().readLatest(keys))
+    auditors
+        .patience()
+        .within(loop, LIMIT, auditors.layout().store().readLatest(keys))
         .thenCompose(
             read -> {
               for (int i = 0; i < keys.length; i++) {
@@ -181,7 +183,9 @@ final class Bookkeeping {
 
   /** What only some copies lack is left to the checks on their histories. */
   private CompletableFuture<Void> examine(Write write, Sought sought, Heartbeat later) {
-    return Futures.some(loop, LIMIT, auditors.layout().copies(), copy -> row(copy, write, later))
+    return auditors
+        .patience()
+        .some(loop, LIMIT, auditors.layout().copies(), copy -> row(copy, write, later))
         .thenAccept(
             rows -> {
               sought.found =

@@ -15,6 +15,7 @@ import io.ledgerwatch.wire.Loop;
 import io.ledgerwatch.wire.Out;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -90,6 +91,7 @@ final class CellAudit {
 
   private @Nullable Post post;
   private String shunned = "";
+  private Duration appointTimeout = APPOINT_TIMEOUT;
   private List<TransferId> overdue = List.of();
   private @Nullable Sent polledWhole;
   private long cleared;
@@ -248,11 +250,13 @@ final class CellAudit {
                 new DeputyCalls.Appointment(
                     cell, joined(), Objects.requireNonNull(saved.get(joined()))));
     begun.scope.when(
-        auditors.network().call(deputy, DeputyCalls.APPOINT, body, APPOINT_TIMEOUT),
+        auditors.network().call(deputy, DeputyCalls.APPOINT, body, appointTimeout),
         (reply, failure) -> {
           if (failure == null) {
             begun.join = reply.fixed();
           } else {
+            appointTimeout =
+                Collections.min(List.of(appointTimeout.multipliedBy(2), ORDER_TIMEOUT));
             dismiss(begun);
           }
         });

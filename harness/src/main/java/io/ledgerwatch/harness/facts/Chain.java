@@ -37,10 +37,21 @@ public record Chain(List<Term> terms) implements Part<Chain> {
    * @param builtOn what the first replaced
    * @param missed one that was known to be acknowledged when the first was sent, and that {@code
    *     builtOn} lacks. Nothing else says which side of a fork came first
+   * @param position that of {@code last} or a later one, if the store's reply gave any
    */
-  public record Term(long id, Heartbeat builtOn, Heartbeat last, @Nullable Heartbeat missed) {
+  public record Term(
+      long id,
+      Heartbeat builtOn,
+      Heartbeat last,
+      @Nullable Heartbeat missed,
+      @Nullable Long position) {
     public Term through(Heartbeat next) {
-      return new Term(id, builtOn, next, missed);
+      return new Term(id, builtOn, next, missed, null);
+    }
+
+    /** The same, with the version in the reply to its last heartbeat; 0 if that had none. */
+    public Term at(long version) {
+      return new Term(id, builtOn, last, missed, version == 0 ? null : version);
     }
   }
 
@@ -81,7 +92,7 @@ public record Chain(List<Term> terms) implements Part<Chain> {
   }
 
   /** The exhibit of a fork, with what is known of the transfers that were lost. */
-  static Filing filing(Exhibit.Fork fork, Optional<Exhibit.Loss> known, Instant now) {
+  Filing filing(Exhibit.Fork fork, Optional<Exhibit.Loss> known, Instant now) {
     Exhibit.Loss loss =
         known
             .map(
@@ -100,12 +111,21 @@ public record Chain(List<Term> terms) implements Part<Chain> {
                     null,
                     0,
                     fork.builtOn().floor(),
-                    fork.acknowledged().floor(),
+                    past(fork),
                     new Finding.Lost(0, 0, false),
                     List.of()));
     String step =
         "The store accepted a heartbeat on top of one that was older than the last it had acknowledged.";
     return new Filing(loss, Check.HEARTBEAT, now, now, List.of(step));
+  }
+
+  /** A position above the one at which the two sides part. A floor is none: it comes before. */
+  private long past(Exhibit.Fork fork) {
+    return terms.stream()
+        .filter(term -> term.last.equals(fork.acknowledged()))
+        .flatMap(term -> Stream.ofNullable(term.position))
+        .findFirst()
+        .orElse(Finding.UNBOUNDED);
   }
 
   private List<Term> older() {

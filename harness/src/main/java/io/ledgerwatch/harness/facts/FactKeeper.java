@@ -11,8 +11,10 @@ import io.ledgerwatch.wire.Loop;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -40,6 +42,9 @@ public final class FactKeeper {
   private Facts facts;
   private LeaderView view;
   private boolean saving;
+
+  /** When this process first had an exhibit of each subject, by its loop's clock. */
+  private final Map<String, Long> knownAt = new HashMap<>();
 
   public FactKeeper(Loop loop, Setting setting, Shelf shelf, Clock wallClock) {
     this.loop = loop;
@@ -96,7 +101,14 @@ public final class FactKeeper {
       view = theirs;
     }
     facts = both;
+    facts.filings().forEach(one -> knownAt.putIfAbsent(one.exhibit().subject(), loop.nanoTime()));
     save();
+  }
+
+  /** Whether an exhibit of the same subject was filed at least so long ago, by whichever node. */
+  public boolean hasKnownFor(Duration time, Exhibit exhibit) {
+    long now = loop.nanoTime();
+    return now - knownAt.getOrDefault(exhibit.subject(), now) >= time.toNanos();
   }
 
   /** Notes why the run cannot pass, though the store is not to blame. */

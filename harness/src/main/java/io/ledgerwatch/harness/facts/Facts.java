@@ -115,8 +115,12 @@ public final class Facts {
     return filings;
   }
 
+  /** How far the checks and the search have examined the store. */
   public SearchExtent coverage() {
-    return coverage;
+    Progress verified = progress;
+    return verified == null
+        ? coverage
+        : coverage.merge(SearchExtent.through(verified.positions().keySet(), verified.position()));
   }
 
   /** Why the run cannot pass although nothing is contradicted; one for each code. */
@@ -196,9 +200,10 @@ public final class Facts {
     both.filings =
         other.filings.isEmpty() ? mine : Filings.merge(judge, mine, both.asCounted(other.filings));
     if (both.fork() == null) {
-      both.part(Chain.NONE)
+      Chain chain = both.part(Chain.NONE);
+      chain
           .fork()
-          .map(fork -> List.of(Chain.filing(fork, both.loss(), now)))
+          .map(fork -> List.of(chain.filing(fork, both.loss(), now)))
           .ifPresent(filed -> both.filings = Filings.merge(judge, both.filings, filed));
     }
     return both;
@@ -258,6 +263,7 @@ public final class Facts {
                 one ->
                     one.exhibit().subject()
                         + one.exhibit().fullness()
+                        + (one.exhibit() instanceof Exhibit.Loss loss ? "" + loss.after() : "")
                         + one.reportedAt()
                         + one.namedAt())
             .toList();

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -25,11 +26,17 @@ import java.util.stream.Stream;
  * @param marks the latest acknowledged commits that witnesses have told of. They reach the audit
  *     even when the log does not
  * @param testified the nodes whose disks a launcher has read, and handed in, during the close
+ * @param deaf the worker nodes that were heard during the close, and heard no answer. They cannot
+ *     hand in their replies, so their launchers do
  */
 public record Witnesses(
-    long committed, List<TransferId> outlived, List<Transfer> marks, List<String> testified)
+    long committed,
+    List<TransferId> outlived,
+    List<Transfer> marks,
+    List<String> testified,
+    List<String> deaf)
     implements Part<Witnesses> {
-  public static final Witnesses NONE = new Witnesses(0, List.of(), List.of(), List.of());
+  public static final Witnesses NONE = new Witnesses(0, List.of(), List.of(), List.of(), List.of());
 
   private static final int MAX_OUTLIVED = 256;
   private static final int MAX_MARKS = 64;
@@ -39,16 +46,25 @@ public record Witnesses(
           .thenComparingLong(TransferId::stream)
           .reversed();
 
+  /** The folder of an older release lacks the deaf. */
+  public Witnesses {
+    deaf = Objects.requireNonNullElse(deaf, List.of());
+  }
+
   public static Facts counted(long committed) {
-    return Facts.of(new Witnesses(committed, List.of(), List.of(), List.of()));
+    return Facts.of(new Witnesses(committed, List.of(), List.of(), List.of(), List.of()));
   }
 
   public static Facts told(List<TransferId> outlived, List<Transfer> marks) {
-    return Facts.of(new Witnesses(0, outlived, marks, List.of()));
+    return Facts.of(new Witnesses(0, outlived, marks, List.of(), List.of()));
   }
 
   public static Facts testified(String node) {
-    return Facts.of(new Witnesses(0, List.of(), List.of(), List.of(node)));
+    return Facts.of(new Witnesses(0, List.of(), List.of(), List.of(node), List.of()));
+  }
+
+  public static Facts deaf(String node) {
+    return Facts.of(new Witnesses(0, List.of(), List.of(), List.of(), List.of(node)));
   }
 
   @Override
@@ -63,7 +79,8 @@ public record Witnesses(
             .limit(MAX_OUTLIVED)
             .toList(),
         latest(Stream.concat(marks.stream(), other.marks.stream())),
-        Stream.concat(testified.stream(), other.testified.stream()).distinct().sorted().toList());
+        Stream.concat(testified.stream(), other.testified.stream()).distinct().sorted().toList(),
+        Stream.concat(deaf.stream(), other.deaf.stream()).distinct().sorted().toList());
   }
 
   /**
@@ -120,6 +137,6 @@ public record Witnesses(
 
   @Override
   public Witnesses changing() {
-    return new Witnesses(committed, List.of(), List.of(), testified);
+    return new Witnesses(committed, List.of(), List.of(), testified, deaf);
   }
 }

@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -106,7 +107,8 @@ public final class Heartbeats {
           replaced[0] = Math.max(0, Decimal.read(read.values(), 0));
           return Decimal.bytes(replaced[0] + 1);
         },
-        committed -> {
+        version -> {
+          boolean committed = version.isPresent();
           if (committed && before != null && replaced[0] < before.count()) {
             Exhibit.Slot row = new Exhibit.Slot("", true, Long.toString(replaced[0]));
             keeper.file(
@@ -159,7 +161,8 @@ public final class Heartbeats {
           Chain.Term own = behind ? null : terms.get(builtOn);
           term[0] =
               own == null
-                  ? new Chain.Term(next.nonce(), builtOn, next, builtOn.lacks(known) ? known : null)
+                  ? new Chain.Term(
+                      next.nonce(), builtOn, next, builtOn.lacks(known) ? known : null, null)
                   : own.through(next);
           terms.put(next, term[0]);
           if (terms.size() > REMEMBERED) {
@@ -169,20 +172,20 @@ public final class Heartbeats {
           composed.accept(next);
           return next.bytes();
         },
-        committed -> {
+        version -> {
           answered |= number == sent;
-          if (!committed) {
+          if (version.isEmpty()) {
             probe();
             return;
           }
           if (fork() == null) {
-            keeper.learn(Facts.of(new Chain(List.of(term[0]))));
+            keeper.learn(Facts.of(new Chain(List.of(term[0].at(version.getAsLong())))));
           }
           if (fork() == null) {
             keeper.learn(Facts.of(term[0].last(), SearchExtent.NONE));
             listener.accept(term[0].last());
-            acknowledged.accept(new Acknowledged(term[0].last(), number));
           }
+          acknowledged.accept(new Acknowledged(term[0].last(), number));
         });
   }
 
@@ -209,7 +212,8 @@ public final class Heartbeats {
     keeper.learn(Facts.of(Heartbeat.NONE, new SearchExtent(Map.of(), sources)));
   }
 
-  private void write(long key, Function<LatestRows, byte[]> compose, Consumer<Boolean> done) {
+  /** Calls back with the version in the reply if it committed, which is 0 if that gives none. */
+  private void write(long key, Function<LatestRows, byte[]> compose, Consumer<OptionalLong> done) {
     if (inFlight == MAX_IN_FLIGHT) {
       return;
     }
@@ -240,7 +244,7 @@ public final class Heartbeats {
             reachedAt = reached ? Math.max(reachedAt, startedAt) : startedAt;
             reached = true;
           }
-          done.accept(committed);
+          done.accept(committed ? OptionalLong.of(answer.version(0)) : OptionalLong.empty());
         });
   }
 }

@@ -6,6 +6,7 @@ import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState.Ending;
 import io.ledgerwatch.audit.RunState.Phase;
 import io.ledgerwatch.audit.Verdict;
+import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.harness.ClosableLoop;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.capture.Auditors;
@@ -67,7 +68,8 @@ public final class Leader {
   public record Tools(
       Store store, LedgerKeeper ledger, Executor slowWork, LongSupplier patienceNanos) {}
 
-  private record Work(Audit audit, Searches searches) {}
+  /** {@code resumed} if it goes on along the history that the store went back to. */
+  private record Work(Audit audit, Searches searches, boolean resumed) {}
 
   private final ClosableLoop scope;
   private final RunSpec spec;
@@ -215,6 +217,9 @@ public final class Leader {
   }
 
   private void marked(Heartbeats.Acknowledged beat, OptionalLong last) {
+    if (heartbeats.fork() != null && (work == null || !work.resumed)) {
+      return;
+    }
     if (opening != null) {
       opening.heard(beat);
     } else if (work != null) {
@@ -333,7 +338,7 @@ public final class Leader {
     waited(millis, stalled, closing.headway(current.audit, current.searches));
     if (heartbeats.reachesStore()) {
       closing
-          .ending(current.audit, current.searches, heartbeats.fork() != null)
+          .ending(current.audit, current.searches, current.searches.endAtAFork())
           .ifPresent(this::end);
     }
   }
@@ -349,18 +354,27 @@ public final class Leader {
     log.round();
   }
 
-  /** The audit under way, or a new one if it is stranded or another leader has verified more. */
+  /**
+   * The audit under way, or a new one if it is stranded, another leader has verified more, or its
+   * last windows are lost.
+   */
   private Work workFrom(Progress progress) {
     if (opening != null) {
       opening.close();
       opening = null;
     }
+    boolean resume = work != null && work.searches.needsResuming();
     if (work == null
+        || resume
         || work.audit.progress().window() < progress.window()
         || (work.audit.ledger().isStranded() && keeper.facts().clean())) {
       Audit audit =
           new Audit(scope, spec, tools.store(), auditors, keeper, progress, heartbeats::sent);
-      audit.inherit(marks());
+      Exhibit.Fork fork = resume ? heartbeats.fork() : null;
+      audit.inherit(
+          marks().stream()
+              .filter(mark -> fork == null || !fork.builtOn().lacks(mark.heartbeat()))
+              .toList());
       if (work != null) {
         work.audit.close();
       }
@@ -374,7 +388,9 @@ public final class Leader {
                   audit,
                   keeper,
                   spec.slots(),
-                  tools.slowWork()));
+                  tools.slowWork(),
+                  resume),
+              resume);
       if (closing != null) {
         closing.forgetLastHeartbeat();
       }

@@ -7,7 +7,7 @@ import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.TransferId;
-import io.ledgerwatch.harness.Futures;
+import io.ledgerwatch.harness.Patience;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.Tails;
@@ -39,6 +39,7 @@ final class MissingReplies {
 
   private final Loop loop;
   private final Function<String, CompletableFuture<CopyState>> states;
+  private final Patience patience = new Patience();
   private final List<String> members;
   private final LedgerKeeper ledger;
   private final FactKeeper keeper;
@@ -123,7 +124,7 @@ final class MissingReplies {
   private void read() {
     Map<Long, Long> asked = openAfter;
     loop.when(
-        Futures.some(loop, LIMIT, members, states),
+        patience.some(loop, LIMIT, members, states),
         (answers, never) -> {
           if (answers.size() == members.size()) {
             Map<String, String> tokens = new TreeMap<>();

@@ -53,17 +53,20 @@ record CopySource(
   }
 
   CompletableFuture<Optional<Mishaps>> mishaps(String copy, long after) {
-    return Futures.within(audit.scope(), QUICK, store.mishaps(copy, after));
+    return auditors.patience().within(audit.scope(), QUICK, store.mishaps(copy, after));
   }
 
   CompletableFuture<Optional<Present>> present(String copy, boolean withAccounts) {
-    return Futures.within(
-        audit.scope(), withAccounts ? SLOW : QUICK, Present.read(store, copy, withAccounts));
+    return auditors
+        .patience()
+        .within(
+            audit.scope(), withAccounts ? SLOW : QUICK, Present.read(store, copy, withAccounts));
   }
 
   CompletableFuture<Optional<Unverified>> log(Progress verified) {
-    return Futures.within(
-            audit.scope(), SLOW, Unverified.ask(ledger, bank(), slots, verified.join()))
+    return auditors
+        .patience()
+        .within(audit.scope(), SLOW, Unverified.ask(ledger, bank(), slots, verified.join()))
         .thenApply(answer -> answer.flatMap(Function.identity()));
   }
 
@@ -88,7 +91,9 @@ record CopySource(
             .thenCompose(
                 newest -> auditors.read(Piece.history(copy, range, after, Math.max(after, newest))))
             .thenApplyAsync(HistoryTail::of, slowWork);
-    return Futures.within(audit.scope(), QUICK, tail)
+    return auditors
+        .patience()
+        .within(audit.scope(), QUICK, tail)
         .thenApply(answer -> answer.orElse(HistoryTail.NONE));
   }
 
@@ -106,7 +111,7 @@ record CopySource(
               earlier ->
                   earlier.isPresent()
                       ? CompletableFuture.completedFuture(earlier)
-                      : Futures.within(audit.scope(), QUICK, auditors.read(slots)));
+                      : auditors.patience().within(audit.scope(), QUICK, auditors.read(slots)));
     }
     return found;
   }
@@ -128,12 +133,15 @@ record CopySource(
               earlier ->
                   earlier.isPresent()
                       ? CompletableFuture.completedFuture(earlier)
-                      : Futures.within(
-                          audit.scope(),
-                          SLOW,
-                          auditors
-                              .captured(snapshot.pieces(), all)
-                              .thenApplyAsync(rows -> tallies.test(rows) ? rows : null, slowWork)));
+                      : auditors
+                          .patience()
+                          .within(
+                              audit.scope(),
+                              SLOW,
+                              auditors
+                                  .captured(snapshot.pieces(), all)
+                                  .thenApplyAsync(
+                                      rows -> tallies.test(rows) ? rows : null, slowWork)));
     }
     return found;
   }

@@ -12,7 +12,6 @@ import io.ledgerwatch.audit.judge.Exhibit.Shown;
 import io.ledgerwatch.audit.judge.Exhibit.Write;
 import io.ledgerwatch.audit.judge.Judge;
 import io.ledgerwatch.audit.search.RowSearch;
-import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.check.Window;
 import io.ledgerwatch.harness.check.Windows;
@@ -52,7 +51,9 @@ record EarlierReceipts(Loop loop, Auditors auditors, Judge judge, Windows window
             .filter(shown -> shown.receipts().isEmpty())
             .map(Shown::copy)
             .toList();
-    return Futures.some(loop, LIMIT, lacking, copy -> find(copy, slot))
+    return auditors
+        .patience()
+        .some(loop, LIMIT, lacking, copy -> find(copy, slot))
         .thenApply(found -> place(placement, found));
   }
 

@@ -7,7 +7,6 @@ import io.ledgerwatch.audit.judge.Exhibit.Change;
 import io.ledgerwatch.audit.judge.Exhibit.Observation;
 import io.ledgerwatch.audit.judge.Exhibit.Source;
 import io.ledgerwatch.audit.search.RowSearch;
-import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.check.Window;
 import io.ledgerwatch.harness.check.Windows;
@@ -69,6 +68,8 @@ record GapExaminer(
 
   private CompletableFuture<Optional<List<Change>>> changes(long key, long after) {
     Piece piece = Piece.history(sound, KeyRange.single(key), after, end.own(sound));
-    return Futures.within(loop, LIMIT, auditors.read(piece).thenApply(RowSearch::changes));
+    return auditors
+        .patience()
+        .within(loop, LIMIT, auditors.read(piece).thenApply(RowSearch::changes));
   }
 }

@@ -62,7 +62,8 @@ record HeldRows(
     }
     return CompletableFuture.supplyAsync(() -> search.preceding(placement.id(), copy), slowWork)
         .thenApply(own -> Math.max(own, start.applyAsLong(copy)))
-        .thenComposeAsync(own -> Futures.some(loop, LIMIT, keys, key -> read(copy, key, own)), loop)
+        .thenComposeAsync(
+            own -> auditors.patience().some(loop, LIMIT, keys, key -> read(copy, key, own)), loop)
         .thenApply(
             rows ->
                 new Shown(copy, true, shown.heartbeatAt(), List.of(), List.copyOf(rows.values())));

@@ -94,7 +94,9 @@ record LastCommits(Loop loop, Auditors auditors, Ledger ledger) {
   private CompletableFuture<Optional<Capture>> read(
       String copy, KeyRange range, long after, long through) {
     return after < through
-        ? Futures.within(loop, LIMIT, auditors.read(Piece.history(copy, range, after, through)))
+        ? auditors
+            .patience()
+            .within(loop, LIMIT, auditors.read(Piece.history(copy, range, after, through)))
         : CompletableFuture.completedFuture(Optional.empty());
   }
 

@@ -20,6 +20,7 @@ import io.ledgerwatch.audit.judge.Text;
 import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.check.Audit;
+import io.ledgerwatch.harness.check.Windows;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.search.LossCount.Found;
 import io.ledgerwatch.harness.search.SlotReader.Due;
@@ -27,6 +28,7 @@ import io.ledgerwatch.harness.search.SlotReader.Look;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -70,11 +72,14 @@ final class LossExaminer {
   private final int slots;
   private final SlotReader reader;
   private @Nullable TransferId firstSeen;
-  private boolean looked;
+
+  /** What was known before the last look that came to a result, and whether the log gave all. */
+  private @Nullable Known lookedFor;
+
+  private boolean counted;
   private boolean looking;
   private @Nullable Known known;
   private @Nullable Known completeFor;
-  private @Nullable Known boundedFor;
 
   LossExaminer(Auditors auditors, Ledger ledger, Audit audit, FactKeeper keeper, int slots) {
     this.loop = audit.scope();
@@ -89,7 +94,17 @@ final class LossExaminer {
 
   /** Whether some member's slots have been held against the log. */
   boolean hasLooked() {
-    return looked;
+    return lookedFor != null;
+  }
+
+  /** Whether that was done for what the log and the history differ in, as far as it ever can be. */
+  boolean hasLookedIntoIt() {
+    return lookedFor != null && lookedFor.contradicted && (counted || lookedFor.logClosed);
+  }
+
+  /** Whether they have been held against every reply that the store ever gave. */
+  boolean hasCounted() {
+    return lookedFor != null && lookedFor.logClosed && counted && keeper.facts().canCountLosses();
   }
 
   /** Whether a slot has been seen to lack a commit, and no later look has shown it. */
@@ -118,6 +133,7 @@ final class LossExaminer {
   /** Nothing suggests a loss. */
   void rest() {
     known = null;
+    lookedFor = null;
     reader.forget();
   }
 
@@ -147,7 +163,9 @@ final class LossExaminer {
                       // One that Ledgerwatch feeds keeps what the others lose, and goes on.
                       .filter(look -> !keeper.judge().setting().isStreamFed(look.copy()))
                       .toList();
-              return Futures.some(loop, SLOTS_LIMIT, current, this::slotsOf)
+              return auditors
+                  .patience()
+                  .some(loop, SLOTS_LIMIT, current, this::slotsOf)
                   .thenCompose(members -> examine(members, looks, fork, since))
                   .thenCompose(
                       ended ->
@@ -190,7 +208,6 @@ final class LossExaminer {
                         .thenApply(some -> some.filter(one -> mayFollow(one, fork))))
         .thenCompose(
             found -> {
-              looked = true;
               if (found.isEmpty()) {
                 noneLost(count.isExact(), due.known(), looks, fork, since);
                 return CompletableFuture.completedFuture(null);
@@ -199,7 +216,13 @@ final class LossExaminer {
                   .slots(found.get().first(), looks)
                   .thenAccept(
                       views ->
-                          file(found.get(), views, due.known(), upperBound(looks), fork, since));
+                          file(
+                              found.get(),
+                              views,
+                              due.known(),
+                              pastTheLoss(looks, fork),
+                              fork,
+                              since));
             });
   }
 
@@ -214,7 +237,7 @@ final class LossExaminer {
         looks.stream().filter(look -> look.due() != null).count() == layout.copies().size();
     // A copy that is away may share in a fork, or hold a disputed transfer.
     boolean concernsNoCopy = fork == null && then.disputes().isEmpty();
-    completeFor = then.logClosed() && (concernsNoCopy || everyCopy) ? then : null;
+    looked(then, exact, concernsNoCopy || everyCopy);
     if (fork != null) {
       file(
           new Exhibit.Loss(
@@ -222,14 +245,35 @@ final class LossExaminer {
               null,
               0,
               fork.builtOn().floor(),
-              audit.windows().latestPosition(),
+              pastTheLoss(looks, fork),
               new Finding.Lost(0, 0, exact && then.logClosed()),
               looks.stream().map(look -> new Slot(look.copy(), look.due() != null, null)).toList()),
           since);
     }
   }
 
-  /** A position on the members that no lost commit can have begun after. */
+  private void looked(Known then, boolean exact, boolean everyCopy) {
+    // A count may be a bound only because a log node's answer was lost, so it gets a second try.
+    boolean last = exact || then.equals(lookedFor);
+    counted = exact || (counted && then.equals(lookedFor));
+    lookedFor = then;
+    completeFor = then.logClosed && everyCopy && last ? then : null;
+  }
+
+  /** How far the audit has read is no such bound, unless it has read a heartbeat that is lost. */
+  private long pastTheLoss(List<Look> looks, Exhibit.@Nullable Fork fork) {
+    Windows windows = audit.windows();
+    boolean known =
+        looks.stream()
+                .anyMatch(look -> look.due() != null && layout.hasMembersPositions(look.copy()))
+            || (fork != null
+                && windows.unverified().stream()
+                    .anyMatch(
+                        one -> fork.builtOn().lacks(one.heartbeat()) && windows.isPlaced(one)));
+    return known ? upperBound(looks) : Finding.UNBOUNDED;
+  }
+
+  /** The highest position that the members have shown. */
   private long upperBound(List<Look> looks) {
     LongStream newest =
         looks.stream().filter(look -> layout.hasMembersPositions(look.copy())).mapToLong(Look::own);
@@ -270,6 +314,7 @@ final class LossExaminer {
       long through =
           Math.max(
               totals.highest(), found.position() == 0 ? bound : audit.windows().latestPosition());
+      List<Slot> seen = withEarlier(first, views);
       file(
           new Exhibit.Loss(
               fork,
@@ -278,16 +323,32 @@ final class LossExaminer {
               after,
               through,
               new Finding.Lost(totals.transfers(), totals.amount(), exact),
-              views),
+              seen),
           since);
       boolean everyCopy =
-          views.stream().filter(slot -> slot.current() || holds.test(slot)).count()
+          seen.stream().filter(slot -> slot.current() || holds.test(slot)).count()
               == layout.copies().size();
-      // A count may be a bound only because a log node's answer was lost, so it gets a second try.
-      boolean counted = exact || then.equals(boundedFor);
-      boundedFor = then;
-      completeFor = then.logClosed && everyCopy && counted ? then : null;
+      looked(then, exact, everyCopy);
     }
+  }
+
+  /** What a copy has shown of this transfer stays true when it is out of reach, or behind. */
+  private List<Slot> withEarlier(Transfer first, List<Slot> views) {
+    List<Slot> earlier =
+        keeper
+            .facts()
+            .loss()
+            .filter(loss -> first.equals(loss.first()))
+            .map(Exhibit.Loss::slots)
+            .orElse(List.of());
+    return layout.copies().stream()
+        .flatMap(
+            copy ->
+                Stream.concat(views.stream(), earlier.stream())
+                    .filter(slot -> slot.copy().equals(copy))
+                    .max(Comparator.comparing(Slot::current))
+                    .stream())
+        .toList();
   }
 
   private void file(Exhibit.Loss loss, Instant since) {

@@ -9,7 +9,6 @@ import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.audit.judge.Filing;
 import io.ledgerwatch.audit.search.RowSearch;
-import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.check.Audit;
 import io.ledgerwatch.harness.check.Window;
@@ -87,7 +86,7 @@ final class MissedCommits {
     audit
         .scope()
         .when(
-            Futures.within(audit.scope(), LIMIT, auditors.read(slot)),
+            auditors.patience().within(audit.scope(), LIMIT, auditors.read(slot)),
             (capture, failure) -> {
               running--;
               capture

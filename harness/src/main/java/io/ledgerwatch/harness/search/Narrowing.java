@@ -60,7 +60,9 @@ record Narrowing(Versions versions, List<Piece> pieces, long withTransfers) {
     }
     List<Piece> first = distinct.values().iterator().next().pieces();
     Versions cut = Versions.cut(first.get(0).after(), first.get(0).through());
-    return Futures.within(
+    return auditors
+        .patience()
+        .within(
             loop,
             LIMIT,
             Futures.all(

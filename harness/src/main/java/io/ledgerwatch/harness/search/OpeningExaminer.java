@@ -29,7 +29,9 @@ public final class OpeningExaminer {
     Piece piece = pieces.get(0);
     RowSearch.Scale scale =
         new RowSearch.Scale(piece.copy(), false, new TreeMap<>(Map.of(piece.through(), position)));
-    return Futures.within(loop, LIMIT, auditors.captured(List.of(piece), piece.range()))
+    return auditors
+        .patience()
+        .within(loop, LIMIT, auditors.captured(List.of(piece), piece.range()))
         .thenApply(
             capture ->
                 capture
@@ -48,7 +50,9 @@ public final class OpeningExaminer {
 
   private static CompletableFuture<Exhibit.Row> readAgain(
       Loop loop, Auditors auditors, RowSearch.Scale scale, Piece piece, Exhibit.Row row) {
-    return Futures.within(loop, LIMIT, auditors.read(piece.within(KeyRange.single(row.key()))))
+    return auditors
+        .patience()
+        .within(loop, LIMIT, auditors.read(piece.within(KeyRange.single(row.key()))))
         .thenApply(
             again ->
                 again

@@ -9,7 +9,6 @@ import io.ledgerwatch.audit.judge.Exhibit.Placement;
 import io.ledgerwatch.audit.judge.Exhibit.Shown;
 import io.ledgerwatch.audit.judge.Exhibit.Write;
 import io.ledgerwatch.audit.search.RowSearch;
-import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.check.Window;
 import io.ledgerwatch.wire.Loop;
@@ -41,7 +40,9 @@ record ReceiptPositions(Loop loop, Auditors auditors, ToLongFunction<String> sta
                     !layout.listsCommits(shown.copy()) && layout.hasMembersPositions(shown.copy()))
             .filter(shown -> !shown.receipts().isEmpty() && end.readOn().contains(shown.copy()))
             .toList();
-    return Futures.some(loop, LIMIT, inexact, this::slotHistory)
+    return auditors
+        .patience()
+        .some(loop, LIMIT, inexact, this::slotHistory)
         .thenApply(
             answers ->
                 new Placement(

@@ -13,7 +13,6 @@ import io.ledgerwatch.harness.check.Windows;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -38,13 +37,7 @@ record RowWatcher(Loop loop, Auditors auditors, Windows windows, FactKeeper keep
       return CompletableFuture.completedFuture(null);
     }
     // An earlier leader may have begun the wait.
-    Instant lasting = keeper.now().minus(LASTING);
-    boolean waited =
-        keeper.facts().filings().stream()
-            .anyMatch(
-                one ->
-                    one.exhibit().subject().equals(row.subject())
-                        && one.namedAt().isBefore(lasting));
+    boolean waited = keeper.hasKnownFor(LASTING, row);
     return look(new Seen(row, own), waited ? Source.LATER_READ : Source.READ)
         .thenCompose(
             first -> {
@@ -104,6 +97,9 @@ record RowWatcher(Loop loop, Auditors auditors, Windows windows, FactKeeper keep
                                       now),
                                   own);
                             }));
-    return Futures.within(loop, LOOK_LIMIT, longer).thenApply(some -> some.orElse(seen));
+    return auditors
+        .patience()
+        .within(loop, LOOK_LIMIT, longer)
+        .thenApply(some -> some.orElse(seen));
   }
 }

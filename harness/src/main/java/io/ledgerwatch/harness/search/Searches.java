@@ -21,6 +21,7 @@ import io.ledgerwatch.harness.facts.Witnesses;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -81,11 +82,21 @@ public final class Searches {
   private final OffChain offChain;
   private final Map<Subject, Done> done = new HashMap<>();
   private final Set<Subject> running = new HashSet<>();
+
+  /** Waits go by the loop's clock. The wall clock may jump, and is only for the report. */
+  private final Map<Subject, Long> owedAt = new HashMap<>();
+
+  private long contradictedAt;
   private @Nullable Instant contradictedSince;
   private @Nullable Long closedAt;
-  private boolean forked;
+  private final boolean resumed;
+
+  /** Null unless the store has gone back behind a heartbeat. */
+  private @Nullable KeptHistory kept;
+
   private long finished;
 
+  /** {@code resumed} if the audit was begun because {@link #needsResuming} said so. */
   public Searches(
       Store store,
       Auditors auditors,
@@ -93,7 +104,9 @@ public final class Searches {
       Audit audit,
       FactKeeper keeper,
       int slots,
-      Executor slowWork) {
+      Executor slowWork,
+      boolean resumed) {
+    this.resumed = resumed;
     this.loop = audit.scope();
     this.layout = auditors.layout();
     this.audit = audit;
@@ -117,7 +130,22 @@ public final class Searches {
         && missed.idle()
         && !losses.isConfirming()
         && offChain.idle()
-        && (forked ? losses.hasLooked() : owed().isEmpty());
+        && (kept == null || losses.hasLooked())
+        && owed().isEmpty();
+  }
+
+  /**
+   * Whether the store has gone back, the loss is known, and a new audit should now go through what
+   * survived and on to the next heartbeats.
+   */
+  public boolean needsResuming() {
+    return kept != null && knowsLosses() && kept.needsResuming();
+  }
+
+  /** Whether the store has gone back, and no later heartbeat is of use to the search. */
+  public boolean endAtAFork() {
+    return kept != null
+        && (kept.isExamined() || (!resumed && !kept.needsResuming() && kept.isRead() && idle()));
   }
 
   /** Whether the slots have been held against a closed log. */
@@ -138,12 +166,13 @@ public final class Searches {
    */
   public void advance(
       Exhibit.@Nullable Fork fork, List<Dispute> disputes, boolean closed, boolean hint) {
-    forked = fork != null;
+    kept = fork == null ? null : new KeptHistory(audit, keeper, fork.builtOn(), resumed);
     closedAt = closed ? Objects.requireNonNullElse(closedAt, loop.nanoTime()) : null;
     boolean contradicted =
         failedWindows().findAny().isPresent()
             || !audit.ledger().overdue().isEmpty()
             || !disputes.isEmpty();
+    contradictedAt = contradictedSince == null ? loop.nanoTime() : contradictedAt;
     contradictedSince =
         contradicted ? Objects.requireNonNullElse(contradictedSince, keeper.now()) : null;
     LossExaminer.Known known =
@@ -156,26 +185,27 @@ public final class Searches {
       return;
     }
     losses.advance(known, Objects.requireNonNullElse(contradictedSince, keeper.now()));
-    // Once history has gone back, positions are used again and no window can be read.
-    if (!forked) {
-      owed().stream().filter(this::mayStart).forEachOrdered(this::start);
+    owed().stream().filter(this::mayStart).forEachOrdered(this::start);
+    if (kept == null) {
       missed.advance();
+    } else {
+      kept.narrowTheLoss();
     }
-    if (!forked && idle() && losses.hasLooked() && !keeper.facts().filings().isEmpty()) {
+    if (idle() && losses.hasLooked() && !keeper.facts().filings().isEmpty()) {
       Map<String, Long> examined = new TreeMap<>();
-      layout
-          .copies()
-          .forEach(copy -> examined.put(copy, audit.windows().position(examinedThrough(copy))));
-      keeper.learn(Facts.of(Heartbeat.NONE, new SearchExtent(examined, List.of())));
+      layout.copies().forEach(copy -> examined.put(copy, position(examinedThrough(copy))));
+      long accounted = position(audit.standing().accounted(losses.hasCounted()));
+      keeper.learn(Facts.of(Heartbeat.NONE, new SearchExtent(examined, List.of(), accounted)));
     }
     if (contradictedSince != null
         && keeper.facts().filings().isEmpty()
         && idle()
-        && contradictedSince.plus(logClosed() ? LAST_WORD : UNEXPLAINED).isBefore(keeper.now())) {
+        && hasPassed(logClosed() ? LAST_WORD : UNEXPLAINED, contradictedAt)) {
       histories.fileNumberings(contradictedSince);
       if (keeper.facts().filings().isEmpty()
+          && losses.hasLookedIntoIt()
           && !losses.hasCandidate()
-          && contradictedSince.plus(UNEXPLAINED).isBefore(keeper.now())) {
+          && hasPassed(UNEXPLAINED, contradictedAt)) {
         keeper.ruleOutPass(
             new Reason(
                 ReasonCode.RECORDS_LOST,
@@ -198,11 +228,19 @@ public final class Searches {
 
   /** A copy's last snapshot, unless what came before it may hide a cause. */
   private Window examinedThrough(String copy) {
-    return unexplained(copy)
-        .or(() -> failedWindows().filter(one -> one.failsBesideAGapOf(copy)).findFirst())
-        .or(() -> audit.windows().gapBeforeAFailure(copy))
+    return Stream.of(
+            unexplained(copy).stream(),
+            failedWindows().filter(one -> one.failsBesideAGapOf(copy)),
+            audit.windows().gapBeforeAFailure(copy).stream(),
+            Stream.ofNullable(kept).flatMap(some -> some.unusable(copy)))
+        .flatMap(some -> some)
+        .min(Comparator.comparingLong(Window::ordinal))
         .map(end -> audit.windows().lastSnapshot(end, copy))
         .orElseGet(() -> audit.standing().lastSnapshot(copy));
+  }
+
+  private long position(Window examined) {
+    return kept == null ? audit.windows().position(examined) : kept.position(examined);
   }
 
   private boolean logClosed() {
@@ -234,6 +272,7 @@ public final class Searches {
                                     copy, windows.lastSnapshot(end, copy).ordinal(), end.ordinal()))
                         .map(end -> new Subject(end, copy)));
     return Stream.concat(failedWindows().map(window -> new Subject(window, null)), ofSnapshots)
+        .filter(one -> kept == null || kept.maySearch(one.window, one.snapshotOf != null))
         .filter(this::isOwed)
         .toList();
   }
@@ -257,7 +296,12 @@ public final class Searches {
         .count();
   }
 
+  private boolean hasPassed(Duration time, long since) {
+    return loop.nanoTime() - since > time.toNanos();
+  }
+
   private boolean mayStart(Subject subject) {
+    long since = owedAt.computeIfAbsent(subject, first -> loop.nanoTime());
     Done last = done.get(subject);
     if (running.contains(subject)
         || (last != null && !last.complete && loop.nanoTime() - last.at < RETRY_NANOS)) {
@@ -267,14 +311,9 @@ public final class Searches {
     String copy = subject.snapshotOf;
     if (copy == null) {
       return running.stream().allMatch(other -> other.snapshotOf != null)
-          && (window.readOn().size() == layout.copies().size()
-              || Objects.requireNonNull(window.failure()).at().plus(GATHER).isBefore(keeper.now()));
+          && (window.readOn().size() == layout.copies().size() || hasPassed(GATHER, since));
     }
-    if (!audit.windows().isPlaced(window)
-        && Objects.requireNonNull(window.failedSnapshots().get(copy))
-            .at()
-            .plus(PLACING)
-            .isAfter(keeper.now())) {
+    if (!audit.windows().isPlaced(window) && !hasPassed(PLACING, since)) {
       return false;
     }
     // A wrong listing also makes the next snapshot look wrong, so the windows go first.

@@ -9,7 +9,6 @@ import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.judge.Exhibit.Slot;
 import io.ledgerwatch.audit.search.RowSearch;
-import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
@@ -63,13 +62,15 @@ final class SlotReader {
 
   /** The copies that answer in time. */
   CompletableFuture<Map<String, Look>> lookAtAll() {
-    return Futures.some(loop, LIMIT, auditors.layout().copies(), this::look);
+    return auditors.patience().some(loop, LIMIT, auditors.layout().copies(), this::look);
   }
 
   /** A transfer's slot on each of these copies that answers in time. */
   CompletableFuture<List<Slot>> slots(Transfer transfer, List<Look> looks) {
     long key = Streams.slotKey(transfer.stream(), transfer.sequence(), slots);
-    return Futures.some(
+    return auditors
+        .patience()
+        .some(
             loop,
             LIMIT,
             looks,

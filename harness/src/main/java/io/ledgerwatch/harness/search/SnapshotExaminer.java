@@ -67,7 +67,9 @@ final class SnapshotExaminer {
           found.thenCompose(
               rows ->
                   rows.isEmpty()
-                      ? Futures.within(loop, LIMIT, search(end, copy, base))
+                      ? auditors
+                          .patience()
+                          .within(loop, LIMIT, search(end, copy, base))
                           .thenApply(some -> some.orElse(List.of()))
                       : CompletableFuture.completedFuture(rows));
     }
@@ -115,7 +117,9 @@ final class SnapshotExaminer {
         .reduce((one, later) -> later)
         .map(
             at ->
-                Futures.within(loop, LIMIT, compare(at, copy, other, key))
+                auditors
+                    .patience()
+                    .within(loop, LIMIT, compare(at, copy, other, key))
                     .thenCompose(rows -> watch(at, rows.orElse(List.of()), file)))
         .orElseGet(() -> CompletableFuture.completedFuture(false));
   }

@@ -21,7 +21,6 @@ import io.ledgerwatch.audit.search.CapturedHistory;
 import io.ledgerwatch.audit.search.RowSearch;
 import io.ledgerwatch.audit.search.WindowSearch;
 import io.ledgerwatch.audit.search.WindowSearch.Side;
-import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.check.Audit;
 import io.ledgerwatch.harness.check.TalliedRead;
@@ -165,7 +164,9 @@ final class WindowExaminer {
       Map<String, TalliedRead> readings,
       Narrowing narrowing,
       Found found) {
-    return Futures.within(
+    return auditors
+        .patience()
+        .within(
             loop,
             SECOND_ANSWER_LIMIT,
             narrowing.withReceiptsOf(auditors, found.search.involved(), slots))
@@ -180,24 +181,26 @@ final class WindowExaminer {
   private CompletableFuture<Map<String, CapturedHistory>> histories(
       Map<String, TalliedRead> readings, Versions versions) {
     Map<PieceTally, CompletableFuture<CapturedHistory>> byTally = new HashMap<>();
-    return Futures.some(
-        loop,
-        FETCH_LIMIT,
-        List.copyOf(readings.keySet()),
-        copy -> {
-          TalliedRead reading = Objects.requireNonNull(readings.get(copy));
-          Supplier<CompletableFuture<CapturedHistory>> own =
-              () ->
-                  auditors
-                      .captured(reading.pieces(), versions)
-                      .thenApplyAsync(CapturedHistory::new, slowWork);
-          return byTally.compute(
-              reading.total(),
-              (tally, same) ->
-                  same == null
-                      ? own.get()
-                      : same.exceptionallyComposeAsync(failure -> own.get(), loop));
-        });
+    return auditors
+        .patience()
+        .some(
+            loop,
+            FETCH_LIMIT,
+            List.copyOf(readings.keySet()),
+            copy -> {
+              TalliedRead reading = Objects.requireNonNull(readings.get(copy));
+              Supplier<CompletableFuture<CapturedHistory>> own =
+                  () ->
+                      auditors
+                          .captured(reading.pieces(), versions)
+                          .thenApplyAsync(CapturedHistory::new, slowWork);
+              return byTally.compute(
+                  reading.total(),
+                  (tally, same) ->
+                      same == null
+                          ? own.get()
+                          : same.exceptionallyComposeAsync(failure -> own.get(), loop));
+            });
   }
 
   private Side side(String copy, CapturedHistory history, Window start, Window end) {
@@ -343,7 +346,9 @@ final class WindowExaminer {
                   questions(exhibit, copy, from(start, sides, copy), end.own(copy))
                       .forEach(questions::add));
     }
-    return Futures.some(
+    return auditors
+        .patience()
+        .some(
             loop,
             SECOND_ANSWER_LIMIT,
             List.copyOf(questions),

@@ -125,10 +125,19 @@ class HearingTest {
   }
 
   @Test
+  void itSpeaksForItsOwnNodesThatHearNothing() {
+    speakFor(Witnesses.deaf("worker-2"));
+    assertThat(handIns).isEmpty();
+    speakFor(Facts.of(Witnesses.NONE.merge(Witnesses.deaf(WORKER).part(Witnesses.NONE))));
+    assertThat(pending()).containsExactly(knows(1, 5, 0));
+  }
+
+  @Test
   void onceRecordsAreLostEveryLogDiskIsRead() {
     Facts lost = mock(Facts.class);
     when(lost.phase()).thenReturn(Phase.CLOSING);
     when(lost.canCountLosses()).thenReturn(false);
+    when(lost.part(Witnesses.NONE)).thenReturn(Witnesses.NONE);
     speakFor(lost);
     assertThat(pending()).containsExactly(knows(2, 3, 0));
   }

@@ -20,6 +20,7 @@ import io.ledgerwatch.audit.capture.Layout;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.audit.judge.Setting;
+import io.ledgerwatch.harness.Patience;
 import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
@@ -71,6 +72,7 @@ class BookkeepingTest {
     when(layout.members()).thenReturn(COPIES.subList(0, 2));
     Auditors auditors = mock(Auditors.class);
     when(auditors.layout()).thenReturn(layout);
+    when(auditors.patience()).thenReturn(new Patience());
     when(auditors.newest(any())).thenReturn(completedFuture(9L));
     when(auditors.read(any())).then(call -> completedFuture(read(call.getArgument(0))));
     Windows windows = mock(Windows.class);

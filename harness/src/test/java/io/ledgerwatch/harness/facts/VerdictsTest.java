@@ -88,7 +88,9 @@ class VerdictsTest {
     Heartbeat second = new Heartbeat(2, 5, 0);
     Chain chain =
         new Chain(
-            List.of(new Chain.Term(8, base, first, null), new Chain.Term(5, base, second, first)));
+            List.of(
+                new Chain.Term(8, base, first, null, null),
+                new Chain.Term(5, base, second, first, null)));
 
     assertThat(chain.missedBy(first)).isEmpty();
     assertThat(chain.missedBy(second)).contains(first);
@@ -190,6 +192,31 @@ class VerdictsTest {
         later,
         term(60, beat(90, 90), beat(91, 1)),
         term(61, beat(90, 90), beat(91, 2)));
+  }
+
+  @Test
+  void aForkIsBoundedByTheReplyToTheLostHeartbeatAndNotByWhatWasRead() {
+    Chain.Term lost = new Chain.Term(1, beat(0, 0), beat(4, 4), null, null);
+    Facts later = term(2, beat(3, 3), beat(5, 5));
+    assertThat(merged(Facts.of(new Chain(List.of(lost.at(70)))), later).state(false).findings())
+        .extracting(Finding::badAt)
+        .containsExactly(70L);
+    assertThat(merged(Facts.of(new Chain(List.of(lost.at(0)))), later).state(false).findings())
+        .extracting(Finding::badAt)
+        .containsExactly(Finding.UNBOUNDED);
+  }
+
+  @Test
+  void aLossIsGoodOnlyThroughWhatWasExaminedAndANarrowerOneTravels() {
+    Exhibit.Fork fork = new Exhibit.Fork(beat(400, 4), beat(30, 3));
+    Exhibit.Loss wide =
+        new Exhibit.Loss(fork, null, 0, 30, 500, new Finding.Lost(0, 0, false), List.of());
+    assertThat(merged(filed(wide)).state(false).findings())
+        .extracting(Finding::goodThrough)
+        .containsExactly(0L);
+    assertThat(merged(PROGRESS, filed(wide), filed(wide.after(200))).state(false).findings())
+        .extracting(Finding::goodThrough)
+        .containsExactly(90L);
   }
 
   @Test
@@ -374,8 +401,13 @@ class VerdictsTest {
     return receiver;
   }
 
+  private static Facts filed(Exhibit exhibit) {
+    return Facts.filed(
+        List.of(new Filing(exhibit, Check.LEDGER, Instant.EPOCH, Instant.EPOCH, List.of())));
+  }
+
   private static Facts term(long id, Heartbeat builtOn, Heartbeat last) {
-    return Facts.of(new Chain(List.of(new Chain.Term(id, builtOn, last, null))));
+    return Facts.of(new Chain(List.of(new Chain.Term(id, builtOn, last, null, null))));
   }
 
   private static Heartbeat beat(long ordinal, long nonce) {

@@ -37,6 +37,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three auditors and a stand-in read a store that takes 500 transfers a second. */
 class ReadersTest {
@@ -396,6 +397,20 @@ class ReadersTest {
       strike("hidden", 2, 1000);
       assertThat(longest().reads()).isPositive();
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a wrong read of a second is missed if every reader of its copy is starved meanwhile",
+      withExceptions = AssertionError.class)
+  void aHiddenCommitIsCaughtThoughAllReadersStandStill() {
+    start(1, CopyKind.MEMBER, false);
+    for (String name : NODES) {
+      world.node(name).pause();
+      world.after(1100 * World.MILLISECOND, world.node(name)::resume);
+    }
+    strike("hidden", 2, 1000);
+    assertThat(found).isNotEmpty();
   }
 
   @Test

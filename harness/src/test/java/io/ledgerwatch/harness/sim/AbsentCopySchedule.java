@@ -6,7 +6,6 @@ import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.harness.sim.Broken.Invariant;
 import io.ledgerwatch.harness.sim.store.Bug;
 import io.ledgerwatch.harness.sim.store.Cluster;
-import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.Plant;
 import java.util.List;
 import java.util.stream.Stream;
@@ -82,19 +81,12 @@ final class AbsentCopySchedule extends BugSchedule {
     Long named = entry.firstBadCommit();
     boolean right =
         named == null
-            || modes.contains(Mode.NO_HISTORY)
             || plant.struck().stream().anyMatch(one -> one.version() == named)
             || isFirst(entry, plant);
-    // Once the first member is gone, its positions cannot be known.
-    boolean unlabelled = modes.contains(Mode.OWN_POSITIONS) && absent.equals("primary");
-    require(right || unlabelled, Invariant.RIGHT_FINDING, "an innocent commit is named", report);
+    require(right, Invariant.RIGHT_FINDING, "an innocent commit is named", report);
     if (entry.unexamined().contains(absent)) {
       world.mark("copy not examined");
-      require(
-          !entry.firstProven() || entry.lost() != null,
-          Invariant.RIGHT_FINDING,
-          "proven without " + absent,
-          report);
+      require(!entry.firstProven(), Invariant.RIGHT_FINDING, "proven without " + absent, report);
     }
     // What transfers read from a damaged copy, they write to all.
     boolean spread = plant.copies().equals(List.of(absent)) && named == null;

@@ -156,7 +156,11 @@ class BugSchedule extends RunSchedule {
     if (!entry.copies().equals(plant.copies())) {
       return false;
     } else if (modes.contains(Mode.NO_HISTORY)) {
-      return !entry.firstProven() || isFirst(entry, plant);
+      Long named = entry.firstBadCommit();
+      return named == null
+          || isFirst(entry, plant)
+          || (!entry.firstProven()
+              && plant.struck().stream().anyMatch(one -> one.version() == named));
     }
     return (plant.bug().isCalled(entry.kind()) || mayLookOtherwise(plant)) && isFirst(entry, plant);
   }

@@ -64,8 +64,7 @@ class LossSchedule extends RunSchedule {
 
   @Override
   final void judge(RunState report) {
-    List<Commit> told =
-        lost.stream().filter(one -> one.isTransfer() && one.heardBy() != null).toList();
+    List<Commit> told = lost.stream().filter(one -> one.isTransfer() && isVouchedFor(one)).toList();
     List<Commit> remembered = told.stream().filter(this::isRemembered).toList();
     if (lost.stream().allMatch(one -> one.heardBy() == null) && staying == null) {
       require(report.findings().isEmpty(), Invariant.NO_FALSE_ALARM, "nobody was told", report);
@@ -99,6 +98,11 @@ class LossSchedule extends RunSchedule {
     List<String> examined =
         losers.stream().filter(copy -> !troubled || !entry.unexamined().contains(copy)).toList();
     require(entry.copies().equals(examined), broken, "wrong copies" + truly, report);
+    require(
+        report.verifiedTransfers() <= cluster.transfers(),
+        broken,
+        "lost ones are verified",
+        report);
     if (!remembered.isEmpty()) {
       require(names(entry, remembered.get(0)), broken, "wrong commit" + truly, report);
       require(counts(entry.lost(), remembered, told), broken, "wrong count" + truly, report);

@@ -66,7 +66,7 @@ abstract class RunSchedule extends Schedule {
   private final Map<String, Saved> shelves = new HashMap<>();
   private final Set<String> forgotten = new HashSet<>();
   private final List<Cue> cues = new ArrayList<>();
-  private final InstantSource time = () -> Instant.EPOCH.plusNanos(world.nowNanos());
+  private final InstantSource time = () -> Instant.EPOCH.plusNanos(wallNanos());
   private String firstLeader;
 
   RunSchedule(long seed, boolean beyondTolerance) {
@@ -89,6 +89,11 @@ abstract class RunSchedule extends Schedule {
 
   /** Throws {@link Broken} unless this is a right report of a run that has ended. */
   abstract void judge(RunState report);
+
+  /** What the nodes' wall clocks show. */
+  long wallNanos() {
+    return world.nowNanos();
+  }
 
   /** The reports to be judged, given those of the nodes that have ended. */
   List<RunState> reports(List<RunState> ofNodes) {
@@ -145,6 +150,11 @@ abstract class RunSchedule extends Schedule {
   /** Whether a commit's reply reached a worker, which has kept its disk. */
   final boolean isRemembered(Commit commit) {
     return commit.heardBy() != null && !forgotten.contains(commit.heardBy());
+  }
+
+  /** Whether the store vouched for a transfer: in a reply, or by a fence that a log disk has. */
+  final boolean isVouchedFor(Commit transfer) {
+    return transfer.heardBy() != null || truth.isSettledAsCommitted(transfer.id());
   }
 
   /** Whether two nodes have it on disk that a check has failed. */

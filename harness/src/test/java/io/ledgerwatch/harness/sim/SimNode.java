@@ -153,7 +153,8 @@ public final class SimNode implements Loop, Network {
   /** Has the store do some work. The request may arrive long after its time is up. */
   public <T> CompletableFuture<T> askStore(Supplier<CompletableFuture<T>> work) {
     CompletableFuture<T> reply = new CompletableFuture<>();
-    schedule(STORE_TIMEOUT, () -> timeOut(reply));
+    // A real client waits longer than any link is slow.
+    schedule(STORE_TIMEOUT.plusNanos(2 * world.delay(name, SimStore.NAME)), () -> timeOut(reply));
     Consumer<Runnable> back = answer -> world.send(SimStore.NAME, name, () -> runNow(answer));
     send(
         SimStore.NAME,

@@ -47,14 +47,23 @@ public final class Specs {
     return with(spec, true, spec.maxPause());
   }
 
+  static RunSpec delayed(RunSpec spec, Duration auditDelay) {
+    return with(spec, spec.keepLog(), spec.maxPause(), auditDelay);
+  }
+
   static RunSpec with(RunSpec spec, boolean keepLog, Duration maxPause) {
+    return with(spec, keepLog, maxPause, spec.auditDelay());
+  }
+
+  private static RunSpec with(
+      RunSpec spec, boolean keepLog, Duration maxPause, Duration auditDelay) {
     return new RunSpec(
         spec.bank(),
         spec.workers(),
         spec.rate(),
         spec.likelyRate(),
         spec.duration(),
-        spec.auditDelay(),
+        auditDelay,
         keepLog,
         spec.minLoad(),
         maxPause,

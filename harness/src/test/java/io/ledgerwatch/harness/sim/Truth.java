@@ -35,6 +35,7 @@ final class Truth implements SimStore.Witness {
   private final List<Transfer> commits = new ArrayList<>();
   private final Map<Id, Long> versions = new HashMap<>();
   private final Set<Id> loggedAborted = new HashSet<>();
+  private final Set<Id> settledAsCommitted = new HashSet<>();
   private final Set<Id> fenced = new HashSet<>();
   private final Set<Id> sent = new HashSet<>();
 
@@ -105,6 +106,10 @@ final class Truth implements SimStore.Witness {
   /** The transfers that the store has committed, in order. */
   List<Transfer> commits() {
     return commits;
+  }
+
+  boolean isSettledAsCommitted(TransferId transfer) {
+    return settledAsCommitted.contains(new Id(transfer.stream(), transfer.sequence()));
   }
 
   /** The version at which a transfer committed, or 0. */
@@ -219,6 +224,9 @@ final class Truth implements SimStore.Witness {
     }
     if (transfer.settled()) {
       world.mark("settled as " + transfer.outcome());
+      if (transfer.outcome() == Outcome.COMMITTED) {
+        settledAsCommitted.add(id);
+      }
     }
     long real = versionOf(transfer);
     boolean right =

@@ -22,6 +22,7 @@ public final class World {
   private final Map<String, Integer> markers = new TreeMap<>();
   private final Map<String, Machine> machines = new HashMap<>();
   private final Set<String> isolated = new HashSet<>();
+  private final Map<String, Long> delays = new HashMap<>();
   private long now;
   private long lastEvent;
   private double lostShare;
@@ -95,6 +96,17 @@ public final class World {
     cuts.remove(new Path(from, to));
   }
 
+  /** Delays each message to and from a node. */
+  public void slow(String node, long nanos) {
+    delays.put(node, nanos);
+  }
+
+  long delay(String one, String other) {
+    return one.equals(other)
+        ? 0
+        : Math.max(delays.getOrDefault(one, 0L), delays.getOrDefault(other, 0L));
+  }
+
   /** Puts a node on the far side of a partition, or brings it back. */
   void isolate(String node, boolean apart) {
     if (apart) {
@@ -150,7 +162,9 @@ public final class World {
       after(nanosBetween(200, 6000), arrival);
       return;
     }
-    long arrivesAt = lastArrivals.merge(path, now + random.nextLong(3 * MILLISECOND), Math::max);
+    long arrivesAt =
+        lastArrivals.merge(
+            path, now + delay(from, to) + random.nextLong(3 * MILLISECOND), Math::max);
     after(arrivesAt - now, arrival);
   }
 

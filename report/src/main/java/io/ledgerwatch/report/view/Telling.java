@@ -69,7 +69,12 @@ public record Telling(Report report, Violation violation) {
   public String where() {
     return violation.firstBadCommit() != null
         ? violation.where()
-        : "between versions " + label(violation.goodThrough()) + " and " + label(violation.badAt());
+        : violation.badAt().equals(Long.toString(Finding.UNBOUNDED))
+            ? "after version " + label(violation.goodThrough())
+            : "between versions "
+                + label(violation.goodThrough())
+                + " and "
+                + label(violation.badAt());
   }
 
   /** A version as the store prints it. */

@@ -7,6 +7,7 @@ import io.ledgerwatch.wire.Network;
 import io.ledgerwatch.wire.Out;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,7 +25,14 @@ public final class Poll {
   /** How long a poll waits for nodes that gave no answer last time, in case they are back. */
   private static final Duration SILENT_GRACE = Duration.ofMillis(100);
 
+  private static final int MOST_STRETCH = 4;
+  private static final long QUICK_NANOS = LogCalls.READ_TIMEOUT.toNanos() / 2;
+
   private final Set<String> silent = new HashSet<>();
+
+  /** For each node that has been late, how many times the timeout it gets. */
+  private final Map<String, Integer> stretches = new HashMap<>();
+
   private final Network network;
   private final Loop loop;
 
@@ -60,13 +68,21 @@ public final class Poll {
       loop.schedule(SILENT_GRACE, finish);
     }
     for (String node : nodes) {
+      int stretch = stretches.getOrDefault(node, 1);
+      long askedAt = loop.nanoTime();
       loop.when(
-          network.call(node, question.method(), question.body(), question.timeout()),
+          network.call(
+              node, question.method(), question.body(), question.timeout().multipliedBy(stretch)),
           (reply, failure) -> {
             if (failure == null) {
               silent.remove(node);
             } else {
               silent.add(node);
+            }
+            if (loop.nanoTime() - askedAt < QUICK_NANOS) {
+              stretches.remove(node);
+            } else if (failure != null) {
+              stretches.put(node, Math.min(MOST_STRETCH, 2 * stretch));
             }
             if (result.isDone()) {
               return;

@@ -1,0 +1,35 @@
+package io.ledgerwatch.harness.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ledgerwatch.audit.Ledger;
+import java.util.HashMap;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+class UnseenRollbackTest {
+  @Test
+  @ExpectedToFail(
+      value = "a count is called exact though the log's volumes went back, and its writer is gone",
+      withExceptions = AssertionError.class)
+  void aCountOnVolumesThatWentBackIsALowerBound() {
+    Rig rig = new Rig();
+    StreamWriter writer = rig.open();
+    rig.commit(writer, 5);
+    rig.run(1);
+    Map<String, Map<Long, byte[]>> snapshots = new HashMap<>();
+    rig.disks.forEach((node, disk) -> snapshots.put(node, disk.backup()));
+    rig.commit(writer, 5);
+    rig.kill(Rig.WORKER);
+    snapshots.forEach(
+        (node, snapshot) -> {
+          rig.disks.get(node).rollBack(snapshot);
+          rig.start(node);
+        });
+    rig.run(5);
+
+    Ledger.Loss loss = rig.lostAfter(2);
+    assertThat(loss.exact() && loss.transfers() < 8).as("%s", loss).isFalse();
+  }
+}

@@ -1,0 +1,178 @@
+package io.ledgerwatch.harness.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ledgerwatch.audit.Finding;
+import io.ledgerwatch.audit.RunState;
+import io.ledgerwatch.harness.RunSpec;
+import io.ledgerwatch.harness.sim.Broken.Invariant;
+import io.ledgerwatch.harness.sim.store.Bug;
+import io.ledgerwatch.harness.sim.store.Cluster;
+import io.ledgerwatch.harness.sim.store.Mode;
+import io.ledgerwatch.harness.sim.store.Plant;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A second fault strikes before the audit has come to the first. */
+class FirstCommitSimulationTest {
+  @Test
+  void aBadCommitThatSurvivesARestoreIsNamed() {
+    assertThat(Schedules.requireAllHold(24, BugAndRestore::new)).containsKey("named");
+  }
+
+  @Test
+  void aRestoreAloneIsProvenFirst() {
+    assertThat(Schedules.requireAllHold(12, RestoreAlone::new)).containsKey("proven");
+  }
+
+  @Test
+  void aCopyThatWasSeenToLackTheLossStaysBlamedWhenItGoesAway() {
+    assertThat(Schedules.requireAllHold(4, RestoreAndAbsence::new)).containsKey("went away");
+  }
+
+  @Test
+  void noCommitIsProvenFirstWithoutTheLog() {
+    assertThat(Schedules.requireAllHold(8, LieAndDeadLog::new)).containsKey("the later one named");
+  }
+
+  private abstract static class LateAudit extends RunSchedule {
+    LateAudit(long seed) {
+      super(seed, false, LateAudit::delayed);
+      troubled = false;
+      reading = false;
+      truth.distrustStore();
+    }
+
+    private static RunSpec delayed(RunSpec spec) {
+      return Specs.delayed(spec, Duration.ofSeconds(6));
+    }
+
+    final void afterStrike(Plant plant, Runnable next) {
+      world.after(World.MILLISECOND, plant.hasStruck() ? next : () -> afterStrike(plant, next));
+    }
+
+    /** The backup is taken now. Some time later the store goes back to it. */
+    final void restore() {
+      long last = cluster.version();
+      world.after(world.nanosBetween(600, 1200), () -> cluster.goBackTo(last, null));
+    }
+  }
+
+  /** Half the time, no heartbeat after the bad commit survives. */
+  private static final class BugAndRestore extends LateAudit {
+    private final Plant plant =
+        world.chance(0.5)
+            ? new Plant(oneOf(List.of(Bug.TORN_COMMIT, Bug.MISROUTED_CREDIT)), null, 1)
+            : new Plant(Bug.TORN_REPLICATION, oneOf(Cluster.COPIES), 1);
+
+    BugAndRestore(long seed) {
+      super(seed);
+    }
+
+    @Override
+    void plan() {
+      long wait = world.chance(0.5) ? 0 : world.nanosBetween(300, 2000);
+      underLoad(300, 3000, () -> cluster.arm(plant));
+      afterStrike(plant, () -> world.after(wait, this::restore));
+    }
+
+    @Override
+    void judge(RunState report) {
+      if (!plant.hasStruck()) {
+        return;
+      }
+      Long bad = plant.struck().get(0).version();
+      boolean named = report.findings().stream().map(Finding::firstBadCommit).anyMatch(bad::equals);
+      world.mark(named ? "named" : "not named");
+      boolean unseen =
+          modes.contains(Mode.NO_HISTORY)
+              && report.findings().stream().noneMatch(Finding::firstProven);
+      require(named || unseen, Invariant.RIGHT_FINDING, plant.toString(), report);
+    }
+  }
+
+  private static final class RestoreAlone extends LateAudit {
+    RestoreAlone(long seed) {
+      super(seed);
+    }
+
+    @Override
+    void plan() {
+      underLoad(300, 6000, this::restore);
+    }
+
+    @Override
+    void judge(RunState report) {
+      require(report.findings().size() == 1, Invariant.RIGHT_FINDING, "not one entry", report);
+      Finding loss = report.findings().get(0);
+      boolean provable = loss.firstBadCommit() != null && !modes.contains(Mode.NO_HISTORY);
+      require(loss.firstProven() == provable, Invariant.RIGHT_FINDING, "wrong proof", report);
+      world.mark(provable ? "proven" : "not provable");
+    }
+  }
+
+  /** The log is closed, and the count exact, only after the follower has gone. */
+  private static final class RestoreAndAbsence extends LateAudit {
+    RestoreAndAbsence(long seed) {
+      super(seed);
+    }
+
+    @Override
+    void plan() {
+      underLoad(300, 6000, this::restore);
+      watch();
+    }
+
+    private void watch() {
+      if (states().stream()
+          .flatMap(state -> state.findings().stream())
+          .anyMatch(one -> one.unexamined().isEmpty() && one.lost().transfers() > 0)) {
+        world.mark("went away");
+        cluster.copy("follower").goDown(Long.MAX_VALUE / 4);
+      } else {
+        world.after(20 * World.MILLISECOND, this::watch);
+      }
+    }
+
+    @Override
+    void judge(RunState report) {
+      require(
+          report.findings().get(0).copies().equals(Cluster.COPIES),
+          Invariant.RIGHT_FINDING,
+          "wrong copies",
+          report);
+    }
+  }
+
+  /** Only the log and the workers could show the first bug. */
+  private static final class LieAndDeadLog extends LateAudit {
+    private final Plant lie =
+        new Plant(oneOf(List.of(Bug.LOST_ACKED_COMMIT, Bug.ABORTED_BUT_APPLIED)), null, 1);
+    private final Plant tear = new Plant(Bug.TORN_REPLICATION, "replica-2", 1);
+
+    LieAndDeadLog(long seed) {
+      super(seed);
+    }
+
+    @Override
+    void plan() {
+      underLoad(300, 1000, () -> cluster.arm(lie));
+      afterStrike(lie, () -> world.after(500 * World.MILLISECOND, () -> cluster.arm(tear)));
+      afterStrike(
+          tear,
+          () ->
+              Specs.nodes(spec).stream()
+                  .filter(node -> !spec.auditors().contains(node))
+                  .forEach(node -> world.node(node).kill()));
+    }
+
+    @Override
+    void judge(RunState report) {
+      for (Finding entry : report.findings()) {
+        require(!entry.firstProven(), Invariant.RIGHT_FINDING, lie.toString(), report);
+        world.mark("the later one named");
+      }
+    }
+  }
+}
