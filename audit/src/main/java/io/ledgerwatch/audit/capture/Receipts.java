@@ -11,7 +11,7 @@ import java.util.function.LongPredicate;
 /**
  * The transfers that a stretch of history shows, column by column.
  *
- * @param digests {@link Receipt#digest} of each
+ * @param digests {@link Receipt#digest} of each; another number if it is not in its own slot
  * @param moved what they do to the {@link Weights} of all balances
  */
 public record Receipts(Longs streams, Longs sequences, Longs positions, Longs digests, long moved) {
@@ -19,8 +19,13 @@ public record Receipts(Longs streams, Longs sequences, Longs positions, Longs di
     this(new Longs(capacity), new Longs(capacity), new Longs(capacity), new Longs(capacity), 0);
   }
 
-  /** Those of some streams. */
+  /** Those of some streams, for a reader that needs no digests. */
   public static Receipts of(Capture capture, long hashKey, LongPredicate streams) {
+    return of(capture, hashKey, Streams.MAX_SLOTS, streams);
+  }
+
+  /** Those of some streams, whose rings have so many slots. */
+  public static Receipts of(Capture capture, long hashKey, int slots, LongPredicate streams) {
     Receipts receipts = new Receipts(1024);
     long moved = 0;
     for (Changes page : capture.changes()) {
@@ -32,7 +37,8 @@ public record Receipts(Longs streams, Longs sequences, Longs positions, Longs di
           receipts.streams.add(Streams.ofSlotKey(key));
           receipts.sequences.add(receipt.sequence());
           receipts.positions.add(page.versions().get(i));
-          receipts.digests.add(receipt.digest(hashKey));
+          int digest = receipt.digest(hashKey);
+          receipts.digests.add(Streams.isSlotOf(key, receipt.sequence(), slots) ? digest : ~digest);
           moved = Weights.move(moved, hashKey, receipt);
         }
       }

@@ -50,6 +50,7 @@ public final class CaptureServer {
   private static final int SCANS_OF_A_COPY = 4;
 
   private final Bank bank;
+  private final int slots;
   private final Cells cells;
   private final Map<String, ConcurrencyLimit> scans = new ConcurrentHashMap<>();
   private final Store store;
@@ -60,6 +61,7 @@ public final class CaptureServer {
   public CaptureServer(RunSpec spec, Store store, Map<String, Watched> watched, Network network) {
     this.watched = watched;
     bank = spec.bank();
+    slots = spec.slots();
     cells = new Cells(spec);
     this.store = store;
     serve(
@@ -139,7 +141,8 @@ public final class CaptureServer {
                     piece ->
                         captured(piece, KeyRange.table(Keys.RECEIPTS))
                             .thenApply(
-                                capture -> Receipts.of(capture, Hash.key(bank.seed()), wanted)))
+                                capture ->
+                                    Receipts.of(capture, Hash.key(bank.seed()), slots, wanted)))
                 .toList())
         .thenApply(CaptureCalls::encodeReceipts);
   }

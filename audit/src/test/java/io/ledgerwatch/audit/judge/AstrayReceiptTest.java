@@ -1,0 +1,52 @@
+package io.ledgerwatch.audit.judge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ledgerwatch.api.Changes;
+import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.Hash;
+import io.ledgerwatch.audit.Ledger;
+import io.ledgerwatch.audit.Outcome;
+import io.ledgerwatch.audit.Streams;
+import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.capture.Capture;
+import io.ledgerwatch.audit.capture.Receipts;
+import io.ledgerwatch.audit.join.Join;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A right receipt in another row of its stream. */
+class AstrayReceiptTest {
+  private static final Bank BANK = new Bank(1, 8, 800, 0, 5);
+  private static final int SLOTS = 64;
+  private static final Transfer SENT = new Transfer(1, 0, 3, 4, 5, Outcome.COMMITTED, 9, false);
+  private static final long OWN = Streams.slotKey(1, 0, SLOTS);
+
+  @Test
+  void theJoinSuspectsIt() {
+    assertThat(joined(OWN).suspects()).isEmpty();
+    assertThat(joined(OWN + 1).suspects()).containsOnlyKeys(1L);
+    assertThat(joined(OWN + SLOTS).suspects()).containsOnlyKeys(1L);
+  }
+
+  private static Join joined(long key) {
+    long hashKey = Hash.key(BANK.seed());
+    Changes history = new Changes(1);
+    history.add(9, key, null, SENT.receipt().text().getBytes(StandardCharsets.US_ASCII));
+    Capture capture = new Capture(List.of(), List.of(history));
+    Join join = new Join(BANK, 0, Join.State.opening(0));
+    Ledger.Outcomes logged =
+        new Ledger.Outcomes(
+            1,
+            0,
+            1,
+            false,
+            new byte[] {Ledger.Outcomes.ACKNOWLEDGED},
+            new long[] {9},
+            new int[] {SENT.receipt().digest(hashKey)});
+    join.take(new Ledger.Page(true, List.of(logged)), 1, 1);
+    join.show(1, 1, List.of(Receipts.of(capture, hashKey, SLOTS, stream -> true)), true);
+    return join;
+  }
+}
