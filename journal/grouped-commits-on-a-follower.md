@@ -6,6 +6,7 @@
 
 **Fix.** `Ungrouped` cuts such a transaction at its last heartbeat, and shows the rest at the next position. A member's history says which transfers belong there, as a merged
 transaction has no order of its own. The two halves add up to what the follower did, so nothing wrong is hidden. A row that is deleted and inserted in one transaction is one change.
+A long merged transaction also loses the receipts that it overwrites, which the log supplies, as it does for a copy with no history.
 
 **Cost.** Each read of an atomic follower first asks whether a heartbeat is at that position.
 

@@ -9,6 +9,9 @@ passed. So did a PostgreSQL subscriber with `history = "false"`.
 stands for, so the finding names the commit, as on a follower with a history. A receipt that the lender never had may be of a commit that a failover took back,
 so it counts only once the copy shows a later heartbeat.
 
+That left slots that go wrong after the look, and rows that no transfer wrote. `SlotSweep` compares all slots once no transfer follows a heartbeat, on every kind of borrower.
+Under load it would delay the looks, and so hide skipped commits.
+
 **Not taken.** Turning that search on for atomic copies. It reads the whole history a second time, and names no commit.
 
 **Test.** `WrongSlotsTest`.

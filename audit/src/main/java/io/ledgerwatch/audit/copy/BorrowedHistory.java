@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.agrona.collections.LongHashSet;
@@ -45,6 +46,7 @@ final class BorrowedHistory implements Copy {
   private final Departures departures;
   private final Optional<Inventions> inventions;
   private final WrongSlots wrongSlots;
+  private final SlotSweep sweep;
 
   /** The stretch whose receipts have been looked for. */
   private volatile @Nullable Stretch checked;
@@ -57,6 +59,7 @@ final class BorrowedHistory implements Copy {
    * @param rows reads the copy at the lender's positions
    * @param exact whether the lender gives each commit at its own position
    * @param inventions present if the copy is not atomic; it tells {@code departures} what it finds
+   * @param leftOver whether a slot may be an earlier run's
    */
   BorrowedHistory(
       Copy lender,
@@ -65,7 +68,8 @@ final class BorrowedHistory implements Copy {
       Waits waits,
       boolean exact,
       Departures departures,
-      Optional<Inventions> inventions) {
+      Optional<Inventions> inventions,
+      LongPredicate leftOver) {
     this.lender = lender;
     this.rows = rows;
     this.present = present;
@@ -76,6 +80,7 @@ final class BorrowedHistory implements Copy {
     patience = new LateRows(kind.ordered());
     this.departures = departures;
     this.inventions = inventions;
+    sweep = new SlotSweep(lender, rows, leftOver, departures);
     wrongSlots = new WrongSlots(lender, beats, present, waits, exact, departures);
   }
 
@@ -139,14 +144,16 @@ final class BorrowedHistory implements Copy {
         .above(old.through())
         .thenCompose(
             ahead ->
-                present.look(
-                    (snapshot, shown) ->
-                        ahead.isEmpty() || ahead.get(0).isAheadOf(shown)
-                            ? completedFuture(old.through())
-                            : waits
-                                .until(() -> beats.from(shown, old.through(), 0))
-                                .thenCompose(
-                                    own -> look(snapshot, own.get(0), ahead, old.through()))))
+                present
+                    .look(
+                        (snapshot, shown) ->
+                            ahead.isEmpty() || ahead.get(0).isAheadOf(shown)
+                                ? completedFuture(old.through())
+                                : waits
+                                    .until(() -> beats.from(shown, old.through(), 0))
+                                    .thenCompose(
+                                        own -> look(snapshot, own.get(0), ahead, old.through())))
+                    .thenCompose(through -> sweep.check(ahead, through).thenApply(done -> through)))
         .whenComplete(
             (through, failure) -> {
               if (failure == null) {
@@ -182,7 +189,7 @@ final class BorrowedHistory implements Copy {
                                       wrong -> judge(receipts, held, wrong, now, shown.position()))
                               : judgeRowByRow(
                                   judge(receipts, held, Set.of(), now, 0),
-                                  inventions.get().check(snapshot, slots, ahead, after)));
+                                  inventions.get().check(slots, ahead, after)));
             })
         .thenApply(awaited -> LongStream.of(ends).filter(at -> at < awaited).max().orElse(after));
   }

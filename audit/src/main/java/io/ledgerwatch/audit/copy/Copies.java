@@ -81,7 +81,7 @@ public final class Copies {
     for (String name : names(store, Copies::mayGroup)) {
       Copy own = rolled(new Copy.Plain(store, name), name, given);
       boolean lists = store.kind(name).history() != History.NONE;
-      standIns.put(name, derived(new Ungrouped(own, lists, order), name, given));
+      standIns.put(name, derived(new Ungrouped(own, lists, order, steps(own, given)), name, given));
     }
     for (String name : borrowers(store)) {
       String source = historySource(store, name);
@@ -91,7 +91,15 @@ public final class Copies {
       boolean exact = exactPositions(store, name);
       Departures departures = new Departures();
       StorePast past =
-          new StorePast(store, lender, exact, bank, slots, waits, () -> notebook.mark(name));
+          new StorePast(
+              store,
+              lender,
+              exact,
+              bank,
+              slots,
+              waits,
+              () -> notebook.mark(name),
+              notebook::mayBeLeftOver);
       Copy rows =
           kind.atomic() && exact
               ? new RolledBackReads(lender, present, waits, new LateCommits(ledger, slots))
@@ -107,7 +115,16 @@ public final class Copies {
           Optional.of(new Inventions(name, past, departures, notebook, writes))
               .filter(any -> !kind.atomic());
       standIns.put(
-          name, new BorrowedHistory(lender, rows, present, waits, exact, departures, inventions));
+          name,
+          new BorrowedHistory(
+              lender,
+              rows,
+              present,
+              waits,
+              exact,
+              departures,
+              inventions,
+              notebook::mayBeLeftOver));
     }
     return standIns.isEmpty() ? store : new UniformStore(store, standIns, notebook);
   }
@@ -130,10 +147,11 @@ public final class Copies {
     CopyKind kind = given.store.kind(name);
     boolean logged =
         !kind.downstream() && given.store.promises().contains(Promise.POSITION_IN_REPLY);
-    return kind.history() != History.NONE
-        ? copy
-        : new DerivedHistory(
-            new Step.Reader(copy, given.ledger, new Intents(given.bank), given.slots), logged);
+    return kind.history() != History.NONE ? copy : new DerivedHistory(steps(copy, given), logged);
+  }
+
+  private static Step.Reader steps(Copy copy, Given given) {
+    return new Step.Reader(copy, given.ledger, new Intents(given.bank), given.slots);
   }
 
   /** Why this store cannot be audited, if it cannot. */

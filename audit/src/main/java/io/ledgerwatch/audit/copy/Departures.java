@@ -27,6 +27,10 @@ final class Departures {
   /** The same by the copy's own positions, since two checks may find one write. */
   private final Set<Place> found = ConcurrentHashMap.newKeySet();
 
+  boolean isEmpty() {
+    return skipped.isEmpty() && writes.isEmpty();
+  }
+
   boolean hasWrites() {
     return !writes.isEmpty();
   }
@@ -58,7 +62,7 @@ final class Departures {
   /** Lists the lender's changes as the copy made them. */
   CompletableFuture<Void> list(
       Copy lender, KeyRange range, long after, long through, Consumer<Changes> pages) {
-    if (skipped.isEmpty() && writes.isEmpty()) {
+    if (isEmpty()) {
       return lender.changes(range, after, through, pages);
     }
     return lender

@@ -7,6 +7,7 @@ import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.audit.Receipt;
+import io.ledgerwatch.audit.judge.Text;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -27,10 +28,10 @@ final class GroupCut {
 
   private final long position;
 
-  /** Both halves of each row that the second writes, in order. */
+  /** Both halves of each slot, and of each account that the second writes, in order. */
   private final Changes halves = new Changes(0);
 
-  /** For each such row, its value between the halves and its value after both. */
+  /** For each row that the second writes, its value between the halves and its value after both. */
   private final Map<Long, Second> seconds = new HashMap<>();
 
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
@@ -48,22 +49,18 @@ final class GroupCut {
    */
   static CompletableFuture<GroupCut> of(
       Ungrouped copy, long position, Changes slots, Set<TransferColumns.Id> late) {
-    if (late.isEmpty()) {
-      return completedFuture(NONE);
-    }
     GroupCut cut = new GroupCut(position);
     Map<Long, Long> movedLate = new TreeMap<>();
     Set<Long> namedEarly = new HashSet<>();
-    Changes early = new Changes(16);
-    Changes later = new Changes(16);
     for (int i = 0; i < slots.size(); i++) {
       long key = slots.keys().get(i);
       Receipt receipt = Receipt.read(slots.after(), i);
       boolean isLate =
-          cut.moves(key)
+          cut.seconds.containsKey(key)
               || (receipt != null
                   && late.contains(new TransferColumns.Id(key, receipt.sequence())));
-      (isLate ? later : early).add(slots, i);
+      cut.halves.add(
+          isLate ? position + 1 : position, key, slots.before().get(i), slots.after().get(i));
       if (isLate) {
         cut.noteSecond(key, slots.before().get(i), slots.after().get(i));
       }
@@ -74,14 +71,10 @@ final class GroupCut {
         namedEarly.addAll(List.of(receipt.from(), receipt.to()));
       }
     }
-    IntStream.range(0, early.size())
-        .filter(i -> cut.moves(early.keys().get(i)))
-        .forEach(i -> cut.halves.add(early, i));
-    for (int i = 0; i < later.size(); i++) {
-      cut.halves.add(
-          position + 1, later.keys().get(i), later.before().get(i), later.after().get(i));
-    }
     movedLate.keySet().removeIf(key -> !WantedRows.ACCOUNTS.range().contains(key));
+    if (movedLate.isEmpty()) {
+      return completedFuture(cut);
+    }
     WantedRows accounts = WantedRows.distinct(movedLate.keySet().stream().mapToLong(key -> key));
     return copy.at(accounts, position)
         .thenCompose(
@@ -149,12 +142,12 @@ final class GroupCut {
   }
 
   boolean isEmpty() {
-    return seconds.isEmpty();
+    return halves.size() == 0;
   }
 
   /** Whether {@link #list} stands in for the follower's own changes to a row. */
   boolean moves(long key) {
-    return seconds.containsKey(key);
+    return seconds.containsKey(key) || (Text.isSlot(key) && !isEmpty());
   }
 
   void list(KeyRange range, long after, long through, Changes out) {
@@ -166,7 +159,7 @@ final class GroupCut {
 
   /** Rows of that position, without the second half. One that is not as listed stays as it is. */
   Rows undo(Rows page, WantedRows wanted) {
-    if (isEmpty()) {
+    if (seconds.isEmpty()) {
       return page;
     }
     Rows out = new Rows(page.version(), page.size());

@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.Rows;
-import io.ledgerwatch.api.Snapshots.Snapshot;
 import io.ledgerwatch.api.Values;
 import io.ledgerwatch.audit.Heartbeat;
 import java.nio.charset.StandardCharsets;
@@ -25,7 +24,6 @@ final class Inventions {
   private final Optional<OwnWrites> writes;
 
   private Notebook.@Nullable Mark noted;
-  private boolean startedEmpty;
   private boolean open;
 
   /** The copy's own place before the first wrong write, where a successor must start. */
@@ -54,19 +52,17 @@ final class Inventions {
   /**
    * Checks what is new, and returns the lender's position from which more may yet be found.
    *
-   * @param slots those that were read in this snapshot
+   * @param slots those that were read in a snapshot
    * @param ahead the lender's heartbeats above {@code after}, which the audit has not been shown
    */
-  CompletableFuture<Long> check(
-      Snapshot snapshot, Rows slots, List<SeenHeartbeat> ahead, long after) {
+  CompletableFuture<Long> check(Rows slots, List<SeenHeartbeat> ahead, long after) {
     notebook
         .mark(copy)
         .filter(mark -> noted == null || mark.through() > noted.through())
         .ifPresent(this::resume);
-    past.allowLeftovers(!startedEmpty);
     open = isOpen(ahead.get(ahead.size() - 1).text());
     return past.catchUp(after)
-        .thenCompose(read -> open ? judge(slots, ahead, after) : lookAtLeftovers(snapshot))
+        .thenCompose(read -> open ? judge(slots, ahead, after) : passLeftovers())
         .thenApply(
             awaited -> {
               note();
@@ -83,17 +79,14 @@ final class Inventions {
   }
 
   private void resume(Notebook.Mark mark) {
-    startedEmpty |= mark.startedEmpty();
     sound = mark.own();
     writes.ifPresent(own -> own.cursor().moveTo(sound));
   }
 
-  private CompletableFuture<Long> lookAtLeftovers(Snapshot snapshot) {
-    return WantedRows.SLOTS
-        .from(snapshot)
-        .thenAccept(slots -> startedEmpty |= slots.size() == 0)
-        .thenCompose(
-            done -> writes.map(own -> own.cursor().startNow()).orElse(completedFuture(null)))
+  private CompletableFuture<Long> passLeftovers() {
+    return writes
+        .map(own -> own.cursor().startNow())
+        .orElse(completedFuture(null))
         .thenApply(done -> Long.MAX_VALUE);
   }
 
@@ -117,7 +110,7 @@ final class Inventions {
     if (!departures.hasWrites()) {
       sound = writes.map(own -> own.cursor().place()).orElse(OwnPlace.UNKNOWN);
     }
-    noted = past.mark(sound, startedEmpty);
+    noted = past.mark(sound);
     notebook.note(copy, noted);
   }
 }

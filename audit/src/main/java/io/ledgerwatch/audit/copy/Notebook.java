@@ -11,9 +11,8 @@ public interface Notebook {
    * @param through a position of the store
    * @param bounds each account's lowest and highest balance through there, packed
    * @param own through which each write of the follower's own was a value of the store's
-   * @param startedEmpty whether the follower was seen to hold no receipt of an earlier run
    */
-  record Mark(long through, String bounds, OwnPlace own, boolean startedEmpty) {
+  record Mark(long through, String bounds, OwnPlace own) {
     /** The order in which one mark replaces another. */
     public static final Comparator<Mark> LATER =
         Comparator.comparingLong(Mark::through)
@@ -23,6 +22,9 @@ public interface Notebook {
 
   /** The latest mark that any auditor has made. All methods are called from any thread. */
   Optional<Mark> mark(String follower);
+
+  /** Whether a slot may be an earlier run's. Any may, until the opening has read the followers. */
+  boolean mayBeLeftOver(long slot);
 
   void note(String follower, Mark mark);
 

@@ -134,7 +134,7 @@ record OrderedWrites(Copy own, Copy lender, StorePast past, Departures departure
           stays
               || past.isUnknown(key, written.after(), i)
               || (!replays && past.isNotRecent(key, written.after(), i));
-      if (wrong && !past.mayBeLeftOver(key, written.after(), i)) {
+      if (wrong && !past.mayBeLeftOver(key)) {
         departures.wrote(
             place(written, i, stretch.made, stretch.due, run.get(end - 1), run.get(end)),
             written,

@@ -171,6 +171,9 @@ final class RowByRowReads implements Copy {
       if (first) {
         Changes differences = Differences.between(due, rows, wanted.isScan());
         for (int i = 0; i < differences.size(); i++) {
+          if (differences.before().isAbsent(i) && past.mayBeLeftOver(differences.keys().get(i))) {
+            continue;
+          }
           Mismatch mismatch = new Mismatch(new Values(4));
           mismatch.values().add(differences.before(), i);
           mismatch.values().add(differences.after(), i);

@@ -64,14 +64,33 @@ record Step(
           .thenCombine(
               copy.rows(through, slots), (was, is) -> Differences.between(was, is, slots.isScan()))
           .thenCompose(
-              turned -> {
-                List<Turn> turns =
-                    IntStream.range(0, turned.size()).mapToObj(i -> turn(turned, i)).toList();
-                List<TransferColumns.Id> between = new ArrayList<>();
-                turns.forEach(turn -> between.addAll(turn.between()));
-                return TransferColumns.logged(ledger, between, ring)
-                    .thenCompose(
-                        logged -> complete(after, through, turned, turns, logged, suspects));
+              turned ->
+                  unmerged(turned)
+                      .thenCompose(changes -> complete(after, through, turned, changes, suspects)));
+    }
+
+    /** Changes to slots, each with the receipts before it that the log says it passed over. */
+    CompletableFuture<Changes> unmerged(Changes turned) {
+      List<Turn> turns = IntStream.range(0, turned.size()).mapToObj(i -> turn(turned, i)).toList();
+      List<TransferColumns.Id> between = new ArrayList<>();
+      turns.forEach(turn -> between.addAll(turn.between()));
+      return TransferColumns.logged(ledger, between, ring)
+          .thenApply(
+              logged -> {
+                Changes changes = new Changes(turned.size() * 3);
+                byte[] buffer = new byte[Receipt.MAX_LENGTH];
+                for (int i = 0; i < turned.size(); i++) {
+                  long at = turned.versions().get(i);
+                  long slot = turned.keys().get(i);
+                  byte[] value = turned.before().get(i);
+                  for (Receipt hidden : overwritten(turns.get(i), logged)) {
+                    byte[] next = Arrays.copyOf(buffer, hidden.write(buffer));
+                    changes.add(at, slot, value, next);
+                    value = next;
+                  }
+                  changes.add(at, slot, value, turned.after().get(i));
+                }
+                return changes;
               });
     }
 
@@ -98,28 +117,12 @@ record Step(
     }
 
     private CompletableFuture<Step> complete(
-        long after,
-        long through,
-        Changes turned,
-        List<Turn> turns,
-        Map<TransferColumns.Id, Transfer> logged,
-        long[] suspects) {
-      Changes changes = new Changes(turned.size() * 3);
+        long after, long through, Changes turned, Changes changes, long[] suspects) {
       List<Made> transfers = new ArrayList<>();
-      byte[] buffer = new byte[Receipt.MAX_LENGTH];
-      for (int i = 0; i < turned.size(); i++) {
-        long slot = turned.keys().get(i);
-        byte[] value = turned.before().get(i);
-        for (Receipt hidden : overwritten(turns.get(i), logged)) {
-          byte[] next = Arrays.copyOf(buffer, hidden.write(buffer));
-          changes.add(through, slot, value, next);
-          transfers.add(new Made(slot, hidden));
-          value = next;
-        }
-        changes.add(through, slot, value, turned.after().get(i));
-        Receipt last = turns.get(i).last();
-        if (last != null && !last.fences()) {
-          transfers.add(new Made(slot, last));
+      for (int i = 0; i < changes.size(); i++) {
+        Receipt receipt = Receipt.read(changes.after(), i);
+        if (receipt != null && !receipt.fences()) {
+          transfers.add(new Made(changes.keys().get(i), receipt));
         }
       }
       Long2LongCounterMap moved = new Long2LongCounterMap(0);

@@ -16,12 +16,12 @@ import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.audit.Hash;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Receipt;
-import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.judge.Text;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +44,7 @@ final class StorePast {
   private final Bank bank;
   private final boolean exact;
   private final Supplier<Optional<Notebook.Mark>> handedOn;
+  private final LongPredicate leftOver;
   private final PastReceipts receipts;
   private final RecentBalances recent = new RecentBalances();
   private @Nullable PastBalances balances;
@@ -62,7 +63,6 @@ final class StorePast {
   /** The value of {@link #MARKER}, and its value as of the last heartbeat. */
   private long marker;
 
-  private boolean leftovers;
   private long markerAtHeartbeat;
   private long lastHeartbeat;
   private long heartbeatBefore;
@@ -75,13 +75,15 @@ final class StorePast {
       Bank bank,
       int slots,
       Waits waits,
-      Supplier<Optional<Notebook.Mark>> handedOn) {
+      Supplier<Optional<Notebook.Mark>> handedOn,
+      LongPredicate leftOver) {
     this.store = store;
     this.lender = lender;
     this.exact = exact;
     this.bank = bank;
     this.waits = waits;
     this.handedOn = handedOn;
+    this.leftOver = leftOver;
     receipts = new PastReceipts(bank, slots);
   }
 
@@ -123,12 +125,12 @@ final class StorePast {
   }
 
   /** What a successor needs, with the follower's own part. */
-  synchronized Notebook.Mark mark(OwnPlace own, boolean startedEmpty) {
+  synchronized Notebook.Mark mark(OwnPlace own) {
     if (boundsAt != cursor) {
       bounds = balances().bounds();
       boundsAt = cursor;
     }
-    return new Notebook.Mark(cursor, bounds, own, startedEmpty);
+    return new Notebook.Mark(cursor, bounds, own);
   }
 
   /**
@@ -320,7 +322,7 @@ final class StorePast {
     return isJudged(key, values, i)
         && !mayHaveHad(key, values, i)
         && !odd.contains(Hash.mix(key, values, i))
-        && !mayBeLeftOver(key, values, i);
+        && !mayBeLeftOver(key);
   }
 
   /** Whether a row is a balance that its account is known not to have had in the recent past. */
@@ -332,19 +334,9 @@ final class StorePast {
         && !recent.mayHaveHad(key, balance);
   }
 
-  /** Says whether an earlier run fed the follower, whose receipts may come late or again. */
-  synchronized void allowLeftovers(boolean allow) {
-    leftovers = allow;
-  }
-
-  /**
-   * Whether a row may be such a receipt: one of a stream that this run has not been seen to use.
-   */
-  synchronized boolean mayBeLeftOver(long key, Values values, int i) {
-    return leftovers
-        && Text.isSlot(key)
-        && !receipts.hasHad(Streams.ofSlotKey(key))
-        && Receipt.read(values, i) != null;
+  /** Whether a row may be an earlier run's slot, which can still come late or again. */
+  boolean mayBeLeftOver(long key) {
+    return Text.isSlot(key) && leftOver.test(key);
   }
 
   private boolean mayHaveHad(long key, Values values, int i) {

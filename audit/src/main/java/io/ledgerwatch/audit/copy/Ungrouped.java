@@ -31,16 +31,18 @@ final class Ungrouped implements Copy {
   private final Copy own;
   private final boolean lists;
   private final MembersOrder members;
+  private final Step.Reader steps;
   private final Recent<Long, Known> cuts = new Recent<>(MAX_CUTS);
 
   /** A follower that is restored may use a position again, for another heartbeat. */
   private record Known(String heartbeat, GroupCut cut) {}
 
   /** {@code lists} says whether the follower has a history. If not, only its rows may be asked. */
-  Ungrouped(Copy own, boolean lists, MembersOrder members) {
+  Ungrouped(Copy own, boolean lists, MembersOrder members, Step.Reader steps) {
     this.own = own;
     this.lists = lists;
     this.members = members;
+    this.steps = steps;
   }
 
   @Override
@@ -152,7 +154,9 @@ final class Ungrouped implements Copy {
               return known != null && known.heartbeat.equals(beat)
                   ? completedFuture(known.cut)
                   : (slots == null ? at(WantedRows.SLOTS, position) : slots)
-                      .thenCompose(group -> cut(position, beat, group));
+                      .thenCompose(
+                          group -> merges(beats) ? steps.unmerged(group) : completedFuture(group))
+                      .thenCompose(group -> cut(position, beat, group, merges(beats)));
             })
         .exceptionallyCompose(
             failure ->
@@ -161,10 +165,21 @@ final class Ungrouped implements Copy {
                     : CompletableFuture.failedFuture(failure));
   }
 
-  private CompletableFuture<GroupCut> cut(long position, String heartbeat, Changes slots) {
+  /** A transaction that leaves out a heartbeat also leaves out the receipts that it overwrites. */
+  private static boolean merges(Changes beats) {
+    long ordinal = Heartbeat.read(beats.after(), 0).ordinal();
+    return ordinal > Heartbeat.read(beats.before(), 0).ordinal() + 1;
+  }
+
+  private CompletableFuture<GroupCut> cut(
+      long position, String heartbeat, Changes slots, boolean merged) {
     return members
         .later(TransferColumns.of(slots), heartbeat)
-        .thenCompose(late -> GroupCut.of(this, position, slots, late))
+        .thenCompose(
+            late ->
+                late.isEmpty() && !merged
+                    ? completedFuture(GroupCut.NONE)
+                    : GroupCut.of(this, position, slots, late))
         .thenApply(
             cut -> {
               cuts.put(position, new Known(heartbeat, cut));

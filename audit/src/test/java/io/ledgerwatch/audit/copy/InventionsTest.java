@@ -179,7 +179,7 @@ class InventionsTest {
 
   @Test
   void anEarlierRunsReceiptThatComesLateIsNoInventionAndExcusesNone() {
-    long earlier = Streams.slotKey(Streams.id(0, 9), 0, 512);
+    long earlier = Streams.slotKey(Streams.id(0, Model.EARLIER_EPOCH), 0, 512);
     leftovers.put(earlier, "0 1 2 3");
     for (CopyKind kind : List.of(MIRROR, ROWS)) {
       start(15, kind);

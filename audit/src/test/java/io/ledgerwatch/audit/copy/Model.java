@@ -20,6 +20,7 @@ import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.api.Values;
+import io.ledgerwatch.audit.Streams;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -42,6 +43,9 @@ import java.util.stream.LongStream;
 /** A store with a sound {@code primary}, and a copy whose rows a test feeds as it likes. */
 final class Model extends ForwardingStore implements Notebook {
   static final String COPY = "copy";
+
+  /** That of the slots which an earlier run may have left. */
+  static final int EARLIER_EPOCH = 9;
 
   final Clock clock;
   final Source source;
@@ -101,6 +105,11 @@ final class Model extends ForwardingStore implements Notebook {
   @Override
   public Optional<Mark> mark(String follower) {
     return Optional.ofNullable(mark);
+  }
+
+  @Override
+  public boolean mayBeLeftOver(long slot) {
+    return Streams.epoch(Streams.ofSlotKey(slot)) == EARLIER_EPOCH;
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Rows;
+import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.capture.PieceTally;
 import io.ledgerwatch.audit.capture.Tallier;
 import java.util.ArrayList;
@@ -106,7 +107,7 @@ class UngroupedTest {
   @Test
   void everyWindowAndItsRowsAreTheMembers() {
     for (int seed = 0; seed < 18; seed++) {
-      Model model = new Model(seed, 512, CopyKind.MEMBER);
+      Model model = new Model(seed, seed < 12 ? 512 : 16, CopyKind.MEMBER);
       model.source.sharesPositions = seed % 2 == 0;
       Follower follower =
           new Follower(model, new int[] {37, 170, 830}[seed / 6], Style.values()[seed % 3]);
@@ -134,9 +135,12 @@ class UngroupedTest {
   private static long wrongWindows(Model model, Follower follower) {
     Copy primary = new Copy.Plain(model, "primary");
     MembersOrder order = new MembersOrder(List.of(primary), new Waits(model.clock::timer));
+    Step.Reader steps =
+        new Step.Reader(follower, model.source, new Intents(Source.BANK), model.source.ring);
     long newest = follower.newest().join();
     List<SeenHeartbeat> shown =
-        model.clock.await(HeartbeatIndex.read(new Ungrouped(follower, true, order), 0, newest));
+        model.clock.await(
+            HeartbeatIndex.read(new Ungrouped(follower, true, order, steps), 0, newest));
     Map<String, Long> lent = new TreeMap<>();
     model
         .clock
@@ -148,12 +152,13 @@ class UngroupedTest {
       SeenHeartbeat from = shown.get(i - 1);
       SeenHeartbeat to = shown.get(i);
       PieceTally own =
-          tally(model, new Ungrouped(follower, true, order), from.position(), to.position());
+          tally(model, new Ungrouped(follower, true, order, steps), from.position(), to.position());
       PieceTally due = tally(model, primary, lent.get(from.text()), lent.get(to.text()));
       Map<Long, String> rows = new TreeMap<>();
       Rows read =
           model.clock.await(
-              new Ungrouped(follower, i % 2 == 0, order).rows(to.position(), WantedRows.ACCOUNTS));
+              new Ungrouped(follower, i % 2 == 0, order, steps)
+                  .rows(to.position(), WantedRows.ACCOUNTS));
       IntStream.range(0, read.size())
           .forEach(row -> rows.put(read.keys().get(row), Model.text(read.values(), row)));
       boolean right =

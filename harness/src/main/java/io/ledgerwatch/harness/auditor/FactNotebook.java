@@ -5,6 +5,7 @@ import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.copy.Notebook;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
+import io.ledgerwatch.harness.facts.RunEpochs;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.util.Map;
@@ -17,20 +18,25 @@ final class FactNotebook implements Notebook {
 
   private final Loop loop;
   private final FactKeeper keeper;
-  private volatile FollowerMarks known;
+  private volatile Facts known;
 
   FactNotebook(Loop loop, FactKeeper keeper) {
     this.loop = loop;
     this.keeper = keeper;
-    known = keeper.facts().part(FollowerMarks.NONE);
+    known = keeper.facts();
     if (!keeper.judge().setting().borrowers().isEmpty()) {
-      loop.every(PERIOD, () -> known = keeper.facts().part(FollowerMarks.NONE));
+      loop.every(PERIOD, () -> known = keeper.facts());
     }
   }
 
   @Override
   public Optional<Mark> mark(String follower) {
-    return Optional.ofNullable(known.marks().get(follower));
+    return Optional.ofNullable(known.part(FollowerMarks.NONE).marks().get(follower));
+  }
+
+  @Override
+  public boolean mayBeLeftOver(long slot) {
+    return known.part(RunEpochs.NONE).mayBeLeftOver(slot);
   }
 
   @Override

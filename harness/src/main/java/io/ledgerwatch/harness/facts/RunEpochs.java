@@ -2,6 +2,7 @@ package io.ledgerwatch.harness.facts;
 
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.EpochRange;
+import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.copy.Leftovers;
 import java.util.Comparator;
 import java.util.function.BinaryOperator;
@@ -12,9 +13,10 @@ import org.jspecify.annotations.Nullable;
  * do.
  *
  * @param free null until the followers have been read
+ * @param used whether any of them had a slot
  */
-public record RunEpochs(@Nullable EpochRange free) implements Part<RunEpochs> {
-  static final RunEpochs NONE = new RunEpochs(null);
+public record RunEpochs(@Nullable EpochRange free, boolean used) implements Part<RunEpochs> {
+  public static final RunEpochs NONE = new RunEpochs(null, false);
 
   private static final Comparator<RunEpochs> ORDER =
       Comparator.comparing(
@@ -27,8 +29,13 @@ public record RunEpochs(@Nullable EpochRange free) implements Part<RunEpochs> {
     return Leftovers.holders(store).isEmpty() ? EpochRange.ALL : facts.part(NONE).free;
   }
 
+  public boolean mayBeLeftOver(long slot) {
+    int epoch = Streams.epoch(Streams.ofSlotKey(slot));
+    return free == null || (used && (epoch <= free.above() || epoch > free.through()));
+  }
+
   @Override
   public RunEpochs merge(RunEpochs other) {
-    return BinaryOperator.maxBy(ORDER).apply(this, other);
+    return new RunEpochs(BinaryOperator.maxBy(ORDER).apply(this, other).free, used || other.used);
   }
 }

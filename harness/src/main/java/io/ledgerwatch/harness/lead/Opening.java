@@ -212,7 +212,8 @@ final class Opening {
     persist(
         () -> Leftovers.epochs(store),
         taken -> {
-          keeper.learn(Facts.of(new RunEpochs(EpochRange.avoiding(taken, shown.nonce()))));
+          keeper.learn(
+              Facts.of(new RunEpochs(EpochRange.avoiding(taken, shown.nonce()), !taken.isEmpty())));
           next.run();
         });
   }
