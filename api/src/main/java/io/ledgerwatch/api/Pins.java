@@ -8,6 +8,12 @@ import java.util.concurrent.CompletableFuture;
 
 /** The ability to hold old versions, or at least to be told which may be collected. */
 public interface Pins {
+  /** The name of a run's pin. */
+  String AUDIT = "audit";
+
+  /** The name of the doctor's pin. A store outside Ledgerwatch is given only these two. */
+  String DOCTOR = "doctor";
+
   /**
    * Asks every copy to keep this version and all later ones, until the lease ends. A pin only moves
    * forward: a lower version renews the lease and nothing else. Completes once the store has

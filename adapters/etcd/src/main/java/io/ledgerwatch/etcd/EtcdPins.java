@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 
 /**
  * etcd cannot pin, but it collects only when told to. So pins are rows under the prefix, and
@@ -26,6 +27,8 @@ import java.util.concurrent.CompletableFuture;
 final class EtcdPins implements Pins, AutoCloseable {
   /** Above this share of the quota, nothing below the lowest pin is kept. */
   static final double TIGHT = 0.5;
+
+  static final Pattern VALUE = Pattern.compile("[0-9]{1,18} [0-9]{1,18}");
 
   /** When space is tight, a compaction is worth it for this share of the quota. */
   private static final double WORTH = 0.01;
@@ -42,7 +45,7 @@ final class EtcdPins implements Pins, AutoCloseable {
   private record Pin(long version, long untilEpochSecond) {
     static Optional<Pin> of(KeyValue row) {
       String[] parts = row.getValue().toStringUtf8().split(" ", -1);
-      return row.getValue().toStringUtf8().matches("[0-9]{1,18} [0-9]{1,18}")
+      return VALUE.matcher(row.getValue().toStringUtf8()).matches()
           ? Optional.of(new Pin(Long.parseLong(parts[0]), Long.parseLong(parts[1])))
               .filter(pin -> pin.untilEpochSecond >= Instant.now().getEpochSecond())
           : Optional.empty();

@@ -1,5 +1,7 @@
 package io.ledgerwatch.etcd;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.etcd.jetcd.api.DeleteRangeRequest;
 import io.etcd.jetcd.api.KVGrpc;
 import io.etcd.jetcd.api.RangeResponse;
@@ -37,6 +39,11 @@ final class EtcdPrefix extends Prefix {
   @Override
   public List<NamedRow> page(String from, @Nullable String to, int limit) {
     return keys.rows(range(from, to, limit).getKvsList());
+  }
+
+  @Override
+  protected boolean isPin(byte[] value) {
+    return EtcdPins.VALUE.matcher(new String(value, UTF_8)).matches();
   }
 
   /** Gives back the space of deleted rows, if that is allowed and the cluster needs it. */

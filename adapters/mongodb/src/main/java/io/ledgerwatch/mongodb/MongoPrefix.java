@@ -42,6 +42,12 @@ final class MongoPrefix extends Prefix {
         .or(super::foreignRow);
   }
 
+  /** This adapter writes no pins. */
+  @Override
+  protected boolean isPin(byte[] value) {
+    return false;
+  }
+
   /** The first row makes the collection, so that none is ever left without the owner's mark. */
   @Override
   protected void create() {

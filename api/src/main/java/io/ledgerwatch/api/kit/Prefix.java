@@ -3,17 +3,20 @@ package io.ledgerwatch.api.kit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.api.Pins;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
+import java.util.regex.Pattern;
 
 /**
  * The place in a store where a run may write, and the rules for taking and clearing it. A run marks
- * it with a row named {@code owner}. Only in a marked prefix, and only under names that Ledgerwatch
- * uses, does a row count as Ledgerwatch's.
+ * it with a row named {@code owner}. Only in a marked prefix, and only with a name and value that a
+ * run could have written, does a row count as Ledgerwatch's.
  *
  * <p>A second row, {@code in-use}, stands from the claim to the release. A live run may write
  * nothing for minutes, so silence alone never shows that its rows may go.
@@ -24,7 +27,12 @@ public abstract class Prefix implements Names.Pages {
 
   private static final String OWNER = "owner";
   private static final String IN_USE = "in-use";
+  private static final Set<String> PIN_NAMES = Set.of(PINS + Pins.AUDIT, PINS + Pins.DOCTOR);
+  private static final String HOLDER = "[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}";
   private static final String MARK = "ledgerwatch";
+
+  /** All that a run or a doctor puts in an account or a receipt. */
+  private static final Pattern NUMBERS = Pattern.compile("-?[0-9]+( [0-9]+){0,3}");
 
   /** Long enough for several heartbeats of a live run. */
   private static final Duration QUIET = Duration.ofMillis(1500);
@@ -48,6 +56,11 @@ public abstract class Prefix implements Names.Pages {
     deleteOurs();
   }
 
+  /** Whether the adapter could have written this value for a pin. */
+  protected boolean isPin(byte[] value) {
+    return true;
+  }
+
   /** Readies an empty prefix for a run. */
   protected void create() {}
 
@@ -62,8 +75,8 @@ public abstract class Prefix implements Names.Pages {
           null,
           page ->
               page.stream()
+                  .filter(row -> foreign.isEmpty() && !isOurs(row))
                   .map(NamedRow::name)
-                  .filter(name -> foreign.isEmpty() && !isOurs(name))
                   .forEach(foreign::add));
     } else {
       page("", null, 1).forEach(row -> foreign.add(row.name()));
@@ -99,7 +112,7 @@ public abstract class Prefix implements Names.Pages {
   /** Lets a later run claim the prefix, and drops the pins. The other rows stay until then. */
   public final void release() {
     if (marked()) {
-      delete(List.of(IN_USE));
+      free();
     } else if (markers().isEmpty() && pins().isEmpty()) {
       return;
     } else {
@@ -136,7 +149,7 @@ public abstract class Prefix implements Names.Pages {
         page -> {
           int first = 0;
           for (int i = 0; i <= page.size(); i++) {
-            if (i == page.size() || !isRunData(page.get(i).name())) {
+            if (i == page.size() || !isRunData(page.get(i))) {
               if (first < i) {
                 delete(page.subList(first, i).stream().map(NamedRow::name).toList());
               }
@@ -145,8 +158,14 @@ public abstract class Prefix implements Names.Pages {
           }
         });
     // Last, so that a removal that was cut short can be run again.
-    delete(List.of(IN_USE));
+    free();
     delete(List.of(OWNER));
+  }
+
+  private void free() {
+    if (row(IN_USE).filter(this::isOurs).isPresent()) {
+      delete(List.of(IN_USE));
+    }
   }
 
   /** A fill leaves a row that exists alone, so of two claims at once only one gets the prefix. */
@@ -173,7 +192,7 @@ public abstract class Prefix implements Names.Pages {
   }
 
   private List<NamedRow> pins() {
-    return page(PINS, Names.endOf(PINS), Names.PAGE_ROWS);
+    return PIN_NAMES.stream().flatMap(name -> row(name).stream()).filter(this::isRunData).toList();
   }
 
   private void mark() {
@@ -185,15 +204,29 @@ public abstract class Prefix implements Names.Pages {
   }
 
   private boolean has(String name, byte[] value) {
-    return page(name, name + '\0', 1).stream().anyMatch(row -> Arrays.equals(row.value(), value));
+    return row(name).filter(row -> Arrays.equals(row.value(), value)).isPresent();
   }
 
-  private static boolean isOurs(String name) {
-    return name.equals(OWNER) || name.equals(IN_USE) || isRunData(name);
+  private Optional<NamedRow> row(String name) {
+    return page(name, name + '\0', 1).stream().findFirst();
   }
 
-  private static boolean isRunData(String name) {
-    return name.startsWith(PINS) || !Names.isStray(Keys.parse(name));
+  private boolean isOurs(NamedRow row) {
+    return switch (row.name()) {
+      case OWNER -> true;
+      case IN_USE -> new String(row.value(), UTF_8).matches(HOLDER);
+      default -> isRunData(row);
+    };
+  }
+
+  private boolean isRunData(NamedRow row) {
+    if (PIN_NAMES.contains(row.name())) {
+      return isPin(row.value());
+    }
+    long key = Keys.parse(row.name());
+    return !Names.isStray(key)
+        && (Keys.table(key) == Keys.MARKERS
+            || NUMBERS.matcher(new String(row.value(), UTF_8)).matches());
   }
 
   private void requireQuiet() {

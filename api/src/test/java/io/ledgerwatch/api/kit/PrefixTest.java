@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.ledgerwatch.api.Keys;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PrefixTest {
   private final MemoryStore memory = new MemoryStore();
@@ -35,9 +37,13 @@ class PrefixTest {
     };
   }
 
+  private void put(String name) {
+    memory.rows.put(name, new byte[] {'7'});
+  }
+
   @Test
   void rowsThatOnlyLookLikeOursAreNeverTouched() {
-    memory.put(Keys.name(1));
+    put(Keys.name(1));
     memory.put("owner");
     assertThatThrownBy(prefix::claim).hasMessageContaining("did not write");
     prefix.remove();
@@ -48,16 +54,27 @@ class PrefixTest {
   void removalLeavesForeignRowsBetweenOurs() {
     prefix.claim();
     List.of(Keys.name(1), Keys.name(1) + "x", Keys.name(2), "notes", "pin/audit")
-        .forEach(memory::put);
+        .forEach(this::put);
     assertThatThrownBy(prefix::claim).hasMessageContaining(Keys.name(1) + "x");
     prefix.remove();
     assertThat(memory.rows).containsOnlyKeys(Keys.name(1) + "x", "notes");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"pin/alice", "pin/audit/1", "in-use", "account/0000000007"})
+  void aForeignRowAmongTheBookkeepingIsRefusedAndKept(String name) {
+    prefix.claim();
+    memory.put(name);
+    prefix.release();
+    assertThatThrownBy(forNewRun()::claim).hasMessageContainingAll("did not write", name);
+    forNewRun().remove();
+    assertThat(memory.rows).containsOnlyKeys(name);
+  }
+
   @Test
   void anEarlierRunIsClearedUnlessItIsStillGoing() {
     prefix.claim();
-    memory.put(Keys.name(1));
+    put(Keys.name(1));
     beating = true;
     assertThatThrownBy(prefix::claim).hasMessageContaining("another run");
     assertThat(memory.rows).containsKey(Keys.name(1));
@@ -69,7 +86,7 @@ class PrefixTest {
   @Test
   void aRunThatWritesNothingKeepsItsRowsUntilItReleasesThePrefix() {
     prefix.claim();
-    memory.put(Keys.name(1));
+    put(Keys.name(1));
     Prefix second = forNewRun();
 
     assertThatThrownBy(second::claim).hasMessageContaining("another run holds");
@@ -84,7 +101,7 @@ class PrefixTest {
   @Test
   void aClaimThatFailsHalfwayDoesNotHoldThePrefix() {
     prefix.claim();
-    memory.put(Keys.name(1));
+    put(Keys.name(1));
     prefix.release();
     deniesAccounts = true;
     assertThatThrownBy(forNewRun()::claim).hasMessage("denied");
@@ -94,7 +111,7 @@ class PrefixTest {
   @Test
   void aRemovalThatIsRefusedStillFreesThePrefix() {
     prefix.claim();
-    memory.put(Keys.name(1));
+    put(Keys.name(1));
     deniesAccounts = true;
     assertThatThrownBy(forNewRun()::remove).hasMessage("denied");
     assertThat(memory.rows).containsOnlyKeys(Keys.name(1), "owner");
@@ -104,7 +121,7 @@ class PrefixTest {
   void whatARunWroteAfterTheStoreLostEverythingCanBeRemoved() {
     prefix.claim();
     memory.rows.clear();
-    List.of(Keys.name(Keys.of(Keys.MARKERS, 0)), "pin/audit").forEach(memory::put);
+    List.of(Keys.name(Keys.of(Keys.MARKERS, 0)), "pin/audit").forEach(this::put);
     prefix.release();
     assertThat(memory.rows).doesNotContainKey("pin/audit");
     forNewRun().remove();
@@ -114,7 +131,7 @@ class PrefixTest {
   @Test
   void removalFreesThePrefixOfARunThatWasKilled() {
     prefix.claim();
-    memory.put(Keys.name(1));
+    put(Keys.name(1));
 
     forNewRun().remove();
 

@@ -17,7 +17,6 @@ final class CheckSteps {
   /** Enough for several pages. */
   static final int ACCOUNTS = 12_000;
 
-  private static final String PIN = "doctor";
   private static final Duration LEASE = Duration.ofMinutes(1);
 
   private final CheckedStore patient;
@@ -110,12 +109,12 @@ final class CheckSteps {
     pinned.keySet().removeIf(copy -> patient.store().kind(copy).downstream());
     if (patient.store().pins().isPresent() && !pinned.isEmpty()) {
       Pins pins = patient.store().pins().get();
-      double share = patient.ask(() -> pins.pin(PIN, pinned, LEASE));
+      double share = patient.ask(() -> pins.pin(Pins.DOCTOR, pinned, LEASE));
       require(share >= 0, "a pin says that %s of the history budget is in use", share);
     }
   }
 
   void unpin() {
-    patient.store().pins().ifPresent(pins -> patient.ask(() -> pins.unpin(PIN)));
+    patient.store().pins().ifPresent(pins -> patient.ask(() -> pins.unpin(Pins.DOCTOR)));
   }
 }

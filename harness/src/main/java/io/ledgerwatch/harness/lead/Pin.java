@@ -82,7 +82,7 @@ final class Pin {
     }
     renewing = true;
     loop.when(
-        pins.get().pin("audit", pinned.positions(), LEASE),
+        pins.get().pin(Pins.AUDIT, pinned.positions(), LEASE),
         (share, error) -> {
           renewing = false;
           failure = error == null ? "" : String.valueOf(StoreException.of(error).getMessage());
