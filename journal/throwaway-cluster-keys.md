@@ -33,15 +33,14 @@ Client certificates came first (the commit "Give every throwaway cluster a rando
 | TLS for clients and peers | 1,435 | 997 | 778 |
 
 The machine was busy, and twenty minutes later the first row was about 450, so only the direction counts. etcd 3.4 also
-[starves watches under TLS](https://github.com/etcd-io/etcd/issues/15402). So clients now use a password, and only peers use TLS. Side by side on the same
+[starves watches under TLS](https://github.com/etcd-io/etcd/issues/15402). So for a time clients used a password, and only peers TLS. Side by side on the same
 overloaded cores, twice, the harness used 80 and 84 CPU seconds with the token against 100 and 109 with TLS, and the store 21 and 26 against 27 and 33.
 None of those four runs reached its planned load. The token has not been timed against no login on a quiet machine.
 
 Logging in needs a quorum, and etcd's simple tokens die with a member, so a member that restarts while cut off could not be read. The launcher
-therefore fetches one long-lived JWT (HS256) for all nodes. A wrong guess was that we could sign a token ourselves with a huge revision: no read was served with it.
+therefore fetched one long-lived JWT (HS256) for all nodes. A wrong guess was that we could sign a token ourselves with a huge revision: no read was served with it.
 
-The price is that etcd starts open, until the launcher has made `root`; likewise after all members are wiped. A user made in that moment gets the run refused at the start.
-Calls that etcd itself does not guard, such as `/metrics`, stay open.
+The price was that etcd started open, until the launcher had made `root`; likewise after all members were wiped. So [certificates came back](throwaway-etcd-open.md).
 
 ## MongoDB
 

@@ -16,7 +16,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -134,12 +133,13 @@ class FaultsIT {
 
       String member = Program.node(run, "member-1").get("address").asString();
       String twice = "['%s','%s']".formatted(member, member.replace("127.0.0.1", "localhost"));
-      String password = Files.readString(run.resolve("data/login/password")).strip();
+      String keys =
+          " --set store.options.ca_file=%1$s/cert.pem --set store.options.cert_file=%1$s/cert.pem --set store.options.key_file=%1$s/key.pem"
+              .formatted(run.resolve("data/login"));
       try (Program same =
           Program.start(
               dir,
-              "run plan.toml --out same --set faults=[] --set store.endpoints=" + twice,
-              Map.of("LEDGERWATCH_STORE_USER", "root", "LEDGERWATCH_STORE_PASSWORD", password))) {
+              "run plan.toml --out same --set faults=[] --set store.endpoints=" + twice + keys)) {
         assertThat(same.status()).isEqualTo(2);
         assertThat(same.errors()).contains("are the same member");
       }

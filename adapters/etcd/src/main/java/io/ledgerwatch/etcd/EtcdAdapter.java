@@ -67,6 +67,7 @@ public final class EtcdAdapter implements StoreAdapter {
     EtcdOptions options = EtcdOptions.of(settings);
     KeySpace keys = new KeySpace(settings.prefix());
     List<EtcdConnection> connections = EtcdCluster.of(settings).members();
+    connections.forEach(EtcdConnection::connect);
     EtcdWriter writer = new EtcdWriter(connections, keys, options);
     ProgressRequests trusted = options.trustProgress() ? new ProgressRequests() : null;
     return new EtcdStore(
@@ -86,6 +87,9 @@ public final class EtcdAdapter implements StoreAdapter {
   public List<String> claim(StoreSettings settings, Needs needs) {
     EtcdOptions options = EtcdOptions.of(settings);
     members(settings); // Refuses a release that is too old.
+    try (EtcdCluster cluster = EtcdCluster.of(settings)) {
+      cluster.members().forEach(TxnLimit::requireEnough);
+    }
     List<String> warnings = new ArrayList<>();
     onPrefix(
         settings,
@@ -158,10 +162,17 @@ public final class EtcdAdapter implements StoreAdapter {
     return BlockingStore.endpointOf(copy, settings.endpoints())
         .map(
             endpoint -> {
-              boolean tls = !settings.owned() && ClientTls.asked(options);
-              List<String> words = new ArrayList<>(List.of("etcdctl"));
-              words.add("--endpoints=" + (tls ? "https://" : "") + endpoint);
-              words.addAll(tls ? tlsFlags(options) : List.of());
+              List<String> words = new ArrayList<>();
+              if (settings.owned()) {
+                words.add("env");
+                LocalEtcd.toolVariables(settings.options())
+                    .forEach((name, file) -> words.add(name + "=" + file));
+              }
+              words.add("etcdctl");
+              words.add("--endpoints=" + (ClientTls.asked(options) ? "https://" : "") + endpoint);
+              if (!settings.owned()) {
+                words.addAll(tlsFlags(options));
+              }
               words.addAll(
                   List.of(
                       "get",
@@ -169,7 +180,9 @@ public final class EtcdAdapter implements StoreAdapter {
                       "--rev=" + version,
                       "--",
                       settings.prefix() + Keys.name(key)));
-              return options.withLogin("ETCDCTL_USER", "ETCDCTL_PASSWORD", words);
+              return settings.owned()
+                  ? words
+                  : options.withLogin("ETCDCTL_USER", "ETCDCTL_PASSWORD", words);
             });
   }
 

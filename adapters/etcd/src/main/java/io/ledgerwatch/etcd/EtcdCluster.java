@@ -23,10 +23,16 @@ record EtcdCluster(StoreSettings settings, List<EtcdConnection> members) impleme
   /** Connects only once it is used. */
   static EtcdCluster of(StoreSettings settings) {
     Options options = EtcdOptions.of(settings).all();
-    Optional<Options.Login> login = options.login();
+    // A throwaway cluster knows its clients by their certificate, and has no users, whatever the
+    // environment holds for another.
+    Optional<Options> credentials = settings.owned() ? Optional.empty() : Optional.of(options);
+    Optional<Options.Login> login = credentials.flatMap(Options::login);
     Optional<String> token =
-        options.file(EtcdOptions.TOKEN_FILE).map(String::strip).filter(text -> !text.isEmpty());
-    Optional<ClientTls> tls = settings.owned() ? Optional.empty() : ClientTls.of(options);
+        credentials
+            .flatMap(given -> given.file(EtcdOptions.TOKEN_FILE))
+            .map(String::strip)
+            .filter(text -> !text.isEmpty());
+    Optional<ClientTls> tls = ClientTls.of(options);
     return new EtcdCluster(
         settings,
         Endpoint.parse(settings.endpoints()).stream()
@@ -36,6 +42,9 @@ record EtcdCluster(StoreSettings settings, List<EtcdConnection> members) impleme
 
   /** Those that answer. Refuses a release that is too old. */
   List<MemberInfo> describe() {
+    long deadline = System.nanoTime() + EtcdConnection.SLOW.toNanos();
+    members.forEach(EtcdConnection::connect);
+    members.forEach(member -> member.awaitConnected(deadline));
     return List.copyOf(Pool.askEach(members, this::describe).values());
   }
 

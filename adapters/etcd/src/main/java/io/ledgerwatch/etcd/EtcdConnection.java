@@ -1,8 +1,8 @@
 package io.ledgerwatch.etcd;
 
-import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.ListenableFuture;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.etcd.jetcd.api.AuthGrpc;
 import io.etcd.jetcd.api.AuthenticateRequest;
 import io.etcd.jetcd.api.KVGrpc;
@@ -39,6 +39,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -80,6 +81,7 @@ final class EtcdConnection implements AutoCloseable {
   private final Optional<ClientTls> tls;
   private final ManagedChannel channel;
   private final Optional<Options.Login> login;
+  private final TxnLimit txnLimit = new TxnLimit();
   private volatile @Nullable Channel loggedIn;
   private volatile long reconnectedAt = System.nanoTime();
 
@@ -119,6 +121,23 @@ final class EtcdConnection implements AutoCloseable {
             .build();
     loggedIn =
         token.map(given -> ClientInterceptors.intercept(channel, sending(given))).orElse(null);
+  }
+
+  /** Does not wait. A process's first TLS handshake can take longer than a request may. */
+  void connect() {
+    channel.getState(true);
+  }
+
+  /** Waits until the connection stands or has failed, or until this {@link System#nanoTime}. */
+  void awaitConnected(long deadline) {
+    for (ConnectivityState state : List.of(ConnectivityState.IDLE, ConnectivityState.CONNECTING)) {
+      CountDownLatch left = new CountDownLatch(1);
+      channel.notifyWhenStateChanged(state, left::countDown);
+      if (!Uninterruptibles.awaitUninterruptibly(
+          left, deadline - System.nanoTime(), TimeUnit.NANOSECONDS)) {
+        return;
+      }
+    }
   }
 
   /** Whether the member is known to be unreachable, so that a request need not be risked on it. */
@@ -173,14 +192,23 @@ final class EtcdConnection implements AutoCloseable {
    * safe: a timeout, or a harness node's death, cancels them.
    */
   List<RangeResponse> read(List<RangeRequest> ranges) {
-    List<RangeResponse> found = new ArrayList<>();
     if (ranges.size() == 1 || !survivesCancelledReads()) {
+      List<RangeResponse> found = new ArrayList<>();
       callEach(KVGrpc.getRangeMethod(), ranges, (reply, i) -> found.add(reply));
       return found;
     }
+    return txnLimit.inParts(ranges, this::readInSteps);
+  }
+
+  TxnLimit txnLimit() {
+    return txnLimit;
+  }
+
+  private List<RangeResponse> readInSteps(List<List<RangeRequest>> steps) {
+    List<RangeResponse> found = new ArrayList<>();
     callEach(
         KVGrpc.getTxnMethod(),
-        Lists.partition(ranges, EtcdWriter.MAX_NAMES).stream().map(KeySpace::inOneStep).toList(),
+        steps.stream().map(KeySpace::inOneStep).toList(),
         (reply, i) ->
             reply.getResponsesList().stream()
                 .map(
@@ -221,15 +249,13 @@ final class EtcdConnection implements AutoCloseable {
 
   /** The channel, logged in if need be. */
   Channel channel() {
-    if (login.isEmpty()) {
-      return channel;
-    }
     Channel known = loggedIn;
-    return known == null ? logIn(login.get()) : known;
+    return known == null ? login.map(this::logIn).orElse(channel) : known;
   }
 
   StoreException failure(Status status) {
-    if (STALE_TOKEN.contains(status.getCode())) {
+    // Without a login there is nothing better to send than the token.
+    if (login.isPresent() && STALE_TOKEN.contains(status.getCode()) && !TxnLimit.passed(status)) {
       loggedIn = null;
     }
     if (status.getCode() == Status.Code.UNAVAILABLE) {

@@ -118,6 +118,24 @@ final class EtcdWriter implements Writer {
   @Override
   public void fill(List<String> names, byte[] value) {
     requireRoom();
+    onMember(
+        member ->
+            member
+                .txnLimit()
+                .inParts(
+                    names,
+                    parts ->
+                        parts.stream()
+                            .map(
+                                part ->
+                                    member.call(
+                                        KVGrpc.getTxnMethod(),
+                                        filling(part, value),
+                                        EtcdConnection.SLOW))
+                            .toList()));
+  }
+
+  private TxnRequest filling(List<String> names, byte[] value) {
     TxnRequest.Builder request = TxnRequest.newBuilder();
     for (String name : names) {
       request
@@ -126,7 +144,7 @@ final class EtcdWriter implements Writer {
           .addCompare(KeySpace.holds(keys.key(name), null))
           .addSuccess(KeySpace.put(keys.key(name), ByteString.copyFrom(value)));
     }
-    call(KVGrpc.getTxnMethod(), request.build(), EtcdConnection.SLOW);
+    return request.build();
   }
 
   TxnResponse transact(TxnRequest request) {

@@ -8,20 +8,19 @@ import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.kit.ClusterKeys;
 import io.ledgerwatch.api.kit.Confinement;
-import io.ledgerwatch.api.kit.Endpoint;
 import io.ledgerwatch.api.kit.Pool;
 import io.ledgerwatch.api.kit.Release;
 import io.ledgerwatch.api.kit.Retry;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.IntSupplier;
 import java.util.function.IntUnaryOperator;
@@ -30,18 +29,22 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Three members on loopback, with etcd's own defaults for durability and elections. */
+/**
+ * Three members on loopback, with etcd's own defaults for durability and elections. Every port asks
+ * for a certificate. A password would not do: etcd keeps it with the data, so a new or wiped
+ * cluster has none.
+ */
 final class LocalEtcd implements LocalCluster {
   private static final int MEMBERS = 3;
   private static final Duration FAILOVER = Duration.ofSeconds(30);
   private static final Duration FORMING = Duration.ofSeconds(30);
   private static final String LOOPBACK = "127.0.0.1:";
-  private static final String TOKEN = "token";
   private static final String QUOTA = "quota-backend-bytes";
   private static final String PEER = "--initial-advertise-peer-urls=";
 
   /** A member's heap is small, and at Go's default a quarter of its CPU goes to collecting it. */
-  private static final String COLLECTOR = "export GOGC=400 GOMEMLIMIT=2GiB;";
+  private static final List<String> COLLECTOR =
+      List.of("sh", "-c", "GOGC=400 GOMEMLIMIT=2GiB exec \"$@\"", "sh");
 
   /** The flags that say who a member is, where it listens, whom it admits and where it writes. */
   private static final String RESERVED =
@@ -52,11 +55,6 @@ final class LocalEtcd implements LocalCluster {
   private final Set<Path> founders = new HashSet<>();
 
   private @Nullable ClusterKeys keys;
-
-  /** Set when all members have lost their disks, and the login with them. */
-  private volatile boolean open;
-
-  private int turns;
 
   static void checkBinary(EtcdOptions options) {
     String binary = binary(options);
@@ -87,7 +85,7 @@ final class LocalEtcd implements LocalCluster {
     int[] peerFronts = IntStream.of(peerPorts).map(front).toArray();
     String cluster =
         IntStream.range(0, MEMBERS)
-            .mapToObj(i -> name(i) + "=" + peerUrl(peerFronts[i]))
+            .mapToObj(i -> name(i) + "=" + url(peerFronts[i]))
             .collect(Collectors.joining(","));
     keys = ClusterKeys.under(dir);
     String token = UUID.randomUUID().toString();
@@ -102,21 +100,18 @@ final class LocalEtcd implements LocalCluster {
                   binary,
                   "--name=" + name(i),
                   "--data-dir=" + data.resolve("data"),
-                  "--listen-client-urls=http://" + LOOPBACK + port,
-                  "--advertise-client-urls=http://" + LOOPBACK + dialled,
-                  "--listen-peer-urls=" + peerUrl(peerPorts[i]),
-                  PEER + peerUrl(peerFronts[i]),
+                  "--listen-client-urls=" + url(port),
+                  "--advertise-client-urls=" + url(dialled),
+                  "--listen-peer-urls=" + url(peerPorts[i]),
+                  PEER + url(peerFronts[i]),
                   "--initial-cluster=" + cluster,
                   "--initial-cluster-token=" + token));
-      command.addAll(
-          List.of(
-              "--peer-client-cert-auth",
-              "--peer-trusted-ca-file=" + keys.certificate(),
-              "--peer-cert-file=" + keys.certificate(),
-              "--peer-key-file=" + keys.key(),
-              "--auth-token=jwt,sign-method=HS256,ttl=100000h,priv-key=/dev/fd/7",
-              // The password is random, so hashing it slowly gains nothing.
-              "--bcrypt-cost=4"));
+      for (String side : List.of("--", "--peer-")) {
+        command.add(side + "client-cert-auth");
+        command.add(side + "trusted-ca-file=" + keys.certificate());
+        command.add(side + "cert-file=" + keys.certificate());
+        command.add(side + "key-file=" + keys.key());
+      }
       flags(settings).forEach((flag, value) -> command.add("--" + flag + "=" + value));
       members.add(new Member(LOOPBACK + dialled, data, List.copyOf(command)));
     }
@@ -125,56 +120,36 @@ final class LocalEtcd implements LocalCluster {
 
   @Override
   public Map<String, String> loginOptions() {
-    Map<String, String> options = new HashMap<>(Objects.requireNonNull(keys).loginOptions());
-    options.put(EtcdOptions.TOKEN_FILE, keys.folder().resolve(TOKEN).toString());
-    return options;
+    return Objects.requireNonNull(keys).tlsOptions();
   }
 
   @Override
   public Map<String, String> makeKeys() {
     Objects.requireNonNull(keys).makeCertificate();
-    String password = keys.makeLogin(RootLogin.USER);
-    return Map.of("ETCDCTL_USER", RootLogin.USER, "ETCDCTL_PASSWORD", password);
+    return toolVariables(loginOptions());
   }
 
-  /** The flag that names the tokens' key takes no path with a comma, so it gets a descriptor. */
+  /** What lets etcdctl in. It refuses a flag whose variable is set too, so flags are not used. */
+  static Map<String, String> toolVariables(Map<String, String> options) {
+    Map<String, String> variables = new TreeMap<>();
+    Map.of("ca_file", "ETCDCTL_CACERT", "cert_file", "ETCDCTL_CERT", "key_file", "ETCDCTL_KEY")
+        .forEach((option, name) -> variables.put(name, options.getOrDefault(option, "")));
+    return variables;
+  }
+
   @Override
   public List<String> confinement() {
-    String key = Objects.requireNonNull(keys).password().toString();
-    return Stream.concat(
-            Stream.of("sh", "-c", COLLECTOR + " exec \"$@\" 7<\"$0\"", key),
-            Confinement.words().stream())
-        .toList();
+    return Stream.concat(COLLECTOR.stream(), Confinement.words().stream()).toList();
   }
 
   @Override
   public void initialize(StoreSettings settings) {
-    String failure = "the etcd members did not form a cluster";
-    Retry.within(FORMING, failure, () -> requireLogin(settings, 0));
     try (EtcdCluster cluster = EtcdCluster.of(settings)) {
       Retry.within(
           FORMING,
-          failure,
+          "the etcd members did not form a cluster",
           () -> cluster.members().forEach(member -> cluster.header(member, true)));
     }
-  }
-
-  /** One member may stay down, so each call asks the next. */
-  @Override
-  public void tend(StoreSettings settings) {
-    if (open) {
-      requireLogin(settings, turns++ % MEMBERS);
-      open = false;
-    }
-  }
-
-  /**
-   * Logging in needs a quorum, and a member that is cut off must be read, so nodes share a token.
-   */
-  private void requireLogin(StoreSettings settings, int member) {
-    String password = EtcdOptions.of(settings).all().login().orElseThrow().password();
-    Endpoint endpoint = Endpoint.parse(settings.endpoints()).get(member);
-    Objects.requireNonNull(keys).write(TOKEN, RootLogin.require(endpoint, password));
   }
 
   @Override
@@ -240,7 +215,6 @@ final class LocalEtcd implements LocalCluster {
         IntStream.range(0, MEMBERS).mapToObj(i -> dir.resolveSibling(name(i))).toList();
     if (all.stream().noneMatch(LocalEtcd::hasLog) && !founders.contains(dir)) {
       founders.addAll(all);
-      open = true;
     }
     return !founders.remove(dir) && !hasLog(dir);
   }
@@ -281,7 +255,7 @@ final class LocalEtcd implements LocalCluster {
     return "member-" + (index + 1);
   }
 
-  private static String peerUrl(int port) {
+  private static String url(int port) {
     return "https://" + LOOPBACK + port;
   }
 }

@@ -81,6 +81,10 @@ final class FakeEtcd implements AutoCloseable {
 
     @Override
     public void txn(TxnRequest request, StreamObserver<TxnResponse> out) {
+      if (request.getCompareList().stream().anyMatch(compare -> compare.getKey().isEmpty())) {
+        out.onError(Status.INVALID_ARGUMENT.asException());
+        return;
+      }
       boolean reads = request.getSuccessList().stream().allMatch(RequestOp::hasRequestRange);
       (reads ? readOnlyTransactions : writes).incrementAndGet();
       if (noSpace && !reads) {

@@ -23,8 +23,8 @@ import java.util.Map;
 public record ClusterKeys(Path folder) {
   private static final String CERTIFICATE =
       "-genkeypair -alias cluster -keyalg EC -dname CN=ledgerwatch -startdate -3650d"
-          + " -validity 7300 -ext bc:c -ext san=ip:127.0.0.1 -storepass:env STORE_PASSWORD"
-          + " -J-XX:TieredStopAtLevel=1 -J-XX:+UseSerialGC -J-Xmx64m";
+          + " -validity 7300 -ext bc:c -ext san=ip:127.0.0.1,dns:localhost"
+          + " -storepass:env STORE_PASSWORD -J-XX:TieredStopAtLevel=1 -J-XX:+UseSerialGC -J-Xmx64m";
 
   /** The keys of the cluster whose members' folders are in {@code dir}. */
   public static ClusterKeys under(Path dir) {
@@ -48,6 +48,12 @@ public record ClusterKeys(Path folder) {
     return Map.of("user_file", folder.resolve("user") + "", "password_file", password() + "");
   }
 
+  /** The options with which {@link ClientTls} finds what {@link #makeCertificate} wrote. */
+  public Map<String, String> tlsOptions() {
+    return Map.of(
+        "ca_file", certificate() + "", "cert_file", certificate() + "", "key_file", key() + "");
+  }
+
   /** Gives the new password. It has only hex digits, so it needs no quoting anywhere. */
   public String makeLogin(String user) {
     String password = random();
@@ -56,7 +62,7 @@ public record ClusterKeys(Path folder) {
     return password;
   }
 
-  /** One certificate for 127.0.0.1, which is its own authority and serves members and clients. */
+  /** One certificate for loopback, which is its own authority and serves members and clients. */
   public void makeCertificate() {
     String password = random();
     try {

@@ -57,7 +57,7 @@ final class OwnEtcd implements AutoCloseable {
   String ask(String words) throws Exception {
     String command =
         "etcdctl --dial-timeout=60s --command-timeout=60s --endpoints=" + address + " " + words;
-    return Program.start(dir, command.split(" ", -1)).expect(0);
+    return new Program(dir, Map.of(), List.of(command.split(" ", -1))).expect(0);
   }
 
   @Override

@@ -56,11 +56,39 @@ class ThrowawayAccessIT {
       String[] get = {
         "etcdctl", "--command-timeout=1s", "--endpoints=" + run.address(1), "get", "x"
       };
-      assertThat(stranger(get).expect(1)).contains("user name is empty");
+      stranger(get).expect(1);
       Program.start(dir, get).expect(0);
-      expectsCertificate(setting(run, 1, "--listen-peer-urls=https://([0-9.:]+)"));
+      for (String side : List.of("client", "peer")) {
+        expectsCertificate(setting(run, 1, "--listen-" + side + "-urls=https://([0-9.:]+)"));
+      }
       assertThat(lookUp("etcd", 0)).contains("ledgerwatch/account/0000000007");
       expectConfined(run, "etcd", NONE);
+
+      // The launcher can do nothing for the new cluster.
+      run.signalLauncher("STOP");
+      try {
+        for (int member = 1; member <= 3; member++) {
+          process(run.member(member)).destroyForcibly();
+        }
+        for (int member = 1; member <= 3; member++) {
+          ProcessHandle killed = process(run.member(member));
+          await().until(() -> killed.info().command().isEmpty());
+          String data = run.member(member).get("data_dir").asString() + "/data";
+          Program.start(dir, "rm", "-rf", data).expect(0);
+        }
+        try (Program first = run.restart(1);
+            Program second = run.restart(2);
+            Program third = run.restart(3)) {
+          String[] put = {"etcdctl", "--endpoints=" + run.address(1), "put", "x", "1"};
+          await()
+              .atMost(Duration.ofMinutes(1))
+              .untilAsserted(() -> Program.start(dir, put).expect(0));
+          stranger(put).expect(1);
+          assertThat(List.of(first, second, third)).allMatch(Program::alive);
+        }
+      } finally {
+        run.signalLauncher("CONT");
+      }
     }
   }
 
