@@ -176,6 +176,16 @@ class GaleraNeighboursIT {
   }
 
   @Test
+  void norDoesOneThatIsGoneWhenItsRowsAreRead() throws Exception {
+    sql(
+        "ALTER TABLE account ADD note bigint FIRST;"
+            + EDIT.formatted(5)
+            + "ALTER TABLE account DROP note");
+    long end = beat();
+    patiently(() -> assertThat(history("primary", end)).containsExactly((end - 2) + ": 3 100>105"));
+  }
+
+  @Test
   void aTableThatIsSwappedUnderASnapshotIsNeverEmpty() throws Exception {
     sql("CREATE TABLE next LIKE account");
     Snapshots.Snapshot snapshot = store.snapshots().orElseThrow().open("primary").join();

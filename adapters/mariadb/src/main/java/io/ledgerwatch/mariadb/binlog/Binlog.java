@@ -1,5 +1,6 @@
 package io.ledgerwatch.mariadb.binlog;
 
+import com.github.shyiko.mysql.binlog.event.TableMapEventData;
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.api.KeyRange;
@@ -17,6 +18,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -25,6 +27,7 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -54,9 +57,7 @@ public final class Binlog implements FeedSource, AutoCloseable {
   private final Omissions omissions = new Omissions();
   private final LocalCommits localCommits;
   private final Borrower borrower;
-
-  /** The last state transfer, as the binlog showed it in one life of the server. */
-  private volatile Map.Entry<String, Long> transferred = Map.entry("", 0L);
+  private final StateTransfer transfer;
 
   /** {@code cluster} gives every node's binlog. */
   public Binlog(
@@ -69,6 +70,7 @@ public final class Binlog implements FeedSource, AutoCloseable {
     this.connections = connections;
     this.database = database;
     localCommits = new LocalCommits(database, landmarks);
+    transfer = new StateTransfer(database, this::begunAt);
     history = StreamedHistory.of(copy, this);
     borrower =
         new Borrower(
@@ -174,21 +176,13 @@ public final class Binlog implements FeedSource, AutoCloseable {
 
   /**
    * A full state transfer writes each table's definition anew, and InnoDB gives the time of that
-   * file as the table's creation. So do other things, and only the binlog shows where a transfer
-   * has replaced it.
+   * file as the table's creation. So do other things, and {@link StateTransfer} tells them apart.
    */
   public CopyState state() {
     return connections.call(
         connection -> {
           CopyState state = tokens(connection);
-          Map.Entry<String, Long> known = transferred;
-          if (!known.getKey().equals(state.life()) || known.getValue() == BinlogFile.NONE) {
-            known =
-                Map.entry(
-                    state.life(), BinlogFile.transferredThrough(connection, domain(connection)));
-            transferred = known;
-          }
-          return state.begunAt(known.getValue());
+          return state.begunAt(transfer.through(connection, domain(connection), state.life()));
         });
   }
 
@@ -242,16 +236,31 @@ public final class Binlog implements FeedSource, AutoCloseable {
           StoreException.Kind.COLLECTED,
           "the binlog of " + server.endpoint() + " begins after position " + (after + 1));
     }
-    Landmarks.Place start = landmarks.before(files.get(0), after);
-    Supplier<CommitEvents> gatherers =
-        () ->
-            new CommitEvents(
-                database.name(),
-                table -> connections.call(on -> Columns.present(on, database, table)));
+    return feed(domain, files, landmarks.before(files.get(0), after), after);
+  }
+
+  private BinlogFeed feed(long domain, List<BinlogFile> files, Landmarks.Place start, long after) {
+    // A table gets a new id when it is altered.
+    Map<Long, List<String>> names = new HashMap<>();
+    Function<TableMapEventData, List<String>> present =
+        map ->
+            names.computeIfAbsent(
+                map.getTableId(),
+                id -> connections.call(on -> Columns.present(on, database, map.getTable())));
+    Supplier<CommitEvents> gatherers = () -> new CommitEvents(database.name(), present);
     return new BinlogFeed(
         server,
         start,
         new CommitReader(gatherers, domain, files, start, after, landmarks, omissions));
+  }
+
+  /** Only the stream has the time of an event. This one delivers no commit. */
+  private long begunAt(BinlogFile file) {
+    Landmarks.Place start = new Landmarks.Place(file.name(), Landmarks.FILE_START, file.first());
+    try (BinlogFeed feed =
+        feed(connections.call(Binlog::domain), List.of(file), start, Long.MAX_VALUE - 1)) {
+      return feed.awaitStart();
+    }
   }
 
   @Override

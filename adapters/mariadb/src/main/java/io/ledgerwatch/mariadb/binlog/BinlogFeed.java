@@ -1,6 +1,7 @@
 package io.ledgerwatch.mariadb.binlog;
 
 import com.github.shyiko.mysql.binlog.BinaryLogClient;
+import com.github.shyiko.mysql.binlog.event.EventType;
 import com.github.shyiko.mysql.binlog.network.SSLMode;
 import com.github.shyiko.mysql.binlog.network.protocol.command.QueryCommand;
 import io.ledgerwatch.api.Changes;
@@ -43,7 +44,7 @@ final class BinlogFeed extends BinaryLogClient.AbstractLifecycleListener impleme
   private final BlockingQueue<CommitReader.Commit> commits = new ArrayBlockingQueue<>(4096);
   private final AtomicReference<@Nullable StoreException> failure = new AtomicReference<>();
   private final Thread thread;
-  private final CompletableFuture<Void> started = new CompletableFuture<>();
+  private final CompletableFuture<Long> started = new CompletableFuture<>();
   private long through;
 
   BinlogFeed(MariaServer server, Landmarks.Place start, CommitReader reader) {
@@ -56,10 +57,13 @@ final class BinlogFeed extends BinaryLogClient.AbstractLifecycleListener impleme
     thread.start();
   }
 
-  /** Waits for the server's first event, or for its refusal. */
-  void awaitStart() {
-    started.join();
-    idle();
+  /** Waits for the head of the first file, and gives the second in which that file was begun. */
+  long awaitStart() {
+    long begun = started.join();
+    if (begun < 0) {
+      idle();
+    }
+    return begun;
   }
 
   @Override
@@ -137,7 +141,9 @@ final class BinlogFeed extends BinaryLogClient.AbstractLifecycleListener impleme
     client.registerLifecycleListener(this);
     client.registerEventListener(
         event -> {
-          started.complete(null);
+          if (event.getHeader().getEventType() == EventType.FORMAT_DESCRIPTION) {
+            started.complete(TimeUnit.MILLISECONDS.toSeconds(event.getHeader().getTimestamp()));
+          }
           // The client would log an exception and go on, which would leave a change out.
           try {
             Optional<CommitReader.Commit> commit =
@@ -184,7 +190,7 @@ final class BinlogFeed extends BinaryLogClient.AbstractLifecycleListener impleme
             StoreException.Kind.UNAVAILABLE,
             "the binlog of " + server.endpoint() + ": " + cause.getMessage(),
             cause));
-    started.complete(null);
+    started.complete(-1L);
     try {
       socket.close();
     } catch (IOException ignored) {

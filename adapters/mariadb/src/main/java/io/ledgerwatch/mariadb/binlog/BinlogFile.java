@@ -5,7 +5,6 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -24,9 +23,6 @@ record BinlogFile(String name, long first, long limit, Head head) {
   static final long NONE = Long.MAX_VALUE;
 
   private static final int EVENTS_PER_QUERY = 100;
-
-  /** Above the size of a file that has only its head. */
-  private static final int SMALL_BYTES = 1 << 16;
 
   /**
    * What the events before its first commit tell.
@@ -52,40 +48,9 @@ record BinlogFile(String name, long first, long limit, Head head) {
     return files;
   }
 
-  /**
-   * The position up to which the last full state transfer stands for the node's commits: 0 if the
-   * binlog shows none, and {@link #NONE} if no commit has followed it yet.
-   *
-   * <p>A donor begins a new file, and sends it along. So the joiner has a file that a rotation
-   * began, and nothing ended, and goes on from the same position in one of its own.
-   */
-  static long transferredThrough(Connection connection, long domain) throws SQLException {
-    List<Map.Entry<String, Long>> sizes =
-        Sql.list(
-            connection, row -> Map.entry(row.getString(1), row.getLong(2)), "SHOW BINARY LOGS");
-    for (int i = sizes.size() - 2; i >= 0; i--) {
-      if (sizes.get(i).getValue() < SMALL_BYTES) {
-        Head sent = read(connection, domain, sizes.get(i).getKey(), NONE).head;
-        if (sent.byRotation && sent.isAll) {
-          BinlogFile own = read(connection, domain, sizes.get(i + 1).getKey(), NONE);
-          long first = own.first;
-          for (int later = i + 2; first == NONE && later < sizes.size(); later++) {
-            first = read(connection, domain, sizes.get(later).getKey(), NONE).first;
-          }
-          return own.head.after > sent.after ? sent.after : first == NONE ? NONE : first - 1;
-        }
-      }
-    }
-    return 0;
-  }
-
-  /** Whether one name is the next after another, such as {@code binlog.000008}. */
-  static boolean follows(String next, String name) {
-    return number(next) == number(name) + 1;
-  }
-
-  private static long number(String name) {
-    return Long.parseLong(name.substring(name.lastIndexOf('.') + 1));
+  /** One file, without regard to later ones. */
+  static BinlogFile read(Connection connection, long domain, String name) throws SQLException {
+    return read(connection, domain, name, NONE);
   }
 
   private static BinlogFile read(Connection connection, long domain, String name, long limit)
@@ -101,6 +66,15 @@ record BinlogFile(String name, long first, long limit, Head head) {
       long offset = events.stream().mapToLong(BinlogEvent::end).max().orElseThrow();
       events = BinlogEvent.list(connection, name, offset, EVENTS_PER_QUERY);
     }
+  }
+
+  /** Whether one name is the next after another, such as {@code binlog.000008}. */
+  static boolean follows(String next, String name) {
+    return number(next) == number(name) + 1;
+  }
+
+  private static long number(String name) {
+    return Long.parseLong(name.substring(name.lastIndexOf('.') + 1));
   }
 
   /** A file's first checkpoint names the file before it, unless the server is starting. */

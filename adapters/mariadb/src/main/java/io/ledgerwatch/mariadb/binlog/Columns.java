@@ -20,25 +20,29 @@ import java.util.stream.IntStream;
  * Where the id and the value are in a table's rows. Someone may have added or moved columns, and a
  * binlog gives their types but not their names.
  */
-record Columns(SqlTable table, int id, int value) {
-  /** Empty unless the types tell, or else the table has as many columns now. */
+record Columns(SqlTable table, int id, List<Integer> values) {
+  /**
+   * Goes by the types, or else by the table as it is now. If that has changed again, several
+   * columns may be the value. Empty if not even the id is known.
+   */
   static Optional<Columns> of(
-      SqlTable table, TableMapEventData map, Function<SqlTable, List<String>> present) {
-    int[] ids = fitting(map, ColumnType.LONGLONG, false);
-    int[] values =
+      SqlTable table, TableMapEventData map, Function<TableMapEventData, List<String>> present) {
+    List<Integer> ids = fitting(map, ColumnType.LONGLONG, false);
+    List<Integer> values =
         fitting(map, table == SqlTable.ACCOUNT ? ColumnType.LONGLONG : ColumnType.VARCHAR, true);
-    if (ids.length == 1 && values.length == 1) {
-      return Optional.of(new Columns(table, ids[0], values[0]));
+    if (ids.size() != 1 || values.size() != 1) {
+      List<String> names = present.apply(map);
+      if (names.size() == map.getColumnTypes().length
+          && names.containsAll(List.of("id", table.column()))) {
+        ids = List.of(names.indexOf("id"));
+        values = List.of(names.indexOf(table.column()));
+      }
     }
-    List<String> names = present.apply(table);
-    return Optional.of(new Columns(table, names.indexOf("id"), names.indexOf(table.column())))
-        .filter(
-            found ->
-                names.size() == map.getColumnTypes().length && found.id >= 0 && found.value >= 0);
+    return ids.size() == 1 ? Optional.of(new Columns(table, ids.get(0), values)) : Optional.empty();
   }
 
   /** The names of a table's columns now, in order. */
-  static List<String> present(Connection connection, Database database, SqlTable table)
+  static List<String> present(Connection connection, Database database, String table)
       throws SQLException {
     return Sql.list(
         connection,
@@ -46,27 +50,39 @@ record Columns(SqlTable table, int id, int value) {
         "SELECT lower(column_name) FROM information_schema.columns"
             + " WHERE table_schema = ? AND table_name = ? ORDER BY ordinal_position",
         database.name(),
-        table.label());
+        table);
   }
 
-  /** Empty unless a row's image has both columns. It holds only those that are included. */
+  /**
+   * Empty unless a row's image shows both columns. It holds only those that are included. A run
+   * leaves an added column null, so of several the value is the only one that is not.
+   */
   Optional<Map.Entry<Long, byte[]>> read(Serializable[] row, BitSet included) {
     if (!included.get(id)
-        || !included.get(value)
+        || !values.stream().allMatch(included::get)
         || !(row[included.get(0, id).cardinality()] instanceof Number number)) {
       return Optional.empty();
     }
-    Serializable held = row[included.get(0, value).cardinality()];
+    List<Serializable> held =
+        values.stream()
+            .map(column -> row[included.get(0, column).cardinality()])
+            .filter(cell -> cell != null || values.size() == 1)
+            .toList();
+    if (held.size() != 1) {
+      return Optional.empty();
+    }
+    Serializable value = held.get(0);
     return Optional.of(
         Map.entry(
             table.key(number.longValue()),
-            held instanceof byte[] text ? text : SqlTable.value(Objects.toString(held, null))));
+            value instanceof byte[] text ? text : SqlTable.value(Objects.toString(value, null))));
   }
 
-  private static int[] fitting(TableMapEventData map, ColumnType type, boolean nullable) {
+  private static List<Integer> fitting(TableMapEventData map, ColumnType type, boolean nullable) {
     byte[] types = map.getColumnTypes();
     return IntStream.range(0, types.length)
         .filter(i -> types[i] == type.getCode() && map.getColumnNullability().get(i) == nullable)
-        .toArray();
+        .boxed()
+        .toList();
   }
 }

@@ -24,14 +24,14 @@ final class CommitEvents {
   private static final Pattern CONTROL = Pattern.compile("(SAVEPOINT|ROLLBACK TO|XA) ");
 
   private final String database;
-  private final Function<SqlTable, List<String>> presentColumns;
+  private final Function<TableMapEventData, List<String>> presentColumns;
   private final Map<Long, Columns> tables = new HashMap<>();
   private final Map<Long, Change> changes = new LinkedHashMap<>();
   private final Writes writes = new Writes();
   private boolean lacksRows;
   private boolean hasStatements;
 
-  CommitEvents(String database, Function<SqlTable, List<String>> presentColumns) {
+  CommitEvents(String database, Function<TableMapEventData, List<String>> presentColumns) {
     this.database = database;
     this.presentColumns = presentColumns;
   }
