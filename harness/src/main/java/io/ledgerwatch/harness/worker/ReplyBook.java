@@ -58,6 +58,9 @@ public final class ReplyBook {
   /** Whether the file has all that is in memory, and may be appended to. */
   private boolean onDisk;
 
+  /** Whether the file vouches for streams of this process. An earlier one's get no more replies. */
+  private boolean vouches;
+
   /** Whether the file has streams that are over. */
   private boolean outdated;
 
@@ -174,8 +177,11 @@ public final class ReplyBook {
       try {
         disk.append(bytes);
       } catch (IOException failure) {
-        discardFile();
+        onDisk = false;
       }
+    }
+    if (!onDisk && vouches && !page.replies().isEmpty()) {
+      markIncomplete();
     }
     note(page);
     if (onDisk && appendedBytes > REPLACE_AFTER_BYTES) {
@@ -202,20 +208,21 @@ public final class ReplyBook {
     try {
       disk.replace(new ReplyPage(disk.identity(), progress, replies).bytes());
       onDisk = true;
+      vouches = true;
       outdated = false;
       appendedBytes = 0;
     } catch (IOException failure) {
-      discardFile();
+      onDisk = false;
     }
   }
 
   /** A file that lacks a reply must not be found whole after a restart. */
-  private void discardFile() {
-    onDisk = false;
+  private void markIncomplete() {
     try {
-      disk.delete();
+      disk.markIncomplete();
+      vouches = false;
     } catch (IOException failure) {
-      // It stays, but falls behind the log with the next intent, which shows that it is old.
+      // It falls behind the log with the next intent, which shows that it is old.
     }
   }
 }

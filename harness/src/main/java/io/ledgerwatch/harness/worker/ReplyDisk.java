@@ -19,5 +19,6 @@ public interface ReplyDisk {
   /** Adds to a file that this process has replaced. After a failure, a part may have been added. */
   void append(byte[] bytes) throws IOException;
 
-  void delete() throws IOException;
+  /** Until it is replaced, the file reads as if its end were torn. This needs no room. */
+  void markIncomplete() throws IOException;
 }

@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
 
 /** The file {@code replies} in a node's data folder. It is never synced. */
 public final class ReplyFile implements ReplyDisk, AutoCloseable {
@@ -14,6 +16,7 @@ public final class ReplyFile implements ReplyDisk, AutoCloseable {
 
   private final Path dataDir;
   private final Path file;
+  private final Path incomplete;
 
   /** A stream, as a channel would be closed for good by an interrupt of a store's thread. */
   private OutputStream out = OutputStream.nullOutputStream();
@@ -21,6 +24,7 @@ public final class ReplyFile implements ReplyDisk, AutoCloseable {
   public ReplyFile(Path dataDir) {
     this.dataDir = dataDir;
     file = dataDir.resolve("replies");
+    incomplete = dataDir.resolve("replies.incomplete");
   }
 
   @Override
@@ -30,7 +34,14 @@ public final class ReplyFile implements ReplyDisk, AutoCloseable {
 
   @Override
   public byte[] read() throws IOException {
-    return Files.exists(file) ? Files.readAllBytes(file) : new byte[0];
+    if (Files.exists(file)) {
+      return Files.readAllBytes(file);
+    }
+    if (!Files.exists(incomplete)) {
+      return new byte[0];
+    }
+    byte[] pages = Files.readAllBytes(incomplete);
+    return Arrays.copyOf(pages, pages.length + 1);
   }
 
   @Override
@@ -40,6 +51,8 @@ public final class ReplyFile implements ReplyDisk, AutoCloseable {
     out = new FileOutputStream(next.toFile());
     out.write(bytes);
     AtomicFile.commit(next, file, false);
+    // If it stays, it does no harm: it is read only when there is no other.
+    incomplete.toFile().delete();
   }
 
   @Override
@@ -48,8 +61,8 @@ public final class ReplyFile implements ReplyDisk, AutoCloseable {
   }
 
   @Override
-  public void delete() throws IOException {
-    Files.deleteIfExists(file);
+  public void markIncomplete() throws IOException {
+    Files.move(file, incomplete, StandardCopyOption.ATOMIC_MOVE);
   }
 
   @Override

@@ -52,8 +52,8 @@ public final class SimReplyDisk implements ReplyDisk {
   }
 
   @Override
-  public void delete() {
-    file.reset();
+  public void markIncomplete() {
+    file.write(0);
   }
 
   private void requireRoom() throws IOException {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Streams;
@@ -191,13 +192,42 @@ class HandInTest {
     order(Mode.RUN, 1);
     disk.setFull(true);
     order(Mode.RUN, 1);
-    assertThat(disk.read()).isEmpty();
+    assertThat(ReplyBook.read(disk, new Intents(SPEC.bank())))
+        .hasSize(SPEC.workers())
+        .allMatch(known -> known.wholeBelow() == 0 && !known.told().isEmpty());
     disk.setFull(false);
     order(Mode.RUN, 2);
     MemoryLog earlier = log;
     assertThat(earlier.count(Outcome.COMMITTED)).isGreaterThan(7500);
     start(disk);
     assertThat(wholeOf(earlier)).containsOnly(true);
+  }
+
+  @Test
+  void restartsOnAFullDiskLeaveTheEarlierRepliesWhole() {
+    MemoryLog earlier = failLog(disk, State.STALLED);
+    List<Transfer> told = List.copyOf(unlogged);
+    store.watch(new SimStore.Witness() {});
+    disk.setFull(true);
+    for (int restart = 0; restart < 3; restart++) {
+      start(disk);
+      order(Mode.RUN, 1);
+      assertThat(handedIn()).containsAll(told);
+      assertThat(wholeOf(earlier)).containsOnly(true);
+    }
+  }
+
+  @Test
+  void aRealFileThatLacksAReplyKeepsTheOthers(@TempDir Path dir) throws IOException {
+    try (ReplyFile file = new ReplyFile(dir)) {
+      MemoryLog earlier = failLog(file, State.STALLED);
+      file.markIncomplete();
+      for (int restart = 0; restart < 2; restart++) {
+        start(file);
+        assertThat(handedIn()).containsAll(unlogged);
+        assertThat(wholeOf(earlier)).containsOnly(false);
+      }
+    }
   }
 
   @Test
