@@ -119,7 +119,12 @@ public final class TableHost implements AutoCloseable {
 
   /** Whether writing must stop until the pins move. */
   public boolean isFull() {
-    return share() >= 1;
+    return isFull(0);
+  }
+
+  /** The same, if history may pass the budget by so much, as far as the heap has room. */
+  public boolean isFull(long headroomBytes) {
+    return shareOf((double) budgetBytes + headroomBytes) >= 1;
   }
 
   /** Whether a writer has lately read its newest rows. */
@@ -216,9 +221,13 @@ public final class TableHost implements AutoCloseable {
   }
 
   private double share() {
+    return shareOf((double) budgetBytes);
+  }
+
+  private double shareOf(double limitBytes) {
     double room = HEAP_SHARE * (double) (Runtime.getRuntime().maxMemory() - table.rowBytes());
     return (double) table.historyBytes()
-        / (double) Math.max(LEAST_BUDGET_BYTES, Math.min(budgetBytes, (long) room));
+        / Math.max((double) LEAST_BUDGET_BYTES, Math.min(limitBytes, room));
   }
 
   private void tick() {

@@ -28,6 +28,13 @@ import org.slf4j.LoggerFactory;
  */
 public final class StorageNode implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(StorageNode.class);
+
+  /**
+   * How far history may pass the budget. Load pauses a moment late, and the audit can move its pin
+   * only after it has seen all that was committed until then.
+   */
+  static final long HEADROOM_BYTES = 64 << 20;
+
   private static final Duration RETAIN_PERIOD = Duration.ofSeconds(1);
 
   /** Replaying this many takes about as long as copying a large shard. */
@@ -45,6 +52,7 @@ public final class StorageNode implements AutoCloseable {
   private final List<String> siblings;
   private final Planted planted;
   private final TableHost host;
+  private final long headroomBytes;
   private final Loop loop;
   private final Applier applier;
   private final Puller puller;
@@ -53,7 +61,9 @@ public final class StorageNode implements AutoCloseable {
   private boolean rebuilding;
   private boolean asking;
 
-  private StorageNode(RefStoreLayout layout, Network network, Path dataDir, Path plantedFile) {
+  private StorageNode(
+      RefStoreLayout layout, Network network, Path dataDir, Path plantedFile, long headroomBytes) {
+    this.headroomBytes = headroomBytes;
     this.network = network;
     copy = RefStoreLayout.roleOf(network.self());
     this.layout = layout;
@@ -76,7 +86,12 @@ public final class StorageNode implements AutoCloseable {
   /** Starts the node that the network's name stands for, and returns at once. */
   public static StorageNode start(
       RefStoreLayout layout, Network network, Path dataDir, Path plantedFile) {
-    StorageNode node = new StorageNode(layout, network, dataDir, plantedFile);
+    return start(layout, network, dataDir, plantedFile, HEADROOM_BYTES);
+  }
+
+  static StorageNode start(
+      RefStoreLayout layout, Network network, Path dataDir, Path plantedFile, long headroomBytes) {
+    StorageNode node = new StorageNode(layout, network, dataDir, plantedFile, headroomBytes);
     node.host.start(node::follow);
     return node;
   }
@@ -183,7 +198,7 @@ public final class StorageNode implements AutoCloseable {
 
     @Override
     public boolean hasRoom() {
-      return !rebuilding && !host.isFull() && !timeline.isStranded();
+      return !rebuilding && !host.isFull(headroomBytes) && !timeline.isStranded();
     }
 
     @Override
@@ -208,7 +223,7 @@ public final class StorageNode implements AutoCloseable {
         }
         applier.apply(chunk.last(), entry);
       }
-      if (!caughtUp && (newest || host.isFull() || timeline.isStranded())) {
+      if (!caughtUp && (newest || host.isFull(headroomBytes) || timeline.isStranded())) {
         caughtUp = true;
         LOG.info("Caught up at version {}", position());
       }

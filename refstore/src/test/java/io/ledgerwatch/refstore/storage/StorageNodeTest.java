@@ -132,8 +132,18 @@ class StorageNodeTest {
   }
 
   @Test
-  void stopsApplyingAtTheBudgetUntilThePinMoves() {
+  void appliesWhatWasCommittedBeforeLoadCouldPause() {
     rig = new StorageRig(dir, 1, 1 << 20);
+    rig.pin("audit", 1);
+    rig.transfer(100_000);
+    eventually(() -> rig.client.newest("follower").join() == rig.version);
+    assertThat(rig.pin("audit", 1)).isEqualTo(1);
+    assertThat(rig.rows("follower", 1)).isEqualTo(rig.expected(1));
+  }
+
+  @Test
+  void stopsApplyingAtTheBudgetUntilThePinMoves() {
+    rig = new StorageRig(dir, 1, 1 << 20, 0);
     rig.pin("audit", 1);
     rig.transfer(100_000);
     eventually(() -> rig.pin("audit", 1) == 1);

@@ -59,6 +59,7 @@ final class StorageRig implements AutoCloseable {
   long version;
 
   private final Path dir;
+  private final long headroomBytes;
   private final Random random = new Random(1);
   private final FeedBuffer log = new FeedBuffer(Long.MAX_VALUE);
   private final long[] balances = new long[ACCOUNTS];
@@ -68,6 +69,11 @@ final class StorageRig implements AutoCloseable {
   private final List<Map<Long, String>> writesByVersion = new ArrayList<>();
 
   StorageRig(Path dir, int shards, long budgetBytes) {
+    this(dir, shards, budgetBytes, StorageNode.HEADROOM_BYTES);
+  }
+
+  StorageRig(Path dir, int shards, long budgetBytes, long headroomBytes) {
+    this.headroomBytes = headroomBytes;
     this.dir = dir;
     layout = RefStoreLayout.of(shards, ACCOUNTS, shards, 0, true, budgetBytes, 1);
     layout.nodes().forEach(this::listen);
@@ -84,7 +90,10 @@ final class StorageRig implements AutoCloseable {
 
   void start(String node) {
     SocketNetwork network = networks.containsKey(node) ? networks.get(node) : listen(node);
-    nodes.put(node, StorageNode.start(layout, network, dir.resolve(node), dir.resolve("planted")));
+    nodes.put(
+        node,
+        StorageNode.start(
+            layout, network, dir.resolve(node), dir.resolve("planted"), headroomBytes));
   }
 
   void stop(String node) {
