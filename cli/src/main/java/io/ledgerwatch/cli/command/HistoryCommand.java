@@ -7,13 +7,17 @@ import io.ledgerwatch.cli.launch.Collector;
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.node.Wiring;
 import io.ledgerwatch.cli.plan.UsageException;
+import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.log.disk.LogHistory;
+import io.ledgerwatch.report.Report;
 import io.ledgerwatch.report.Words;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
@@ -24,7 +28,7 @@ import picocli.CommandLine.Parameters;
     header = "Prints a run's retained transfers as JSON Lines.",
     description =
         "Each has id, from, to, amount, outcome and version. A log node keeps its newest 3 GiB unless"
-            + " the plan sets harness.keep_log; standard error says if any were trimmed.")
+            + " the plan sets harness.keep_log; standard error says if any are missing.")
 public final class HistoryCommand implements Callable<Integer> {
   @Parameters(
       arity = "1..*",
@@ -37,7 +41,15 @@ public final class HistoryCommand implements Callable<Integer> {
     OneRun.require(dirs.stream().map(RunFolder::new).toList(), Collector::readReport);
     List<Path> disks = new ArrayList<>();
     boolean missing = false;
-    for (List<String> group : Wiring.read(new RunFolder(dirs.get(0))).spec().logGroups()) {
+    RunSpec spec = Wiring.read(new RunFolder(dirs.get(0))).spec();
+    // It is read first, so that in a run that goes on it counts no more than the log has.
+    Optional<Report> report =
+        dirs.stream()
+            .flatMap(dir -> Collector.readReport(new RunFolder(dir)).stream())
+            .max(
+                Comparator.comparing(Report::ended)
+                    .thenComparingLong(one -> one.transfers().recorded()));
+    for (List<String> group : spec.logGroups()) {
       List<Path> found =
           group.stream()
               .flatMap(node -> dirs.stream().map(dir -> new RunFolder(dir).data(node)))
@@ -51,11 +63,14 @@ public final class HistoryCommand implements Callable<Integer> {
     }
     BulkOutput out = new BulkOutput(BulkOutput.standardOutput());
     try {
-      boolean trimmed = LogHistory.read(disks, transfer -> append(out.line(), transfer));
+      LogHistory.Summary summary = LogHistory.read(disks, transfer -> append(out.line(), transfer));
       out.flush();
-      if (trimmed) {
-        System.err.println("Older transfers were trimmed. Set harness.keep_log to keep them all.");
-      }
+      HistoryGaps.of(
+              summary,
+              spec.keepLog(),
+              report.map(Report::transfers),
+              report.filter(Report::ended).map(Report::verdict))
+          .forEach(System.err::println);
     } catch (BulkOutput.Closed e) {
       throw new UsageException(String.valueOf(e.getMessage()), e);
     }

@@ -14,10 +14,12 @@ import io.ledgerwatch.cli.plan.UsageException;
 import io.ledgerwatch.cli.store.RunStore;
 import io.ledgerwatch.harness.auditor.RunObserver;
 import io.ledgerwatch.harness.facts.Deeds;
+import io.ledgerwatch.harness.log.reader.ArchiveWait;
 import io.ledgerwatch.report.Report;
 import io.ledgerwatch.report.Reporter;
 import io.ledgerwatch.report.View;
 import io.ledgerwatch.report.view.ReportFiles;
+import io.ledgerwatch.wire.ThreadLoop;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -26,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -216,8 +219,29 @@ public final class Launcher {
         deployment.endFleetRun();
       }
       watch.linger();
+      if (plan.harness().keepLog()) {
+        awaitArchives(deployment, interrupt);
+      }
     }
     return objections;
+  }
+
+  /** Every host waits for all log nodes, since each reads from its peers. */
+  private void awaitArchives(Deployment deployment, Interrupt interrupt) {
+    try (ThreadLoop loop = new ThreadLoop("archives")) {
+      CompletableFuture<List<String>> unfilled =
+          ArchiveWait.start(
+              deployment.topology().spec(plan), deployment.connection().network(), loop);
+      for (int tick = 0; !unfilled.isDone() && !interrupt.happened(); tick++) {
+        if (tick == 40) {
+          reporter().note("Waiting for the log nodes to copy the kept log from each other.");
+        }
+        interrupt.sleep(Duration.ofMillis(50));
+      }
+      for (String node : unfilled.getNow(List.of())) {
+        reporter().note(node + " may lack part of the kept log; `history` needs its peers too.");
+      }
+    }
   }
 
   /** Claiming empties the prefix, so it must come before any node of any host writes. */

@@ -8,16 +8,20 @@ import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.harness.FolderId;
 import io.ledgerwatch.harness.log.disk.FileDisk;
 import io.ledgerwatch.harness.log.disk.LogHistory;
+import io.ledgerwatch.harness.log.reader.ArchiveWait;
 import io.ledgerwatch.harness.sim.SimDisk;
+import io.ledgerwatch.harness.sim.SimNode;
 import io.ledgerwatch.harness.sim.Specs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,7 +42,7 @@ class LogHistoryTest {
     Transfer untold = rig.commitUntold(writer);
     rig.tend(3);
 
-    assertThat(LogHistory.read(folders(rig), read::add)).isFalse();
+    assertThat(LogHistory.read(folders(rig), read::add).trimmed()).isFalse();
     assertThat(read.subList(0, 100)).isEqualTo(rig.store.subList(0, 100));
     assertThat(read.subList(100, read.size()))
         .containsExactly(Rig.as(untold, Outcome.COMMITTED, 101, true));
@@ -73,13 +77,47 @@ class LogHistoryTest {
   }
 
   @Test
+  void tellsDamageFromATornTail() throws IOException {
+    rig.commit(writer, 50);
+    List<Path> folders = folders(rig);
+    for (int node = 0; node < 2; node++) {
+      try (FileDisk disk = new FileDisk(folders.get(node))) {
+        long last = disk.segments().get(disk.segments().size() - 1);
+        byte[] bytes = disk.read(last);
+        bytes[node == 0 ? 9 : bytes.length - 1] ^= 1;
+        disk.write(last, 0, bytes, bytes.length);
+      }
+    }
+    LogHistory.Summary summary = LogHistory.read(folders, read::add);
+    assertThat(summary.damaged()).containsExactly(folders.get(0));
+    assertThat(summary.given()).isEqualTo(new Counts(50, 0, 0, 0));
+  }
+
+  @Test
+  void doubtsAnAbortWithNoReplyAndListsCommitsThatOnlyAWorkerKnows() throws IOException {
+    Transfer lost = rig.commitUntold(writer);
+    rig.store.clear();
+    rig.kill(Rig.WORKER);
+    rig.tend(4);
+    assertThat(LogHistory.read(folders(rig), read::add).doubtful()).isEqualTo(1);
+
+    Transfer unlogged = new Transfer(writer.stream(), 7, 1, 2, 3, Outcome.COMMITTED, 9, false);
+    rig.await(rig.startWorker(Rig.WORKER).handIn(writer.stream(), List.of(lost, unlogged), 8));
+    read.clear();
+    LogHistory.Summary summary = LogHistory.read(folders(rig), read::add);
+    assertThat(read).containsExactly(lost, unlogged);
+    assertThat(summary.doubtful()).isZero();
+    assertThat(summary.unlogged()).isEqualTo(1);
+  }
+
+  @Test
   void saysWhenOlderTransfersWereTrimmed() throws IOException {
     for (int round = 0; round < 20; round++) {
       rig.commit(writer, 30);
       rig.verify();
       rig.tend(0.5);
     }
-    assertThat(LogHistory.read(folders(rig), read::add)).isTrue();
+    assertThat(LogHistory.read(folders(rig), read::add).trimmed()).isTrue();
     assertThat(read).hasSizeBetween(30, 500).isEqualTo(rig.store.subList(600 - read.size(), 600));
   }
 
@@ -99,13 +137,40 @@ class LogHistoryTest {
 
     for (Path one : folders(kept)) {
       read.clear();
-      assertThat(LogHistory.read(List.of(one), read::add)).isFalse();
+      assertThat(LogHistory.read(List.of(one), read::add).trimmed()).isFalse();
       assertThat(read)
           .containsExactlyInAnyOrderElementsOf(
               kept.store.stream()
                   .map(t -> Rig.as(t, t.outcome(), t.version(), t.version() == 1))
                   .toList());
     }
+  }
+
+  @Test
+  void theEndOfARunWaitsUntilAWipedNodeHasTheKeptLogAgain() throws IOException {
+    Rig kept = new Rig(Specs.keepingLog(rig.spec));
+    commitAndVerify(kept, kept.open());
+    kept.wipe("log-1");
+    kept.kill("log-3");
+    kept.start("log-3");
+    SimNode launcher = kept.world.start("launcher");
+    CompletableFuture<List<String>> unfilled = ArchiveWait.start(kept.spec, launcher, launcher);
+
+    assertThat(kept.world.runUntil(unfilled::isDone, Duration.ofMinutes(2))).isTrue();
+    assertThat(unfilled.join()).isEmpty();
+    LogHistory.read(folders(kept).subList(0, 1), read::add);
+    assertThat(read).containsExactlyInAnyOrderElementsOf(kept.store);
+  }
+
+  @Test
+  void theEndOfARunDoesNotWaitForADeadNode() {
+    Rig kept = new Rig(Specs.keepingLog(rig.spec));
+    kept.kill("log-3");
+    SimNode launcher = kept.world.start("launcher");
+    CompletableFuture<List<String>> unfilled = ArchiveWait.start(kept.spec, launcher, launcher);
+
+    assertThat(kept.world.runUntil(unfilled::isDone, Duration.ofSeconds(11))).isTrue();
+    assertThat(unfilled.join()).containsExactly("log-3");
   }
 
   /**
@@ -117,7 +182,7 @@ class LogHistoryTest {
   void aKeptLogOfTheFirstFormatOpensWhole(String node) throws Exception {
     Path kept = Path.of(LogHistoryTest.class.getResource("format-1").toURI());
 
-    assertThat(LogHistory.read(List.of(kept.resolve(node)), read::add)).isFalse();
+    assertThat(LogHistory.read(List.of(kept.resolve(node)), read::add).trimmed()).isFalse();
     assertThat(read).anyMatch(Transfer::settled);
     assertThat(read)
         .map(

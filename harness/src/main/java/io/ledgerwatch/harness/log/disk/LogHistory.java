@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,6 +23,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Reads the retained transfers from log nodes' data folders, while the nodes run or afterwards.
@@ -91,16 +94,25 @@ public final class LogHistory {
   private final Closures closures = new Closures();
   private boolean trimmed;
 
+  private final Map<Outcome, Long> given = new EnumMap<>(Outcome.class);
+
   private LogHistory(Consumer<Transfer> sink) {
-    this.sink = sink;
+    this.sink = sink.andThen(transfer -> given.merge(transfer.outcome(), 1L, Long::sum));
   }
 
   /**
-   * Gives each retained transfer to a sink, roughly in the order of their outcomes.
+   * What the folders say of the transfers that were given.
    *
-   * @return whether older ones were trimmed
+   * @param trimmed whether older ones are gone
+   * @param damaged the folders with a bad frame that is no torn tail
+   * @param unlogged acknowledged commits that were given from replies, as their records are gone
+   * @param doubtful those given as aborted whose replies, if there were any, are lost or still due
    */
-  public static boolean read(List<Path> dataDirs, Consumer<Transfer> sink) throws IOException {
+  public record Summary(
+      Counts given, boolean trimmed, Set<Path> damaged, long unlogged, long doubtful) {}
+
+  /** Gives each retained transfer to a sink, roughly in the order of their outcomes. */
+  public static Summary read(List<Path> dataDirs, Consumer<Transfer> sink) throws IOException {
     Map<SegmentFiles, Path> folders = new LinkedHashMap<>();
     try {
       for (Path dataDir : dataDirs) {
@@ -116,7 +128,7 @@ public final class LogHistory {
     }
   }
 
-  private boolean read(Map<SegmentFiles, Path> nodes) throws IOException {
+  private Summary read(Map<SegmentFiles, Path> nodes) throws IOException {
     Set<SegmentFiles> folders = nodes.keySet();
     for (SegmentFiles folder : folders) {
       Map<Long, Stretch> last = new HashMap<>();
@@ -137,7 +149,31 @@ public final class LogHistory {
     streams.forEach(
         (stream, soFar) ->
             soFar.decoder.open().forEach(open -> soFar.give(closures.of(stream).outcome(open))));
-    return trimmed || closures.all().stream().anyMatch(this::lacksRecords);
+    List<Transfer> unlogged = closures.all().stream().flatMap(this::unlogged).toList();
+    unlogged.forEach(sink);
+    return new Summary(
+        new Counts(
+            given.getOrDefault(Outcome.COMMITTED, 0L),
+            given.getOrDefault(Outcome.ABORTED, 0L),
+            given.getOrDefault(Outcome.UNKNOWN, 0L),
+            0),
+        trimmed || closures.all().stream().anyMatch(this::lacksRecords),
+        folders.stream().filter(SegmentFiles::damaged).map(nodes::get).collect(Collectors.toSet()),
+        unlogged.size(),
+        closures.all().stream()
+            .filter(closure -> closure.awaitsReplies() && !closure.excused())
+            .flatMap(closure -> closure.unheard().stream())
+            .filter(settled -> settled.outcome() == Outcome.ABORTED)
+            .count());
+  }
+
+  /** The commits that a worker handed in from beyond the records, which have gone back. */
+  private Stream<Transfer> unlogged(Closure closure) {
+    StreamSoFar soFar = streams.get(closure.stream());
+    long records = soFar == null ? 0 : soFar.decoder.counts().recorded();
+    return closure.replies().values().stream()
+        .filter(told -> told.sequence() >= records && told.outcome() == Outcome.COMMITTED)
+        .filter(told -> !closure.settlements().containsKey(told.sequence()));
   }
 
   private boolean lacksRecords(Closure closure) {

@@ -48,6 +48,7 @@ final class Archive {
   /** The last of the archive's own segments that {@link #lengths} takes in. */
   private long last;
 
+  private long segmentsRead;
   private boolean busy;
 
   Archive(List<String> peers, Network network, Loop loop, Holdings holdings, Disk journal) {
@@ -60,6 +61,16 @@ final class Archive {
     LogCalls.serve(network, loop, LogCalls.SEGMENT, this::handOver);
   }
 
+  /** Whether it has all that it can get from the peers that answer. */
+  boolean isDone() {
+    return sources.stream()
+        .allMatch(one -> one.silent || (one.done && one.next(holdings.skips()).done));
+  }
+
+  long segmentsRead() {
+    return segmentsRead;
+  }
+
   void tick() {
     if (busy || holdings.skips() == 0) {
       return;
@@ -69,6 +80,7 @@ final class Archive {
       if (unread.isPresent()) {
         Segment.parse(archive.read(unread.get())).taken(new HashSet<>(), this::note);
         last = unread.get();
+        segmentsRead++;
       } else {
         ask(sources.element());
       }
@@ -89,6 +101,7 @@ final class Archive {
         network.call(source.peer, LogCalls.SEGMENT, request, LogCalls.SEGMENT_TIMEOUT),
         (reply, failure) -> {
           busy = false;
+          source.silent = failure != null;
           if (failure == null) {
             take(source, reply);
           } else {
@@ -107,6 +120,7 @@ final class Archive {
         keep(source, Segment.parse(reply.bytes()));
       }
       source.segment = segment;
+      segmentsRead++;
     } catch (IOException e) {
       LOG.warn("Cannot add to the archive of the intent log: {}", e.toString());
     }
@@ -184,6 +198,7 @@ final class Archive {
     boolean inArchive = true;
     long segment;
     boolean gaps;
+    boolean silent;
     boolean done;
 
     Source(String peer, long skips, int attempt) {

@@ -67,11 +67,14 @@ final class CatchUp {
     return trustsDisk || heard.size() == peers.size();
   }
 
+  boolean isCaughtUp() {
+    return knowsSeals()
+        && holdings.knowsAllStreams()
+        && holdings.all().stream().allMatch(one -> one.current || one.view.closed());
+  }
+
   void tick() {
-    standing.update(
-        knowsSeals()
-            && holdings.knowsAllStreams()
-            && holdings.all().stream().allMatch(one -> one.current || one.view.closed()));
+    standing.update(isCaughtUp());
     for (String peer : peers) {
       // Silence counts only once the other peer has told its seals.
       if (!heard.isEmpty() && silentTicks.merge(peer, 1, Integer::sum) > GONE_TICKS) {

@@ -77,7 +77,17 @@ public final class LogNode {
     LedgerAnswers.serve(network, loop, new DiskHolder(holdings, disk));
     loop.every(TICK, this::tick);
     if (spec.keepLog()) {
-      loop.every(TICK, new Archive(peers, network, loop, holdings, disk)::tick);
+      Archive archive = new Archive(peers, network, loop, holdings, disk);
+      loop.every(TICK, archive::tick);
+      LogCalls.serve(
+          network,
+          loop,
+          LogCalls.ARCHIVED,
+          request ->
+              CompletableFuture.completedFuture(
+                  new Out()
+                      .flag(catchUp.isCaughtUp() && archive.isDone())
+                      .unsigned(archive.segmentsRead())));
     }
   }
 

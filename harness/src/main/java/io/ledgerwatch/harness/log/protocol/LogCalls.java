@@ -33,6 +33,11 @@ public final class LogCalls {
   /** From a peer, if the whole log is kept: asks for a segment for its archive. */
   public static final Method SEGMENT = new Method("log.segment");
 
+  /**
+   * From a launcher, if the whole log is kept: asks whether the archive is done, and its headway.
+   */
+  public static final Method ARCHIVED = new Method("log.archived");
+
   /** From a lead auditor: seals streams, and asks for their open intents. */
   public static final Method SEAL = new Method("log.seal");
 
