@@ -19,11 +19,6 @@ public record Receipts(Longs streams, Longs sequences, Longs positions, Longs di
     this(new Longs(capacity), new Longs(capacity), new Longs(capacity), new Longs(capacity), 0);
   }
 
-  /** Those of some streams, for a reader that needs no digests. */
-  public static Receipts of(Capture capture, long hashKey, LongPredicate streams) {
-    return of(capture, hashKey, Streams.MAX_SLOTS, streams);
-  }
-
   /** Those of some streams, whose rings have so many slots. */
   public static Receipts of(Capture capture, long hashKey, int slots, LongPredicate streams) {
     Receipts receipts = new Receipts(1024);

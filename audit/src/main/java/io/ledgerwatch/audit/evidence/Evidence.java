@@ -96,6 +96,9 @@ public record Evidence(
       if (tree.path("coverage") instanceof ObjectNode coverage && !coverage.has("accounted")) {
         addExtentOfTheLog(tree, coverage);
       }
+      if (tree.path("setting") instanceof ObjectNode setting && !setting.has("slots")) {
+        setting.put("slots", 0);
+      }
       return format.intValue() == 1 ? formatOne(tree) : MAPPER.treeToValue(tree, Evidence.class);
     } catch (JacksonException e) {
       throw new UnreadableEvidenceException(

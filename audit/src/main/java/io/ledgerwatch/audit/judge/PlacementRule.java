@@ -96,6 +96,8 @@ final class PlacementRule {
     Receipt before = Text.receipt(slot.key(), slot.before());
     if (!transfer.receipt().equals(Text.receipt(slot.key(), slot.after()))) {
       return Kind.INVENTED_COMMIT;
+    } else if (setting.isAstray(slot.key(), transfer.sequence())) {
+      return Kind.MISPLACED_LEG;
     } else if (transfer.outcome() == Outcome.ABORTED && !isSettledByTheOddCopy()) {
       return Kind.ABORTED_COMMIT;
     } else if (Receipt.reached(before) > transfer.sequence()) {
@@ -232,7 +234,10 @@ final class PlacementRule {
     Map<String, @Nullable String> actual = new LinkedHashMap<>();
     rows.forEach((copy, row) -> actual.put(copy, row.after()));
     boolean owed =
-        kind == Kind.MISSING_COMMIT || kind == Kind.MISPLACED_COMMIT || kind == Kind.RENUMBERED;
+        kind == Kind.MISSING_COMMIT
+            || kind == Kind.MISPLACED_LEG
+            || kind == Kind.MISPLACED_COMMIT
+            || kind == Kind.RENUMBERED;
     Change own =
         exhibit.copies().stream()
             .filter(shown -> !shown.receipts().isEmpty() && rows.containsKey(shown.copy()))

@@ -1,6 +1,7 @@
 package io.ledgerwatch.audit.judge;
 
 import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.Streams;
 import java.util.List;
 import java.util.Objects;
 
@@ -11,13 +12,15 @@ import java.util.Objects;
  * @param streamFed whether Ledgerwatch builds the follower itself, from the store's change stream
  * @param listsCommits whether the store has row history, without which no commit is proven first
  * @param borrowers the copies that are shown in a member's history, less what they are seen to lack
+ * @param slots the size of each stream's ring; 0 in evidence that does not say
  */
 public record Setting(
     Bank bank,
     List<String> copies,
     boolean streamFed,
     boolean listsCommits,
-    List<String> borrowers) {
+    List<String> borrowers,
+    int slots) {
   /** Saved evidence may have no list of borrowers. */
   public Setting {
     borrowers = Objects.requireNonNullElse(borrowers, List.of());
@@ -25,6 +28,20 @@ public record Setting(
 
   public Setting(Bank bank, List<String> copies, boolean streamFed, boolean listsCommits) {
     this(bank, copies, streamFed, listsCommits, List.of());
+  }
+
+  public Setting(
+      Bank bank,
+      List<String> copies,
+      boolean streamFed,
+      boolean listsCommits,
+      List<String> borrowers) {
+    this(bank, copies, streamFed, listsCommits, borrowers, 0);
+  }
+
+  /** Whether a receipt is known to lie in another row than its own slot. */
+  public boolean isAstray(long key, long sequence) {
+    return slots > 0 && !Streams.isSlotOf(key, sequence, slots);
   }
 
   /** Whether a copy only repeats what some member's change stream delivered. */

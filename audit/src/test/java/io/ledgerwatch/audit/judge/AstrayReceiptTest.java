@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Hash;
+import io.ledgerwatch.audit.Kind;
 import io.ledgerwatch.audit.Ledger;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.capture.Receipts;
 import io.ledgerwatch.audit.join.Join;
@@ -30,6 +32,15 @@ class AstrayReceiptTest {
     assertThat(joined(OWN + SLOTS).suspects()).containsOnlyKeys(1L);
   }
 
+  @Test
+  void theJudgeNamesItsCommit() {
+    assertThat(judged(OWN)).isEmpty();
+    assertThat(judged(OWN + SLOTS))
+        .singleElement()
+        .returns(Kind.MISPLACED_LEG, Anomaly::kind)
+        .returns(9L, Anomaly::commit);
+  }
+
   private static Join joined(long key) {
     long hashKey = Hash.key(BANK.seed());
     Changes history = new Changes(1);
@@ -48,5 +59,13 @@ class AstrayReceiptTest {
     join.take(new Ledger.Page(true, List.of(logged)), 1, 1);
     join.show(1, 1, List.of(Receipts.of(capture, hashKey, SLOTS, stream -> true)), true);
     return join;
+  }
+
+  private static List<Anomaly> judged(long key) {
+    Exhibit.Write write =
+        new Exhibit.Write(9, 9, new Exhibit.Change(9, key, null, SENT.receipt().text()));
+    Exhibit.Shown shown = new Exhibit.Shown("a", true, 10, List.of(write), List.of());
+    return new Judge(new Setting(BANK, List.of("a"), false, true, List.of(), SLOTS))
+        .anomalies(new Exhibit.Placement(TransferId.of(SENT), SENT, List.of(shown)));
   }
 }

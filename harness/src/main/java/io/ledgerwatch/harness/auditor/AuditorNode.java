@@ -117,7 +117,8 @@ public final class AuditorNode {
             plain.copies(),
             streamFed,
             Copies.exactPositions(plain, plain.copies().get(0)),
-            Copies.borrowers(plain));
+            Copies.borrowers(plain),
+            spec.slots());
     keeper = new FactKeeper(loop, setting, given.shelf(), given.wallClock());
     reads = new ReadLink(loop, given.store(), keeper);
     Store store =

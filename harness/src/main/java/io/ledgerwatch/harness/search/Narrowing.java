@@ -92,19 +92,29 @@ record Narrowing(Versions versions, List<Piece> pieces, long withTransfers) {
 
   /** Adds every slice in which the receipt of one of some transfers was written. */
   CompletableFuture<Narrowing> withReceiptsOf(Auditors auditors, List<TransferId> ids, int slots) {
-    return Futures.all(
-            ids.stream()
-                .map(
-                    id ->
-                        auditors.captured(
-                            pieces,
-                            KeyRange.single(Streams.slotKey(id.stream(), id.sequence(), slots))))
-                .toList())
+    return Futures.all(ids.stream().map(id -> writesOf(auditors, id, slots)).toList())
         .thenApply(answers -> with(Capture.join(answers), ids));
   }
 
+  /** A receipt that is not in its own slot may be in any other of its stream. */
+  private CompletableFuture<Capture> writesOf(Auditors auditors, TransferId id, int slots) {
+    return auditors
+        .captured(pieces, KeyRange.single(Streams.slotKey(id.stream(), id.sequence(), slots)))
+        .thenCompose(
+            own ->
+                IntStream.range(0, receipts(own).size())
+                        .mapToObj(receipts(own)::id)
+                        .anyMatch(id::equals)
+                    ? CompletableFuture.completedFuture(own)
+                    : auditors.captured(pieces, Streams.slotKeys(id.stream())));
+  }
+
+  private static Receipts receipts(Capture slots) {
+    return Receipts.of(slots, 0, Streams.MAX_SLOTS, stream -> true);
+  }
+
   Narrowing with(Capture slots, List<TransferId> ids) {
-    Receipts shown = Receipts.of(slots, 0, stream -> true);
+    Receipts shown = receipts(slots);
     return with(
         IntStream.range(0, shown.size())
             .filter(i -> ids.contains(shown.id(i)))
