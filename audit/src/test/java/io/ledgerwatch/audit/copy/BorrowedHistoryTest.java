@@ -1,5 +1,6 @@
 package io.ledgerwatch.audit.copy;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.ledgerwatch.audit.copy.Model.COPY;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -232,6 +233,22 @@ class BorrowedHistoryTest {
           .as("seed %d", seed)
           .isEqualTo(positions(model, heartbeat, commit -> !victim.get(0).equals(commit)));
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a slot that is used again hides the skip",
+      withExceptions = AssertionError.class)
+  void aSkippedCommitIsFoundThoughItsSlotIsUsedAgainBeforeTheLook() {
+    Model model = new Model(1, 8, ATOMIC);
+    List<Source.Commit> victim = new ArrayList<>();
+    model.skips = commit -> victim.isEmpty() && commit.transfer() != null && victim.add(commit);
+    model.feedInOrder(0);
+    model.clock.pass(3000);
+    Store store = model.uniform();
+    long heartbeat = model.source.lastHeartbeat();
+    follow(model, store, heartbeat);
+    assertThat(departures(model, store, heartbeat)).isNotEmpty();
   }
 
   @Test

@@ -1,0 +1,119 @@
+package io.ledgerwatch.audit.judge;
+
+import io.ledgerwatch.audit.Decimal;
+import io.ledgerwatch.audit.Kind;
+import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.TransferId;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+
+/**
+ * Losses are counted, and a borrower's snapshots are rolled back, by what the slots hold. Both
+ * mislead once a commit has left its slot wrong.
+ */
+final class SlotEffects {
+  private SlotEffects() {}
+
+  /** Rewrites a list of anomalies with their filings. Its order makes no difference. */
+  static void apply(Setting setting, List<Map.Entry<Anomaly, Filing>> all) {
+    List<Map.Entry<Anomaly, Filing>> given = List.copyOf(all);
+    all.removeIf(entry -> given.stream().anyMatch(cause -> unsettles(setting, cause, entry)));
+    for (Map.Entry<Anomaly, Filing> entry : given) {
+      if (entry.getValue().exhibit() instanceof Exhibit.Loss loss
+          && loss.fork() == null
+          && loss.first() != null) {
+        given.stream()
+            .filter(other -> movedItsMoney(other, loss))
+            .map(Map.Entry::getKey)
+            .min(Grouping.EARLIEST)
+            .ifPresent(cause -> restate(all, entry, loss, cause));
+      }
+    }
+  }
+
+  /** The rows of a borrower that has skipped a commit cannot be rolled back by the lender's. */
+  private static boolean unsettles(
+      Setting setting, Map.Entry<Anomaly, Filing> cause, Map.Entry<Anomaly, Filing> effect) {
+    return effect.getValue().exhibit() instanceof Exhibit.Row row
+        && setting.borrowers().contains(row.copy())
+        && cause.getKey().kind() == Kind.MISSING_COMMIT
+        && cause.getKey().copies().contains(row.copy())
+        && cause.getKey().badAt() <= effect.getKey().badAt();
+  }
+
+  /** Whether a commit applied both legs of the first transfer that the slots lack. */
+  private static boolean movedItsMoney(Map.Entry<Anomaly, Filing> entry, Exhibit.Loss loss) {
+    Transfer first = Objects.requireNonNull(loss.first());
+    Anomaly anomaly = entry.getKey();
+    if (entry.getValue().exhibit() instanceof Exhibit.Placement placement) {
+      return anomaly.kind() == Kind.MISPLACED_LEG && placement.id().equals(TransferId.of(first));
+    }
+    return (loss.position() == 0 || loss.position() == anomaly.badAt())
+        && bareLegs(entry).equals(Optional.of(List.of(first.from(), first.to(), first.amount())));
+  }
+
+  /** The accounts and the amount of a step that moved money with no receipt. */
+  private static Optional<List<Long>> bareLegs(Map.Entry<Anomaly, Filing> entry) {
+    Anomaly anomaly = entry.getKey();
+    if (!(entry.getValue().exhibit() instanceof Exhibit.Step step)
+        || (anomaly.kind() != Kind.STRAY_WRITE && anomaly.kind() != Kind.MISSING_LEG)
+        || anomaly.accounts().size() != 2) {
+      return Optional.empty();
+    }
+    List<Long> keys = anomaly.accounts().stream().map(one -> one.account()).toList();
+    long[] moved =
+        anomaly.accounts().stream()
+            .mapToLong(
+                one -> {
+                  long is = Text.balance(one.actual().get(step.copy()));
+                  return one.expected() == null || is == Decimal.MALFORMED ? 0 : is - one.expected();
+                })
+            .toArray();
+    int debit = moved[0] < 0 ? 0 : 1;
+    boolean written = step.changes().stream().map(Exhibit.Change::key).toList().containsAll(keys);
+    return written && moved[0] != 0 && moved[0] == -moved[1]
+        ? Optional.of(List.of(keys.get(debit), keys.get(1 - debit), -moved[debit]))
+        : Optional.empty();
+  }
+
+  /** The loss becomes a further sight of that commit, and so do the legs of its other transfers. */
+  private static void restate(
+      List<Map.Entry<Anomaly, Filing>> all,
+      Map.Entry<Anomaly, Filing> lossEntry,
+      Exhibit.Loss loss,
+      Anomaly cause) {
+    Kind kind = cause.kind() == Kind.STRAY_WRITE ? Kind.MISSING_LEG : cause.kind();
+    List<Transfer> first = List.of(Objects.requireNonNull(loss.first()));
+    all.replaceAll(
+        entry -> {
+          Anomaly seen = entry.getKey();
+          if (entry.equals(lossEntry)) {
+            return Map.entry(as(kind, cause, seen, first), entry.getValue());
+          } else if (movedItsMoney(entry, loss)) {
+            return Map.entry(as(kind, seen, seen, first), entry.getValue());
+          }
+          return loss.lost().transfers() > 1
+                  && seen.badAt() > cause.badAt()
+                  && bareLegs(entry).isPresent()
+              ? Map.entry(as(Kind.MISSING_LEG, seen, seen, seen.transfers()), entry.getValue())
+              : entry;
+        });
+  }
+
+  private static Anomaly as(Kind kind, Anomaly place, Anomaly seen, List<Transfer> transfers) {
+    return new Anomaly(
+        kind,
+        seen.copies(),
+        seen.examined(),
+        place.blame(),
+        place.commit(),
+        place.goodThrough(),
+        place.badAt(),
+        transfers,
+        seen.accounts(),
+        null,
+        place.remark());
+  }
+}
