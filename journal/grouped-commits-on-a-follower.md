@@ -8,8 +8,10 @@
 transaction has no order of its own. The two halves add up to what the follower did, so nothing wrong is hidden. A row that is deleted and inserted in one transaction is one change.
 A long merged transaction also loses the receipts that it overwrites, which the log supplies, as it does for a copy with no history.
 
+At first a follower that applied a second at a time ended as inconclusive: it seldom showed the heartbeat of a snapshot. Now the other copies take one where it can.
+
 **Cost.** Each read of an atomic follower first asks whether a heartbeat is at that position.
 
 **Not taken.** Multiplying the follower's positions to make room: reports would give numbers that it does not know, and MongoDB's would overflow.
 
-**Test.** `UngroupedTest`.
+**Tests.** `UngroupedTest`, `BatchedFollowerSimulationTest`.

@@ -35,6 +35,11 @@ public final class Layout {
     return kind.history() == CopyKind.History.OWN && !kind.oldReads() && !kind.downstream();
   }
 
+  /** Whether a copy may apply several heartbeats in one transaction, and then shows only one. */
+  public boolean mayGroup(String copy) {
+    return Copies.mayGroup(kind(copy));
+  }
+
   public CopyKind kind(String copy) {
     return store.kind(copy);
   }

@@ -236,7 +236,7 @@ public final class Copies {
   }
 
   /** Whether it is an atomic follower that is audited in its own positions. */
-  static boolean mayGroup(CopyKind kind) {
+  public static boolean mayGroup(CopyKind kind) {
     return kind.downstream() && !borrows(kind);
   }
 

@@ -86,7 +86,7 @@ public final class Audit {
       parts.add(copy, reader);
       boolean oldReads = layout.kind(copy).oldReads();
       copies.put(
-          copy, new CopyAudit(scope, windows, checks, copy, oldReads, reader, this::advance));
+          copy, new CopyAudit(scope, windows, checks, copy, oldReads, reader, this::advance, this::addSnapshot));
     }
     ledger =
         new LedgerAudit(
@@ -248,6 +248,10 @@ public final class Audit {
       snapshotMarkedAt = window.snapshot ? window.markedAt : snapshotMarkedAt;
     }
     return later;
+  }
+
+  private void addSnapshot(Window window) {
+    copies.values().forEach(copy -> copy.oweSnapshot(window));
   }
 
   private long checkedThrough() {

@@ -311,7 +311,7 @@ final class CellAudit {
         tallied.values().stream().mapToLong(count -> count).sum(),
         due == null ? 0 : due.getValue(),
         copy != null && layout.isNumbered(copy) && layout.repliesHavePositions(),
-        end.snapshot);
+        end.snapshot || end.spare);
   }
 
   private void hear(Post current, Order order, Report report) {

@@ -1,5 +1,9 @@
 package io.ledgerwatch.harness.check;
 
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import java.util.Comparator;
+import java.util.List;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.audit.Heartbeat;
@@ -39,6 +43,7 @@ final class CopyAudit {
   private final boolean oldReads;
   private final CopyReader reader;
   private final Runnable moved;
+  private final Consumer<Window> snapshotAdded;
   private final Deque<Stretch> unchecked = new ArrayDeque<>();
   private final Deque<Window> unsnapped = new ArrayDeque<>();
 
@@ -49,6 +54,10 @@ final class CopyAudit {
   private Heartbeat anchor;
   private boolean finding;
   private boolean unsnappedGap;
+
+  /** A window whose snapshot it has missed for lack of the heartbeat, until it has another. */
+  private @Nullable Window missed;
+
   private Window checked;
   private @Nullable TalliedRead nextSnapshot;
   private boolean snapping;
@@ -65,7 +74,8 @@ final class CopyAudit {
       String copy,
       boolean oldReads,
       CopyReader reader,
-      Runnable moved) {
+      Runnable moved,
+      Consumer<Window> snapshotAdded) {
     this.loop = loop;
     this.windows = windows;
     this.checks = checks;
@@ -73,6 +83,7 @@ final class CopyAudit {
     this.oldReads = oldReads;
     this.reader = reader;
     this.moved = moved;
+    this.snapshotAdded = snapshotAdded;
     checked = windows.verified();
     snapped = checked;
     found = checked.ordinal();
@@ -99,9 +110,7 @@ final class CopyAudit {
 
   /** The same, with every snapshot up to there. */
   long checkedThrough() {
-    return unsnapped.isEmpty()
-        ? historyThrough()
-        : Math.min(historyThrough(), unsnapped.element().ordinal() - 1);
+    return unsnapped.stream().limit(2).mapToLong(one -> one.ordinal() - 1).reduce(historyThrough(), Math::min);
   }
 
   /** Makes the checks that can be made, and starts the reads that may start. */
@@ -170,6 +179,7 @@ final class CopyAudit {
         if (window.snapshot) {
           unsnapped.add(window);
         }
+        makeUpSnapshot(window);
         found = window.ordinal();
         position = own;
         anchor = window.heartbeat;
@@ -177,6 +187,43 @@ final class CopyAudit {
     }
     finding = false;
     moved.run();
+  }
+
+  /**
+   * A follower that applies several heartbeats at once shows only one of them. Progress needs a
+   * snapshot that all copies have, so the others take one where it can.
+   */
+  private void makeUpSnapshot(Window shown) {
+    if (!reader.auditors().layout().mayGroup(copy)) {
+      return;
+    }
+    for (Window passed : windows.after(found)) {
+      if (passed.ordinal() < shown.ordinal() && passed.snapshot) {
+        missed = missed != null && missed.common ? missed : passed;
+        windows.keepSpares();
+      }
+    }
+    if (missed != null && (shown.snapshot || shown.spare)) {
+      shown.common |= missed.common;
+      missed = null;
+      if (!shown.snapshot) {
+        shown.snapshot = true;
+        snapshotAdded.accept(shown);
+      }
+    }
+  }
+
+  /** Takes a window that has been given a snapshot after it was marked. */
+  void oweSnapshot(Window window) {
+    if (window.positions.containsKey(copy)) {
+      Window begun = snapping ? unsnapped.remove() : null;
+      List<Window> owed =
+          Stream.concat(unsnapped.stream(), Stream.of(window))
+              .sorted(Comparator.comparingLong(Window::ordinal))
+              .toList();
+      unsnapped.clear();
+      Stream.concat(Stream.ofNullable(begun), owed.stream()).forEach(unsnapped::add);
+    }
   }
 
   private void read(Stretch stretch) {

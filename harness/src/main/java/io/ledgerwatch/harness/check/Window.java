@@ -23,7 +23,10 @@ public final class Window {
   /** Its number among the heartbeats that this leader sent; 0 if another sent it. */
   final int sent;
 
-  final boolean snapshot;
+  boolean snapshot;
+
+  /** Whether the ledger check keeps its state here, so that it can be given a snapshot later. */
+  boolean spare;
 
   /** Whether every copy must take that snapshot, so that they can be compared and verified here. */
   boolean common;

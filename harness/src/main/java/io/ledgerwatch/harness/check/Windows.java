@@ -23,6 +23,7 @@ import java.util.function.Predicate;
 public final class Windows {
   private final Layout layout;
   private final NavigableMap<Long, Window> all = new TreeMap<>();
+  private boolean spares;
 
   Windows(Layout layout, Progress from, long now) {
     this.layout = layout;
@@ -58,7 +59,13 @@ public final class Windows {
     return all.lastEntry().getValue();
   }
 
+  /** From now on, any new window can be given a snapshot later. */
+  void keepSpares() {
+    spares = true;
+  }
+
   void add(Window window) {
+    window.spare = spares;
     all.put(window.ordinal(), window);
   }
 

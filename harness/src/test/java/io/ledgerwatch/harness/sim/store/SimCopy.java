@@ -51,6 +51,7 @@ public final class SimCopy {
   private final NavigableMap<Long, Long> positions = new TreeMap<>(Map.of(0L, 0L));
 
   private final Deque<Due> pending = new ArrayDeque<>();
+  private long batchNanos;
   private long slip;
   private long collectedBelow;
   private int accountScans;
@@ -71,6 +72,11 @@ public final class SimCopy {
   public void goDown(long nanos) {
     downUntil = Math.max(downUntil, world.nowNanos() + nanos);
     life++;
+  }
+
+  /** Applies the commits of each such period in one transaction. They must come in order. */
+  public void applyInBatchesOf(long nanos) {
+    batchNanos = nanos;
   }
 
   /** Applies nothing for a time. */
@@ -138,7 +144,7 @@ public final class SimCopy {
   }
 
   void receive(long version, List<Commit> commits, long lagNanos) {
-    pending.add(new Due(world.nowNanos() + lagNanos, version, slip, commits));
+    pending.add(new Due(world.nowNanos() + (batchNanos > 0 ? 0 : lagNanos), version, slip, commits));
   }
 
   /** The last of the members' versions that it has applied. */
@@ -246,10 +252,12 @@ public final class SimCopy {
 
   private void catchUp() {
     long now = world.nowNanos();
-    while (now >= stalledUntil && !pending.isEmpty() && pending.element().at <= now) {
+    while (now >= stalledUntil && !pending.isEmpty() && isDue(pending.element(), now)) {
       Due due = pending.remove();
       long position =
-          ownPositions
+          batchNanos > 0
+              ? 1 + due.at / batchNanos
+              : ownPositions
               ? positions.lastEntry().getValue() + world.random().nextInt(1, 9)
               : due.version + due.slip;
       positions.put(due.version, position);
@@ -261,6 +269,10 @@ public final class SimCopy {
         }
       }
     }
+  }
+
+  private boolean isDue(Due due, long now) {
+    return batchNanos > 0 ? due.at / batchNanos < now / batchNanos : due.at <= now;
   }
 
   private Cell cellAt(long key, long position) {
