@@ -68,7 +68,9 @@ final class SlotEffects {
             .mapToLong(
                 one -> {
                   long is = Text.balance(one.actual().get(step.copy()));
-                  return one.expected() == null || is == Decimal.MALFORMED ? 0 : is - one.expected();
+                  return one.expected() == null || is == Decimal.MALFORMED
+                      ? 0
+                      : is - one.expected();
                 })
             .toArray();
     int debit = moved[0] < 0 ? 0 : 1;

@@ -1,6 +1,5 @@
 package io.ledgerwatch.audit.copy;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.ledgerwatch.audit.copy.Model.COPY;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -26,6 +25,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BorrowedHistoryTest {
   private static final KeyRange SLOTS = KeyRange.table(Keys.RECEIPTS);

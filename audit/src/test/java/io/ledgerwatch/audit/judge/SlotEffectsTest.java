@@ -30,7 +30,13 @@ class SlotEffectsTest {
             "a", Exhibit.Grain.POSITION, 9, 9, List.of(3L, 4L), LEGS, List.of(), List.of());
     Exhibit loss =
         new Exhibit.Loss(
-            null, SENT, 9, 5, 20, new Finding.Lost(1, 5, true), List.of(new Exhibit.Slot("a", true, null)));
+            null,
+            SENT,
+            9,
+            5,
+            20,
+            new Finding.Lost(1, 5, true),
+            List.of(new Exhibit.Slot("a", true, null)));
 
     assertThat(findings(step, loss))
         .singleElement()
@@ -65,7 +71,11 @@ class SlotEffectsTest {
   private static List<Finding> findings(Exhibit... exhibits) {
     Setting setting =
         new Setting(
-            new Bank(1, 8, 800, 0, 5), List.of("a", "own", "borrower"), false, true, List.of("borrower"));
+            new Bank(1, 8, 800, 0, 5),
+            List.of("a", "own", "borrower"),
+            false,
+            true,
+            List.of("borrower"));
     List<Filing> filings =
         Stream.of(exhibits)
             .map(one -> new Filing(one, Check.COMMITS, Instant.EPOCH, Instant.EPOCH, List.of()))

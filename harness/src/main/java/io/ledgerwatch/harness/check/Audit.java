@@ -86,7 +86,9 @@ public final class Audit {
       parts.add(copy, reader);
       boolean oldReads = layout.kind(copy).oldReads();
       copies.put(
-          copy, new CopyAudit(scope, windows, checks, copy, oldReads, reader, this::advance, this::addSnapshot));
+          copy,
+          new CopyAudit(
+              scope, windows, checks, copy, oldReads, reader, this::advance, this::addSnapshot));
     }
     ledger =
         new LedgerAudit(

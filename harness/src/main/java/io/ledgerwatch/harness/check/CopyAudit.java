@@ -1,18 +1,18 @@
 package io.ledgerwatch.harness.check;
 
-import java.util.function.Consumer;
-import java.util.stream.Stream;
-import java.util.Comparator;
-import java.util.List;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.wire.Loop;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -110,7 +110,10 @@ final class CopyAudit {
 
   /** The same, with every snapshot up to there. */
   long checkedThrough() {
-    return unsnapped.stream().limit(2).mapToLong(one -> one.ordinal() - 1).reduce(historyThrough(), Math::min);
+    return unsnapped.stream()
+        .limit(2)
+        .mapToLong(one -> one.ordinal() - 1)
+        .reduce(historyThrough(), Math::min);
   }
 
   /** Makes the checks that can be made, and starts the reads that may start. */

@@ -144,7 +144,8 @@ public final class SimCopy {
   }
 
   void receive(long version, List<Commit> commits, long lagNanos) {
-    pending.add(new Due(world.nowNanos() + (batchNanos > 0 ? 0 : lagNanos), version, slip, commits));
+    pending.add(
+        new Due(world.nowNanos() + (batchNanos > 0 ? 0 : lagNanos), version, slip, commits));
   }
 
   /** The last of the members' versions that it has applied. */
@@ -258,8 +259,8 @@ public final class SimCopy {
           batchNanos > 0
               ? 1 + due.at / batchNanos
               : ownPositions
-              ? positions.lastEntry().getValue() + world.random().nextInt(1, 9)
-              : due.version + due.slip;
+                  ? positions.lastEntry().getValue() + world.random().nextInt(1, 9)
+                  : due.version + due.slip;
       positions.put(due.version, position);
       List<Cell> cells = history.computeIfAbsent(position, none -> new ArrayList<>());
       for (Commit commit : due.commits) {
