@@ -246,7 +246,7 @@ public final class Binlog implements FeedSource, AutoCloseable {
         map ->
             names.computeIfAbsent(
                 map.getTableId(),
-                id -> connections.call(on -> Columns.present(on, database, map.getTable())));
+                id -> connections.call(on -> RowShape.present(on, database, map.getTable())));
     Supplier<CommitEvents> gatherers = () -> new CommitEvents(database.name(), present);
     return new BinlogFeed(
         server,

@@ -25,7 +25,7 @@ final class CommitEvents {
 
   private final String database;
   private final Function<TableMapEventData, List<String>> presentColumns;
-  private final Map<Long, Columns> tables = new HashMap<>();
+  private final Map<Long, RowShape> tables = new HashMap<>();
   private final Map<Long, Change> changes = new LinkedHashMap<>();
   private final Writes writes = new Writes();
   private boolean lacksRows;
@@ -92,13 +92,13 @@ final class CommitEvents {
 
   private void map(SqlTable table, TableMapEventData map) {
     writes.rows(table);
-    Columns.of(table, map, presentColumns)
+    RowShape.of(table, map, presentColumns)
         .ifPresentOrElse(columns -> tables.put(map.getTableId(), columns), this::unreadable);
   }
 
   /** Keeps a row's first value before, and its last value after. */
   private void add(long tableId, Serializable[] image, BitSet included, boolean before) {
-    Columns columns = tables.get(tableId);
+    RowShape columns = tables.get(tableId);
     if (columns == null) {
       return;
     }

@@ -46,49 +46,40 @@ final class StateTransfer {
     if (!MariaServer.isReady(connection)) {
       return 0;
     }
-    long through = byTheDonorsFile(connection, domain);
-    if (through == 0) {
-      through = byTheTables(connection, domain, Long.parseLong(life));
+    List<Map.Entry<String, Long>> sizes =
+        Sql.list(
+            connection, row -> Map.entry(row.getString(1), row.getLong(2)), "SHOW BINARY LOGS");
+    List<String> own = sizes.stream().map(Map.Entry::getKey).toList();
+    long through = 0;
+    // A donor begins a new file, and sends it along. So the joiner has a file that a rotation
+    // began, and nothing ended. What it logged after that is its own to keep.
+    for (int i = sizes.size() - 2; i >= 0 && through == 0; i--) {
+      if (sizes.get(i).getValue() < SMALL_BYTES) {
+        BinlogFile.Head sent = BinlogFile.read(connection, domain, sizes.get(i).getKey()).head();
+        if (sent.byRotation() && sent.isAll() && sent.after() > 0) {
+          through = sent.after();
+          own = own.subList(i + 1, own.size());
+        }
+      }
     }
+    through = Math.max(through, byTheTables(connection, domain, Long.parseLong(life), own));
     known = through == BinlogFile.NONE ? last : Map.entry(life, through);
     return through;
   }
 
   /**
-   * A donor begins a new file, and sends it along. So the joiner has a file that a rotation began,
-   * and nothing ended, and goes on from the same position in one of its own.
+   * With mariabackup the joiner drops the donor's file. But only a transfer writes every table
+   * after the server has started, and before it has begun its binlog. The times are by one clock.
    */
-  private static long byTheDonorsFile(Connection connection, long domain) throws SQLException {
-    List<Map.Entry<String, Long>> sizes =
-        Sql.list(
-            connection, row -> Map.entry(row.getString(1), row.getLong(2)), "SHOW BINARY LOGS");
-    for (int i = sizes.size() - 2; i >= 0; i--) {
-      if (sizes.get(i).getValue() < SMALL_BYTES) {
-        BinlogFile.Head sent = BinlogFile.read(connection, domain, sizes.get(i).getKey()).head();
-        if (sent.byRotation() && sent.isAll()) {
-          List<String> own = sizes.stream().skip(i + 1L).map(Map.Entry::getKey).toList();
-          return BinlogFile.read(connection, domain, own.get(0)).head().after() > sent.after()
-              ? sent.after()
-              : beforeFirstCommit(connection, domain, own);
-        }
-      }
-    }
-    return 0;
-  }
-
-  /**
-   * With mariabackup the joiner drops that file. But only a transfer writes every table after the
-   * server has started, and before it has begun its binlog. All three times are by one clock.
-   */
-  private long byTheTables(Connection connection, long domain, long started) throws SQLException {
+  private long byTheTables(Connection connection, long domain, long started, List<String> own)
+      throws SQLException {
     long written = Sql.text(connection, WRITTEN, database.name()).map(Long::parseLong).orElse(0L);
     if (written <= started) {
       return 0;
     }
-    List<String> names = Sql.list(connection, row -> row.getString(1), "SHOW BINARY LOGS");
-    BinlogFile oldest = BinlogFile.read(connection, domain, names.get(0));
+    BinlogFile oldest = BinlogFile.read(connection, domain, own.get(0));
     return !oldest.head().byRotation() && written <= begunAt.applyAsLong(oldest)
-        ? beforeFirstCommit(connection, domain, names)
+        ? beforeFirstCommit(connection, domain, own)
         : 0;
   }
 

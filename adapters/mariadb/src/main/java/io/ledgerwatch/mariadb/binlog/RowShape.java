@@ -20,12 +20,12 @@ import java.util.stream.IntStream;
  * Where the id and the value are in a table's rows. Someone may have added or moved columns, and a
  * binlog gives their types but not their names.
  */
-record Columns(SqlTable table, int id, List<Integer> values) {
+record RowShape(SqlTable table, int id, List<Integer> values) {
   /**
    * Goes by the types, or else by the table as it is now. If that has changed again, several
    * columns may be the value. Empty if not even the id is known.
    */
-  static Optional<Columns> of(
+  static Optional<RowShape> of(
       SqlTable table, TableMapEventData map, Function<TableMapEventData, List<String>> present) {
     List<Integer> ids = fitting(map, ColumnType.LONGLONG, false);
     List<Integer> values =
@@ -38,7 +38,9 @@ record Columns(SqlTable table, int id, List<Integer> values) {
         values = List.of(names.indexOf(table.column()));
       }
     }
-    return ids.size() == 1 ? Optional.of(new Columns(table, ids.get(0), values)) : Optional.empty();
+    return ids.size() == 1
+        ? Optional.of(new RowShape(table, ids.get(0), values))
+        : Optional.empty();
   }
 
   /** The names of a table's columns now, in order. */
