@@ -3,7 +3,7 @@ package io.ledgerwatch.harness.facts;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.EpochRange;
 import io.ledgerwatch.audit.Streams;
-import io.ledgerwatch.audit.copy.Leftovers;
+import io.ledgerwatch.audit.copy.EarlierSlots;
 import java.util.Comparator;
 import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +26,7 @@ public record RunEpochs(@Nullable EpochRange free, boolean used) implements Part
 
   /** The epochs that streams may have, or null while that is not known. */
   public static @Nullable EpochRange of(Store store, Facts facts) {
-    return Leftovers.holders(store).isEmpty() ? EpochRange.ALL : facts.part(NONE).free;
+    return EarlierSlots.holders(store).isEmpty() ? EpochRange.ALL : facts.part(NONE).free;
   }
 
   public boolean mayBeLeftOver(long slot) {

@@ -12,7 +12,7 @@ import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.capture.PieceTally;
 import io.ledgerwatch.audit.capture.Tallier;
-import io.ledgerwatch.audit.copy.Leftovers;
+import io.ledgerwatch.audit.copy.EarlierSlots;
 import io.ledgerwatch.audit.join.Join;
 import io.ledgerwatch.audit.judge.SearchExtent;
 import io.ledgerwatch.harness.ClosableLoop;
@@ -205,12 +205,12 @@ final class Opening {
 
   /** A follower that shows this run's heartbeat has by now been sent what earlier runs left. */
   private void chooseEpochs(Heartbeat shown, Runnable next) {
-    if (Leftovers.holders(store).isEmpty()) {
+    if (EarlierSlots.holders(store).isEmpty()) {
       next.run();
       return;
     }
     persist(
-        () -> Leftovers.epochs(store),
+        () -> EarlierSlots.epochs(store),
         taken -> {
           keeper.learn(
               Facts.of(new RunEpochs(EpochRange.avoiding(taken, shown.nonce()), !taken.isEmpty())));

@@ -10,8 +10,8 @@ import java.util.concurrent.CompletableFuture;
  * The slots that earlier runs left on followers, whose pipelines need not carry the emptying of the
  * store. A run keeps its streams out of them, so they say nothing of its transfers.
  */
-public final class Leftovers {
-  private Leftovers() {}
+public final class EarlierSlots {
+  private EarlierSlots() {}
 
   /** The copies that can have some. */
   public static List<String> holders(Store store) {
