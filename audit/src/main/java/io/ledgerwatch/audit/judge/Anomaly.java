@@ -42,6 +42,12 @@ public record Anomaly(
     INHERITED
   }
 
+  /** Whether it does not blame this copy, and clears no other. */
+  public boolean sparesOnly(String copy) {
+    return !copies.contains(copy)
+        && examined.stream().allMatch(other -> other.equals(copy) || copies.contains(other));
+  }
+
   /** False if its commit is known only by one copy's own number. */
   boolean isPlaced() {
     return commit == null || commit == badAt;

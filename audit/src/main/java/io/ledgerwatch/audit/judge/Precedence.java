@@ -17,6 +17,7 @@ final class Precedence {
 
   /** Rewrites a list of anomalies with their filings. Its order makes no difference. */
   static void apply(List<Map.Entry<Anomaly, Filing>> all) {
+    blameLocalTransfers(all);
     List<Anomaly> losses =
         all.stream().map(Map.Entry::getKey).filter(one -> one.kind() == Kind.LOST_HISTORY).toList();
     all.removeIf(entry -> losses.stream().anyMatch(loss -> mayBeUndoneWithin(loss, entry)));
@@ -45,6 +46,34 @@ final class Precedence {
         all.add(entry);
       }
     }
+  }
+
+  /** The others never had a transfer that one member committed by itself, so they lost nothing. */
+  private static void blameLocalTransfers(List<Map.Entry<Anomaly, Filing>> all) {
+    List<Map.Entry<Anomaly, Filing>> losses =
+        all.stream().filter(entry -> entry.getValue().exhibit().showsALoss()).toList();
+    all.replaceAll(
+        entry ->
+            RemainsRule.local(entry.getValue().exhibit()) == null
+                ? entry
+                : losses.stream()
+                    .map(Map.Entry::getKey)
+                    .filter(loss -> mayComeOf(loss, entry.getKey()))
+                    .min(Grouping.EARLIEST.thenComparing(Anomaly::toString))
+                    .map(
+                        loss ->
+                            Map.entry(RemainsRule.split(entry.getKey(), loss), entry.getValue()))
+                    .orElse(entry));
+    if (all.stream()
+        .anyMatch(
+            entry ->
+                isSplit(entry.getKey()) && entry.getValue().exhibit() instanceof Exhibit.Remains)) {
+      all.removeAll(losses);
+    }
+  }
+
+  private static boolean mayComeOf(Anomaly loss, Anomaly local) {
+    return loss.sparesOnly(local.copies().get(0)) && loss.badAt() > local.goodThrough();
   }
 
   /**

@@ -54,6 +54,22 @@ final class RemainsRule {
                 kind, copy, remains.after(), remains.through(), accounts, remark + halted));
   }
 
+  /** A member's commits of its own, as the cause of what the others lack. */
+  static Anomaly split(Anomaly local, Anomaly loss) {
+    return new Anomaly(
+        Kind.SPLIT_BRAIN,
+        local.copies(),
+        Stream.concat(loss.examined().stream(), local.copies().stream()).distinct().toList(),
+        Anomaly.Blame.UNPROVEN,
+        null,
+        local.goodThrough(),
+        local.badAt(),
+        loss.transfers(),
+        List.of(),
+        loss.lost(),
+        local.remark() + " The others lack writes that were acknowledged from there on.");
+  }
+
   /** The store's name for the commit that these exhibits blame, if it has no version. */
   static @Nullable String label(List<Filing> filings) {
     return filings.stream()

@@ -128,9 +128,19 @@ final class OffChain {
         && watches.values().stream().anyMatch(other -> other.window > watch.window)) {
       branches.stalled(copy, stalledAt.heartbeat());
     }
-    return judgesRows()
-        ? watch.examiner.look(stalledAt, cause)
+    if (judgesRows()) {
+      return watch.examiner.look(stalledAt, cause);
+    }
+    return mayKeepALoss(copy)
+        ? watch.examiner.askForALocalCommit()
         : CompletableFuture.completedFuture(null);
+  }
+
+  private boolean mayKeepALoss(String copy) {
+    return hasFiled(
+        one ->
+            one.showsALoss()
+                && keeper.judge().anomalies(one).stream().anyMatch(loss -> loss.sparesOnly(copy)));
   }
 
   /** After a loss, a copy may lack the verified snapshot itself. */

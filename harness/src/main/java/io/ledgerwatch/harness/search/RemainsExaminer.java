@@ -97,6 +97,29 @@ final class RemainsExaminer {
         .thenAcceptAsync(this::take, source.audit().scope());
   }
 
+  /** After a loss no row can be judged, but the copy may have kept the lost commits to itself. */
+  CompletableFuture<Void> askForALocalCommit() {
+    long after = source.audit().progress().position();
+    return source
+        .store()
+        .mishaps(copy, windows.verified().own(copy))
+        .exceptionally(unanswered -> Mishaps.NONE)
+        .thenCompose(
+            told ->
+                told.local() == null
+                    ? CompletableFuture.completedFuture(null)
+                    : CompletableFuture.runAsync(
+                        () ->
+                            keeper.file(
+                                List.of(
+                                    new Exhibit.Remains(
+                                        copy, after, after + 1, told, null, List.of())),
+                                Check.LEDGER,
+                                keeper.now(),
+                                List.of("Asked the copy for commits that it made by itself.")),
+                        source.audit().scope()));
+  }
+
   private boolean isMember() {
     return source.auditors().layout().members().contains(copy);
   }
