@@ -1,5 +1,6 @@
 package io.ledgerwatch.cli.doctor;
 
+import java.util.Optional;
 import static io.ledgerwatch.cli.doctor.CheckSteps.ACCOUNTS;
 import static io.ledgerwatch.cli.doctor.CheckSteps.slot;
 import static io.ledgerwatch.cli.doctor.ContractBreach.require;
@@ -36,12 +37,8 @@ final class ReadChecks {
     List<String> names = store.copies();
     require(names.indexOf("primary") == 0, "the first copy must be named primary: %s", names);
     require(Set.copyOf(names).size() == names.size(), "copies share a name: %s", names);
-    long next = KeyRange.ALL.from();
-    for (KeyRange partition : store.partitions()) {
-      require(partition.from() == next, "the partitions have a gap or an overlap at key %d", next);
-      next = partition.to();
-    }
-    require(next == KeyRange.ALL.to(), "the partitions end at key %d", next);
+    Optional<String> flaw = KeyRange.flawIn(store.partitions());
+    require(flaw.isEmpty(), "%s", flaw.orElse(""));
     require(
         store.promises().contains(Promise.SAME_POSITIONS)
             || !store.promises().contains(Promise.POSITION_IN_REPLY),

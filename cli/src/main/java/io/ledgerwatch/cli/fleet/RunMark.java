@@ -18,7 +18,7 @@ import java.util.function.Predicate;
  */
 public record RunMark(Store store) {
   private static final long KEY = Keys.of(Keys.MARKERS, 1 << 22);
-  private static final String ENDED = " ended";
+  private static final String ENDED = " 0";
 
   Word says(Identity run) {
     return read()
@@ -33,7 +33,7 @@ public record RunMark(Store store) {
 
   /** Lets no host come back to this run, and tells whether the prefix is still its to release. */
   public boolean end(String run) {
-    Predicate<String> ours = now -> now.isEmpty() || now.startsWith(run);
+    Predicate<String> ours = now -> now.isEmpty() || now.equals(run) || now.equals(run + ENDED);
     return replace(ours, run + ENDED) || read().map(RunMark::text).filter(ours.negate()).isEmpty();
   }
 

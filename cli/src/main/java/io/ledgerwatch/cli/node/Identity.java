@@ -1,5 +1,7 @@
 package io.ledgerwatch.cli.node;
 
+import java.math.BigInteger;
+import java.security.SecureRandom;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.wire.Json;
 import java.io.IOException;
@@ -12,12 +14,12 @@ import tools.jackson.databind.JsonNode;
  * Tells one run from every other, also from those of the same plan and token. A folder gets it
  * before its first node starts, and keeps it for good.
  *
- * @param run random
+ * @param run a random number, since a store takes only rows of numbers for a run's
  * @param plan a digest of all in the plan that the hosts of a fleet must share
  */
 public record Identity(String run, String plan) {
   public static Identity draw(Plan plan) {
-    return new Identity(UUID.randomUUID().toString(), digest(plan));
+    return new Identity(new BigInteger(63, new SecureRandom()).toString(), digest(plan));
   }
 
   /** Paths are all that may differ from host to host. */
