@@ -1,6 +1,5 @@
 package io.ledgerwatch.cli.doctor;
 
-import java.util.Optional;
 import static io.ledgerwatch.cli.doctor.CheckSteps.ACCOUNTS;
 import static io.ledgerwatch.cli.doctor.CheckSteps.slot;
 import static io.ledgerwatch.cli.doctor.ContractBreach.require;
@@ -14,6 +13,7 @@ import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.Transactions;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;

@@ -3,6 +3,8 @@ package io.ledgerwatch.cli.fleet;
 import io.ledgerwatch.cli.node.Greeting;
 import io.ledgerwatch.cli.node.Greeting.Stage;
 import io.ledgerwatch.cli.node.Identity;
+import io.ledgerwatch.cli.node.Panel;
+import io.ledgerwatch.cli.node.RunMark.Word;
 import io.ledgerwatch.cli.plan.UsageException;
 import java.util.HashMap;
 import java.util.List;
@@ -22,15 +24,6 @@ final class Entrance {
   static final String OTHER_PLAN =
       "The other hosts have another plan, so this one does not know this run's secret and takes no"
           + " part. Give every host the same plan.";
-
-  /** What a real store says when it is asked whether a run holds its prefix. */
-  enum Word {
-    HOLDS,
-    DOES_NOT_HOLD,
-    NO_ANSWER,
-    /** The store's nodes are the run's own, so no other run can have touched it. */
-    NO_PREFIX
-  }
 
   private final Panel panel;
   private final String host;

@@ -1,9 +1,12 @@
 package io.ledgerwatch.cli.fleet;
 
-import io.ledgerwatch.cli.fleet.Entrance.Word;
 import io.ledgerwatch.cli.node.Greeting;
 import io.ledgerwatch.cli.node.Identity;
+import io.ledgerwatch.cli.node.Lobby;
+import io.ledgerwatch.cli.node.Panel;
 import io.ledgerwatch.cli.node.RunFolder;
+import io.ledgerwatch.cli.node.RunMark;
+import io.ledgerwatch.cli.node.RunMark.Word;
 import io.ledgerwatch.cli.node.Wiring;
 import io.ledgerwatch.cli.plan.Node;
 import io.ledgerwatch.cli.plan.Plan;
@@ -96,7 +99,7 @@ public final class Joining {
   }
 
   private Word askStore(Identity run) {
-    return prefix.map(real -> real.mark().says(run)).orElse(Word.NO_PREFIX);
+    return prefix.map(real -> real.mark().says(run).join()).orElse(Word.NO_PREFIX);
   }
 
   private Optional<Identity> found() {

@@ -28,18 +28,24 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
- * A real store as a node in a partition sees it. An adapter's sockets are out of the gate's reach,
- * so requests and replies are dropped here, and the caller learns of it as it would: by a timeout.
+ * A real store as a node sees it that is in a partition, or has no {@link Lease}. An adapter's
+ * sockets are out of the gate's reach, so requests and replies are dropped here, and the caller
+ * learns of it as it would: by a timeout.
  */
 final class CutOffStore extends ForwardingStore {
   private static final Executor AFTER_TIMEOUT =
       CompletableFuture.delayedExecutor(2, TimeUnit.SECONDS, Runnable::run);
 
-  private final BooleanSupplier cutOff;
+  private final Supplier<CompletableFuture<Boolean>> reachable;
 
-  CutOffStore(Store inner, BooleanSupplier cutOff) {
+  /** Requests and replies wait until it is known whether they may pass. */
+  CutOffStore(Store inner, Supplier<CompletableFuture<Boolean>> reachable) {
     super(inner);
-    this.cutOff = cutOff;
+    this.reachable = reachable;
+  }
+
+  static CutOffStore whenever(Store inner, BooleanSupplier cutOff) {
+    return new CutOffStore(inner, () -> CompletableFuture.completedFuture(!cutOff.getAsBoolean()));
   }
 
   @Override
@@ -104,19 +110,19 @@ final class CutOffStore extends ForwardingStore {
 
   /** A snapshot whose reply is dropped has nobody else to close it. */
   private CompletableFuture<Snapshots.Snapshot> open(Snapshots inner, String copy) {
-    if (cutOff.getAsBoolean()) {
-      return silence();
-    }
-    return inner
-        .open(copy)
+    return ifReachable(() -> inner.open(copy))
         .thenCompose(
-            snapshot -> {
-              if (cutOff.getAsBoolean()) {
-                snapshot.close();
-                return silence();
-              }
-              return CompletableFuture.completedFuture(new CutOffSnapshot(snapshot));
-            });
+            snapshot ->
+                reachable
+                    .get()
+                    .thenCompose(
+                        yes -> {
+                          if (yes) {
+                            return CompletableFuture.completedFuture(new CutOffSnapshot(snapshot));
+                          }
+                          snapshot.close();
+                          return silence();
+                        }));
   }
 
   @Override
@@ -127,7 +133,7 @@ final class CutOffStore extends ForwardingStore {
   /** The first delivery that is dropped breaks the stream, so the follower never skips one. */
   private CompletableFuture<Void> follow(
       ChangeStream inner, long after, ChangeStream.Listener listener) {
-    if (cutOff.getAsBoolean()) {
+    if (!reachable.get().getNow(false)) {
       return silence();
     }
     CompletableFuture<Void> outer = new CompletableFuture<>();
@@ -136,7 +142,7 @@ final class CutOffStore extends ForwardingStore {
         inner.follow(
             after,
             (changes, completeThrough) -> {
-              if (!broken.get() && !cutOff.getAsBoolean()) {
+              if (!broken.get() && reachable.get().getNow(false)) {
                 listener.accept(changes, completeThrough);
               } else if (!broken.getAndSet(true)) {
                 AFTER_TIMEOUT.execute(() -> outer.completeExceptionally(timeout()));
@@ -148,13 +154,17 @@ final class CutOffStore extends ForwardingStore {
   }
 
   private <T> CompletableFuture<T> call(Supplier<CompletableFuture<T>> request) {
-    if (cutOff.getAsBoolean()) {
-      return silence();
-    }
-    CompletableFuture<T> reply = request.get();
-    return reply
-        .handle((value, failure) -> cutOff.getAsBoolean() ? CutOffStore.<T>silence() : reply)
-        .thenCompose(Function.identity());
+    return ifReachable(
+        () -> {
+          CompletableFuture<T> reply = request.get();
+          return reply
+              .handle((value, failure) -> ifReachable(() -> reply))
+              .thenCompose(Function.identity());
+        });
+  }
+
+  private <T> CompletableFuture<T> ifReachable(Supplier<CompletableFuture<T>> next) {
+    return reachable.get().thenCompose(yes -> yes ? next.get() : silence());
   }
 
   private static <T> CompletableFuture<T> silence() {

@@ -1,10 +1,10 @@
 package io.ledgerwatch.cli.node;
 
-import java.math.BigInteger;
-import java.security.SecureRandom;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.wire.Json;
 import java.io.IOException;
+import java.math.BigInteger;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;

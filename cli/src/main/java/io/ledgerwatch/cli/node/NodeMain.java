@@ -64,11 +64,12 @@ public final class NodeMain {
 
     RunConnection connection =
         new RunConnection(folder, wiring, name, wiring.networkThreads(), cuts);
-    if (!Files.exists(folder.secret())) {
-      Identity identity = Identity.read(folder).orElseThrow();
-      Greeting.serve(
-          connection.network(), Secret.ofVisitors(wiring), new NodeGreeting(folder, identity));
-    }
+    Optional<Identity> fleetRun =
+        Files.exists(folder.secret()) ? Optional.empty() : Identity.read(folder);
+    fleetRun.ifPresent(
+        run ->
+            Greeting.serve(
+                connection.network(), Secret.ofVisitors(wiring), new NodeGreeting(folder, run)));
     connection.listen();
     LOG.info("{} starts as process {}", name, ProcessHandle.current().pid());
     Network network = connection.network();
@@ -77,16 +78,29 @@ public final class NodeMain {
         IntStream.range(0, wiring.settings().endpoints().size())
             .mapToObj(Node::memberName)
             .toList();
-    UnaryOperator<Store> partitioned = store -> new CutOffStore(store, () -> cuts.hides(members));
+    UnaryOperator<Store> partitioned =
+        store -> CutOffStore.whenever(store, () -> cuts.hides(members));
+    UnaryOperator<Store> leased =
+        store -> fleetRun.map(run -> leased(store, wiring, run)).orElse(store);
     return switch (role) {
       case WORKER, LOG, AUDITOR ->
-          HarnessNode.start(wiring.spec(), network, connection.openHarnessStore(partitioned), data);
+          HarnessNode.start(
+              wiring.spec(), network, connection.openHarnessStore(leased, partitioned), data);
       case COMMIT, STORAGE, GATEWAY ->
           wiring.hostedStore().orElseThrow().start(network, data, folder.planted());
       case FOLLOWER ->
           FollowerNode.start(partitioned.apply(connection.openAdapter()), network, data);
       case MEMBER -> throw new IllegalArgumentException("a member is its store's own program");
     };
+  }
+
+  private Store leased(Store store, Wiring wiring, Identity run) {
+    String host = wiring.address(name).host();
+    Lobby lobby = new Lobby(wiring, host);
+    Panel panel = Panel.of(host, lobby.hostsWithNodes());
+    RunMark mark = new RunMark(store);
+    return new CutOffStore(
+        store, new Lease(run, panel, () -> mark.says(run), lobby::ask, System::nanoTime));
   }
 
   /** The launcher's reaper ends its nodes. This is for when both were killed at once. */

@@ -64,8 +64,8 @@ public final class RunConnection implements AutoCloseable {
   /**
    * Opens the store as a harness node has it: with followers, behind partitions, inside wrappers.
    */
-  Store openHarnessStore(UnaryOperator<Store> partitioned) {
-    Store store = openStore(partitioned);
+  Store openHarnessStore(UnaryOperator<Store> leased, UnaryOperator<Store> partitioned) {
+    Store store = openStore(real -> partitioned.apply(leased.apply(real)));
     for (Follower follower : wiring.followers()) {
       Store opened = adapters().adapter(follower.kind()).openFollower(follower.settings());
       store = new WithFollower(store, follower, partitioned.apply(opened));

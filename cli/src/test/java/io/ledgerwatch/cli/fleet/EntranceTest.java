@@ -3,10 +3,11 @@ package io.ledgerwatch.cli.fleet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.ledgerwatch.cli.fleet.Entrance.Word;
 import io.ledgerwatch.cli.node.Greeting;
 import io.ledgerwatch.cli.node.Greeting.Stage;
 import io.ledgerwatch.cli.node.Identity;
+import io.ledgerwatch.cli.node.Panel;
+import io.ledgerwatch.cli.node.RunMark.Word;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -25,7 +25,7 @@ class CutOffStoreTest {
   private volatile boolean cut;
 
   private final Store store =
-      new CutOffStore(
+      CutOffStore.whenever(
           new ForwardingStore(null) {
             @Override
             public CompletableFuture<Long> newest(String copy) {

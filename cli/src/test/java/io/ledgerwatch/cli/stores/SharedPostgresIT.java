@@ -4,11 +4,13 @@ import static io.ledgerwatch.cli.stores.SharedPostgres.SUBSCRIBER;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.ledgerwatch.api.kit.Ports;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -87,6 +89,20 @@ class SharedPostgresIT {
     }
     switchOver();
     visitor.interruptKillAndClean();
+  }
+
+  @Test
+  void cleanLeavesNothingOfAFleetsRun() throws Throwable {
+    try (Ports ports = new Ports()) {
+      String fleet =
+          "fleet = {hosts = ['127.0.0.1'], base_port = %d}\n".formatted(ports.getAsInt());
+      Files.writeString(
+          dir.resolve("fleet.toml"), fleet + Files.readString(dir.resolve("plan.toml")));
+      Program.ledgerwatch(
+              dir, Map.of(), "run", "fleet.toml", "--host", "127.0.0.1", "--out", "host")
+          .expect(0);
+    }
+    visitor.clean();
   }
 
   @Test

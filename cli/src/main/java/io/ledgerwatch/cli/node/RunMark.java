@@ -1,4 +1,4 @@
-package io.ledgerwatch.cli.fleet;
+package io.ledgerwatch.cli.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -7,9 +7,8 @@ import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.LatestRows;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.Transactions;
-import io.ledgerwatch.cli.fleet.Entrance.Word;
-import io.ledgerwatch.cli.node.Identity;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
 /**
@@ -20,14 +19,25 @@ public record RunMark(Store store) {
   private static final long KEY = Keys.of(Keys.MARKERS, 1 << 22);
   private static final String ENDED = " 0";
 
-  Word says(Identity run) {
-    return read()
-        .map(row -> text(row).equals(run.run()) ? Word.HOLDS : Word.DOES_NOT_HOLD)
-        .orElse(Word.NO_ANSWER);
+  /** What a real store says when it is asked whether a run holds its prefix. */
+  public enum Word {
+    HOLDS,
+    DOES_NOT_HOLD,
+    NO_ANSWER,
+    /** The store's nodes are the run's own, so no other run can have touched it. */
+    NO_PREFIX
+  }
+
+  /** The future never fails. */
+  public CompletableFuture<Word> says(Identity run) {
+    return store
+        .readLatest(new long[] {KEY})
+        .thenApply(row -> text(row).equals(run.run()) ? Word.HOLDS : Word.DOES_NOT_HOLD)
+        .exceptionally(silent -> Word.NO_ANSWER);
   }
 
   /** Marks a prefix that has just been claimed, and tells whether that is known to be done. */
-  boolean put(Identity run) {
+  public boolean put(Identity run) {
     return replace(now -> now.isEmpty() || now.equals(run.run()), run.run());
   }
 

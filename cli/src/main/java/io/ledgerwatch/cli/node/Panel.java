@@ -1,8 +1,6 @@
-package io.ledgerwatch.cli.fleet;
+package io.ledgerwatch.cli.node;
 
-import io.ledgerwatch.cli.node.Greeting;
 import io.ledgerwatch.cli.node.Greeting.Stage;
-import io.ledgerwatch.cli.node.Identity;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -20,36 +18,36 @@ import java.util.stream.Stream;
  *
  * @param hosts the founder comes first
  */
-record Panel(List<String> hosts) {
+public record Panel(List<String> hosts) {
   /** Of so many, two thirds are almost never among the third of a large fleet that is away. */
   private static final int MOST = 21;
 
   /** Every host draws the same panel. */
-  static Panel of(String founder, List<String> hostsWithNodes) {
+  public static Panel of(String founder, List<String> hostsWithNodes) {
     List<String> others = new ArrayList<>(hostsWithNodes);
     others.remove(founder);
     Collections.shuffle(others, new Random(0));
     return new Panel(Stream.concat(Stream.of(founder), others.stream()).limit(MOST).toList());
   }
 
-  String founder() {
+  public String founder() {
     return hosts.get(0);
   }
 
   /** The run that has nodes at work, and more than a third of the panel. */
-  Optional<Identity> live(Map<String, Greeting> heard) {
+  public Optional<Identity> live(Map<String, Greeting> heard) {
     return atWork(heard).stream()
         .filter(run -> 3 * holders(heard, run).size() > hosts.size())
         .max(Comparator.comparingInt(run -> holders(heard, run).size()));
   }
 
   /** The runs that some host works in, and that none knows to have ended. */
-  static List<Identity> atWork(Map<String, Greeting> heard) {
+  public static List<Identity> atWork(Map<String, Greeting> heard) {
     List<Identity> over = at(Stage.OVER, heard);
     return at(Stage.IN, heard).stream().filter(run -> !over.contains(run)).toList();
   }
 
-  static List<Identity> at(Stage stage, Map<String, Greeting> heard) {
+  public static List<Identity> at(Stage stage, Map<String, Greeting> heard) {
     return heard.values().stream()
         .filter(greeting -> greeting.stage() == stage)
         .map(Greeting::identity)
@@ -58,14 +56,14 @@ record Panel(List<String> hosts) {
         .toList();
   }
 
-  List<String> holders(Map<String, Greeting> heard, Identity run) {
+  public List<String> holders(Map<String, Greeting> heard, Identity run) {
     return hosts.stream()
         .filter(host -> run.equals(heard.getOrDefault(host, Greeting.NEW).identity()))
         .toList();
   }
 
   /** More than half, or half with the founder: any two such sets share a host. */
-  boolean isQuorum(List<String> some) {
+  public boolean isQuorum(List<String> some) {
     return 2 * some.size() + (some.contains(founder()) ? 1 : 0) > hosts.size();
   }
 }

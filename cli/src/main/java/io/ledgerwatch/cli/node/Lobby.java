@@ -1,9 +1,5 @@
-package io.ledgerwatch.cli.fleet;
+package io.ledgerwatch.cli.node;
 
-import io.ledgerwatch.cli.node.Greeting;
-import io.ledgerwatch.cli.node.Identity;
-import io.ledgerwatch.cli.node.Secret;
-import io.ledgerwatch.cli.node.Wiring;
 import io.ledgerwatch.wire.Gate;
 import io.ledgerwatch.wire.Out;
 import io.ledgerwatch.wire.SocketNetwork;
@@ -26,10 +22,10 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How a launcher talks to the other hosts before it has a run. It answers on the port of its first
- * node, so a fleet needs no more ports than its nodes have.
+ * How a host asks the others which run they are in. Until its nodes are up it answers on the port
+ * of the first, so a fleet needs no more ports than its nodes have.
  */
-final class Lobby implements AutoCloseable {
+public final class Lobby implements AutoCloseable {
   /** A host that is down usually says so at once. This is for one that is slow. */
   private static final Duration TO_ANSWER = Duration.ofSeconds(5);
 
@@ -44,7 +40,7 @@ final class Lobby implements AutoCloseable {
   private @Nullable SocketNetwork listener;
   private volatile Greeting shown = Greeting.NEW;
 
-  Lobby(Wiring wiring, String host) {
+  public Lobby(Wiring wiring, String host) {
     this.wiring = wiring;
     this.host = host;
     nodesByHost =
@@ -55,23 +51,28 @@ final class Lobby implements AutoCloseable {
     caller = network("client-lobby", Secret.ofVisitors(wiring));
   }
 
-  List<String> hostsWithNodes() {
+  public List<String> hostsWithNodes() {
     return List.copyOf(nodesByHost.keySet());
   }
 
   /** The greetings of those of these hosts that answer, less this one. */
-  Map<String, Greeting> ask(List<String> hosts) {
+  public Map<String, Greeting> ask(List<String> hosts) {
     Map<String, CompletableFuture<Optional<Greeting>>> asked = new HashMap<>();
     hosts.stream()
         .filter(other -> !other.equals(host))
-        .forEach(other -> asked.put(other, ask(other, 0)));
+        .forEach(other -> asked.put(other, ask(other)));
     Map<String, Greeting> heard = new HashMap<>();
     asked.forEach((other, answer) -> answer.join().ifPresent(its -> heard.put(other, its)));
     return heard;
   }
 
+  /** Nothing, if the host does not answer. */
+  CompletableFuture<Optional<Greeting>> ask(String other) {
+    return ask(other, 0);
+  }
+
   /** Gives this answer from now on. */
-  void show(Greeting greeting) {
+  public void show(Greeting greeting) {
     shown = greeting;
     SocketNetwork open = listener;
     if (open == null) {
@@ -89,7 +90,7 @@ final class Lobby implements AutoCloseable {
   }
 
   /** Whether a host can be reached, and has nothing listening. */
-  boolean isIdle(String other) {
+  public boolean isIdle(String other) {
     return nodes(other).stream().limit(DOORS).allMatch(this::refuses);
   }
 

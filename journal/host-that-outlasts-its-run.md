@@ -1,0 +1,13 @@
+# A host that stood still went on with a run that had ended
+
+**Found by** the model that fixed [a run's identity](run-identity.md), looking for more of that kind. One host of three was stopped with SIGSTOP, the run passed without it, and the prefix was cleaned.
+When the host went on, its auditor took the lead and wrote to the prefix.
+
+**Cause.** A host was asked for proof that its run was live only when its launcher started.
+
+**Fix.** Nodes hold a `Lease` on a real store. The run's marker renews it. A missing marker cannot end it alone, since a store that has lost everything is what the run must report; then the other hosts decide.
+Calls wait for a renewal, and are not dropped, so a worker that wakes from a pause still keeps its last replies.
+
+**What is left.** A request that the adapter had already taken when the host stopped may still be sent. With two hosts, each is over a third, so only the first check holds.
+
+**Test.** `LeaseTest`.
