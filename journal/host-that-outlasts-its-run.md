@@ -1,7 +1,7 @@
 # A host that stood still went on with a run that had ended
 
 **Found by** the model that fixed [a run's identity](run-identity.md), looking for more of that kind. One host of three was stopped with SIGSTOP, the run passed without it, and the prefix was cleaned.
-When the host went on, its auditor took the lead and wrote to the prefix.
+When the host went on, its auditor took the lead, wrote to the prefix, and reported that "acknowledged commits are gone".
 
 **Cause.** A host was asked for proof that its run was live only when its launcher started.
 

@@ -3,12 +3,14 @@ package io.ledgerwatch.harness;
 import io.ledgerwatch.audit.Bank;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * The part of a plan that harness nodes are told. It has nothing about bugs or faults.
  *
  * @param rate committed transfers a second over all workers, or 0 for as many as possible
  * @param likelyRate a guess at what such a store carries on these machines, if that is less
+ * @param startUp how long the opening waits for nodes that have not started
  * @param workerNodes node names; worker {@code w} runs on node {@code w % workerNodes.size()}
  * @param logGroups three node names each
  */
@@ -22,9 +24,19 @@ public record RunSpec(
     boolean keepLog,
     double minLoad,
     Duration maxPause,
+    Duration startUp,
     List<String> workerNodes,
     List<List<String>> logGroups,
     List<String> auditors) {
+  public static final Duration ONE_MACHINE_START_UP = Duration.ofSeconds(90);
+
+  /** The hosts of a fleet are started one after another. */
+  public static final Duration FLEET_START_UP = Duration.ofMinutes(10);
+
+  /** A saved run may have no time to start up. */
+  public RunSpec {
+    startUp = Objects.requireNonNullElse(startUp, ONE_MACHINE_START_UP);
+  }
 
   /**
    * The log group that a worker node writes to while it can. Neighbours share one, as they share a

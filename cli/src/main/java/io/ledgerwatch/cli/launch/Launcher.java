@@ -12,6 +12,7 @@ import io.ledgerwatch.cli.plan.Node;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.UsageException;
 import io.ledgerwatch.cli.store.RunStore;
+import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.auditor.RunObserver;
 import io.ledgerwatch.harness.facts.Deeds;
 import io.ledgerwatch.harness.log.reader.ArchiveWait;
@@ -254,7 +255,7 @@ public final class Launcher {
       return true;
     }
     Duration wait =
-        earlier.map(Report::loadStartedAt).isEmpty() ? Watchdog.FLEET_START_UP : TO_REJOIN;
+        earlier.map(Report::loadStartedAt).isEmpty() ? RunSpec.FLEET_START_UP : TO_REJOIN;
     return deployment.join(
         claim,
         wait.plus(plan.pass().maxPause()),

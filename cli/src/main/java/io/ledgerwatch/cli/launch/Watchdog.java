@@ -1,5 +1,7 @@
 package io.ledgerwatch.cli.launch;
 
+import static io.ledgerwatch.harness.RunSpec.FLEET_START_UP;
+
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState;
@@ -20,9 +22,6 @@ final class Watchdog {
   private static final Duration GRACE = Duration.ofSeconds(3);
 
   private static final Duration START_UP = Duration.ofSeconds(60);
-
-  /** The hosts of a fleet are started one after another. */
-  static final Duration FLEET_START_UP = Duration.ofMinutes(10);
 
   private final Duration silenceUnderLoad;
   private final Duration recent;

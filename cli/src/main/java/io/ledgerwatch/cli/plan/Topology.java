@@ -53,6 +53,7 @@ public record Topology(List<Node> nodes) {
         plan.harness().keepLog(),
         plan.pass().minLoad(),
         plan.pass().maxPause(),
+        plan.fleet() == null ? RunSpec.ONE_MACHINE_START_UP : RunSpec.FLEET_START_UP,
         names(Role.WORKER),
         IntStream.range(0, logs.size() / 3).mapToObj(i -> logs.subList(3 * i, 3 * i + 3)).toList(),
         names(Role.AUDITOR));

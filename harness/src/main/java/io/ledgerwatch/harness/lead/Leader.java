@@ -42,9 +42,6 @@ public final class Leader {
    */
   private static final int WIDE_PARTITIONS = 24;
 
-  /** Machines of a fleet start at different moments, so the opening is given at least this long. */
-  private static final Duration OPENING_WAIT = Duration.ofSeconds(90);
-
   /** How long load waits for the last worker nodes once it could start without them. */
   private static final long STRAGGLER_MILLIS = 10_000;
 
@@ -399,7 +396,7 @@ public final class Leader {
   }
 
   private long openingLimitMillis() {
-    return Math.max(OPENING_WAIT.toMillis(), spec.maxPause().toMillis());
+    return Math.max(spec.startUp().toMillis(), spec.maxPause().toMillis());
   }
 
   private RunClock waited(long millis, long stalled, long headwayNow) {

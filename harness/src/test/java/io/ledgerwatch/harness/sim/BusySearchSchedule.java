@@ -40,6 +40,7 @@ final class BusySearchSchedule extends RunSchedule {
         drawn.keepLog(),
         drawn.minLoad(),
         drawn.maxPause(),
+        drawn.startUp(),
         drawn.workerNodes(),
         drawn.logGroups(),
         drawn.auditors());

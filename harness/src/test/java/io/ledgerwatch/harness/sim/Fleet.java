@@ -47,6 +47,7 @@ record Fleet(int machines) {
         false,
         nodes.minLoad(),
         nodes.maxPause(),
+        nodes.startUp(),
         nodes.workerNodes(),
         nodes.logGroups(),
         nodes.auditors());

@@ -54,6 +54,7 @@ abstract class PacedSchedule extends RunSchedule implements CostlyStore.Costs {
         false,
         minLoad,
         nodes.maxPause(),
+        nodes.startUp(),
         nodes.workerNodes(),
         nodes.logGroups(),
         nodes.auditors());

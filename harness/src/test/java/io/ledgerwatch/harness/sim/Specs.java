@@ -25,6 +25,7 @@ public final class Specs {
         false,
         0.01,
         Duration.ofSeconds(60),
+        RunSpec.ONE_MACHINE_START_UP,
         names("worker", 0, workerNodes),
         IntStream.range(0, logGroups).mapToObj(group -> names("log", 3 * group, 3)).toList(),
         names("auditor", 0, auditors));
@@ -67,6 +68,7 @@ public final class Specs {
         keepLog,
         spec.minLoad(),
         maxPause,
+        spec.startUp(),
         spec.workerNodes(),
         spec.logGroups(),
         spec.auditors());
