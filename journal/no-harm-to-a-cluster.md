@@ -32,7 +32,6 @@ therefore tested against a mock server only.
 ## MongoDB: no pre-images
 
 They live in a system collection until the oplog has rolled past them, and the owner of a database has no right to delete them. Waiting for them
-or warning of them leaves them there. So the feed now reads earlier values from the member's own snapshots. A read for each
-commit would double the commands, so commits that write no row twice share one. Damage that strikes a row between that read and its commit
-is overwritten unseen by this member's history; the stretch is at most 500 rows long. In return, a collection that is lost and made
+or warning of them leaves them there. So the feed now reads earlier values from the member's own snapshots. That costs
+[a read for each commit](mongodb-shared-read.md). In return, a collection that is lost and made
 again by a heartbeat has history too, which one that needs an option would not.

@@ -5,6 +5,7 @@ import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.kit.Feed;
 import io.ledgerwatch.api.kit.Names;
+import io.ledgerwatch.api.kit.Pool;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -23,6 +24,7 @@ import org.bson.BsonTimestamp;
  */
 final class ChangeFeed implements Feed {
   private static final int MAX_EVENTS = 4096;
+  private static final int READ_THREADS = 8;
   private static final Duration POLL = Duration.ofMillis(10);
 
   /** The server answers as soon as it has one event. Waiting a little gives it larger batches. */
@@ -32,6 +34,7 @@ final class ChangeFeed implements Feed {
   private final MongoMember member;
   private final boolean withBefore;
   private final ClientSession session;
+  private final Pool reads = new Pool("images", READ_THREADS, Duration.ofMinutes(1));
   private final Map<String, Images.Write> held = new LinkedHashMap<>();
   private BsonInt64 cursor = new BsonInt64(0);
   private long heldVersion;
@@ -56,13 +59,14 @@ final class ChangeFeed implements Feed {
     } else {
       poll(commits);
     }
-    Images.add(member, commits, withBefore, into);
+    Images.add(member, reads, commits, withBefore, into);
     return complete;
   }
 
   @Override
   public void close() {
-    try (session) {
+    try (session;
+        reads) {
       if (cursor.getValue() != 0) {
         client.run(
             session,

@@ -2,16 +2,18 @@ package io.ledgerwatch.mongodb;
 
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.kit.Member;
 import io.ledgerwatch.api.kit.Names;
+import io.ledgerwatch.api.kit.Pool;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * delete them.
  */
 final class Images {
-  private static final int MAX_NAMES = 500;
+  private static final int MAX_NAMES = 1000;
 
   /**
    * A row's net change in one commit.
@@ -62,43 +64,51 @@ final class Images {
     return values;
   }
 
-  /** Commits that write no row twice share one read, from just before the first of them. */
-  static void add(Member member, List<Commit> commits, boolean withBefore, Changes into) {
-    for (int first = 0, end = 0; first < commits.size(); first = end) {
-      Set<String> names = new HashSet<>();
-      do {
-        commits.get(end++).writes.forEach(write -> names.add(write.name));
-      } while (end < commits.size()
-          && names.size() < MAX_NAMES
-          && commits.get(end).writes.stream().noneMatch(write -> names.contains(write.name)));
-      Map<String, byte[]> before =
-          withBefore
-              ? read(member, commits.get(first).version - 1, new ArrayList<>(names))
-              : Map.of();
-      commits.subList(first, end).forEach(commit -> add(member, commit, before, into));
+  /** Reads each commit's rows just before it: an earlier read would miss damage in between. */
+  static void add(
+      Member member, Pool reads, List<Commit> commits, boolean withBefore, Changes into) {
+    List<CompletableFuture<Changes>> asked =
+        commits.stream()
+            .map(commit -> reads.call(() -> changes(member, commit, withBefore)))
+            .toList();
+    try {
+      for (CompletableFuture<Changes> answer : asked) {
+        Changes changes = answer.join();
+        for (int i = 0; i < changes.size(); i++) {
+          into.add(changes, i);
+        }
+      }
+    } catch (CompletionException e) {
+      throw StoreException.of(e);
     }
   }
 
-  private static void add(Member member, Commit commit, Map<String, byte[]> before, Changes into) {
+  private static Changes changes(Member member, Commit commit, boolean withBefore) {
+    Map<String, byte[]> before =
+        withBefore
+            ? read(member, commit.version - 1, commit.writes.stream().map(Write::name).toList())
+            : Map.of();
     Map<String, byte[]> patched =
         read(
             member,
             commit.version,
             commit.writes.stream().filter(Write::patched).map(Write::name).toList());
+    Changes changes = new Changes(commit.writes.size());
     for (Write write : commit.writes) {
-      into.add(
+      changes.add(
           commit.version,
           Keys.parse(write.name),
           before.get(write.name),
           write.patched ? patched.get(write.name) : write.after);
     }
+    return changes;
   }
 
-  private static Map<String, byte[]> read(Member member, long version, List<String> names) {
+  static Map<String, byte[]> read(Member member, long version, List<String> names) {
     Map<String, byte[]> values = new HashMap<>();
-    for (int at = 0; at < names.size(); at += 2 * MAX_NAMES) {
+    for (int at = 0; at < names.size(); at += MAX_NAMES) {
       member
-          .get(version, names.subList(at, Math.min(names.size(), at + 2 * MAX_NAMES)))
+          .get(version, names.subList(at, Math.min(names.size(), at + MAX_NAMES)))
           .forEach(row -> values.put(row.name(), row.value()));
     }
     return values;

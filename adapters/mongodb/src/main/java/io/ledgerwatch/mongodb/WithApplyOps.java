@@ -6,7 +6,6 @@ import io.ledgerwatch.api.kit.Feed;
 import io.ledgerwatch.api.kit.Member;
 import io.ledgerwatch.api.kit.Names;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -62,19 +61,13 @@ final class WithApplyOps implements Feed {
     if (names.isEmpty()) {
       return;
     }
-    Map<String, byte[]> before = read(version - 1, names);
-    Map<String, byte[]> after = read(version, names);
+    Map<String, byte[]> before = Images.read(member, version - 1, names);
+    Map<String, byte[]> after = Images.read(member, version, names);
     for (String name : names) {
       if (!Arrays.equals(before.get(name), after.get(name))) {
         into.add(version, Keys.parse(name), before.get(name), after.get(name));
       }
     }
-  }
-
-  private Map<String, byte[]> read(long version, List<String> names) {
-    Map<String, byte[]> values = new HashMap<>();
-    member.get(version, names).forEach(row -> values.put(row.name(), row.value()));
-    return values;
   }
 
   private static Stream<String> names(BsonDocument operation) {
