@@ -3,6 +3,7 @@ package io.ledgerwatch.harness.sim.store;
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.harness.sim.World;
@@ -181,6 +182,17 @@ public final class SimCopy {
   /** Drops the commits that it has yet to apply. */
   void dropPending() {
     pending.clear();
+  }
+
+  /** Changes the amount of every stored receipt in place. */
+  public void rotReceipts() {
+    catchUp();
+    rows.forEach(
+        (key, cell) -> {
+          if (Keys.table(key) == Keys.RECEIPTS && cell.stored != null) {
+            cell.stored += "9";
+          }
+        });
   }
 
   /** Changes a stored row in place. */
