@@ -70,8 +70,21 @@ def loss(record: Record, seen: Observed) -> Loss:
 
     commits = [commit for commit in record.acknowledged if gone(commit.version, commit.told_at)]
     pings = {commit for commit in commits if commit.is_ping}
+    settled = {
+        fence.id
+        for fence in record.fences
+        if fence.status == "COMMITTED"
+        and fence.intent[0] > fence.sequence
+        and gone(fence.version, fence.told_at)
+    }
+
+    def is_lost(sent: Sent) -> bool:
+        if sent.status == "COMMITTED":
+            return gone(sent.version, sent.told_at)
+        return sent.id in settled and sent.sent_at > seen.backup_at
+
     return Loss(
         len(commits) - len(pings),
-        [t for t in record.transfers if t.status == "COMMITTED" and gone(t.version, t.told_at)],
+        [sent for sent in record.transfers if is_lost(sent)],
         pings,
     )

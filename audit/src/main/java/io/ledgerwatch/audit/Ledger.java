@@ -99,7 +99,8 @@ public interface Ledger {
   }
 
   /**
-   * The acknowledged transfers that are gone.
+   * The transfers that are gone, of those that the store vouched for: in a reply, or by taking the
+   * fence that settled them as committed.
    *
    * @param first the earliest few: by position if replies carry one, else in the order logged
    * @param highest the highest position that any of them was told, or 0
@@ -108,5 +109,9 @@ public interface Ledger {
    *     everything is exact however old; beyond the log's reach, {@code first} then has only the
    *     earliest of each stream. The amount stops at {@link Long#MAX_VALUE}
    */
-  record Loss(long transfers, long amount, List<Transfer> first, long highest, boolean exact) {}
+  record Loss(long transfers, long amount, List<Transfer> first, long highest, boolean exact) {
+    public Loss inexact() {
+      return new Loss(transfers, amount, first, highest, false);
+    }
+  }
 }

@@ -114,6 +114,11 @@ final class LossCount {
     return kept;
   }
 
+  /** Amounts are never negative, and a lower bound may stop at the largest number. */
+  static long plus(long one, long other) {
+    return one + other < 0 ? Long.MAX_VALUE : one + other;
+  }
+
   private boolean isLost(TransferId id) {
     long[] ring = reached.get(id.stream());
     return ring == null || ring[(int) (id.sequence() % slots)] <= id.sequence();
@@ -163,17 +168,22 @@ final class LossCount {
               .flatMap(some -> some)
               .filter(one -> one.outcome() == Outcome.COMMITTED && isLost(TransferId.of(one)))
               .forEach(one -> lost.putIfAbsent(TransferId.of(one), one));
+          boolean byReplies = auditors.layout().repliesHavePositions();
           ToLongFunction<Transfer> position =
               one ->
                   seen.filter(place -> place.id().equals(TransferId.of(one)))
                       .map(RecentReceipts.Place::position)
-                      .orElse(one.version());
-          List<Transfer> told = lost.values().stream().filter(one -> !one.settled()).toList();
-          long amount = told.stream().mapToLong(Transfer::amount).sum();
+                      .orElse(byReplies ? one.version() : 0);
+          List<Transfer> told = List.copyOf(lost.values());
+          long amount = told.stream().mapToLong(Transfer::amount).reduce(0, LossCount::plus);
           Ledger.Loss totals =
               told.size() > loss.transfers()
                   ? new Ledger.Loss(told.size(), amount, told, loss.highest(), false)
                   : loss;
+          // Where replies give positions, one that was settled with none may have come first.
+          boolean inOrder =
+              !byReplies
+                  || lost.values().stream().noneMatch(one -> one.settled() && one.version() == 0);
           return lost.values().stream()
               .min(
                   Comparator.comparingLong(
@@ -181,7 +191,10 @@ final class LossCount {
                           position.applyAsLong(one) == 0
                               ? Long.MAX_VALUE
                               : position.applyAsLong(one)))
-              .map(first -> new Found(first, position.applyAsLong(first), totals));
+              .map(
+                  first ->
+                      new Found(
+                          first, position.applyAsLong(first), inOrder ? totals : totals.inexact()));
         },
         loop);
   }

@@ -56,7 +56,7 @@ class LostTest {
   }
 
   @Test
-  void onlyAcknowledgedTransfersThatAreDueCount() {
+  void onlyCommittedTransfersThatAreDueCount() {
     rig.commit(writer, 5);
     Transfer doubted = rig.commitUntold(writer);
     writer.outcome(doubted.sequence(), Outcome.UNKNOWN, 0);
@@ -64,8 +64,32 @@ class LostTest {
     rig.commit(writer, 5);
 
     assertThat(rig.await(rig.keeper.lost(Map.of(), Map.of(writer.stream(), 7L))).transfers())
-        .isEqualTo(6);
+        .isEqualTo(7);
     assertThat(rig.await(rig.keeper.lost(Map.of(), Map.of())).transfers()).isZero();
+  }
+
+  @Test
+  void aTransferThatWasSettledAsCommittedCanBeTheFirstLost() {
+    rig.commit(writer, 5);
+    Transfer doubted = rig.commitUntold(writer);
+    writer.outcome(doubted.sequence(), Outcome.UNKNOWN, 0);
+    writer.outcome(doubted.sequence(), Outcome.COMMITTED, doubted.version());
+    rig.await(writer.sync());
+    assertThat(rig.lostAfter(5).first()).extracting(Transfer::version).containsExactly(6L);
+
+    rig.commit(writer, 20);
+    assertThat(rig.lostAfter(5).first()).extracting(Transfer::version).startsWith(6L, 7L);
+  }
+
+  @Test
+  void oneThatWasSettledWithNoPositionIsListedBehindAnyNumberOfOthers() {
+    Transfer doubted = rig.commitUntold(writer);
+    writer.outcome(doubted.sequence(), Outcome.UNKNOWN, 0);
+    writer.outcome(doubted.sequence(), Outcome.COMMITTED, 0);
+    rig.commit(writer, 20);
+    assertThat(rig.lostAfter(0).first())
+        .extracting(Transfer::sequence)
+        .endsWith(doubted.sequence());
   }
 
   @Test

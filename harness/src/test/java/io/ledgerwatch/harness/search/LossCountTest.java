@@ -15,6 +15,12 @@ class LossCountTest {
           Map.of(1L, new long[] {3, 4}, 2L, new long[] {1, 0}));
 
   @Test
+  void aLowerBoundOfAnAmountDoesNotWrap() {
+    assertThat(LossCount.plus(Long.MAX_VALUE - 1, 5)).isEqualTo(Long.MAX_VALUE);
+    assertThat(LossCount.plus(2, 5)).isEqualTo(7);
+  }
+
+  @Test
   void neitherASkipNorAKeeperChangesWhatMostMembersHave() {
     assertThat(LossCount.keptBy(2, members, 2).get(1L)).containsExactly(3, 2);
     assertThat(LossCount.keptBy(2, members, 2).get(2L)).containsExactly(0, 0);

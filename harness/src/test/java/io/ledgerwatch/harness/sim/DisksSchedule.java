@@ -114,7 +114,7 @@ final class DisksSchedule extends RunSchedule {
         world.mark("convicted by one " + witnesses.get(0).replaceAll("-\\d+", ""));
       }
     }
-    long transfers = told.stream().filter(Commit::isTransfer).count();
+    long transfers = lost.stream().filter(Commit::isTransfer).filter(this::isVouchedFor).count();
     for (Finding entry : report.findings()) {
       Finding.Lost said = entry.lost();
       require(

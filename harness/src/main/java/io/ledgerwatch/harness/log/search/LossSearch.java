@@ -1,11 +1,11 @@
 package io.ledgerwatch.harness.log.search;
 
 import io.ledgerwatch.audit.Ledger;
+import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.harness.log.format.Acknowledged;
 import io.ledgerwatch.harness.log.format.Codec;
 import io.ledgerwatch.harness.log.format.Cursor;
-import io.ledgerwatch.harness.log.stream.OutcomeIndex;
 import io.ledgerwatch.wire.In;
 import io.ledgerwatch.wire.Out;
 import java.math.BigInteger;
@@ -13,6 +13,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds one stream's acknowledged transfers against a copy's slots. Records are read only around
@@ -62,11 +64,16 @@ public final class LossSearch extends Search {
     }
   }
 
-  /** The earliest lost transfers of several streams: by position, else in the order found. */
+  /**
+   * The earliest lost transfers of several streams: by position, else in the order found. One that
+   * was settled with no position may be the earliest of all, so it is kept besides.
+   */
   static final class Earliest {
+    private @Nullable Transfer unplaced;
     private final List<Transfer> transfers = new ArrayList<>();
 
     public void add(Transfer lost) {
+      unplaced = unplaced == null && lost.settled() && lost.version() == 0 ? lost : unplaced;
       int at = transfers.size();
       while (at > 0 && Acknowledged.BY_POSITION.compare(lost, transfers.get(at - 1)) < 0) {
         at--;
@@ -78,7 +85,7 @@ public final class LossSearch extends Search {
     }
 
     public List<Transfer> transfers() {
-      return List.copyOf(transfers);
+      return Stream.concat(transfers.stream(), Stream.ofNullable(unplaced)).distinct().toList();
     }
   }
 
@@ -137,12 +144,13 @@ public final class LossSearch extends Search {
       // A transfer that committed before those found had been logged before their outcomes.
       earliestBelow = Math.min(earliestBelow, from.nextSequence());
     }
-    return !noneLost(from, to) && (!allLost(from, to) || from.firstOpen() < earliestBelow);
+    return maySettleALostOne(from, to)
+        || (!noneLost(from, to) && (!allLost(from, to) || from.firstOpen() < earliestBelow));
   }
 
   @Override
   void found(Transfer transfer) {
-    if (OutcomeIndex.state(transfer) == Ledger.Outcomes.ACKNOWLEDGED
+    if (transfer.outcome() == Outcome.COMMITTED
         && transfer.sequence() < due
         && lacks(transfer.sequence())) {
       read++;
@@ -153,6 +161,7 @@ public final class LossSearch extends Search {
 
   @Override
   void passed(Cursor from, Cursor to) {
+    exact &= !(maySettleALostOne(from, to) && from.firstOpen() >= mostReached);
     if (noneLost(from, to)) {
       return;
     }
@@ -197,6 +206,14 @@ public final class LossSearch extends Search {
         || to.acknowledged().lastSequence() < leastReached
         || from.firstOpen() >= due
         || (retired && hasLatest(to));
+  }
+
+  /** The running totals leave out what was settled as committed, so that has to be read. */
+  private boolean maySettleALostOne(Cursor from, Cursor to) {
+    long committed = to.counts().committed() - from.counts().committed();
+    return committed > to.acknowledged().transfers() - from.acknowledged().transfers()
+        && to.nextSequence() > leastReached
+        && from.firstOpen() < due;
   }
 
   private boolean allLost(Cursor from, Cursor to) {
