@@ -18,6 +18,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** A server that the user runs loses the history that the audit was reading. */
@@ -61,14 +62,7 @@ class PostgresGapIT {
   void aResetWalIsNamedAndCountedAsTheOldWalHasIt() throws Exception {
     try (Run run = run(1)) {
       run.awaitLoad();
-      // Rows that are written during it would come back once the reset server uses their ids again.
-      sql(
-          0,
-          "BEGIN; LOCK ledgerwatch.account, ledgerwatch.receipt, ledgerwatch.marker IN SHARE MODE; CHECKPOINT; COMMIT");
-      long committed = run.report().at("/transfers/committed").asLong();
-      await()
-          .atMost(Duration.ofMinutes(1))
-          .until(() -> run.report().at("/transfers/committed").asLong() > committed + 250);
+      checkpointAndGoOn(run);
       tool("pg_ctl", "stop", "-mimmediate", "-D", "0");
       folder.start(List.of("cp", "-a", "0", "1")).expect(0);
       tool("pg_resetwal", "-f", "0");
@@ -111,6 +105,29 @@ class PostgresGapIT {
     }
   }
 
+  /** A checkpoint under load writes each table at another moment. Here they are far apart. */
+  @Test
+  @ExpectedToFail(
+      value = "a transfer whose receipt outlives a loss counts as kept, even if its legs are gone",
+      withExceptions = AssertionError.class)
+  void aResetWalThatLeavesReceiptsWithoutTheirLegsIsPlacedAtTheFirstOfThose() throws Exception {
+    try (Run run = run(1)) {
+      run.awaitLoad();
+      String accounts = "0/" + sql(0, "SELECT pg_relation_filepath('ledgerwatch.account')");
+      checkpointAndGoOn(run);
+      folder.start(List.of("cp", accounts, "earlier")).expect(0);
+      long receiptsKeptThrough = checkpointAndGoOn(run);
+      tool("pg_ctl", "stop", "-mimmediate", "-D", "0");
+      folder.start(List.of("cp", "earlier", accounts)).expect(0);
+      tool("pg_resetwal", "-f", "0");
+      start(0);
+
+      JsonNode violation = run.expectViolation();
+      assertThat(Long.parseLong(violation.get("bad_at").asString()))
+          .isLessThan(receiptsKeptThrough);
+    }
+  }
+
   @Test
   void moneyMovedInTheGapAfterAPromotionIsNamedByItsAccounts() throws Exception {
     tool("pg_basebackup", "-NRcfast", "-d", link(0), "-D", "1");
@@ -145,6 +162,20 @@ class PostgresGapIT {
                               + (one.get("actual").asLong() - one.get("expected").asLong())))
           .containsExactly("7 5", "9 -5");
     }
+  }
+
+  /** Writers are held off, so that it has whole commits. Gives its place in the WAL. */
+  private long checkpointAndGoOn(Run run) throws Exception {
+    String place =
+        sql(
+            0,
+            "BEGIN; LOCK ledgerwatch.account, ledgerwatch.receipt, ledgerwatch.marker IN SHARE MODE;"
+                + " CHECKPOINT; COMMIT; SELECT redo_lsn - '0/0' FROM pg_control_checkpoint()");
+    long committed = run.report().at("/transfers/committed").asLong();
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> run.report().at("/transfers/committed").asLong() > committed + 250);
+    return Long.parseLong(place);
   }
 
   private Run run(int servers) throws IOException {
