@@ -53,6 +53,11 @@ public class ForwardingStore implements Store {
   }
 
   @Override
+  public Optional<Drops> drops(String copy) {
+    return inner.drops(copy);
+  }
+
+  @Override
   public CompletableFuture<Rows> read(String copy, long version, long[] keys) {
     return inner.read(copy, version, keys);
   }

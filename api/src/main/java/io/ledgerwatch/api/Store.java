@@ -61,6 +61,11 @@ public interface Store extends AutoCloseable {
     return CompletableFuture.completedFuture(Mishaps.NONE);
   }
 
+  /** Present for a follower that has no history of its own, and counts what it leaves out. */
+  default Optional<Drops> drops(String copy) {
+    return Optional.empty();
+  }
+
   /** Reads one row for each key, in that order, from this copy alone. A missing row is absent. */
   CompletableFuture<Rows> read(String copy, long version, long[] keys);
 

@@ -2,6 +2,7 @@ package io.ledgerwatch.postgresql;
 
 import io.ledgerwatch.api.Mishaps;
 import io.ledgerwatch.postgresql.client.PostgresServer;
+import io.ledgerwatch.postgresql.client.SchemaNames;
 import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlTable;
 import java.util.List;
@@ -21,6 +22,14 @@ final class ApplyErrors {
       FROM pg_stat_subscription_stats stats JOIN pg_subscription ON oid = subid
         JOIN pg_subscription_rel ON srsubid = subid
       WHERE srrelid = to_regclass(?)""";
+
+  /** Only from release 18 has the view that column. */
+  private static final String MISSED =
+      """
+      SELECT coalesce(sum((to_jsonb(stats) ->> 'confl_update_missing')::bigint), 0)
+      FROM pg_stat_subscription_stats stats WHERE subid IN (
+        SELECT srsubid FROM pg_subscription_rel JOIN pg_class ON oid = srrelid
+        WHERE relnamespace = to_regnamespace(?) AND relname IN ('account', 'receipt', 'marker'))""";
 
   private record Errors(String subscription, long count, boolean disabled) {}
 
@@ -54,6 +63,13 @@ final class ApplyErrors {
                   null)
               : Mishaps.NONE;
         });
+  }
+
+  /** The updates for which its subscriptions found no row, which is no error to them. */
+  long missedUpdates() {
+    String schema = SchemaNames.quote(server.layout().schema());
+    return server.call(
+        PostgresServer.QUICK, on -> Sql.list(on, row -> row.getLong(1), MISSED, schema).get(0));
   }
 
   private boolean hasHalted(Errors errors, Optional<String> shown) {

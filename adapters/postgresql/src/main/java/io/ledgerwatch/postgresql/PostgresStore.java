@@ -3,6 +3,7 @@ package io.ledgerwatch.postgresql;
 import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.CopyState;
+import io.ledgerwatch.api.Drops;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.LatestRows;
 import io.ledgerwatch.api.Mishaps;
@@ -140,6 +141,12 @@ final class PostgresStore implements Store {
     return kind.downstream()
         ? copy(name).questions.call(applyErrors::ask)
         : CompletableFuture.completedFuture(Mishaps.NONE);
+  }
+
+  @Override
+  public Optional<Drops> drops(String copy) {
+    return Optional.<Drops>of(() -> copy(copy).questions.call(applyErrors::missedUpdates))
+        .filter(any -> kind.downstream() && kind.history() == CopyKind.History.NONE);
   }
 
   @Override

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.CopyKind.History;
 import io.ledgerwatch.api.CopyState;
+import io.ledgerwatch.api.Drops;
 import io.ledgerwatch.api.ForwardingStore;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Mishaps;
@@ -75,6 +76,11 @@ final class WithFollower extends ForwardingStore {
   @Override
   public CompletableFuture<Mishaps> mishaps(String copy, long after) {
     return holder(copy).mishaps(nameThere(copy), after);
+  }
+
+  @Override
+  public Optional<Drops> drops(String copy) {
+    return holder(copy).drops(nameThere(copy));
   }
 
   @Override

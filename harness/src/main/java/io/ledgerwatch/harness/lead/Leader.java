@@ -119,6 +119,12 @@ public final class Leader {
                 tools.ledger(),
                 keeper,
                 heartbeats::afterNext));
+    for (String copy : auditors.layout().copies()) {
+      tools
+          .store()
+          .drops(copy)
+          .ifPresent(drops -> new DropWatch(scope, keeper, copy, drops).start());
+    }
     pin = new Pin(scope, tools.store().pins(), keeper);
     pacing = new Pacing(scope, spec, heartbeats, pin, workers, keeper.view().gauges().pace());
     viewer = new Viewer(spec, auditors.layout(), pin, pacing, workers, log);

@@ -121,6 +121,11 @@ final class Close implements LedgerKeeper, FactKeeper.Shelf {
     return new Closing(term, SPEC, keeper, log, workers);
   }
 
+  /** The loop of the present leader. */
+  ClosableLoop term() {
+    return term;
+  }
+
   Heartbeat heartbeat() {
     return heartbeat;
   }

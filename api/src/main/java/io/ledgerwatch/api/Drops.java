@@ -1,0 +1,13 @@
+package io.ledgerwatch.api;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/** A follower's own count of the changes that it was sent and has left out, with no error. */
+public interface Drops {
+  /** The count has a change this long after the follower has gone past it, if not sooner. */
+  Duration LAG = Duration.ofMillis(2500);
+
+  /** It may count from any time before the run, and may start again from 0. */
+  CompletableFuture<Long> count();
+}

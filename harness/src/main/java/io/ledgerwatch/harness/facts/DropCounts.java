@@ -1,0 +1,48 @@
+package io.ledgerwatch.harness.facts;
+
+import io.ledgerwatch.audit.Reason;
+import io.ledgerwatch.audit.ReasonCode;
+import io.ledgerwatch.audit.judge.Setting;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** For each follower that counts its {@link io.ledgerwatch.api.Drops}, what that count has been. */
+public record DropCounts(Map<String, Seen> copies) implements Part<DropCounts> {
+  public static final DropCounts NONE = new DropCounts(Map.of());
+
+  /**
+   * One follower's count.
+   *
+   * @param lowest what it has been at the least, so that anything more came during the run
+   * @param transfers it had not risen once the follower had gone past so many
+   */
+  public record Seen(long lowest, long transfers) {
+    public static final Seen NOT_YET = new Seen(Long.MAX_VALUE, -1);
+
+    Seen merge(Seen other) {
+      return new Seen(Math.min(lowest, other.lowest), Math.max(transfers, other.transfers));
+    }
+  }
+
+  @Override
+  public DropCounts merge(DropCounts other) {
+    Map<String, Seen> both = new TreeMap<>(copies);
+    other.copies.forEach((copy, seen) -> both.merge(copy, seen, Seen::merge));
+    return new DropCounts(both);
+  }
+
+  @Override
+  public List<Reason> doubts(Setting setting, Facts facts) {
+    Progress progress = facts.progress();
+    long verified = progress == null ? 0 : progress.join().transfers();
+    return copies.entrySet().stream()
+        .filter(copy -> copy.getValue().transfers < verified)
+        .map(
+            copy ->
+                new Reason(
+                    ReasonCode.CLOSING_INCOMPLETE,
+                    copy.getKey() + " has not said whether it left out any of the last changes."))
+        .toList();
+  }
+}
