@@ -43,7 +43,15 @@ class LiveViewsTest {
         .containsOnlyOnce("paused: No quorum.")
         .contains("ledgerwatch replay 'my run/evidence/violation-1.zip'")
         .doesNotContain("\033")
-        .endsWith("\n100 verified transfers/s\n");
+        .endsWith("\n0 verified transfers/s\n");
+  }
+
+  @Test
+  void aLogEndsWithTheRateOfWhatWasVerified() {
+    FakeRun run = new FakeRun(terminal(false));
+    run.second(100).second(100).reporter.finish(List.of());
+
+    assertThat(printed.toString(UTF_8)).endsWith("\n100 verified transfers/s\n");
   }
 
   @Test
