@@ -65,6 +65,8 @@ class StoredRunIT {
     Report before = Report.read(old.resolve(run));
     Report again = Report.read(old.resolve(run + "-again"));
     assertThat(again.reasons()).isEqualTo(before.reasons());
+    assertThat(again.verifiedThrough()).isEqualTo(before.verifiedThrough());
+    assertThat(again.notChecked()).isEqualTo(before.notChecked());
     assertThat(again.transfers().verified()).isEqualTo(before.transfers().verified());
   }
 }

@@ -37,9 +37,11 @@ public record LeaderView(
     Instant loadStartedAt = facts.clock().loadStartedAt();
     Map<String, Long> unbroken = new LinkedHashMap<>(verifiedThrough);
     List<String> unread = new ArrayList<>();
+    // A folder of a release that recorded no coverage says nothing of gaps.
+    boolean recorded = facts.parts().stream().anyMatch(HistoryCoverage.class::isInstance);
     facts
         .part(HistoryCoverage.NONE)
-        .gaps(facts)
+        .gaps(recorded ? facts : Facts.NONE)
         .forEach(
             (copy, gaps) -> {
               unbroken.computeIfPresent(
