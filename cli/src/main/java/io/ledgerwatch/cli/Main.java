@@ -16,6 +16,7 @@ import io.ledgerwatch.cli.hunt.ShrinkCommand;
 import io.ledgerwatch.cli.plan.ExitStatus;
 import io.ledgerwatch.cli.plan.GivenPath;
 import io.ledgerwatch.cli.plan.UsageException;
+import io.ledgerwatch.cli.process.Parent;
 import io.ledgerwatch.cli.trial.CampaignCommand;
 import io.ledgerwatch.cli.trial.DemoCommand;
 import io.ledgerwatch.cli.trial.SelftestCommand;
@@ -69,6 +70,7 @@ public final class Main {
     Locale.setDefault(Locale.ROOT);
     int status = ExitStatus.INCONCLUSIVE;
     try {
+      Parent.follow();
       status = commandLine().execute(args);
     } catch (Throwable failure) {
       reportCrash(failure);

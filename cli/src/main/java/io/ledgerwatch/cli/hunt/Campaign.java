@@ -44,6 +44,9 @@ public final class Campaign {
   private final List<RunResult> results = new ArrayList<>();
   private final long startedAt = System.nanoTime();
 
+  /** It outranks whatever goes wrong later, such as a disk that the failed runs have filled. */
+  private volatile boolean failed;
+
   public Campaign(Plan base, Set<String> also, Settings settings) {
     if (base.fleet() != null) {
       throw new UsageException("campaign runs on this machine alone; take [fleet] out of the plan");
@@ -73,16 +76,21 @@ public final class Campaign {
       for (Future<@Nullable Void> done : pool.invokeAll(Collections.nCopies(settings.jobs, job))) {
         done.get();
       }
+    } catch (ExecutionException e) {
+      if (!failed) {
+        throw e;
+      }
+      System.err.println("The campaign could not go on after a run had failed: " + e.getCause());
     } finally {
       pool.shutdownNow();
     }
     System.err.println(page().headline() + ". See " + out.resolve("index.html"));
-    return has(Verdict.FAIL) ? 1 : has(Verdict.INCONCLUSIVE) ? 3 : 0;
+    return failed ? 1 : has(Verdict.INCONCLUSIVE) ? 3 : 0;
   }
 
   private synchronized OptionalLong next(PrimitiveIterator.OfLong seeds) {
     boolean over =
-        (settings.untilFailure && has(Verdict.FAIL))
+        (settings.untilFailure && failed)
             || (!results.isEmpty() && System.nanoTime() - startedAt > settings.limit.toNanos());
     return over || !seeds.hasNext() ? OptionalLong.empty() : OptionalLong.of(seeds.nextLong());
   }
@@ -102,6 +110,10 @@ public final class Campaign {
                         "It ended with status %d and no report; see %s."
                             .formatted(status, run.log().getFileName()),
                         millis));
+    // A JVM that cannot start exits 1 too, but makes no folder.
+    if (result.verdict() == Verdict.FAIL || (status == 1 && Files.exists(run.folder()))) {
+      failed = true;
+    }
     if (result.verdict() == Verdict.PASS && !settings.keep) {
       run.delete();
     }

@@ -3,6 +3,7 @@ package io.ledgerwatch.cli.hunt;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.Topology;
 import io.ledgerwatch.cli.process.Jvm;
+import io.ledgerwatch.cli.process.Parent;
 import io.ledgerwatch.report.Report;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -11,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.apache.commons.io.file.PathUtils;
 
@@ -46,7 +48,8 @@ public record RunProcess(Path parent, String name, Plan plan) {
     List<String> command =
         Jvm.command(
             MAIN_CLASS,
-            List.of("-Xmx1g", "-Xms16m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"));
+            List.of(
+                "-Xmx1g", "-Xms16m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", Parent.flag()));
     command.addAll(List.of("run", "--out=" + folder(), "--", planFile().toString()));
     Process process =
         new ProcessBuilder(command)
@@ -54,7 +57,7 @@ public record RunProcess(Path parent, String name, Plan plan) {
             .redirectErrorStream(true)
             .redirectOutput(output)
             .start();
-    Thread stopWithUs = new Thread(process::destroy);
+    Thread stopWithUs = new Thread(() -> stop(process));
     try {
       Runtime.getRuntime().addShutdownHook(stopWithUs);
       Duration limit =
@@ -64,11 +67,13 @@ public record RunProcess(Path parent, String name, Plan plan) {
               .plus(plan.harness().auditDelay());
       process.waitFor(limit.toSeconds(), TimeUnit.SECONDS);
     } finally {
-      process.destroy();
-      if (!process.waitFor(stopping().toSeconds(), TimeUnit.SECONDS)) {
-        process.destroyForcibly();
+      stop(process);
+      try {
+        Runtime.getRuntime().removeShutdownHook(stopWithUs);
+      } catch (IllegalStateException shuttingDown) {
+        // The run was cut short by a signal, so it is no result, and no other may start.
+        new CountDownLatch(1).await();
       }
-      Runtime.getRuntime().removeShutdownHook(stopWithUs);
     }
     return process.waitFor();
   }
@@ -88,6 +93,12 @@ public record RunProcess(Path parent, String name, Plan plan) {
         PathUtils.delete(path);
       }
     }
+  }
+
+  private void stop(Process process) {
+    process.destroy();
+    process.onExit().completeOnTimeout(process, stopping().toSeconds(), TimeUnit.SECONDS).join();
+    process.destroyForcibly();
   }
 
   /** Each command may be under way for a node, and be tried twice more, as may freeing a prefix. */

@@ -1,11 +1,15 @@
 package io.ledgerwatch.cli.hunt;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import io.ledgerwatch.audit.Reason;
+import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.cli.Program;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.PlanFile;
+import io.ledgerwatch.report.Report;
 import io.ledgerwatch.report.view.RunResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -52,6 +56,38 @@ class HuntIT {
     Program refused = Program.run(dir, "shrink night/seed-1 --out none");
     assertThat(refused.status()).as(refused.output()).isEqualTo(2);
     assertThat(refused.errors()).contains("ended with status 7");
+  }
+
+  @Test
+  void theRunOfACampaignThatIsKilledEnds() throws Exception {
+    Files.writeString(
+        dir.resolve("plan.toml"), "duration = '10m'\nload = {workers = 4, rate = 100}");
+    Path run = dir.resolve("night/seed-1");
+    try (Program campaign = Program.start(dir, "campaign plan.toml --seeds 1 --out night")) {
+      await().atMost(Program.PATIENCE).until(() -> Files.exists(run.resolve("nodes.json")));
+      assertThat(campaign.process().isAlive()).isTrue();
+    }
+    await().atMost(Program.PATIENCE).until(() -> Report.read(run).ended());
+    await().atMost(Program.PATIENCE).until(() -> Program.processesOf(run).isEmpty());
+    assertThat(Report.read(run).reasons())
+        .extracting(Reason::code)
+        .contains(ReasonCode.INTERRUPTED);
+  }
+
+  @Test
+  void aFailureOutranksACampaignsOwnTrouble() throws Exception {
+    Files.writeString(
+        dir.resolve("plan.toml"),
+        """
+        duration = "4s"
+        bank = {accounts = 90, total = 90_000}
+        load = {workers = 4, rate = 300}
+        bugs = [{name = "torn-commit", at = "0s"}]
+        hooks.on_violation = 'mkdir "$1/../results.jsonl"'
+        """);
+    Program campaign = Program.run(dir, "campaign plan.toml --seeds 1 --out night");
+    assertThat(campaign.status()).as(campaign.errors()).isEqualTo(1);
+    assertThat(campaign.errors()).contains("could not go on");
   }
 
   @Test
