@@ -68,7 +68,7 @@ public final class CleanCommand implements Callable<Integer> {
     if (!Files.exists(run.plan())) {
       throw new UsageException(run.root() + " is not the folder of a run");
     }
-    if (Reaper.isInUse(run)) {
+    if (!Reaper.reapUnlessInUse(run)) {
       throw new UsageException("a run is under way in " + run.root());
     }
     Consumer<String> say = line -> System.out.println(Words.printable(line));

@@ -32,12 +32,8 @@ final class CommandVictim implements Victim {
 
   /** Without the command, the one for {@code restore} has a backup of its own. */
   @Override
-  public void backUp(int number) throws IOException {
-    commands.run(
-        Effect.BACKUP,
-        target,
-        Map.of("LEDGERWATCH_FAULT", Integer.toString(number)),
-        commands::requireGoingOn);
+  public void backUp(Episode restore) throws IOException {
+    commands.run(Effect.BACKUP, target, variables(restore), commands::requireGoingOn);
   }
 
   /** A command that fails may have acted, as when ssh cuts its own link, so it is undone too. */
@@ -47,7 +43,7 @@ final class CommandVictim implements Victim {
     StoreCommands.Prelude writeDown =
         () -> {
           commands.requireGoingOn();
-          Deed deed = episode.deed(target.node());
+          Deed deed = episode.deed(target.node(), commands.nowMillis());
           book.intend(commands.has(effect.undoCommand()) ? deed.with(Deed.Undo.OWED) : deed);
           applied.put(effect.command(), effect);
         };
@@ -55,13 +51,7 @@ final class CommandVictim implements Victim {
     if (state && applied.containsKey(effect.command())) {
       writeDown.run();
     } else {
-      commands.run(
-          effect.command(),
-          target,
-          Map.of(
-              "LEDGERWATCH_FAULT", Integer.toString(episode.number()),
-              "LEDGERWATCH_MILLIS", Long.toString(effect.amount().toMillis())),
-          writeDown);
+      commands.run(effect.command(), target, variables(episode), writeDown);
       killed |= effect.action().kills();
     }
     return Optional.of(AppliedFault.ONLY_RAN);
@@ -124,6 +114,12 @@ final class CommandVictim implements Victim {
                   .map(deed -> deed.endedAt(deed.atMillis() + now - deed.wallMillis()))
                   .toList()));
     }
+  }
+
+  private static Map<String, String> variables(Episode episode) {
+    return Map.of(
+        "LEDGERWATCH_FAULT", Integer.toString(episode.number()),
+        "LEDGERWATCH_MILLIS", Long.toString(episode.effect().amount().toMillis()));
   }
 
   private List<Deed> owed() {

@@ -33,8 +33,8 @@ record Episode(
   }
 
   /** The record of it on one node, begun now. */
-  Deed deed(String node) {
-    return Deed.begun(index, number, node, atMillis, System.currentTimeMillis());
+  Deed deed(String node, long nowMillis) {
+    return Deed.begun(index, number, node, nowMillis, System.currentTimeMillis());
   }
 
   /** It lasts as long as planned, though it begins late. */

@@ -16,7 +16,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -38,12 +37,13 @@ public final class Injector implements AutoCloseable {
   private final Schedule schedule;
   private final Operations operations;
   private final Leaders leaders;
+  private final Probation probation;
   private final DeedBook book;
   private final StoreCommands commands;
   private final Listener listener;
 
-  /** By episode, how late the copy for a restore was taken. */
-  private final Map<Integer, Long> lateBackups = new HashMap<>();
+  /** By episode, when the copy for a restore was asked for. */
+  private final Map<Integer, Long> copyAskedAt = new HashMap<>();
 
   /** Episodes that wait for their time, or to learn who leads. */
   private final List<Episode> waiting = new ArrayList<>();
@@ -54,7 +54,6 @@ public final class Injector implements AutoCloseable {
   private final Set<Integer> begun = new HashSet<>();
 
   private String cuts = "";
-  private long nowMillis;
 
   /**
    * Who is told what happens.
@@ -85,11 +84,12 @@ public final class Injector implements AutoCloseable {
     folder = supervisor.folder();
     schedule = new Schedule(plan.seed(), plan.faults(), topology);
     leaders = new Leaders(store);
+    probation = new Probation(store);
     this.book = book;
     this.listener = listener;
     commands = new StoreCommands(plan, plan.store().commands(), folder, book);
     Victims victims = new Victims(commands, supervisor, store, runsCommands);
-    operations = new Operations(victims, folder, book, store, listener, () -> nowMillis);
+    operations = new Operations(victims, folder, book, store, listener, commands::nowMillis);
   }
 
   /**
@@ -97,16 +97,20 @@ public final class Injector implements AutoCloseable {
    * that still last are applied; later ones are left to {@link #advance}.
    */
   public void joinAt(long missedMillis, long nowMillis) {
-    this.nowMillis = nowMillis;
-    schedule.backupsDue(missedMillis, true);
+    commands.advance(nowMillis);
+    schedule.backupsDue(missedMillis, true).stream()
+        .filter(restore -> restore.atMillis() > missedMillis)
+        .forEach(this::backUp);
     List<Episode> over = new ArrayList<>();
     for (Episode missed : schedule.due(missedMillis, true)) {
       boolean recurs =
           !begun.add(missed.index()) || book.known().applied().contains(missed.index());
       Episode episode = asRecorded(missed);
       if (book.of(episode.number()).isEmpty()) {
-        // Who led at an earlier moment is not known, and a user's action is not made up for.
-        if (episode.nodes().isEmpty() || (recurs && episode.action() == Action.NAMED)) {
+        // Who led then is not known, no copy was taken, and a user's action is not made up for.
+        if (episode.nodes().isEmpty()
+            || episode.action() == Action.RESTORE
+            || (recurs && episode.action() == Action.NAMED)) {
           continue;
         }
       } else if (episode.untilMillis() <= nowMillis && !operations.isOver(episode)) {
@@ -126,35 +130,27 @@ public final class Injector implements AutoCloseable {
    * @param repeats false once load has stopped, so that recurring faults let the run close
    */
   public void advance(long nowMillis, String auditor, boolean repeats) {
-    this.nowMillis = nowMillis;
-    for (Episode restore : schedule.backupsDue(nowMillis, repeats)) {
-      long dueAt = Math.max(0, restore.atMillis() - restore.effect().amount().toMillis());
-      if (operations.isOver(restore)) {
-        continue;
-      }
-      lateBackups.put(restore.number(), nowMillis - dueAt);
-      boolean drawn = !restore.nodes().isEmpty();
-      operations.backUp(
-          restore,
-          drawn
-              ? restore.nodes()
-              : topology.candidates(restore.fault().target()).stream().map(Node::name).toList());
-    }
+    commands.advance(nowMillis);
+    schedule.backupsDue(nowMillis, repeats).forEach(this::backUp);
     // Beginning before ending keeps a node down where one fault takes over from another.
     for (Episode episode : schedule.due(nowMillis, repeats)) {
       // A fault that recurs while there is no leader strikes once when there is one.
       if (!isAiming(episode.index())) {
-        waiting.add(afterItsBackup(episode));
+        waiting.add(episode);
       }
     }
+    operations.report();
+    waiting.replaceAll(this::afterItsBackup);
     for (Episode episode : List.copyOf(waiting)) {
       boolean over = !repeats && episode.nodes().isEmpty() && begun.contains(episode.index());
-      if (episode.atMillis() <= nowMillis && (over || aim(asRecorded(episode), auditor))) {
+      if (episode.atMillis() <= nowMillis
+          && !copyAskedAt.containsKey(episode.number())
+          && (over || aim(asRecorded(episode), auditor))) {
         waiting.remove(episode);
       }
     }
     for (Episode episode : List.copyOf(inForce)) {
-      if (episode.untilMillis() <= nowMillis) {
+      if (episode.untilMillis() <= nowMillis && hasLasted(episode)) {
         inForce.remove(episode);
         operations.end(episode, inForce);
         var unused = rewires(episode, "ended");
@@ -162,6 +158,10 @@ public final class Injector implements AutoCloseable {
     }
     // A cut that could not be ended in time is ended at the first step that finds room on the disk.
     var unused = writeCuts();
+    Set<String> down = down();
+    supervisor
+        .nodes()
+        .forEach(node -> probation.look(node, down.contains(node.node().name()), nowMillis));
     supervisor.nodes().stream().filter(this::needsReplacing).forEach(operations::replace);
     operations.report();
   }
@@ -236,21 +236,54 @@ public final class Injector implements AutoCloseable {
   @Override
   public void close() {
     leaders.close();
+    probation.close();
     operations.close();
   }
 
-  /** A restore whose copy was taken late comes as late, or it might go back by nothing. */
+  private void backUp(Episode restore) {
+    if (!operations.isOver(restore)) {
+      copyAskedAt.put(restore.number(), commands.nowMillis());
+      operations.backUp(
+          restore,
+          restore.nodes().isEmpty()
+              ? topology.candidates(restore.fault().target()).stream().map(Node::name).toList()
+              : restore.nodes());
+    }
+  }
+
+  /**
+   * A restore waits for its copy. If that was begun late, or took much of the time to go back by,
+   * the restore comes as late, or it might go back by nothing.
+   */
   private Episode afterItsBackup(Episode episode) {
-    long late = Objects.requireNonNullElse(lateBackups.remove(episode.number()), 0L);
+    Optional<Long> done = operations.copiedAt(episode);
+    Long asked = done.isEmpty() ? null : copyAskedAt.remove(episode.number());
+    if (asked == null) {
+      return episode;
+    }
+    long back = episode.effect().amount().toMillis();
+    long taken = done.orElseThrow() - asked > back / 2 ? done.orElseThrow() : asked;
+    long late = taken - Math.max(0, episode.atMillis() - back);
     return late > PUNCTUAL_MILLIS
         ? episode.at(episode.atMillis() + late, episode.nodes())
         : episode;
   }
 
+  /** A fault that had to wait for another's command still lasts as long as planned. */
+  private boolean hasLasted(Episode episode) {
+    return operations.heldUp(episode).stream()
+        .anyMatch(
+            late ->
+                late <= PUNCTUAL_MILLIS || episode.untilMillis() + late <= commands.nowMillis());
+  }
+
   private boolean isAiming(int index) {
     return waiting.stream()
         .anyMatch(
-            one -> one.index() == index && one.nodes().isEmpty() && one.atMillis() <= nowMillis);
+            one ->
+                one.index() == index
+                    && one.nodes().isEmpty()
+                    && one.atMillis() <= commands.nowMillis());
   }
 
   /** Begins an episode, unless its target is a leader who is not known yet. */
@@ -271,7 +304,7 @@ public final class Injector implements AutoCloseable {
     String leader =
         episode.fault().target().equals(Plan.Fault.LEADER) ? auditor : leaders.askedFor(episode);
     if (!leader.isEmpty()) {
-      begin(episode.at(nowMillis, List.of(leader)));
+      begin(episode.at(commands.nowMillis(), List.of(leader)));
     }
     return !leader.isEmpty();
   }

@@ -26,7 +26,7 @@ public final class Leftovers {
   public static void main(String[] args) throws IOException {
     RunFolder folder = new RunFolder(Path.of(args[0]));
     Consumer<String> terminal = line -> System.err.println("ledgerwatch: " + line);
-    if (!Reaper.isInUse(folder)) {
+    if (Reaper.reapUnlessInUse(folder)) {
       end(folder, Map.of(), terminal).forEach(reason -> terminal.accept(reason.text()));
     }
     Underway.hook(folder).awaitEnd();

@@ -6,13 +6,16 @@ import io.ledgerwatch.cli.process.NodeProcess;
 import io.ledgerwatch.harness.facts.Deed;
 import io.ledgerwatch.harness.facts.Deeds;
 import java.io.File;
+import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -38,7 +41,17 @@ final class Operations implements AutoCloseable {
   private final LongSupplier nowMillis;
   private final List<Operation> pending = new ArrayList<>();
   private final Set<String> replacing = new HashSet<>();
+
+  /** By episode, when its copy was done, and on which nodes. */
+  private final Map<Integer, Copy> copies = new HashMap<>();
+
+  /** By episode, when its work was handed to the nodes' threads. */
+  private final Map<Integer, Long> handedAt = new HashMap<>();
+
+  private final Set<Integer> beginning = new HashSet<>();
   private int failovers;
+
+  private record Copy(long doneMillis, Set<String> nodes) {}
 
   /**
    * The same work on several nodes.
@@ -75,11 +88,31 @@ final class Operations implements AutoCloseable {
         nodes,
         node ->
             victim -> {
-              victim.backUp(restore.number());
+              victim.backUp(restore);
               return DONE;
             },
         cause -> sentence(restore, "prepared", cause),
-        answers -> {});
+        answers -> copies.put(restore.number(), new Copy(nowMillis.getAsLong(), answers.keySet())));
+  }
+
+  /** When the work on a restore's copy ended, well or not. */
+  Optional<Long> copiedAt(Episode restore) {
+    return Optional.ofNullable(copies.get(restore.number())).map(Copy::doneMillis);
+  }
+
+  /** How long it waited behind other work on its nodes, or nothing while it still does. */
+  OptionalLong heldUp(Episode episode) {
+    Map<String, Deed> deeds = book.of(episode.number());
+    List<String> own = episode.nodes().stream().filter(victims.names()::contains).toList();
+    if (beginning.contains(episode.number()) && !deeds.keySet().containsAll(own)) {
+      return OptionalLong.empty();
+    }
+    long handed = handedAt.getOrDefault(episode.number(), Long.MAX_VALUE);
+    return OptionalLong.of(
+        deeds.values().stream()
+            .filter(deed -> own.contains(deed.node()))
+            .mapToLong(deed -> deed.atMillis() - handed)
+            .reduce(0, Math::max));
   }
 
   /** Applies it, or takes it up on the nodes where an earlier launcher began it. */
@@ -96,16 +129,24 @@ final class Operations implements AutoCloseable {
         failure,
         answers -> {});
     List<String> nodes = episode.nodes().stream().filter(node -> !before.contains(node)).toList();
-    Episode timed = episode.at(nowMillis.getAsLong(), nodes);
-    Map<String, Deed> deeds = nodes.stream().collect(Collectors.toMap(node -> node, timed::deed));
+    long at = nowMillis.getAsLong();
+    Map<String, Deed> deeds =
+        nodes.stream().collect(Collectors.toMap(node -> node, node -> episode.deed(node, at)));
+    Copy copy = copies.remove(episode.number());
+    handedAt.put(episode.number(), at);
+    beginning.add(episode.number());
     failovers += episode.action() == Action.FAILOVER ? 1 : 0;
     CompletableFuture<Void> looked = victims.lookBefore(episode, nodes);
     start(
         nodes,
         node ->
             victim -> {
-              if (victim instanceof ProcessVictim) {
-                book.note(Deeds.of(List.of(timed.deed(node))));
+              if (episode.action() == Action.RESTORE
+                  && (copy == null || !copy.nodes().contains(node))) {
+                throw new IOException("there is no copy to go back to");
+              }
+              if (victim instanceof ProcessVictim && episode.action() != Action.NAMED) {
+                book.note(Deeds.of(List.of(episode.deed(node, nowMillis.getAsLong()))));
                 if (episode.action() == Action.FAILOVER) {
                   store.failover(node);
                   return DONE;
@@ -137,6 +178,7 @@ final class Operations implements AutoCloseable {
   }
 
   void end(Episode episode, List<Episode> inForce) {
+    handedAt.remove(episode.number());
     start(
         episode.nodes(),
         node -> {
@@ -250,6 +292,7 @@ final class Operations implements AutoCloseable {
   private void began(
       Episode episode, Map<String, Deed> deeds, Map<String, Optional<String>> answers) {
     failovers -= episode.action() == Action.FAILOVER ? 1 : 0;
+    beginning.remove(episode.number());
     File backups = folder.backups().resolve(Integer.toString(episode.number())).toFile();
     FileUtils.deleteQuietly(backups);
     List<Deed> hits = new ArrayList<>();

@@ -46,13 +46,13 @@ final class ProcessVictim implements Victim {
 
   /** The node stands still meanwhile, so the copy is what a crash at that moment would leave. */
   @Override
-  public void backUp(int number) throws IOException {
+  public void backUp(Episode restore) throws IOException {
     boolean runs = process.alive() && !paused;
     if (runs) {
       process.pause();
     }
     try {
-      copy(process.dataDir(), Files.createDirectories(folder.backup(number, name)));
+      copy(process.dataDir(), Files.createDirectories(folder.backup(restore.number(), name)));
     } finally {
       if (runs) {
         process.resume();
@@ -126,7 +126,6 @@ final class ProcessVictim implements Victim {
       process.wipe();
       Disks.sync(folder, name);
       process.restart();
-      process.damaged(false);
       adjust(true);
     }
   }
@@ -156,17 +155,13 @@ final class ProcessVictim implements Victim {
       case CORRUPT -> {
         long seed = episode.seed() + name.hashCode();
         detail = Damage.inflict(process.dataDir(), episode.effect(), seed);
-        process.damaged(true);
+        process.damaged();
       }
       case RESTORE -> {
-        Path backup = folder.backup(episode.number(), name);
-        if (!Files.isDirectory(backup)) {
-          throw new IOException("this host took no copy to go back to");
-        }
         process.wipe();
-        copy(backup, process.dataDir());
+        copy(folder.backup(episode.number(), name), process.dataDir());
         // etcd stops when its leader knows that it once had more.
-        process.damaged(true);
+        process.damaged();
       }
       default -> process.wipe();
     }

@@ -33,6 +33,7 @@ final class StoreCommands {
   private final Lock turn = new ReentrantLock(true);
 
   private volatile boolean stopping;
+  private volatile long nowMillis;
 
   /** A node as its commands see it. */
   record Target(
@@ -84,6 +85,15 @@ final class StoreCommands {
 
   boolean has(String name) {
     return scripts.containsKey(name);
+  }
+
+  /** The time since load first started, as the schedule last had it. */
+  long nowMillis() {
+    return nowMillis;
+  }
+
+  void advance(long millis) {
+    nowMillis = millis;
   }
 
   /** From now on faults are only ended. */

@@ -9,8 +9,8 @@ import java.util.Optional;
  * The message of an exception tells the user why a fault failed.
  */
 interface Victim {
-  /** Takes the copy to which the restore with this number will go back. */
-  void backUp(int number) throws IOException;
+  /** Takes the copy to which a restore will go back. */
+  void backUp(Episode restore) throws IOException;
 
   /**
    * Applies a fault.

@@ -42,8 +42,8 @@ final class WatchedMember implements Victim {
   }
 
   @Override
-  public void backUp(int number) throws IOException {
-    commands.backUp(number);
+  public void backUp(Episode restore) throws IOException {
+    commands.backUp(restore);
   }
 
   /**

@@ -55,6 +55,11 @@ public final class NodeProcess {
   private @Nullable ProcessHandle handle;
   private volatile boolean damaged;
 
+  /** The id of the last life that was seen to have started on its files. */
+  private volatile long servedPid;
+
+  private volatile long loggedBefore;
+
   /**
    * What a node runs.
    *
@@ -120,6 +125,7 @@ public final class NodeProcess {
     try {
       Files.createDirectories(dataDir);
       Files.deleteIfExists(folder.crash(node.name()));
+      loggedBefore = folder.log(node.name()).toFile().length();
       child =
           new ProcessBuilder(command)
               .redirectInput(new File("/dev/null"))
@@ -209,24 +215,46 @@ public final class NodeProcess {
   public void wipe() {
     try {
       PathUtils.cleanDirectory(Files.createDirectories(dataDir));
+      damaged = false;
       Files.deleteIfExists(folder.crash(node.name()));
     } catch (IOException e) {
       throw new UncheckedIOException("cannot wipe " + node.name(), e);
     }
   }
 
-  /** Says whether a fault has damaged its files, which gives it the right to stop. */
-  public void damaged(boolean now) {
-    damaged = now;
+  /** Says that a fault has damaged its files, which gives it the right to refuse them. */
+  public void damaged() {
+    damaged = true;
   }
 
+  /** Whether it runs on damaged files, and has yet to be seen to work on them. */
+  public boolean isOnProbation() {
+    return damaged && servedPid != pid() && alive();
+  }
+
+  /** Says that this life has worked on its files. */
+  public void served(long pid) {
+    servedPid = pid;
+  }
+
+  /**
+   * Whether it has stopped because of its damaged files: as it started on them, or later with words
+   * that say so. Any other end is a crash, like that of a node that was never damaged.
+   */
   public boolean refusedDamage() {
-    return damaged && ownEnd().isPresent();
+    if (!damaged || ownEnd().isEmpty()) {
+      return false;
+    }
+    return servedPid != pid()
+        || LastWords.blameFiles(
+            RunFolder.read(folder.crash(node.name())).orElse(""),
+            folder.log(node.name()),
+            loggedBefore);
   }
 
   /** What to tell the user if it has failed by itself, rather than been killed. */
   public Optional<String> crash() {
-    return damaged ? Optional.empty() : ownEnd();
+    return ownEnd().filter(any -> !refusedDamage());
   }
 
   private Optional<String> ownEnd() {

@@ -2,8 +2,8 @@ package io.ledgerwatch.cli.process;
 
 import io.ledgerwatch.api.kit.ClusterKeys;
 import io.ledgerwatch.cli.node.RunFolder;
+import io.ledgerwatch.cli.node.SpareReaper;
 import io.ledgerwatch.cli.plan.UsageException;
-import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -15,7 +15,6 @@ import java.nio.file.attribute.PosixFilePermission;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
@@ -49,14 +48,16 @@ public final class Reaper implements AutoCloseable {
       throw new UsageException("a run is under way in " + folder.root());
     }
     reap(folder);
+    List<String> main = Jvm.command(Reaper.class.getName(), List.of("-Xmx32m", "-XX:+UseSerialGC"));
+    main.add(folder.root().toString());
     List<String> command = new ArrayList<>(List.of("/bin/sh", "-c", WAIT, "ledgerwatch-reaper"));
-    command.addAll(Jvm.command(Reaper.class.getName(), List.of("-Xmx32m", "-XX:+UseSerialGC")));
-    command.add(folder.root().toString());
+    command.addAll(main);
     shell =
         new ProcessBuilder(command)
             .redirectOutput(ProcessBuilder.Redirect.DISCARD)
             .redirectError(ProcessBuilder.Redirect.INHERIT)
             .start();
+    new SpareReaper(shell.pid(), main).write(folder);
     RunFolder.replace(folder.running(), Long.toString(ProcessHandle.current().pid()));
   }
 
@@ -77,10 +78,14 @@ public final class Reaper implements AutoCloseable {
     }
   }
 
-  /** Whether a launcher has the folder. That of a killed one is free within a moment. */
-  public static boolean isInUse(RunFolder folder) throws IOException {
+  /** Ends what a dead launcher left running, or says that a live one has the folder. */
+  public static boolean reapUnlessInUse(RunFolder folder) throws IOException {
     try (FileChannel lock = openLock(folder)) {
-      return !Shell.await(() -> tryLock(lock), System.nanoTime() + TO_BE_FREE.toNanos());
+      boolean free = Shell.await(() -> tryLock(lock), System.nanoTime() + TO_BE_FREE.toNanos());
+      if (free && Files.exists(folder.running())) {
+        reap(folder);
+      }
+      return free;
     }
   }
 
@@ -136,7 +141,7 @@ public final class Reaper implements AutoCloseable {
         () -> ours.stream().noneMatch(process -> runsIn(folder, process)),
         System.nanoTime() + TimeUnit.SECONDS.toNanos(10));
     endOrphans(folder);
-    maskLogs(folder);
+    Secrets.maskLogs(folder);
     FileUtils.deleteQuietly(ClusterKeys.under(folder.data()).folder().toFile());
     for (Registered each : all) {
       each.forget(folder);
@@ -157,18 +162,6 @@ public final class Reaper implements AutoCloseable {
           return orphans.isEmpty();
         },
         System.nanoTime() + TimeUnit.SECONDS.toNanos(10));
-  }
-
-  /** For what nodes wrote, and commands that were cut off or left something running. */
-  private static void maskLogs(RunFolder folder) {
-    Secrets secrets = Secrets.of(folder);
-    for (File log : Objects.requireNonNullElse(folder.logs().toFile().listFiles(), new File[0])) {
-      try {
-        secrets.mask(log.toPath());
-      } catch (IOException e) {
-        System.err.println("warning: " + log + " may hold a secret: " + e.getMessage());
-      }
-    }
   }
 
   private static boolean holdsMark(ProcessHandle process, Path pids) {

@@ -10,21 +10,28 @@ import io.ledgerwatch.cli.node.Wiring;
 import io.ledgerwatch.cli.plan.Follower;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.report.ReportJson;
+import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Takes the secrets that a run knows of out of text that may be sent to someone else. */
 public final class Secrets {
+  private static final Logger LOG = LoggerFactory.getLogger(Secrets.class);
+
   private static final String NAMES =
       "(?i).*(PASSWORD|PASSWD|PASSPHRASE|_PASS|SSHPASS|_PWD|TOKEN|SECRET|(API|ACCESS|SECRET)_KEY)";
 
@@ -84,12 +91,12 @@ public final class Secrets {
    * Overwrites each secret in a log with as many stars. That is safe while others append to it,
    * such as a server that a command left running, which a pipe would have tied to the launcher.
    */
-  void mask(Path log) throws IOException {
+  void mask(Path log, long offset) throws IOException {
     List<String> bytes =
         spellings.stream().map(each -> new String(each.getBytes(UTF_8), ISO_8859_1)).toList();
     byte[] block = new byte[BLOCK_BYTES + bytes.stream().mapToInt(String::length).max().orElse(0)];
     try (RandomAccessFile file = new RandomAccessFile(log.toFile(), "rw")) {
-      for (long start = 0, end = file.length(); start < end; start += BLOCK_BYTES) {
+      for (long start = offset, end = file.length(); start < end; start += BLOCK_BYTES) {
         file.seek(start);
         String text = new String(block, 0, Math.max(0, file.read(block)), ISO_8859_1);
         for (String secret : bytes) {
@@ -98,6 +105,39 @@ public final class Secrets {
             file.writeBytes("*".repeat(secret.length()));
           }
         }
+      }
+    }
+  }
+
+  /**
+   * Keeps other users out of a log that a command is about to write to, and gives a task that masks
+   * what is new in it.
+   */
+  Runnable masking(Path log) throws IOException {
+    var unused = log.toFile().createNewFile();
+    Files.setPosixFilePermissions(log, PosixFilePermissions.fromString("rw-------"));
+    int longest = spellings.stream().mapToInt(each -> each.getBytes(UTF_8).length).max().orElse(0);
+    AtomicLong masked = new AtomicLong(Files.size(log));
+    return () -> {
+      long size = log.toFile().length();
+      if (size != masked.get()) {
+        try {
+          mask(log, Math.max(0, masked.getAndSet(size) - longest));
+        } catch (IOException e) {
+          LOG.debug("{} is masked when its command ends", log, e);
+        }
+      }
+    };
+  }
+
+  /** For what nodes wrote, and commands that were cut off or left something running. */
+  public static void maskLogs(RunFolder folder) {
+    Secrets secrets = of(folder);
+    for (File log : Objects.requireNonNullElse(folder.logs().toFile().listFiles(), new File[0])) {
+      try {
+        secrets.mask(log.toPath(), 0);
+      } catch (IOException e) {
+        System.err.println("warning: " + log + " may hold a secret: " + e.getMessage());
       }
     }
   }

@@ -43,8 +43,17 @@ public final class Shell {
         builder(script, arguments).redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()));
     builder.environment().putAll(variables);
     try {
-      OptionalInt status = statusOf(builder.start(), limit, cutShort);
-      Secrets.of(RunFolder.ofLog(log)).mask(log);
+      Secrets secrets = Secrets.of(RunFolder.ofLog(log));
+      Runnable mask = secrets.masking(log);
+      OptionalInt status =
+          statusOf(
+              builder.start(),
+              limit,
+              () -> {
+                mask.run();
+                return cutShort.getAsBoolean();
+              });
+      secrets.mask(log, 0);
       if (status.orElse(-1) == 0) {
         return Optional.empty();
       }
@@ -76,8 +85,13 @@ public final class Shell {
 
   /** The last few lines of a log that are not blank. */
   public static List<String> lastLines(Path log, int count) {
+    return lastLines(log, 0, count);
+  }
+
+  /** The same, of those after an offset. */
+  static List<String> lastLines(Path log, long offset, int count) {
     try (InputStream in = Files.newInputStream(log)) {
-      in.skipNBytes(Math.max(0, Files.size(log) - (long) count * QUOTED_BYTES));
+      in.skipNBytes(Math.max(offset, Files.size(log) - (long) count * QUOTED_BYTES));
       String text = new String(in.readNBytes(count * QUOTED_BYTES), StandardCharsets.UTF_8);
       List<String> lines = text.lines().filter(line -> !line.isBlank()).toList();
       return lines.subList(Math.max(0, lines.size() - count), lines.size());

@@ -9,6 +9,8 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 
 /**
  * The user's scripts of one kind that are running now. One whose launcher is killed goes on, and
@@ -19,6 +21,8 @@ import java.util.Optional;
 public record Underway(RunFolder folder, String kind, Duration limit) {
   /** A process that began further than this from its file's time only has the same id. */
   private static final Duration SAME_START = Duration.ofSeconds(10);
+
+  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(200);
 
   public static Underway commands(RunFolder folder) {
     return new Underway(folder, "commands", Duration.ofMinutes(1));
@@ -40,12 +44,22 @@ public record Underway(RunFolder folder, String kind, Duration limit) {
     return "true 2>/dev/null >%s/$$; %s".formatted(Words.argument(dir().toString()), script);
   }
 
-  /** Waits for each as long as its launcher would have, and then kills it. */
+  /**
+   * Waits for each as long as its launcher would have, and then kills it. Meanwhile it masks their
+   * output.
+   */
   public void awaitEnd() {
     for (File file : files()) {
       long left = Math.min(0, file.lastModified() - System.currentTimeMillis()) + limit.toMillis();
       long deadline = System.nanoTime() + Duration.ofMillis(left).toNanos();
-      if (!Shell.await(() -> process(file).isEmpty(), deadline)) {
+      BooleanSupplier ended =
+          () -> {
+            boolean gone = process(file).isEmpty();
+            Secrets.maskLogs(folder);
+            LockSupport.parkNanos(gone ? 0 : BETWEEN_LOOKS.toNanos());
+            return gone;
+          };
+      if (!Shell.await(ended, deadline)) {
         process(file).ifPresent(Shell::kill);
       }
     }

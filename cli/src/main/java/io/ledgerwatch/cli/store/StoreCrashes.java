@@ -4,6 +4,7 @@ import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.plan.Node;
+import io.ledgerwatch.cli.process.LastWords;
 import io.ledgerwatch.cli.process.NodeProcess;
 import io.ledgerwatch.cli.process.Secrets;
 import io.ledgerwatch.cli.process.Shell;
@@ -13,19 +14,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** Notices members of a throwaway cluster that die though nothing killed them. */
 public final class StoreCrashes {
-  private static final int LINES_SEARCHED = 4000;
   private static final int LINES_QUOTED = 5;
-
-  /** Lines that a program prints only as it dies, ahead of its stacks or its usage. */
-  private static final Pattern ALARM =
-      Pattern.compile(
-          "^(panic|fatal error|SIG[A-Z]+): |^flag provided|\"(s\":\"F|level\":\"(panic|fatal))\""
-              + "|PANIC: |got signal \\d");
 
   private final Supervisor supervisor;
   private final Set<Long> told = new HashSet<>();
@@ -65,8 +58,10 @@ public final class StoreCrashes {
 
   /** The lines from the first alarm on, or else the last few. */
   static String logEnd(RunFolder folder, NodeProcess process) {
-    List<String> lines = Shell.lastLines(folder.log(process.node().name()), LINES_SEARCHED);
-    List<String> fromAlarm = lines.stream().dropWhile(line -> !ALARM.matcher(line).find()).toList();
+    List<String> lines =
+        Shell.lastLines(folder.log(process.node().name()), LastWords.LINES_SEARCHED);
+    List<String> fromAlarm =
+        lines.stream().dropWhile(line -> !LastWords.ALARM.matcher(line).find()).toList();
     List<String> quoted =
         fromAlarm.isEmpty()
             ? lines.subList(Math.max(0, lines.size() - LINES_QUOTED), lines.size())

@@ -29,6 +29,8 @@ import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What each action does to a real process and its files. The member here is a shell script. */
 class ActionsTest {
@@ -159,6 +161,26 @@ class ActionsTest {
     assertThat(data.resolve("a.wal")).doesNotExist();
     assertThat(member.alive()).isTrue();
     assertThat(said).singleElement().asString().contains("member-1 refused its damaged files");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"panic: assertion failed, false", "panic: crc mismatch, true"})
+  void aMemberThatHasWorkedOnItsDamagedFilesIsExcusedOnlyIfItBlamesThem(
+      String words, boolean excused) throws IOException {
+    start(
+        "action='corrupt'",
+        "until [ -e \"$1.crash\" ]; do sleep 0.05; done; cat \"$1.crash\"; exit 2");
+    Files.writeString(data.resolve("wal"), "records");
+    advance(9000);
+    advance(10_000);
+    for (long now = 10_000; member.isOnProbation(); now += 1000) {
+      advance(now);
+    }
+    Files.writeString(dir.resolve("words"), words + "\n");
+    Files.move(dir.resolve("words"), Path.of(data + ".crash"));
+    await().until(() -> !member.alive());
+    assertThat(member.refusedDamage()).isEqualTo(excused);
+    assertThat(member.crash().isEmpty()).isEqualTo(excused);
   }
 
   @Test

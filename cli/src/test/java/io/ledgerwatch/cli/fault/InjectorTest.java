@@ -16,6 +16,7 @@ import io.ledgerwatch.report.AppliedFault;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -197,6 +198,89 @@ class InjectorTest {
     assertThat(reported).isEmpty();
     advance(injector, 6000);
     assertThat(folder.data("log-1")).isEmptyDirectory();
+  }
+
+  private Injector restoring(String backup) throws IOException {
+    return start(
+        """
+        faults = [{at='6s', action='restore', target='member-1', back='5s'}]
+        store = {kind = 'etcd', endpoints = ['a:1'], commands = {backup = '%s', restore = 'echo back; STOP', restart = 'START'}}
+        """
+            .formatted(backup));
+  }
+
+  @Test
+  void nothingIsRestoredFromABackupThatFailed() throws IOException {
+    try (Injector injector = restoring("echo no room; false")) {
+      advance(injector, 1000);
+      advance(injector, 6000);
+    }
+    assertThat(folder.log("member-1")).hasContent("no room");
+    assertThat(reported).isEmpty();
+    assertThat(failed).first().asString().contains("not prepared");
+  }
+
+  @Test
+  void aRestoreGoesBackAsFarAsPlannedThoughItsBackupIsSlow() throws IOException {
+    try (Injector injector = restoring("until [ -e $LEDGERWATCH_RUN/go ]; do sleep 0.05; done")) {
+      injector.advance(1000, "", true);
+      injector.advance(9000, "", true);
+      Files.createFile(dir.resolve("go"));
+      injector.settle();
+      advance(injector, 13_999);
+      assertThat(reported).isEmpty();
+      advance(injector, 14_000);
+      assertThat(reported).extracting(AppliedFault::atMillis).containsExactly(14_000L);
+    }
+  }
+
+  @Test
+  void aFaultThatWaitsForAnothersCommandIsTimedFromItsOwn() throws IOException {
+    try (Injector injector =
+        start(
+            """
+            faults = [{at='1s', action='chore', target='member-1'},
+                      {at='2s', action='slow', target='member-1', for='3s'}]
+            [store]
+            kind = 'etcd'
+            endpoints = ['a:1']
+            commands = {chore = 'until [ -e $LEDGERWATCH_RUN/go ]; do sleep 0.05; done', slow = 'true', undo-slow = 'true'}
+            """)) {
+      injector.advance(1000, "", true);
+      injector.advance(2000, "", true);
+      injector.advance(10_000, "", true);
+      Files.createFile(dir.resolve("go"));
+      injector.settle();
+      advance(injector, 12_999);
+      advance(injector, 13_000);
+      assertThat(reported)
+          .last()
+          .extracting(AppliedFault::action, AppliedFault::atMillis, AppliedFault::untilMillis)
+          .containsExactly("slow", 10_000L, 13_000L);
+    }
+  }
+
+  @Test
+  void aSecretIsMaskedWhileItsCommandRunsInALogThatIsPrivate() throws IOException {
+    try (Injector injector =
+        start(
+            """
+            faults = [{at='1s', action='blurt', target='log-1'}]
+            store.commands.blurt = 'cd $LEDGERWATCH_RUN; cat state/secret; until [ -e go ]; do sleep 0.05; done'
+            """)) {
+      Files.writeString(folder.secret(), "hunter2");
+      injector.advance(1000, "", true);
+      Path log = folder.log("log-1-commands");
+      try {
+        await()
+            .atMost(Duration.ofSeconds(50))
+            .untilAsserted(() -> assertThat(log).hasContent("*******"));
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(log)))
+            .isEqualTo("rw-------");
+      } finally {
+        Files.createFile(dir.resolve("go"));
+      }
+    }
   }
 
   @Test

@@ -1,0 +1,38 @@
+package io.ledgerwatch.cli.node;
+
+import io.ledgerwatch.wire.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Lets any node start the launcher's reaper again, if both were killed. A paused node or a store's
+ * member would not end by itself.
+ *
+ * @param pid the reaper's
+ * @param command starts another
+ */
+public record SpareReaper(long pid, List<String> command) {
+  public void write(RunFolder folder) throws IOException {
+    RunFolder.replace(file(folder), Json.MAPPER.writeValueAsString(this));
+  }
+
+  /** For when the launcher is gone. Of all the nodes that call it, one starts the reaper. */
+  static void startIfNeeded(RunFolder folder) throws IOException {
+    Optional<SpareReaper> reaper =
+        RunFolder.read(file(folder)).map(json -> Json.MAPPER.readValue(json, SpareReaper.class));
+    // A zombie counts as alive, but has no command line.
+    if (reaper.isPresent()
+        && ProcessHandle.of(reaper.get().pid).flatMap(one -> one.info().commandLine()).isEmpty()
+        && Files.exists(folder.running())
+        && Files.deleteIfExists(file(folder))) {
+      new ProcessBuilder(reaper.get().command).inheritIO().start();
+    }
+  }
+
+  private static Path file(RunFolder folder) {
+    return folder.state().resolve("reaper");
+  }
+}
