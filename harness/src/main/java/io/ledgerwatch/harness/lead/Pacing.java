@@ -31,6 +31,14 @@ final class Pacing {
    */
   private static final long SEARCH_UNDER_LOAD_NANOS = Duration.ofSeconds(4).toNanos();
 
+  /** Load under which nothing commits for this long, and for some turns of each node, is none. */
+  private static final long BARREN_MILLIS = 5000;
+
+  private static final int BARREN_TURNS = 3;
+
+  private static final Reason BARREN =
+      new Reason(ReasonCode.LOAD_LOST, "The store commits heartbeats, but no transfer.");
+
   /** What a log node holds in memory for a commit, until that is verified. */
   private static final long LOGGED_BYTES_PER_TRANSFER = 32;
 
@@ -44,6 +52,11 @@ final class Pacing {
   private long spacedMillis;
   private long uncontradictedAt;
   private long seenAt;
+  private long committed;
+  private long barrenMillis;
+
+  /** Whether the workers go on during the pause, as only a commit of theirs can end it. */
+  private boolean trying;
 
   Pacing(
       Loop loop, RunSpec spec, Heartbeats heartbeats, Pin pin, HeardWorkers workers, Pace before) {
@@ -62,6 +75,8 @@ final class Pacing {
   /** Takes the audit as it stands, after some time under load or none. */
   void see(Audit audit, long loadMillis) {
     throttle.see(loop.nanoTime(), workers.committed(), audit.stages(), loadMillis);
+    barrenMillis = workers.committed() == committed ? barrenMillis + loadMillis : 0;
+    committed = workers.committed();
     seenAt = loop.nanoTime();
     boolean contradicted =
         !audit.ledger().overdue().isEmpty()
@@ -81,11 +96,21 @@ final class Pacing {
     int all = spec.workerNodes().size();
     int able = workers.ableOnTime();
     return new Load.Order(
-        mode, throttle.rate() / (able == 0 || isNew() ? all : able), throttle.holdsBack());
+        mode == Load.Mode.PAUSE && trying ? Load.Mode.RUN : mode,
+        throttle.rate() / (able == 0 || isNew() ? all : able),
+        throttle.holdsBack());
   }
 
   /** Why load must pause, or null. */
   @Nullable Reason pause(AuditStatus audit, long unverified, boolean pausedAlready) {
+    Reason hindrance = hindrance(audit, unverified, pausedAlready);
+    double turnMillis =
+        throttle.rate() == 0 ? 0 : 1000 * spec.workerNodes().size() / throttle.rate();
+    trying = hindrance == null && barrenMillis > BARREN_MILLIS + BARREN_TURNS * turnMillis;
+    return trying ? BARREN : hindrance;
+  }
+
+  private @Nullable Reason hindrance(AuditStatus audit, long unverified, boolean pausedAlready) {
     // A store that is out of room for history commits nothing either, and that is the cause.
     if (pin.full()) {
       return new Reason(

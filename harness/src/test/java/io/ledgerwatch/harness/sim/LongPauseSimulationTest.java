@@ -2,12 +2,18 @@ package io.ledgerwatch.harness.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ledgerwatch.api.Commits;
+import io.ledgerwatch.api.ForwardingStore;
+import io.ledgerwatch.api.Store;
+import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.sim.Broken.Invariant;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class LongPauseSimulationTest {
@@ -21,6 +27,54 @@ class LongPauseSimulationTest {
   void aPauseThatOnlyACutOffLeaderCountedIsNone() {
     assertThat(Schedules.requireAllHold(3, seed -> new Outage(seed, false)))
         .containsKeys("paused: load-lost", "new leader");
+  }
+
+  @Test
+  void timeInWhichOnlyHeartbeatsCommitIsAPauseThatACommitEnds() {
+    assertThat(Schedules.requireAllHold(2, Locked::new)).containsKey("paused: load-lost");
+  }
+
+  /** For 12 s the store answers every read, and aborts whatever a worker node sends. */
+  private static final class Locked extends RunSchedule {
+    private boolean locked;
+
+    Locked(long seed) {
+      super(seed, false);
+      troubled = false;
+    }
+
+    @Override
+    void plan() {
+      underLoad(
+          200,
+          500,
+          () -> {
+            locked = true;
+            world.after(12_000 * World.MILLISECOND, () -> locked = false);
+          });
+    }
+
+    @Override
+    Store connect(SimNode node) {
+      return new ForwardingStore(super.connect(node)) {
+        @Override
+        public CompletableFuture<Commits> commit(Transactions batch) {
+          if (!locked || !spec.workerNodes().contains(node.self())) {
+            return super.commit(batch);
+          }
+          Commits refused = new Commits(batch.size());
+          IntStream.range(0, batch.size()).forEach(i -> refused.set(i, Commits.Status.REFUSED, 0));
+          return CompletableFuture.supplyAsync(() -> refused, node);
+        }
+      };
+    }
+
+    @Override
+    void judge(RunState report) {
+      requirePass(report);
+      long paused = report.pauses().stream().mapToLong(RunState.Pause::millis).sum();
+      require(paused > 5000, Invariant.PASS_EARNED, "it was counted as load", report);
+    }
   }
 
   /** For twice the longest pause allowed, every node is cut off, or else only the leader. */
