@@ -24,9 +24,10 @@ creates `state/pids/NAME.PID` and then checks that `state/running` exists. The r
 `running` and then reads the pids, so a start that races with it is either seen or refuses. The same
 files are how `nodes.json` learns the pid of a node that was restarted from outside.
 
-JVM nodes also watch the launcher's pid, for when the reaper is killed along with it. So a node
-survives only if the launcher and the reaper both get SIGKILL while it is paused, or is a real
-store's member.
+JVM nodes also watch the launcher's pid, for when the reaper is killed along with it. A paused node or a
+real store's member does not, and so outlived that, as this page once admitted. Now the first node to see both gone starts
+the reaper again (`SpareReaper`; `RunIT.noPausedNodeOutlivesALauncherThatIsKilledWithItsReaper`). If every running JVM of the run is killed
+with them, `clean PLAN --out DIR` ends the rest.
 
 ## Traps
 

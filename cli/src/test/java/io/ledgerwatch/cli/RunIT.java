@@ -122,6 +122,26 @@ class RunIT {
   }
 
   @Test
+  void noPausedNodeOutlivesALauncherThatIsKilledWithItsReaper() throws Exception {
+    Path run = dir.resolve("run");
+    try (Program launcher = Program.start(dir, SMALL + " --set duration=5m")) {
+      Program.awaitLoad(run);
+      String pause = "kill -s STOP " + Program.node(run, "log-1").get("pid");
+      assertThat(new ProcessBuilder("sh", "-c", pause).start().waitFor()).isZero();
+      ProcessHandle reaper =
+          launcher
+              .process()
+              .children()
+              .filter(child -> child.info().commandLine().orElse("").contains("ledgerwatch-reaper"))
+              .findFirst()
+              .orElseThrow();
+      reaper.destroyForcibly();
+      reaper.onExit().join();
+    }
+    await().atMost(Program.PATIENCE).until(() -> Program.processesOf(run).isEmpty());
+  }
+
+  @Test
   void anInterruptIsInconclusive() throws Exception {
     Path run = dir.resolve("run");
     try (Program launcher = Program.start(dir, SMALL + " --set duration=5m")) {

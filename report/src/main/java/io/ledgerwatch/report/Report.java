@@ -130,6 +130,15 @@ public record Report(
     }
   }
 
+  /** The same report, with these reasons after its own. */
+  public Report withMore(List<Reason> more) {
+    ObjectNode tree = ReportJson.MAPPER.valueToTree(this);
+    more.forEach(
+        reason ->
+            tree.withArrayProperty("reasons").add(ReportJson.MAPPER.<JsonNode>valueToTree(reason)));
+    return ReportJson.MAPPER.treeToValue(tree, Report.class);
+  }
+
   /** The exit status of a run that ends with this report. */
   public int exitStatus() {
     return switch (verdict) {

@@ -1,6 +1,7 @@
 package io.ledgerwatch.cli.fault;
 
 import io.ledgerwatch.audit.Reason;
+import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.PlanFile;
@@ -8,6 +9,8 @@ import io.ledgerwatch.cli.process.Reaper;
 import io.ledgerwatch.cli.process.Supervisor;
 import io.ledgerwatch.cli.process.Underway;
 import io.ledgerwatch.harness.facts.Deed;
+import io.ledgerwatch.report.Report;
+import io.ledgerwatch.report.view.ReportFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,7 +30,12 @@ public final class Leftovers {
     RunFolder folder = new RunFolder(Path.of(args[0]));
     Consumer<String> terminal = line -> System.err.println("ledgerwatch: " + line);
     if (Reaper.reapUnlessInUse(folder)) {
-      end(folder, Map.of(), terminal).forEach(reason -> terminal.accept(reason.text()));
+      List<Reason> left = end(folder, Map.of(), terminal);
+      try {
+        addToReport(folder, left);
+      } finally {
+        left.forEach(reason -> terminal.accept(reason.text()));
+      }
     }
     Underway.hook(folder).awaitEnd();
   }
@@ -103,6 +111,15 @@ public final class Leftovers {
       }
     }
     return own::containsKey;
+  }
+
+  /** The reasons are those of an unfinished run, as `clean` may yet discharge them. */
+  private static void addToReport(RunFolder folder, List<Reason> left) throws IOException {
+    if (!left.isEmpty()) {
+      List<Reason> reasons =
+          left.stream().map(each -> new Reason(ReasonCode.UNFINISHED, each.text())).toList();
+      new ReportFiles(folder.root()).show(Report.read(folder.root()).withMore(reasons));
+    }
   }
 
   /** In a fleet only the first host does. The folder's plan begins with its host's name. */

@@ -107,7 +107,13 @@ public final class NodeMain {
   private void haltWithout(Optional<ProcessHandle> launcher) {
     if (launcher.filter(ProcessHandle::isAlive).isEmpty()) {
       LOG.warn("{} ends, because its launcher is gone", name);
-      Runtime.getRuntime().halt(REFUSED);
+      try {
+        SpareReaper.startIfNeeded(folder);
+      } catch (IOException e) {
+        LOG.warn("The other nodes may be left running", e);
+      } finally {
+        Runtime.getRuntime().halt(REFUSED);
+      }
     }
   }
 

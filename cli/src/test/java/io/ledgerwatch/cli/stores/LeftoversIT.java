@@ -71,6 +71,7 @@ class LeftoversIT {
           .atMost(PATIENCE)
           .until(() -> launcher.errors().contains("in force on member-1. To end it, run"));
     }
+    assertThat(dir.resolve("run/report.json")).content().contains("in force on member-1");
     var failing = run(dir, "clean plan.toml --out run");
     assertThat(failing.status()).isEqualTo(3);
     assertThat(failing.output()).contains("still be in force on member-1");
