@@ -54,6 +54,7 @@ public final class NodeProcess {
   private @Nullable Process child;
   private @Nullable ProcessHandle handle;
   private volatile boolean damaged;
+  private volatile boolean emptied;
 
   /** The id of the last life that was seen to have started on its files. */
   private volatile long servedPid;
@@ -133,6 +134,9 @@ public final class NodeProcess {
               .redirectErrorStream(true)
               .start();
       handle = child.toHandle();
+      if (emptied) {
+        damaged = false;
+      }
     } catch (IOException e) {
       throw new UncheckedIOException("cannot start " + node.name(), e);
     }
@@ -214,8 +218,10 @@ public final class NodeProcess {
   /** Empties its folder. It must be dead. */
   public void wipe() {
     try {
+      // The life that refused these files stays excused until the next has begun.
+      servedPid = 0;
       PathUtils.cleanDirectory(Files.createDirectories(dataDir));
-      damaged = false;
+      emptied = true;
       Files.deleteIfExists(folder.crash(node.name()));
     } catch (IOException e) {
       throw new UncheckedIOException("cannot wipe " + node.name(), e);
@@ -223,7 +229,8 @@ public final class NodeProcess {
   }
 
   /** Says that a fault has damaged its files, which gives it the right to refuse them. */
-  public void damaged() {
+  public synchronized void damaged() {
+    emptied = false;
     damaged = true;
   }
 
@@ -241,7 +248,7 @@ public final class NodeProcess {
    * Whether it has stopped because of its damaged files: as it started on them, or later with words
    * that say so. Any other end is a crash, like that of a node that was never damaged.
    */
-  public boolean refusedDamage() {
+  public synchronized boolean refusedDamage() {
     if (!damaged || ownEnd().isEmpty()) {
       return false;
     }
@@ -253,7 +260,7 @@ public final class NodeProcess {
   }
 
   /** What to tell the user if it has failed by itself, rather than been killed. */
-  public Optional<String> crash() {
+  public synchronized Optional<String> crash() {
     return ownEnd().filter(any -> !refusedDamage());
   }
 

@@ -181,6 +181,8 @@ class ActionsTest {
     await().until(() -> !member.alive());
     assertThat(member.refusedDamage()).isEqualTo(excused);
     assertThat(member.crash().isEmpty()).isEqualTo(excused);
+    member.wipe();
+    assertThat(member.crash()).as("while it is being replaced").isEmpty();
   }
 
   @Test
