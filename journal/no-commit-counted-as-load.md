@@ -6,4 +6,7 @@ A model tester of the core took a `SHARE` lock on PostgreSQL's `account` table, 
 Now load under which nothing commits for 5 s, and for three turns of each worker node at a low rate, is a `load-lost` pause, held against `max_pause`.
 The workers are not told to pause, since only a commit of theirs can end it.
 
-Test: `LongPauseSimulationTest.timeInWhichOnlyHeartbeatsCommitIsAPauseThatACommitEnds`.
+The first fix passed in the simulation and not on PostgreSQL. It went by the workers' counts, which take a transfer in doubt for committed, and behind a lock transfers time out.
+Aborts in the log with no commit between them now count as well.
+
+Tests: `LongPauseSimulationTest.soIsTimeInWhichEveryTransferTimesOutAndIsFenced` and `LongPauseSimulationTest.timeInWhichOnlyHeartbeatsCommitIsAPauseThatACommitEnds`.

@@ -290,7 +290,7 @@ public final class Leader {
   private void load(Audit audit, long millis, long stalled) {
     RunClock clock = keeper.facts().clock();
     if (settledIn) {
-      pacing.see(audit, running ? millis : 0);
+      pacing.see(audit, log.counts(), running ? millis : 0);
     }
     Reason pause =
         pacing.pause(

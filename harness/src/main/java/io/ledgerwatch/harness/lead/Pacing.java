@@ -1,5 +1,6 @@
 package io.ledgerwatch.harness.lead;
 
+import io.ledgerwatch.audit.Counts;
 import io.ledgerwatch.audit.Pace;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
@@ -53,6 +54,7 @@ final class Pacing {
   private long uncontradictedAt;
   private long seenAt;
   private long committed;
+  private Counts atLastCommit = Counts.ZERO;
   private long barrenMillis;
 
   /** Whether the workers go on during the pause, as only a commit of theirs can end it. */
@@ -73,9 +75,12 @@ final class Pacing {
   }
 
   /** Takes the audit as it stands, after some time under load or none. */
-  void see(Audit audit, long loadMillis) {
+  void see(Audit audit, Counts logged, long loadMillis) {
     throttle.see(loop.nanoTime(), workers.committed(), audit.stages(), loadMillis);
-    barrenMillis = workers.committed() == committed ? barrenMillis + loadMillis : 0;
+    // A worker counts a transfer in doubt as committed. The log tells how it really ended.
+    atLastCommit = logged.committed() == atLastCommit.committed() ? atLastCommit : logged;
+    boolean barren = workers.committed() == committed || logged.aborted() > atLastCommit.aborted();
+    barrenMillis = barren ? barrenMillis + loadMillis : 0;
     committed = workers.committed();
     seenAt = loop.nanoTime();
     boolean contradicted =

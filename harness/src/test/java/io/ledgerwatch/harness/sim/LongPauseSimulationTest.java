@@ -31,15 +31,24 @@ class LongPauseSimulationTest {
 
   @Test
   void timeInWhichOnlyHeartbeatsCommitIsAPauseThatACommitEnds() {
-    assertThat(Schedules.requireAllHold(2, Locked::new)).containsKey("paused: load-lost");
+    assertThat(Schedules.requireAllHold(2, seed -> new Locked(seed, false)))
+        .containsKey("paused: load-lost");
   }
 
-  /** For 12 s the store answers every read, and aborts whatever a worker node sends. */
+  @Test
+  void soIsTimeInWhichEveryTransferTimesOutAndIsFenced() {
+    assertThat(Schedules.requireAllHold(2, seed -> new Locked(seed, true)))
+        .containsKey("paused: load-lost");
+  }
+
+  /** For 12 s the store answers every read, and aborts or ignores what a worker sends. */
   private static final class Locked extends RunSchedule {
+    private final boolean silently;
     private boolean locked;
 
-    Locked(long seed) {
+    Locked(long seed, boolean silently) {
       super(seed, false);
+      this.silently = silently;
       troubled = false;
     }
 
@@ -61,6 +70,12 @@ class LongPauseSimulationTest {
         public CompletableFuture<Commits> commit(Transactions batch) {
           if (!locked || !spec.workerNodes().contains(node.self())) {
             return super.commit(batch);
+          }
+          if (silently) {
+            boolean fences = batch.keys().size() == batch.size();
+            return fences
+                ? super.commit(batch)
+                : CompletableFuture.supplyAsync(() -> new Commits(batch.size()), node);
           }
           Commits refused = new Commits(batch.size());
           IntStream.range(0, batch.size()).forEach(i -> refused.set(i, Commits.Status.REFUSED, 0));
