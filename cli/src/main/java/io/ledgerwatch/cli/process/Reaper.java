@@ -32,6 +32,9 @@ public final class Reaper implements AutoCloseable {
 
   private static final Duration TO_BE_FREE = Duration.ofSeconds(3);
 
+  /** Well beyond the two waits of a reaping. */
+  private static final Duration TO_BE_REAPED = Duration.ofSeconds(60);
+
   /** The descriptor on which each process of the run holds its node's registration open. */
   static final int MARK = 9;
 
@@ -43,7 +46,7 @@ public final class Reaper implements AutoCloseable {
   Reaper(RunFolder folder) throws IOException {
     this.folder = folder;
     lock = openLock(folder);
-    if (!Shell.await(() -> tryLock(lock), System.nanoTime() + TO_BE_FREE.toNanos())) {
+    if (!take(lock, folder)) {
       lock.close();
       throw new UsageException("a run is under way in " + folder.root());
     }
@@ -81,7 +84,7 @@ public final class Reaper implements AutoCloseable {
   /** Ends what a dead launcher left running, or says that a live one has the folder. */
   public static boolean reapUnlessInUse(RunFolder folder) throws IOException {
     try (FileChannel lock = openLock(folder)) {
-      boolean free = Shell.await(() -> tryLock(lock), System.nanoTime() + TO_BE_FREE.toNanos());
+      boolean free = take(lock, folder);
       if (free && Files.exists(folder.running())) {
         reap(folder);
       }
@@ -174,6 +177,13 @@ public final class Reaper implements AutoCloseable {
     } catch (IOException noneOrAnotherUsers) {
       return false;
     }
+  }
+
+  /** A lock that no live launcher holds is a reaper's, which lets go when it is done. */
+  private static boolean take(FileChannel lock, RunFolder folder) {
+    return Shell.await(() -> tryLock(lock), System.nanoTime() + TO_BE_FREE.toNanos())
+        || (RunFolder.read(folder.running()).map(Long::valueOf).flatMap(ProcessHandle::of).isEmpty()
+            && Shell.await(() -> tryLock(lock), System.nanoTime() + TO_BE_REAPED.toNanos()));
   }
 
   private static FileChannel openLock(RunFolder folder) throws IOException {
