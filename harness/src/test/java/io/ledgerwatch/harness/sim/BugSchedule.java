@@ -157,7 +157,7 @@ class BugSchedule extends RunSchedule {
       return false;
     } else if (modes.contains(Mode.NO_HISTORY)) {
       Long named = entry.firstBadCommit();
-      return named == null
+      return (named == null && !entry.firstProven())
           || isFirst(entry, plant)
           || (!entry.firstProven()
               && plant.struck().stream().anyMatch(one -> one.version() == named));

@@ -195,9 +195,7 @@ final class OffChainSchedule extends RunSchedule {
     } else if (report.findings().stream()
         .anyMatch(one -> one.kind().equals(Kind.DAMAGED_ROW.label()))) {
       // A window or a snapshot that was still unread showed it.
-      // Slots do not speak for a downstream follower, so only its own history can blame it.
-      boolean unread = report.findings().get(0).unexamined().equals(List.of("follower"));
-      only(report, Kind.DAMAGED_ROW, fate == Fate.GAP && !unread ? Cluster.COPIES : copies);
+      only(report, Kind.DAMAGED_ROW, fate == Fate.GAP ? Cluster.COPIES : copies);
     } else {
       world.mark(fate + " named by the slots");
       requireAccounts(only(report, Kind.STRAY_WRITE, copies), accounts, report);
