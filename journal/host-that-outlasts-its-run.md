@@ -5,9 +5,10 @@ When the host went on, its auditor took the lead, wrote to the prefix, and repor
 
 **Cause.** A host was asked for proof that its run was live only when its launcher started.
 
-**Fix.** Nodes hold a `Lease` on a real store. The run's marker renews it. A missing marker cannot end it alone, since a store that has lost everything is what the run must report; then the other hosts decide.
+**Fix.** Nodes hold a `Lease` on a real store. The run's marker renews it. A missing marker cannot end it alone, since a store that has lost everything is what the run must report; then most hosts must vouch for the run.
+Over a third was asked for at first, and a model tester of the fix stopped two hosts of five, which vouched for each other.
 Calls wait for a renewal, and are not dropped, so a worker that wakes from a pause still keeps its last replies.
 
-**What is left.** A request that the adapter had already taken when the host stopped may still be sent. With two hosts, each is over a third, so only the first check holds.
+**What is left.** A request that the adapter had already taken when the host stopped may still be sent. A new host still joins over a third of the hosts, if they are left over and their nodes are up.
 
 **Test.** `LeaseTest`.

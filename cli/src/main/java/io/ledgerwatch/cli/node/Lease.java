@@ -78,7 +78,10 @@ final class Lease implements Supplier<CompletableFuture<Boolean>> {
     return renewal;
   }
 
-  /** The store under test may be down, or have lost the mark with all else. */
+  /**
+   * The store under test may be down, or have lost the mark with all else. It takes most hosts, or
+   * those that stood still together would vouch for each other.
+   */
   private CompletableFuture<Boolean> askHosts() {
     CompletableFuture<Boolean> live = new CompletableFuture<>();
     Map<String, Greeting> heard = new ConcurrentHashMap<>();
@@ -91,7 +94,8 @@ final class Lease implements Supplier<CompletableFuture<Boolean>> {
                         .thenAccept(
                             greeting -> {
                               greeting.ifPresent(its -> heard.put(host, its));
-                              if (panel.live(heard).equals(Optional.of(run))) {
+                              if (Panel.atWork(heard).contains(run)
+                                  && 2 * panel.holders(heard, run).size() > panel.hosts().size()) {
                                 live.complete(true);
                               }
                             }))

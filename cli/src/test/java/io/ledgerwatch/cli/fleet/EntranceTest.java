@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Six hosts, of which "a" is the founder. */
 class EntranceTest {
@@ -76,6 +77,15 @@ class EntranceTest {
     assertThat(fresh("a").hear(leftOver)).isEmpty();
     assertThat(claims).isZero();
     assertThat(back("f", OLD).hear(Map.of("e", in(OLD), "a", Greeting.NEW))).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "over a third of the hosts are taken for a live run, whatever the store says",
+      withExceptions = AssertionError.class)
+  void noNewHostJoinsHalfAFleetThatHasOutlastedItsRun() {
+    store = Word.DOES_NOT_HOLD;
+    assertThat(fresh("b").hear(Map.of("d", in(OLD), "e", in(OLD), "f", in(OLD)))).isEmpty();
   }
 
   @Test

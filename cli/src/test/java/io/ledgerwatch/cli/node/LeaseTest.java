@@ -21,7 +21,7 @@ class LeaseTest {
   private final Lease lease =
       new Lease(
           RUN,
-          Panel.of("a", List.of("a", "b", "c")),
+          Panel.of("a", List.of("a", "b", "c", "d", "e")),
           () -> completedFuture(mark),
           host -> completedFuture(Optional.ofNullable(hosts.get(host))),
           () -> nanos);
@@ -38,7 +38,7 @@ class LeaseTest {
 
   @Test
   void theOtherHostsRenewItWhenTheStoreIsDownOrHasLostTheMark() {
-    hosts.put("b", IN);
+    hosts.putAll(Map.of("b", IN, "c", IN));
     for (Word word : List.of(Word.NO_ANSWER, Word.DOES_NOT_HOLD)) {
       mark = word;
       assertThat(afterStandingStill()).isTrue();
@@ -49,6 +49,8 @@ class LeaseTest {
   void aHostThatHasOutlastedItsRunHasNone() {
     mark = Word.DOES_NOT_HOLD;
     assertThat(afterStandingStill()).isFalse();
+    hosts.put("e", IN);
+    assertThat(afterStandingStill()).as("with another that stood still").isFalse();
     Greeting tonight = new Greeting(Greeting.Stage.IN, new Identity("2", "plan"));
     hosts.putAll(Map.of("b", tonight, "c", tonight));
     assertThat(afterStandingStill()).isFalse();
