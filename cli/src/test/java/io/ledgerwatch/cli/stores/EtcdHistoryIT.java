@@ -41,7 +41,8 @@ class EtcdHistoryIT {
     try (Run run =
         Run.light(
             dir, "etcd.toml", "--keep-store", "faults=[{at='4s',target='member'," + fault + "}]")) {
-      run.awaitLoad();
+      // A watch that began only under load could come too late to see what is lost.
+      run.awaitHarness();
       try (EtcdWatch before = new EtcdWatch(dir, run.address(1))) {
         Loss.expectNamed(
             run.awaitOnlyViolation(),

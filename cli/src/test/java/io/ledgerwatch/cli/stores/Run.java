@@ -61,6 +61,13 @@ final class Run implements AutoCloseable {
     return this;
   }
 
+  /** The store is up and claimed by then, and load is still to come. */
+  void awaitHarness() {
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .until(() -> Files.exists(out.resolve("logs/auditor-1.log")));
+  }
+
   void awaitLoad() throws IOException {
     await()
         .atMost(Duration.ofMinutes(2))
