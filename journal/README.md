@@ -200,6 +200,7 @@ One entry for each: who found it, how it showed, its cause, the fix and its test
 - [A receipt in the wrong row passed](receipt-in-the-wrong-row.md)
 - [An earlier run's receipts stood for this run's](receipts-of-an-earlier-run.md)
 - [A first host that crashed never undid its fault, and ran old commands again](rejoin-forgot-its-commands.md)
+- [A host that restarted at once was told that a run was under way](rejoin-while-the-reaper-works.md)
 - [Replies of a remote adapter that were out of range were believed](remote-replies-out-of-range.md)
 - [A restore ran after its backup had failed, or right behind a slow one](restore-without-its-copy.md)
 - [Nights of one plan were taken for one run](run-identity.md)
