@@ -3,7 +3,7 @@
 Found by a model developer, who looked for PostgreSQL's false alarm after a rewrite here too. A snapshot was taken before any lock, so a table that was then swapped
 for a copy, as online schema tools do, looked empty. An added column stopped the feed for good, and failed every `INSERT`.
 
-A snapshot now begins with a read of all three tables, which locks their definitions first. Inserts name their columns, and `RowShape` finds the two in a row.
+A snapshot now locks all three tables, and [is taken again](galera-wrong-read-in-upkeep.md) if one was swapped before that. Inserts name their columns, and `RowShape` finds the two in a row.
 
 The errors that the writer takes for an abort were read again, and none was changed: each call holds one transaction, and only a conflict or a lock timeout counts at `COMMIT`.
 

@@ -7,6 +7,7 @@ import io.ledgerwatch.sql.SqlTable;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -14,6 +15,7 @@ import java.util.stream.Stream;
 public record Database(String name) implements Dialect {
   private static final int NO_DATABASE = 1049;
   private static final int NO_TABLE = 1146;
+  private static final int SNAPSHOT_TRIES = 3;
 
   public static Database of(StoreSettings settings) {
     String name = SqlTable.schema(settings.prefix(), 64);
@@ -56,28 +58,48 @@ public record Database(String name) implements Dialect {
   }
 
   /**
-   * The first read takes the snapshot, after it has locked every table's definition. A table that
-   * was rebuilt or swapped between a snapshot and its lock could look empty.
+   * Only a snapshot that is asked for by name waits for the commits in progress. One that a first
+   * read takes may hold a commit and lack an earlier one.
+   *
+   * <p>The tables are locked afterwards, and one that was swapped in between could look empty. So
+   * the snapshot counts only if they are those that this session had locked before it.
    */
   @Override
   public void beginSnapshot(Connection connection) throws SQLException {
-    Sql.execute(connection, "START TRANSACTION READ ONLY");
-    try {
-      Sql.execute(
-          connection,
-          Stream.of(SqlTable.values())
-              .map(table -> "(SELECT id FROM " + name(table) + " LIMIT 1)")
-              .collect(Collectors.joining(", ", "SELECT ", "")));
-    } catch (SQLException e) {
-      if (!lacksTable(connection, e)) {
-        throw e;
-      }
+    for (int tries = 0; tries < SNAPSHOT_TRIES; tries++) {
       Sql.execute(connection, "START TRANSACTION WITH CONSISTENT SNAPSHOT, READ ONLY");
+      try {
+        if (locksTheSameTables(connection)) {
+          return;
+        }
+      } catch (SQLException e) {
+        if (!lacksTable(connection, e)) {
+          throw e;
+        }
+        return;
+      }
     }
+    throw new SQLException("the run's tables are being replaced");
   }
 
   @Override
   public boolean lacksTable(Connection connection, SQLException failure) {
     return failure.getErrorCode() == NO_DATABASE || failure.getErrorCode() == NO_TABLE;
+  }
+
+  /** InnoDB gives the time at which a table was made, rebuilt or renamed as its creation. */
+  private boolean locksTheSameTables(Connection connection) throws SQLException {
+    String lock =
+        """
+        SELECT @locked <=> (@locked := (SELECT group_concat(create_time ORDER BY table_name)
+          FROM information_schema.tables WHERE table_schema = ? AND table_name IN (%s))), %s"""
+            .formatted(
+                forEachTable(table -> "'" + table.label() + "'"),
+                forEachTable(table -> "(SELECT id FROM " + name(table) + " LIMIT 1)"));
+    return Sql.text(connection, lock, name).equals(Optional.of("1"));
+  }
+
+  private static String forEachTable(Function<SqlTable, String> part) {
+    return Stream.of(SqlTable.values()).map(part).collect(Collectors.joining(", "));
   }
 }
