@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -84,6 +85,11 @@ final class CommitEvents {
   /** Whether only a view, trigger or function could have taken its statements to those tables. */
   boolean isOthersText() {
     return hasStatements && writes.reach().isEmpty();
+  }
+
+  /** Whether it surely changes no balance and no receipt. */
+  boolean writesOnlyMarkers() {
+    return !hasStatements && Set.of(SqlTable.MARKER).containsAll(writes.reach());
   }
 
   List<Change> changes() {

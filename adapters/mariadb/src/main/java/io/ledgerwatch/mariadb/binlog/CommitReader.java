@@ -59,6 +59,9 @@ final class CommitReader {
   /** Whether a file has been taken out of the binlog since then. */
   private boolean fileGone;
 
+  /** Whether the numbers have run on across a crash, and no position stands for the break yet. */
+  private boolean breakOwed;
+
   record Commit(long position, List<Change> changes) {}
 
   @SuppressWarnings("ArrayRecordComponent") // Compared by its contents.
@@ -183,7 +186,11 @@ final class CommitReader {
     // If InnoDB recovers no GTID, the numbers go on from the binlog's end whatever InnoDB holds. So
     // numbers that run on across a crash may hide commits that are missing, or are logged twice.
     if (crashed && sequence == previous + 1) {
-      landmarks.addGap(sequence, sequence, !fileGone);
+      if (fileGone) {
+        addGap(sequence, sequence, false);
+      } else {
+        breakOwed = true;
+      }
     }
     boolean unbroken = !restarted;
     boolean lost = fileGone;
@@ -206,7 +213,7 @@ final class CommitReader {
     if (sequence > delivered + 1 && unbroken) {
       omissions.add(new Omissions.Blank(delivered + 1, sequence - 1, false, anchor));
     } else if (sequence > delivered + 1) {
-      landmarks.addGap(delivered + 1, sequence - 1, !lost);
+      addGap(delivered + 1, sequence - 1, !lost);
     }
     return true;
   }
@@ -216,6 +223,12 @@ final class CommitReader {
     CommitEvents events = ended.events;
     Commit commit = new Commit(position, events.lacksRows() ? List.of() : events.changes());
     anchor = commit.changes().isEmpty() ? anchor : commit;
+    // A break hides the commit at its position. Every window ends in a marker, so one that waits
+    // for such a commit still falls in the window of the crash.
+    if (breakOwed && events.writesOnlyMarkers()) {
+      addGap(position, position, true);
+      breakOwed = false;
+    }
     if (position <= delivered) {
       return Optional.empty();
     }
@@ -235,6 +248,11 @@ final class CommitReader {
       omissions.addLocal(after, ended.label, writes.reach());
     }
     return Optional.empty();
+  }
+
+  private void addGap(long first, long last, boolean byCrash) {
+    omissions.carryLocalsOver(first, last);
+    landmarks.addGap(first, last, byCrash);
   }
 
   private static StoreException broken(String why) {

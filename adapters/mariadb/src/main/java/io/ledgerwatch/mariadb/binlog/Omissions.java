@@ -54,6 +54,12 @@ final class Omissions {
     }
   }
 
+  /** A gap is never read, so the stretch after it answers for the local commits in it. */
+  synchronized void carryLocalsOver(long first, long last) {
+    List.copyOf(locals.subMap(first - 1, last).values())
+        .forEach(local -> addLocal(last, local.gtid, local.tables));
+  }
+
   synchronized void add(Blank blank) {
     blanks.merge(blank.last, blank, (known, again) -> again.anchor == null ? known : again);
     if (blanks.size() > MAX_ENTRIES) {

@@ -13,6 +13,7 @@ import com.github.shyiko.mysql.binlog.event.RotateEventData;
 import com.github.shyiko.mysql.binlog.event.TableMapEventData;
 import com.github.shyiko.mysql.binlog.event.UpdateRowsEventData;
 import com.github.shyiko.mysql.binlog.event.XidEventData;
+import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.StoreException;
 import java.io.Serializable;
 import java.util.ArrayList;
@@ -21,8 +22,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** The shapes that a binlog has after a crash. Each commit sets one balance. */
+/** The shapes that a binlog has after a crash. Each commit sets one row. */
 class CommitReaderTest {
   private static final long NONE = BinlogFile.NONE;
 
@@ -45,17 +48,39 @@ class CommitReaderTest {
   }
 
   @Test
-  void numbersThatRunOnAcrossACrashAreABreak() {
+  void numbersThatRunOnAcrossACrashAreABreakThatHidesNoBalance() {
     open(0, file("log.1", 1, 3), file("log.2", 3, NONE));
     commit(1, 10);
     commit(2, 20);
     nextFile("log.2", CommitReader.ARTIFICIAL);
     commit(3, 20);
     commit(4, 30);
-    landmarks.requireNoGap(0, 2);
-    landmarks.requireNoGap(3, 4);
-    assertCollected(2, 3);
-    assertCollected(1, 4);
+    heartbeat(5);
+    commit(6, 40);
+    heartbeat(7);
+
+    assertThat(delivered).contains("3=20", "4=30");
+    landmarks.requireNoGap(0, 4);
+    landmarks.requireNoGap(5, 7);
+    assertCollected(4, 5);
+    assertCollected(1, 7);
+    assertThat(landmarks.breaks()).containsExactly(5L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {2, 9})
+  void aCommitOutsideTheClusterIsNotLostInTheBreakThatFollowsIt(long next) {
+    open(0, file("log.1", 1, next), file("log.2", next, NONE));
+    commit(1, 10);
+    commit(101, 1, "account", 1010);
+    nextFile("log.2", CommitReader.ARTIFICIAL);
+    heartbeat(next);
+    heartbeat(next + 1);
+
+    assertCollected(1, next);
+    long served = landmarks.breaks().get(0);
+    assertThatThrownBy(() -> omissions.requireNone(KeyRange.ALL, served, next + 1))
+        .hasMessageContaining("101-0-1");
   }
 
   @Test
@@ -167,29 +192,36 @@ class CommitReaderTest {
   }
 
   private void commit(long position, long balance) {
+    commit(1, position, "account", balance);
+  }
+
+  private void heartbeat(long position) {
+    commit(1, position, "marker", position);
+  }
+
+  private void commit(long domain, long position, String table, long value) {
     MariadbGtidEventData gtid = new MariadbGtidEventData();
-    gtid.setDomainId(1);
+    gtid.setDomainId(domain);
     gtid.setSequence(position);
     accept(EventType.MARIADB_GTID, gtid, 0);
-    update(5, "bank", balance);
-    update(6, "another", -1);
+    update(5, "bank", table, value);
+    update(6, "another", "account", -1);
     accept(EventType.XID, new XidEventData(), 0);
   }
 
-  private void update(long tableId, String database, long balance) {
+  private void update(long tableId, String database, String table, long value) {
     TableMapEventData map = new TableMapEventData();
     map.setTableId(tableId);
     map.setDatabase(database);
-    map.setTable("account");
-    map.setColumnTypes(new byte[] {8, 8});
+    map.setTable(table);
+    map.setColumnTypes(new byte[] {8, (byte) (table.equals("account") ? 8 : 15)});
     map.setColumnNullability(BitSet.valueOf(new long[] {2}));
     accept(EventType.TABLE_MAP, map, 0);
     UpdateRowsEventData update = new UpdateRowsEventData();
     update.setTableId(tableId);
     update.setIncludedColumns(BitSet.valueOf(new long[] {3}));
     update.setIncludedColumnsBeforeUpdate(update.getIncludedColumns());
-    update.setRows(
-        List.of(Map.entry(new Serializable[] {7L, 0L}, new Serializable[] {7L, balance})));
+    update.setRows(List.of(Map.entry(new Serializable[] {7L, 0L}, new Serializable[] {7L, value})));
     accept(EventType.UPDATE_ROWS, update, 0);
   }
 
