@@ -41,7 +41,6 @@ class GaleraNeighboursIT {
       new StoreAdapter.Needs(10, 10, Duration.ofMinutes(1), Duration.ofMinutes(1), 1, 1);
   private static final KeyRange ACCOUNTS = KeyRange.table(Keys.ACCOUNTS);
   private static final String EDIT = "UPDATE account SET balance = balance + %d WHERE id = 3;";
-  private static final String PRIVILEGES = "EXECUTE, EVENT ON `ledgerwatch%`.*";
 
   @TempDir static Path dir;
   private static SharedGalera cluster;
@@ -101,14 +100,12 @@ class GaleraNeighboursIT {
 
   @Test
   void aDatabaseStaysUnlessItIsSeenToHaveNoRoutine() throws Exception {
-    sql("CREATE PROCEDURE report() SELECT 4711; REVOKE " + PRIVILEGES + " FROM tester@127.0.0.1");
-    try {
-      adapter.remove(settings);
-      assertThat(sql("SHOW TABLES; CALL report()")).isEqualTo("4711");
-      assertThat(adapter.remains(settings).get(0)).contains("EXECUTE and EVENT");
-    } finally {
-      sql("GRANT " + PRIVILEGES + " TO tester@127.0.0.1");
-    }
+    sql("CREATE PROCEDURE report() SELECT 4711");
+
+    adapter.remove(settings);
+
+    assertThat(sql("SHOW TABLES; CALL report()")).isEqualTo("4711");
+    assertThat(adapter.remains(settings).get(0)).contains("EXECUTE and EVENT");
   }
 
   @Test

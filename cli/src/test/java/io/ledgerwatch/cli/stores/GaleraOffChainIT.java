@@ -69,10 +69,16 @@ class GaleraOffChainIT {
   void aNodeThatIsVotedOutIsBlamedForItsOwnCommit() throws Exception {
     try (Run run = Run.light(dir, "mariadb.toml", "duration=2m")) {
       run.awaitLoad();
+      // It may wait for a transfer that is ordered behind one which waits for it. No server sees
+      // that deadlock, so it gives up soon and is sent again.
+      String delete =
+          "SET wsrep_on = OFF, innodb_lock_wait_timeout = 1;"
+              + " DELETE FROM ledgerwatch.account WHERE id >= 1000; SELECT @@last_gtid";
       String gtid =
-          sql(
-              3,
-              "SET wsrep_on = OFF; DELETE FROM ledgerwatch.account WHERE id >= 1000; SELECT @@last_gtid");
+          await()
+              .atMost(Duration.ofMinutes(1))
+              .ignoreExceptionsInstanceOf(AssertionError.class)
+              .until(() -> sql(3, delete), any -> true);
       await()
           .atMost(Duration.ofMinutes(1))
           .until(

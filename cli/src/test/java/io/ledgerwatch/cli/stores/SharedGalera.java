@@ -22,14 +22,18 @@ final class SharedGalera implements AutoCloseable {
   static final int NODES = 3;
   static final int REPLICA = NODES;
 
+  /** The login that also has the manual's grant for dropping the database. */
+  static final String CLEANER = "cleaner";
+
   private static final String SET_UP =
       """
       FLUSH PRIVILEGES;
       CREATE DATABASE shop;
       CREATE TABLE shop.orders (id bigint PRIMARY KEY AUTO_INCREMENT) ENGINE = InnoDB;
-      CREATE USER tester@'127.0.0.1' IDENTIFIED BY '%1$s';
-      GRANT SELECT, INSERT, UPDATE, CREATE, DROP, EXECUTE, EVENT ON `ledgerwatch%%`.* TO tester@'127.0.0.1';
-      GRANT REPLICATION SLAVE, BINLOG MONITOR ON *.* TO tester@'127.0.0.1';
+      CREATE USER tester@'127.0.0.1' IDENTIFIED BY '%1$s', cleaner@'127.0.0.1' IDENTIFIED BY '%1$s';
+      GRANT SELECT, INSERT, UPDATE, CREATE, DROP ON `ledgerwatch%%`.* TO tester@'127.0.0.1', cleaner@'127.0.0.1';
+      GRANT REPLICATION SLAVE, BINLOG MONITOR ON *.* TO tester@'127.0.0.1', cleaner@'127.0.0.1';
+      GRANT EXECUTE, EVENT ON `ledgerwatch%%`.* TO cleaner@'127.0.0.1';
       CREATE USER replica@'127.0.0.1' IDENTIFIED BY '%1$s';
       GRANT REPLICATION SLAVE ON *.* TO replica@'127.0.0.1';
       """;
@@ -43,7 +47,7 @@ final class SharedGalera implements AutoCloseable {
       SELECT * FROM mysql.db;
       SELECT * FROM information_schema.global_variables
         WHERE variable_name NOT RLIKE 'auto_increment|gtid_.*(pos|state)|wsrep_(start_position|provider_options)';
-      SELECT command FROM information_schema.processlist WHERE user = 'tester';
+      SELECT command FROM information_schema.processlist WHERE user IN ('tester', 'cleaner');
       SHOW STATUS LIKE 'wsrep_local_state_comment';
       SHOW STATUS LIKE 'wsrep_cluster_size';
       SHOW STATUS LIKE 'slave_running'""";

@@ -55,6 +55,7 @@ class SharedGaleraIT {
   @BeforeEach
   void takeStock() throws Exception {
     visitor = new Visitor(dir, "mariadb", cluster.endpoints(), cluster.password);
+    visitor.cleanAs(SharedGalera.CLEANER);
     stock = cluster.stock();
   }
 

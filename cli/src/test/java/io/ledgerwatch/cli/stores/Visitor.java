@@ -31,6 +31,7 @@ final class Visitor {
   Visitor(Path dir, String kind, List<String> endpoints, String password) throws IOException {
     this.dir = dir;
     Files.writeString(dir.resolve("user"), USER);
+    cleanAs(USER);
     Files.writeString(dir.resolve("password"), password);
     Files.writeString(
         dir.resolve("plan.toml"),
@@ -49,6 +50,11 @@ final class Visitor {
                 kind,
                 endpoints.stream().map(each -> "'" + each + "'").collect(Collectors.joining(",")),
                 login()));
+  }
+
+  /** Names the user for {@code doctor} and {@code clean}, who has the same password. */
+  void cleanAs(String user) throws IOException {
+    Files.writeString(dir.resolve("cleaner"), user);
   }
 
   String login() {
@@ -118,6 +124,9 @@ final class Visitor {
   private Program start(List<String> command, String... settings) throws IOException {
     List<String> words = new ArrayList<>(command);
     words.add("plan.toml");
+    if (!command.get(0).equals("run")) {
+      words.addAll(List.of("--set", "store.options.user_file=" + dir.resolve("cleaner")));
+    }
     for (String setting : settings) {
       words.addAll(List.of("--set", setting));
     }
