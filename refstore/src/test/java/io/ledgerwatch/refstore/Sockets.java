@@ -24,7 +24,7 @@ public final class Sockets implements AutoCloseable {
         self -> {
           SocketNetwork network =
               new SocketNetwork(
-                  new SocketNetwork.Settings(self, addresses::get, secret, null, 1),
+                  new SocketNetwork.Settings(self, addresses::get, secret, false, null, 1),
                   peer -> cutOff.contains(self) == cutOff.contains(peer));
           addresses.put(
               self,

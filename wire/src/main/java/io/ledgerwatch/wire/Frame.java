@@ -18,10 +18,10 @@ record Frame(long call, int word, In body) {
   static final int OK = 0;
   static final int FAILED = 1;
   private static final int HEADER_BYTES = Long.BYTES + Integer.BYTES;
+  static final int MAX_BYTES = Integer.BYTES + HEADER_BYTES + Network.MAX_BODY_BYTES;
 
   static LengthFieldBasedFrameDecoder decoder() {
-    int limit = Integer.BYTES + HEADER_BYTES + Network.MAX_BODY_BYTES;
-    return new LengthFieldBasedFrameDecoder(limit, 0, Integer.BYTES, 0, Integer.BYTES);
+    return new LengthFieldBasedFrameDecoder(MAX_BYTES, 0, Integer.BYTES, 0, Integer.BYTES);
   }
 
   static Frame read(ByteBuf buffer) {

@@ -30,7 +30,8 @@ import org.slf4j.LoggerFactory;
  * each side: | HMAC-SHA256 of its role, both nonces and both names: 32 |
  * </pre>
  *
- * <p>The listener sends its proof only after it has checked the caller's.
+ * <p>The listener sends its proof only after it has checked the caller's. The keys of a {@link
+ * Seal} are made as the proofs are, and never sent.
  */
 final class Handshake extends ByteToMessageDecoder {
   private static final Logger LOG = LoggerFactory.getLogger(Handshake.class);
@@ -40,11 +41,19 @@ final class Handshake extends ByteToMessageDecoder {
   private static final int LIMIT_SECONDS = 10;
 
   private final List<Way> ways;
+  private final boolean sealed;
   private final @Nullable String wantedPeer;
   private final Set<String> strangers;
   private final byte[] hello;
   private byte @Nullable [] peerHello;
   private boolean done;
+
+  /** What a digest of both greetings is for. */
+  private enum Use {
+    LISTENERS_PROOF,
+    CALLERS_PROOF,
+    KEY
+  }
 
   /** A secret, and the handlers of frames for a peer of some name that knows it. */
   record Way(String secret, Function<String, List<ChannelHandler>> handlers) {}
@@ -53,10 +62,17 @@ final class Handshake extends ByteToMessageDecoder {
    * Makes the handler for one side of one connection.
    *
    * @param ways a caller has one, and a listener takes any of its own
+   * @param sealed whether frames are signed
    * @param wantedPeer the node being called, or null on the listening side
    * @param strangers the failures that have been logged; a stranger dials many times a second
    */
-  Handshake(String self, List<Way> ways, @Nullable String wantedPeer, Set<String> strangers) {
+  Handshake(
+      String self,
+      List<Way> ways,
+      boolean sealed,
+      @Nullable String wantedPeer,
+      Set<String> strangers) {
+    this.sealed = sealed;
     this.ways = ways;
     this.wantedPeer = wantedPeer;
     this.strangers = strangers;
@@ -116,6 +132,14 @@ final class Handshake extends ByteToMessageDecoder {
         context.writeAndFlush(Unpooled.wrappedBuffer(proof(known, false, hello, theirs)));
       }
       done = true;
+      if (sealed) {
+        context
+            .pipeline()
+            .addLast(
+                new Seal(
+                    mac(digest(known, Use.KEY, hello, theirs)),
+                    mac(digest(known, Use.KEY, theirs, hello))));
+      }
       context.pipeline().addLast(Frame.decoder());
       known.handlers().apply(peer).forEach(context.pipeline()::addLast);
       context.pipeline().remove(this);
@@ -134,10 +158,20 @@ final class Handshake extends ByteToMessageDecoder {
 
   private static byte[] proof(Way way, boolean ofCaller, byte[] prover, byte[] verifier)
       throws GeneralSecurityException {
+    return digest(way, ofCaller ? Use.CALLERS_PROOF : Use.LISTENERS_PROOF, prover, verifier);
+  }
+
+  private static byte[] digest(Way way, Use use, byte[] from, byte[] to)
+      throws GeneralSecurityException {
+    Mac mac = mac(way.secret().getBytes(StandardCharsets.UTF_8));
+    mac.update(use.name().getBytes(StandardCharsets.UTF_8));
+    mac.update(from);
+    return mac.doFinal(to);
+  }
+
+  private static Mac mac(byte[] key) throws GeneralSecurityException {
     Mac mac = Mac.getInstance("HmacSHA256");
-    mac.init(new SecretKeySpec(way.secret().getBytes(StandardCharsets.UTF_8), mac.getAlgorithm()));
-    mac.update((byte) (ofCaller ? 1 : 0));
-    mac.update(prover);
-    return mac.doFinal(verifier);
+    mac.init(new SecretKeySpec(key, mac.getAlgorithm()));
+    return mac;
   }
 }

@@ -51,12 +51,14 @@ public final class SocketNetwork implements Network, AutoCloseable {
    *
    * @param addresses gives the address of a node by name, each time that it is dialled
    * @param secret what every node of the run knows, and nobody else
+   * @param exposed whether traffic may leave the machine. Without TLS each frame is then signed
    * @param threads how many network threads to run
    */
   public record Settings(
       String self,
       Function<String, InetSocketAddress> addresses,
       String secret,
+      boolean exposed,
       @Nullable Tls tls,
       int threads) {
     @Override
@@ -169,7 +171,7 @@ public final class SocketNetwork implements Network, AutoCloseable {
             .pipeline()
             .addLast(
                 new FlushConsolidationHandler(256, true),
-                new Handshake(self(), ways, peer, strangers));
+                new Handshake(self(), ways, settings.exposed() && tls == null, peer, strangers));
       }
     };
   }

@@ -242,7 +242,8 @@ class SocketNetworkTest {
 
   private SocketNetwork node(String name, String secret, Tls tls, Gate gate) {
     SocketNetwork node =
-        new SocketNetwork(new SocketNetwork.Settings(name, addresses::get, secret, tls, 1), gate);
+        new SocketNetwork(
+            new SocketNetwork.Settings(name, addresses::get, secret, true, tls, 1), gate);
     nodes.add(node);
     node.serve(
         ECHO,

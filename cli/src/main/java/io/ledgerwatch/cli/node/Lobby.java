@@ -127,7 +127,8 @@ public final class Lobby implements AutoCloseable {
 
   private SocketNetwork network(String self, String secret) {
     return new SocketNetwork(
-        new SocketNetwork.Settings(self, wiring::resolve, secret, wiring.tls(), 1), Gate.OPEN);
+        new SocketNetwork.Settings(self, wiring::resolve, secret, true, wiring.tls(), 1),
+        Gate.OPEN);
   }
 
   private List<String> nodes(String of) {

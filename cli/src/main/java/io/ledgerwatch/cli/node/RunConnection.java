@@ -32,7 +32,9 @@ public final class RunConnection implements AutoCloseable {
     String secret = Secret.of(folder, wiring);
     network =
         new SocketNetwork(
-            new SocketNetwork.Settings(self, wiring::resolve, secret, wiring.tls(), threads), gate);
+            new SocketNetwork.Settings(
+                self, wiring::resolve, secret, Secret.isOfFleet(folder), wiring.tls(), threads),
+            gate);
   }
 
   /** For a process that is no node: it only calls, and no partition applies to it. */

@@ -38,6 +38,10 @@ public final class Secret {
     return token;
   }
 
+  static boolean isOfFleet(RunFolder folder) {
+    return !Files.exists(folder.secret());
+  }
+
   static String of(RunFolder folder, Wiring wiring) {
     return RunFolder.read(folder.secret())
         .orElseGet(() -> inFleet(wiring, Identity.read(folder).map(Identity::run).orElse("")));

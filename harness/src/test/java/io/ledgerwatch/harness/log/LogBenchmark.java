@@ -164,7 +164,7 @@ public final class LogBenchmark {
         name -> new InetSocketAddress(InetAddress.getLoopbackAddress(), port + names.indexOf(name));
     SocketNetwork network =
         new SocketNetwork(
-            new SocketNetwork.Settings(self, addresses, "benchmark", null, 1), peer -> true);
+            new SocketNetwork.Settings(self, addresses, "benchmark", false, null, 1), peer -> true);
     network.listen(addresses.apply(self));
     return network;
   }

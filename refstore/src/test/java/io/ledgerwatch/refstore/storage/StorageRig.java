@@ -253,7 +253,7 @@ final class StorageRig implements AutoCloseable {
   private SocketNetwork listen(String node) {
     SocketNetwork network =
         new SocketNetwork(
-            new SocketNetwork.Settings(node, addresses::get, "a test's secret", null, 1),
+            new SocketNetwork.Settings(node, addresses::get, "a test's secret", false, null, 1),
             peer -> cutOff.contains(peer) == cutOff.contains(node));
     InetSocketAddress any = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     addresses.put(node, network.listen(addresses.getOrDefault(node, any)));
