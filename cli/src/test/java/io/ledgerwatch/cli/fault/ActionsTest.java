@@ -1,8 +1,8 @@
 package io.ledgerwatch.cli.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assumptions.assumeThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.plan.Plan;
@@ -73,7 +73,7 @@ class ActionsTest {
 
   private static void needs(Optional<String> lack) {
     if (System.getenv("CI") == null) {
-      assumeThat(lack).isEmpty();
+      assumeTrue(lack.isEmpty(), () -> "needs " + lack.orElse(""));
     }
   }
 
