@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -21,9 +22,15 @@ import java.util.function.Supplier;
 final class Entrance {
   static final String ENDED =
       "The run of this folder has ended without this host. Name another folder with --out.";
+  static final String UNMARKED =
+      "The store no longer has the mark of this folder's run: its prefix was cleaned or used again,"
+          + " or the store lost it. The run cannot go on. Name another folder with --out.";
   static final String OTHER_PLAN =
       "The other hosts have another plan, so this one does not know this run's secret and takes no"
           + " part. Give every host the same plan.";
+
+  /** A new folder has nothing to add to such a run, so it takes no host's word for it. */
+  private static final Set<Word> DISOWNED = Set.of(Word.RELEASED, Word.DOES_NOT_HOLD);
 
   private final Panel panel;
   private final String host;
@@ -74,7 +81,8 @@ final class Entrance {
   private Optional<Identity> back(Identity mine, Map<String, Greeting> others) {
     Map<String, Greeting> heard = withOwn(others);
     Optional<Identity> live = panel.live(heard);
-    if (live.equals(Optional.of(mine))) {
+    Word word = store.apply(mine);
+    if (live.equals(Optional.of(mine)) && word != Word.RELEASED) {
       return live;
     }
     if (live.isPresent() || Panel.at(Stage.OVER, heard).contains(mine)) {
@@ -82,11 +90,12 @@ final class Entrance {
     }
     boolean quorum = panel.isQuorum(panel.holders(heard, mine));
     boolean admitted =
-        switch (store.apply(mine)) {
+        switch (word) {
           case HOLDS -> quorum || Panel.atWork(heard).contains(mine);
           case NO_PREFIX -> quorum;
           case NO_ANSWER -> false;
-          case DOES_NOT_HOLD -> throw new UsageException(ENDED);
+          case RELEASED -> throw new UsageException(ENDED);
+          case DOES_NOT_HOLD -> throw new UsageException(UNMARKED);
         };
     return admitted ? Optional.of(mine) : Optional.empty();
   }
@@ -97,6 +106,8 @@ final class Entrance {
     Optional<Identity> live =
         panel
             .live(heard)
+            .map(this::ofThisPlan)
+            .filter(run -> !DISOWNED.contains(store.apply(run)))
             .or(() -> atWork.stream().filter(run -> store.apply(run) == Word.HOLDS).findFirst());
     if (live.isPresent()) {
       return live.map(this::ofThisPlan);

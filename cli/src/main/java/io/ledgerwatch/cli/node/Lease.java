@@ -31,6 +31,7 @@ final class Lease implements Supplier<CompletableFuture<Boolean>> {
   private final Function<String, CompletableFuture<Optional<Greeting>>> hosts;
   private final LongSupplier nanoTime;
   private volatile long confirmedAtNanos;
+  private volatile boolean released;
   private long askedAtNanos;
   private CompletableFuture<Boolean> renewal = GRANTED;
 
@@ -66,7 +67,7 @@ final class Lease implements Supplier<CompletableFuture<Boolean>> {
       renewal =
           mark.get()
               .completeOnTimeout(RunMark.Word.NO_ANSWER, MARK_MILLIS, TimeUnit.MILLISECONDS)
-              .thenCompose(word -> word == RunMark.Word.HOLDS ? GRANTED : askHosts())
+              .thenCompose(this::confirm)
               .thenApply(
                   yes -> {
                     if (yes) {
@@ -76,6 +77,16 @@ final class Lease implements Supplier<CompletableFuture<Boolean>> {
                   });
     }
     return renewal;
+  }
+
+  private CompletableFuture<Boolean> confirm(RunMark.Word word) {
+    if (word == RunMark.Word.RELEASED) {
+      released = true;
+    }
+    if (released) {
+      return CompletableFuture.completedFuture(false);
+    }
+    return word == RunMark.Word.HOLDS ? GRANTED : askHosts();
   }
 
   /**

@@ -22,6 +22,9 @@ public record RunMark(Store store) {
   /** What a real store says when it is asked whether a run holds its prefix. */
   public enum Word {
     HOLDS,
+    /** The run's own first host saw it end, and gave the prefix up. */
+    RELEASED,
+    /** The mark is gone or another run's, which a fault of the store can also bring about. */
     DOES_NOT_HOLD,
     NO_ANSWER,
     /** The store's nodes are the run's own, so no other run can have touched it. */
@@ -32,7 +35,7 @@ public record RunMark(Store store) {
   public CompletableFuture<Word> says(Identity run) {
     return store
         .readLatest(new long[] {KEY})
-        .thenApply(row -> text(row).equals(run.run()) ? Word.HOLDS : Word.DOES_NOT_HOLD)
+        .thenApply(row -> word(text(row), run.run()))
         .exceptionally(silent -> Word.NO_ANSWER);
   }
 
@@ -45,6 +48,13 @@ public record RunMark(Store store) {
   public boolean end(String run) {
     Predicate<String> ours = now -> now.isEmpty() || now.equals(run) || now.equals(run + ENDED);
     return replace(ours, run + ENDED) || read().map(RunMark::text).filter(ours.negate()).isEmpty();
+  }
+
+  private static Word word(String mark, String run) {
+    if (mark.equals(run)) {
+      return Word.HOLDS;
+    }
+    return mark.equals(run + ENDED) ? Word.RELEASED : Word.DOES_NOT_HOLD;
   }
 
   private boolean replace(Predicate<String> may, String value) {

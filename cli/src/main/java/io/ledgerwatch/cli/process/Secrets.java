@@ -54,7 +54,10 @@ public final class Secrets {
     Stream<String> files =
         Stream.concat(
             stores.stream()
-                .flatMap(store -> Stream.of("password_file", "key_file").map(store.options()::get))
+                .flatMap(
+                    store ->
+                        Stream.of("password_file", "key_file", "token_file")
+                            .map(store.options()::get))
                 .filter(Objects::nonNull),
             Stream.of(folder.secret(), keys.password(), keys.key()).map(Path::toString));
     spellings =

@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Six hosts, of which "a" is the founder. */
 class EntranceTest {
@@ -80,12 +79,13 @@ class EntranceTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "over a third of the hosts are taken for a live run, whatever the store says",
-      withExceptions = AssertionError.class)
   void noNewHostJoinsHalfAFleetThatHasOutlastedItsRun() {
+    Map<String, Greeting> stale = Map.of("d", in(OLD), "e", in(OLD), "f", in(OLD));
     store = Word.DOES_NOT_HOLD;
-    assertThat(fresh("b").hear(Map.of("d", in(OLD), "e", in(OLD), "f", in(OLD)))).isEmpty();
+    assertThat(fresh("b").hear(stale)).isEmpty();
+    store = Word.RELEASED;
+    assertThat(fresh("b").hear(stale)).isEmpty();
+    assertThatThrownBy(() -> back("c", OLD).hear(stale)).hasMessage(Entrance.ENDED);
   }
 
   @Test
@@ -108,7 +108,7 @@ class EntranceTest {
     store = Word.HOLDS;
     assertThat(back("b", OLD).hear(allBack)).contains(OLD);
     store = Word.DOES_NOT_HOLD;
-    assertThatThrownBy(() -> back("b", OLD).hear(allBack)).hasMessage(Entrance.ENDED);
+    assertThatThrownBy(() -> back("b", OLD).hear(allBack)).hasMessage(Entrance.UNMARKED);
   }
 
   @Test
@@ -127,6 +127,7 @@ class EntranceTest {
   @Test
   void aHostWithAnotherPlanTakesNoPart() {
     Identity other = new Identity("tonight", "another plan");
+    store = Word.DOES_NOT_HOLD;
     assertThatThrownBy(() -> fresh("b").hear(Map.of("a", new Greeting(Stage.OFFERS, other))))
         .hasMessage(Entrance.OTHER_PLAN);
     assertThatThrownBy(

@@ -96,6 +96,14 @@ class EvidenceWriterTest {
   }
 
   @Test
+  void aTokenInAFileIsHidden() throws IOException {
+    Path file = Files.writeString(dir.resolve("token"), "abcd.efgh\n");
+    String toml = "store.kind = 'etcd'\nstore.options.token_file = '%s'".formatted(file);
+    assertThat(new Secrets(PlanFile.of("plan", toml).plan(), folder, Map.of()).hide("is abcd.efgh"))
+        .isEqualTo("is [hidden]");
+  }
+
+  @Test
   void secretsInTheEnvironmentAreHidden() {
     Map<String, String> environment =
         Map.of("LEDGERWATCH_TOKEN", "abcd", "LEDGERWATCH_STORE_PASSWORD", "abcdef", "PWD", "/home");

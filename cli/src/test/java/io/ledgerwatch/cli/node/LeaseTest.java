@@ -46,6 +46,15 @@ class LeaseTest {
   }
 
   @Test
+  void noNumberOfHostsRenewsItOnceThePrefixHasBeenReleased() {
+    hosts.putAll(Map.of("b", IN, "c", IN, "d", IN));
+    for (Word word : List.of(Word.RELEASED, Word.DOES_NOT_HOLD, Word.NO_ANSWER)) {
+      mark = word;
+      assertThat(afterStandingStill()).as("then %s", word).isFalse();
+    }
+  }
+
+  @Test
   void aHostThatHasOutlastedItsRunHasNone() {
     mark = Word.DOES_NOT_HOLD;
     assertThat(afterStandingStill()).isFalse();

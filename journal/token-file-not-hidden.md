@@ -1,0 +1,5 @@
+# An etcd token was not among the known secrets
+
+**Found by** a model developer of the etcd adapter, by reading. The text of `token_file` was not hidden in logs and evidence, as that of `password_file` and `key_file` is.
+
+`Secrets` now reads that file too. `EvidenceWriterTest.aTokenInAFileIsHidden` shows it.
