@@ -39,4 +39,4 @@ is a place where an error is told by its text; the throwaway cluster's test fail
 ## Shaded libraries
 
 gRPC brings Netty 4.1.133; a BOM lifts it to 4.1.142. Ratis's newest third-party jar has a relocated 4.1.136. It stays: the reference store gives Ratis
-its own transport, so that Netty opens no socket and parses nothing.
+its own transport, so that Netty opens no socket and parses nothing. In a run with a killed commit node, `-Xlog:class+load` showed only its `util` packages: no codec, handler or transport.
