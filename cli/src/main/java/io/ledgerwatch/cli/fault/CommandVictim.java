@@ -6,10 +6,12 @@ import io.ledgerwatch.harness.facts.Deed;
 import io.ledgerwatch.harness.facts.Deeds;
 import io.ledgerwatch.report.AppliedFault;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** A node that is reached through the plan's {@code [store.commands]}. */
@@ -21,8 +23,8 @@ final class CommandVictim implements Victim {
   /** The faults to undo, by their commands. */
   private final Map<String, Effect> applied = new LinkedHashMap<>();
 
-  /** Whether a command has killed it, so that there is no pause left to end. */
-  private boolean killed;
+  /** The commands that have put it in a state which, as far as is known, it is still in. */
+  private final Set<String> holding = new HashSet<>();
 
   CommandVictim(StoreCommands commands, DeedBook book, StoreCommands.Target target) {
     this.commands = commands;
@@ -47,14 +49,23 @@ final class CommandVictim implements Victim {
           book.intend(commands.has(effect.undoCommand()) ? deed.with(Deed.Undo.OWED) : deed);
           applied.put(effect.command(), effect);
         };
-    boolean state = List.of(Action.KILL, Action.PAUSE, Action.PARTITION).contains(effect.action());
-    if (state && applied.containsKey(effect.command())) {
+    if (holding.contains(effect.command())) {
       writeDown.run();
-    } else {
-      commands.run(effect.command(), target, variables(episode), writeDown);
-      killed |= effect.action().kills();
+      return Optional.of("another fault held it so already, and no command was run");
+    }
+    commands.run(effect.command(), target, variables(episode), writeDown);
+    if (List.of(Action.KILL, Action.PAUSE, Action.PARTITION).contains(effect.action())) {
+      holding.add(effect.command());
+    }
+    if (effect.action().kills()) {
+      undone(other -> other.action() == Action.PAUSE);
     }
     return Optional.of(AppliedFault.ONLY_RAN);
+  }
+
+  /** It answers, so something else has ended its kill or pause, as a supervisor does. */
+  void revived() {
+    holding.removeAll(List.of(Action.KILL.verb(), Action.PAUSE.verb()));
   }
 
   /**
@@ -66,21 +77,16 @@ final class CommandVictim implements Victim {
     for (Deed deed : owed()) {
       Effect effect = commands.effect(deed);
       applied.putIfAbsent(effect.command(), effect);
-      killed |= deed.applied() && effect.action().kills();
     }
     boolean stopped = inForce.stream().anyMatch(episode -> episode.action().stops());
     List<String> held = inForce.stream().map(episode -> episode.effect().undoCommand()).toList();
-    if (killed) {
-      undone(effect -> effect.action() == Action.PAUSE);
-    }
-    killed &= stopped;
     IOException failure = null;
-    // A member is healed before it is restarted.
-    for (boolean stops : List.of(false, true)) {
+    // A member is healed and resumed before it is restarted.
+    for (boolean kills : List.of(false, true)) {
       for (Effect effect : List.copyOf(applied.values())) {
         String undo = effect.undoCommand();
-        if (effect.action().stops() == stops
-            && !(stops ? stopped : held.contains(undo))
+        if (effect.action().kills() == kills
+            && !(effect.action().kills() ? stopped : held.contains(undo))
             && applied.containsValue(effect)) {
           try {
             commands.run(undo, target, Map.of(), () -> {});
@@ -130,6 +136,7 @@ final class CommandVictim implements Victim {
 
   private void undone(Predicate<Effect> which) {
     if (applied.values().removeIf(which)) {
+      holding.retainAll(applied.keySet());
       book.keep(
           Deeds.of(
               owed().stream()

@@ -213,7 +213,20 @@ public final class Injector implements AutoCloseable {
     return waiting.isEmpty() && operations.idle();
   }
 
-  /** Drops the commands that have not begun, but for those that end a fault. For any thread. */
+  /** Whether a fault that is overdue has yet to take effect, on nodes that are known. */
+  public boolean applying() {
+    long due = commands.nowMillis() - PUNCTUAL_MILLIS;
+    return operations.applyingSince(due)
+        || waiting.stream().anyMatch(one -> !one.nodes().isEmpty());
+  }
+
+  /** No fault counts that has not taken effect by now, so none is begun. */
+  public void auditEnded() {
+    cutShort();
+    operations.auditEnded();
+  }
+
+  /** Drops the commands that have not begun, but for those that end a fault. */
   public void cutShort() {
     commands.stop();
   }

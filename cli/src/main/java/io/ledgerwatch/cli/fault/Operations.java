@@ -50,6 +50,7 @@ final class Operations implements AutoCloseable {
 
   private final Set<Integer> beginning = new HashSet<>();
   private int failovers;
+  private boolean audited;
 
   private record Copy(long doneMillis, Set<String> nodes) {}
 
@@ -170,6 +171,17 @@ final class Operations implements AutoCloseable {
 
   boolean idle() {
     return pending.isEmpty();
+  }
+
+  /** Whether a fault that was handed to its nodes before this time has yet to take effect. */
+  boolean applyingSince(long millis) {
+    return beginning.stream().anyMatch(number -> handedAt.getOrDefault(number, 0L) < millis);
+  }
+
+  /** What takes effect from now on is undone as usual, but has tested nothing. */
+  void auditEnded() {
+    report();
+    audited = true;
   }
 
   /** Whether the store is changing its leader on our order. */
@@ -299,7 +311,9 @@ final class Operations implements AutoCloseable {
     answers.forEach(
         (node, answer) ->
             answer.map(Objects.requireNonNull(deeds.get(node))::seen).ifPresent(hits::add));
-    if (!hits.isEmpty()) {
+    if (!hits.isEmpty() && audited) {
+      listener.warned().accept(sentence(episode, "counted", "it struck after the last audit"));
+    } else if (!hits.isEmpty()) {
       book.note(Deeds.of(hits));
     } else if (answers.size() == episode.nodes().size()) {
       String cause = String.join(", ", episode.nodes()) + " had died already";

@@ -50,6 +50,12 @@ final class WatchedMember implements Victim {
    * Waits for a member that may still be starting, as only one that answers can be seen to stop.
    */
   void lookBefore(Episode episode) {
+    if (episode.action().stops()
+        && inForce.stream().anyMatch(other -> other.action().stops())
+        && store.life(name).isPresent()) {
+      inForce.removeIf(other -> other.action().stops());
+      commands.revived();
+    }
     if (showsAsSilence(episode)) {
       within(
           () -> {

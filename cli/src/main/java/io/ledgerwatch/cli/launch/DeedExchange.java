@@ -38,9 +38,7 @@ final class DeedExchange {
 
   /** Asks the auditors, and tells them what this launcher knows. */
   CompletableFuture<Optional<Known>> poll() {
-    if (site.host() != null) {
-      observer.learn(Facts.of(book.known()));
-    }
+    observer.learn(Facts.of(book.known()));
     return observer.poll();
   }
 
@@ -65,7 +63,7 @@ final class DeedExchange {
     return work.join();
   }
 
-  /** Has the other hosts wait for this one. */
+  /** Has the close, or after it the other hosts, wait for this one. */
   void beat() {
     book.note(book.known().beat());
   }

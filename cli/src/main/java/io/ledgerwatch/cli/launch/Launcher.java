@@ -7,6 +7,7 @@ import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.cli.fault.DeedBook;
 import io.ledgerwatch.cli.fault.Dues;
 import io.ledgerwatch.cli.fault.Leftovers;
+import io.ledgerwatch.cli.node.Survivors;
 import io.ledgerwatch.cli.plan.ExitStatus;
 import io.ledgerwatch.cli.plan.Node;
 import io.ledgerwatch.cli.plan.Plan;
@@ -15,6 +16,7 @@ import io.ledgerwatch.cli.store.RunStore;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.auditor.RunObserver;
 import io.ledgerwatch.harness.facts.Deeds;
+import io.ledgerwatch.harness.facts.Saved;
 import io.ledgerwatch.harness.log.reader.ArchiveWait;
 import io.ledgerwatch.report.Report;
 import io.ledgerwatch.report.Reporter;
@@ -48,6 +50,10 @@ public final class Launcher {
   private final ReportFiles files;
   private final List<View> views = new ArrayList<>();
   private Optional<Report> earlier = Optional.empty();
+
+  /** A host that comes back leaves its report alone until it has as much to say. */
+  private volatile boolean keepsEarlier;
+
   private volatile @Nullable Reporter reporter;
   private @Nullable Watch watch;
   private @Nullable DeedBook book;
@@ -56,7 +62,12 @@ public final class Launcher {
     this.plan = plan;
     this.keepStore = keepStore;
     files = new ReportFiles(dir);
-    views.add(files);
+    views.add(
+        report -> {
+          if (!keepsEarlier) {
+            files.show(report);
+          }
+        });
     views.addAll(moreViews);
   }
 
@@ -121,18 +132,32 @@ public final class Launcher {
     if (book != null) {
       account(book, deployment, objections, interrupt);
     }
-    if (watch != null) {
-      watch.writeEvidence();
-    }
+    Runnable writeEvidence = watch == null ? recall(deployment) : watch::writeEvidence;
+    writeEvidence.run();
+    keepsEarlier = false;
     if (watch == null || !watch.passed() || !objections.isEmpty()) {
       deployment.space().shortage().ifPresent(reporter()::cause);
     }
     Report report = reporter().finish(objections);
-    if (watch != null) {
-      // The evidence holds the report, which is only now final.
-      watch.writeEvidence();
-    }
+    // The evidence holds the report, which is only now final.
+    writeEvidence.run();
     return report;
+  }
+
+  /**
+   * For a launcher that never got to watch the run: reports what its folder knows, and gives the
+   * task that writes the evidence of that.
+   */
+  private Runnable recall(Deployment deployment) {
+    Optional<Saved> kept =
+        deployment.rejoined() ? Survivors.load(List.of(deployment.folder())) : Optional.empty();
+    if (kept.isEmpty()) {
+      return () -> {};
+    }
+    reporter().state(kept.get().state(false));
+    EvidenceWriter writer =
+        new EvidenceWriter(deployment.folder(), plan, reporter(), Optional.empty());
+    return () -> writer.write(reporter().findings(), kept.get()::evidence);
   }
 
   /** Adds what the launchers owe to the objections, and writes down this one's last word. */
@@ -177,6 +202,7 @@ public final class Launcher {
 
   private List<Reason> conduct(Deployment deployment, Interrupt interrupt) throws IOException {
     earlier = deployment.rejoined() ? Collector.readReport(deployment.folder()) : Optional.empty();
+    keepsEarlier = earlier.isPresent();
     // A report exists from the start, but a store names its copies only once it is up.
     startReport(deployment);
     DeedBook deeds = new DeedBook(deployment.folder(), plan);
@@ -202,6 +228,7 @@ public final class Launcher {
             deployment.site().first());
     deployment.start(node -> true);
     watch = new Watch(deployment, observer, reporter(), interrupt, deeds, keepStore);
+    keepsEarlier = false;
     List<Reason> objections;
     Chronicler chronicler = new Chronicler(deployment, reporter());
     try (chronicler) {

@@ -156,6 +156,9 @@ final class Watch {
         step(injector, hearing).ifPresent(objections::add);
         interrupt.sleep(TICK);
       }
+      if (ended()) {
+        injector.auditEnded();
+      }
       objections.forEach(book::object);
       if (passed() && !tookPart) {
         objections.add(new Reason(ReasonCode.NO_LEADER, Joining.OVER_ALREADY));
@@ -216,13 +219,11 @@ final class Watch {
 
   /** Ends the faults, which may take minutes, while the other hosts wait. */
   private void close(Injector injector) {
+    injector.cutShort();
     exchange.during(
         CompletableFuture.runAsync(
             injector::close, task -> Threads.daemons("undo").newThread(task).start()),
         () -> {
-          if (interrupt.happened() || !ended()) {
-            injector.cutShort();
-          }
           if (ended()) {
             exchange.beat();
           }
@@ -293,6 +294,9 @@ final class Watch {
           state.phase() == RunState.Phase.LOAD);
       if (state.phase() == RunState.Phase.CLOSING && known.orElseThrow().saved().facts().clean()) {
         woken.addAll(injector.wakeWorkers());
+      }
+      if (injector.applying()) {
+        exchange.beat();
       }
       noteRecurrences(injector);
     }

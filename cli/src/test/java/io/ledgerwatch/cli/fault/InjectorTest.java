@@ -466,6 +466,51 @@ class InjectorTest {
   }
 
   @Test
+  void aMemberThatItsSupervisorBringsBackIsKilledAgainAndItsPauseIsEnded() throws IOException {
+    try (Injector injector =
+        start(
+            """
+            faults = [
+              {at='1s', action='kill', target='member-1'},
+              {at='2s', action='kill', target='member-1'},
+              {at='3s', action='pause', target='member-1', for='1s'}]
+            [store]
+            kind = 'etcd'
+            endpoints = ['a:1']
+            commands = {kill = 'echo kill; STOP', pause = 'echo pause; STOP', resume = 'echo resume'}
+            """)) {
+      for (int millis = 1000; millis <= 4000; millis += 1000) {
+        advance(injector, millis);
+        Files.deleteIfExists(dir.resolve("member-1.silent"));
+      }
+      assertThat(folder.log("member-1")).hasContent("kill\nkill\npause\nresume");
+      assertThat(failed).isEmpty();
+    }
+  }
+
+  @Test
+  void aFaultThatStrikesAfterTheLastAuditIsUndoneAndDoesNotCount() throws IOException {
+    try (Injector injector =
+        start(
+            """
+            faults = [{at='1s', action='upkeep', target='log-1'}]
+            [store.commands]
+            upkeep = 'cd $LEDGERWATCH_RUN; touch begun; until [ -e go ]; do sleep 0.05; done'
+            undo-upkeep = 'touch $LEDGERWATCH_RUN/undone'
+            """)) {
+      injector.advance(1000, "", true);
+      await().atMost(Duration.ofMinutes(1)).until(() -> Files.exists(dir.resolve("begun")));
+      injector.advance(2000, "", false);
+      assertThat(injector.applying()).isTrue();
+      injector.auditEnded();
+      Files.createFile(dir.resolve("go"));
+    }
+    assertThat(dir.resolve("undone")).exists();
+    assertThat(reported).isEmpty();
+    assertThat(dues().unproven()).singleElement().asString().contains("was not applied");
+  }
+
+  @Test
   void aMemberThatRestartedAndAnswersWasNotPaused() throws IOException {
     strike("pause", "pause = 'touch $LEDGERWATCH_RUN/member-1.restarted', resume = 'true'");
     assertThat(reported).isEmpty();

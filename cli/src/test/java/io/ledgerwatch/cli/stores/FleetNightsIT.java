@@ -50,7 +50,9 @@ class FleetNightsIT {
       }
 
       String rows = etcd.ask("get --prefix ledgerwatch/");
+      String report = Files.readString(dir.resolve("old2/report.json"));
       assertRefused(host(2, "old2"), "has ended without this host");
+      assertThat(dir.resolve("old2/report.json")).hasContent(report);
       assertThat(etcd.ask("get --prefix ledgerwatch/")).isEqualTo(rows);
       assertThat(Program.run(dir, "collect old1 old2 old3 --out old").status()).isZero();
 

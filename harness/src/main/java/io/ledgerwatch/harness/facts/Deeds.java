@@ -10,12 +10,14 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * What the launchers have done, and what they hold against a pass. Auditors only carry it from host
- * to host: a launcher ends its faults after the close, so it is the launchers who judge it.
+ * What the launchers have done, and what they hold against a pass. Auditors carry it from host to
+ * host, and do not judge it: a launcher ends its faults after the close, so it is the launchers who
+ * judge it.
  *
  * @param deeds the latest, and for each fault and node the last that a command has to end
  * @param applied the index of each of the plan's faults that has taken effect at least once
- * @param pulse grows while a launcher is still ending its faults, so that the others wait for it
+ * @param pulse grows while a launcher is still applying a fault, so that the close waits for it, or
+ *     still ending its faults, so that the other launchers do
  */
 public record Deeds(
     List<Deed> deeds, List<Integer> applied, List<Reason> reasons, List<Step> steps, long pulse)

@@ -35,6 +35,7 @@ final class Closing {
   private final LogWatch log;
   private final RollCall witnesses;
   private final Prover prover;
+  private final LateFaults faults;
   private final long startedAt;
 
   Closing(Loop loop, RunSpec spec, FactKeeper keeper, LogWatch log, HeardWorkers workers) {
@@ -44,6 +45,7 @@ final class Closing {
     this.log = log;
     witnesses = new RollCall(loop, spec, keeper, log, workers);
     prover = new Prover(loop, spec, keeper, log, witnesses);
+    faults = new LateFaults(loop, keeper);
     startedAt = loop.nanoTime();
   }
 
@@ -58,7 +60,7 @@ final class Closing {
             ? !prover.isLastCurrent()
             : prover.last() == 0
                 && (!keeper.facts().clean() || loop.nanoTime() - startedAt > 2 * OWN_CLOSE_NANOS);
-    return wanted ? OptionalLong.of(prover.recorded()) : OptionalLong.empty();
+    return wanted && !faults.awaited() ? OptionalLong.of(prover.recorded()) : OptionalLong.empty();
   }
 
   /** Takes a heartbeat, with what {@link #wantedLastHeartbeat} said when it was sent. */
@@ -89,11 +91,15 @@ final class Closing {
     return prover.last()
         + audit.standing().headway(prover.last())
         + searches.finished()
+        + faults.pulse()
         + keeper.facts().part(Reading.NONE).headway(keeper.facts());
   }
 
   /** The ending, if the time has come for one. */
   Optional<Ending> ending(Audit audit, Searches searches, boolean forked) {
+    if (faults.awaited()) {
+      forgetLastHeartbeat();
+    }
     Optional<Ending> ending =
         (audit.hasOpenDoubts() && keeper.facts().clean()
                 ? Optional.<Ending>empty()

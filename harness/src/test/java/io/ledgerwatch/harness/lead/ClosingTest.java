@@ -22,6 +22,7 @@ import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.harness.check.Audit;
 import io.ledgerwatch.harness.check.AuditStatus;
+import io.ledgerwatch.harness.facts.Deeds;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.HistoryCoverage;
 import io.ledgerwatch.harness.search.Searches;
@@ -121,6 +122,27 @@ class ClosingTest {
     assertThat(ending).isEqualTo(Close.PASS);
     assertThat(snapshots).hasSize(1);
     assertThat(closing.logIsFinal()).isTrue();
+  }
+
+  @Test
+  void theLastHeartbeatComesAfterAFaultThatIsSlowToStrike() {
+    acknowledge(closing.wantedLastHeartbeat());
+    close.run(1);
+    acknowledge(closing.wantedLastHeartbeat());
+    assertThat(snapshots).hasSize(1);
+    Deeds deeds = Deeds.NONE;
+    for (int second = 0; second < 5; second++) {
+      long headway = closing.headway(audit, searches);
+      deeds = deeds.beat();
+      close.keeper.learn(Facts.of(deeds));
+      assertThat(closing.headway(audit, searches)).isNotEqualTo(headway);
+      run(1);
+    }
+    assertThat(ending).isNull();
+    assertThat(snapshots).hasSize(1);
+    run(3);
+    assertThat(ending).isEqualTo(Close.PASS);
+    assertThat(snapshots).hasSize(2);
   }
 
   @Test

@@ -1,0 +1,19 @@
+# A kill was taken for a state that lasts
+
+**Found by** a model tester of the operator's tools, twice, with members that a supervisor restarts and kills that have no `for`.
+
+- Of three kills of one member only the first ran its command. The run passed, and listed all three.
+- A later pause of that member was never resumed, and the report said that it had ended.
+
+## The cause
+
+`CommandVictim` believed its own record: killed once, and not restarted by us, so still dead. It skipped the next kill, and took any pause as ended by the first.
+
+## The fix
+
+Before it stops a member that an earlier fault should be holding, the launcher looks. One that answers is held by nothing.
+A kill ends only the pauses that came before it, and a pause is resumed when its own time is over. A command that was skipped is reported as such.
+
+## Test
+
+`InjectorTest.aMemberThatItsSupervisorBringsBackIsKilledAgainAndItsPauseIsEnded`.
