@@ -23,6 +23,7 @@ import io.ledgerwatch.harness.auditor.Hearing;
 import io.ledgerwatch.harness.auditor.RunObserver;
 import io.ledgerwatch.harness.auditor.RunObserver.Known;
 import io.ledgerwatch.harness.facts.Deeds;
+import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.Saved;
 import io.ledgerwatch.harness.log.writer.Courier;
 import io.ledgerwatch.hosted.Strike;
@@ -31,6 +32,7 @@ import io.ledgerwatch.wire.ThreadLoop;
 import io.ledgerwatch.wire.Threads;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -60,6 +62,7 @@ final class Watch {
   private final BugPlanter planter;
   private final EvidenceWriter evidence;
   private final Watchdog watchdog;
+  private final Outage outage;
   private final ViolationHook hook;
   private final StoreCrashes crashes;
   private final boolean keepStore;
@@ -124,6 +127,7 @@ final class Watch {
             site.pollPeriod(),
             state().map(RunState::loadStartedAt).isPresent(),
             awake.nanoTime());
+    outage = new Outage(deployment.folder(), plan.pass().maxPause());
     polls = new Pace(site.pollPeriod());
   }
 
@@ -331,7 +335,16 @@ final class Watch {
     long now = System.nanoTime();
     RunState polled = latest.state();
     watchdog.saw(polled, awake.nanoTime());
-    Runnable save = () -> Survivors.keep(deployment.folder(), latest.saved());
+    Instant heardAt = Instant.now();
+    Runnable save =
+        () -> {
+          Survivors.keep(deployment.folder(), latest.saved());
+          if (site.host() != null) {
+            outage
+                .saw(polled.phase(), polled.loadMillis(), heardAt)
+                .ifPresent(reason -> observer.learn(Facts.obstacle(reason)));
+          }
+        };
     if (state().map(RunState::phase).orElse(null) != polled.phase()
         || !findings().equals(polled.findings())) {
       saving.join();

@@ -87,6 +87,11 @@ public record RunFolder(Path root) {
     return state().resolve("claimed");
   }
 
+  /** How much load a fleet's host last knew of, and when by its own clock. */
+  public Path loadSeen() {
+    return state().resolve("load-seen");
+  }
+
   /** Marks a fleet's run as over, so that nothing rejoins it. */
   public Path ended() {
     return state().resolve("ended");

@@ -81,7 +81,7 @@ public final class Facts {
     return NONE.with(facts -> facts.filings = filings);
   }
 
-  static Facts obstacle(Reason reason) {
+  public static Facts obstacle(Reason reason) {
     return NONE.with(facts -> facts.obstacles = List.of(reason));
   }
 

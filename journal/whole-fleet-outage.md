@@ -1,0 +1,20 @@
+# A fleet passed after an outage longer than `max_pause`
+
+**Found by** a model tester of fleets. All three hosts crashed, and came back 70 s later. No transfer committed for 99 s, with a limit of 40 s, and the run passed.
+
+## The cause
+
+A run's time is handed from leader to leader as lengths, so it stands still while nobody leads. Each launcher's watchdog began afresh.
+
+## The fix
+
+A host keeps how much load it last knew of, and when by its own clock. Once it is back and has seen 4 s of load, it compares. If there was next to no load meanwhile, the rest was one pause,
+and it tells the auditors if that was too long. No two machines' clocks are compared.
+
+Comparing the run's elapsed time with the host's was rejected: a host that was away for hours would add up every short change of leader.
+
+It misses an outage in the last 4 s of load, and one that no host which was up until then survives. The report's list of pauses does not have the time in which nobody led; the reason does.
+
+## Test
+
+`OutageTest`.
