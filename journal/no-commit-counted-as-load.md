@@ -6,7 +6,8 @@ A model tester of the core took a `SHARE` lock on PostgreSQL's `account` table, 
 Now load under which nothing commits for 5 s, and for three turns of each worker node at a low rate, is a `load-lost` pause, held against `max_pause`.
 The workers are not told to pause, since only a commit of theirs can end it.
 
-The first fix passed in the simulation and not on PostgreSQL. It went by the workers' counts, which take a transfer in doubt for committed, and behind a lock transfers time out.
-Aborts in the log with no commit between them now count as well.
+Two fixes failed first. One went by the workers' counts, which take a transfer in doubt for committed, and behind a lock transfers time out. The next
+kept the 5 s in the leader's memory, so each new leader ended the pause and counted again; a model tester saw that by reading. Now the time is a part of
+the run's clock, and only a commit ends it: one that the log counts, or one that the store acknowledged to a worker.
 
-Tests: `LongPauseSimulationTest.soIsTimeInWhichEveryTransferTimesOutAndIsFenced` and `LongPauseSimulationTest.timeInWhichOnlyHeartbeatsCommitIsAPauseThatACommitEnds`.
+Tests: `LongPauseSimulationTest`, with aborts, with timeouts and with a new leader every 3 s.

@@ -6,6 +6,7 @@ import io.ledgerwatch.audit.RunState.Pause;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param stalledMillis how long the run has stood still, counting only the time in which its leader
  *     reached the store
  * @param waitedMillis the length of the opening, and later of the closing, counted the same way
+ * @param barren the load since a transfer last committed
  */
 public record RunClock(
     long ageMillis,
@@ -24,8 +26,19 @@ public record RunClock(
     long loadMillis,
     long stalledMillis,
     long waitedMillis,
-    List<Pause> pauses) {
-  public static final RunClock ZERO = new RunClock(0, null, 0, 0, 0, 0, List.of());
+    List<Pause> pauses,
+    Barren barren) {
+  public static final RunClock ZERO = new RunClock(0, null, 0, 0, 0, 0, List.of(), Barren.NONE);
+
+  /** So much load has run since a commit was last seen, when the log had counted so many. */
+  public record Barren(long millis, long committed) {
+    static final Barren NONE = new Barren(0, 0);
+  }
+
+  /** The folder of an older release lacks the barren time. */
+  public RunClock {
+    barren = Objects.requireNonNullElse(barren, Barren.NONE);
+  }
 
   /** Of two leaders' clocks, the one that saw load start, or saw more of it, is the truer. */
   RunClock later(RunClock other) {
@@ -44,12 +57,23 @@ public record RunClock(
   }
 
   public RunClock started(Instant now) {
-    return new RunClock(ageMillis + 1, now, 0, 0, 0, 0, pauses);
+    return new RunClock(ageMillis + 1, now, 0, 0, 0, 0, pauses, barren);
   }
 
   /** Time under load, which counts up to the plan's duration. */
   public RunClock loaded(long millis, long durationMillis) {
-    return next(millis, Math.min(loadMillis + millis, durationMillis), 0, 0, resumed());
+    return next(millis, Math.min(loadMillis + millis, durationMillis), 0, 0, resumed())
+        .with(new Barren(barren.millis + millis, barren.committed));
+  }
+
+  /**
+   * Ends the barren time if a transfer has committed.
+   *
+   * @param committed the most commits that the log has counted
+   * @param acknowledged whether a worker has told of one since the last call
+   */
+  public RunClock sawCommits(long committed, boolean acknowledged) {
+    return acknowledged || committed > barren.committed ? with(new Barren(0, committed)) : this;
   }
 
   /** Time in a pause; {@code stalled} is the part in which the leader reached the store. */
@@ -69,7 +93,20 @@ public record RunClock(
 
   private RunClock next(long millis, long load, long stalled, long waited, List<Pause> all) {
     long elapsed = loadStartedAt == null ? 0 : elapsedMillis + millis;
-    return new RunClock(ageMillis + millis, loadStartedAt, elapsed, load, stalled, waited, all);
+    return new RunClock(
+        ageMillis + millis, loadStartedAt, elapsed, load, stalled, waited, all, barren);
+  }
+
+  private RunClock with(Barren other) {
+    return new RunClock(
+        ageMillis,
+        loadStartedAt,
+        elapsedMillis,
+        loadMillis,
+        stalledMillis,
+        waitedMillis,
+        pauses,
+        other);
   }
 
   private List<Pause> resumed() {

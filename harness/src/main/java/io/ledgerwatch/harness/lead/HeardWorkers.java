@@ -21,6 +21,7 @@ final class HeardWorkers {
 
   private final Map<String, Heard> nodes = new HashMap<>();
   private long committed;
+  private boolean acknowledged;
 
   HeardWorkers(Loop loop, LongSupplier patienceNanos) {
     this.loop = loop;
@@ -31,6 +32,14 @@ final class HeardWorkers {
     Heard before = nodes.put(node, new Heard(status, loop.nanoTime()));
     // A lower count is from a new life of the node, or has come late through another auditor.
     committed += before == null ? 0 : Math.max(0, status.committed() - before.status().committed());
+    acknowledged |= before != null && status.acknowledged() > before.status().acknowledged();
+  }
+
+  /** Whether the store has acknowledged a transfer to some node since the last call. */
+  boolean takeAcknowledged() {
+    boolean heard = acknowledged;
+    acknowledged = false;
+    return heard;
   }
 
   /** About how many transfers have committed since this leader first heard each node. */

@@ -18,6 +18,7 @@ import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.Progress;
 import io.ledgerwatch.harness.facts.RunClock;
+import io.ledgerwatch.harness.facts.Witnesses;
 import io.ledgerwatch.harness.log.LedgerKeeper;
 import io.ledgerwatch.harness.reads.BalanceChange;
 import io.ledgerwatch.harness.search.Searches;
@@ -288,15 +289,20 @@ public final class Leader {
   }
 
   private void load(Audit audit, long millis, long stalled) {
-    RunClock clock = keeper.facts().clock();
+    RunClock clock =
+        keeper
+            .facts()
+            .clock()
+            .sawCommits(
+                keeper.facts().part(Witnesses.NONE).committed(), workers.takeAcknowledged());
     if (settledIn) {
-      pacing.see(audit, log.counts(), running ? millis : 0);
+      pacing.see(audit, running ? millis : 0);
     }
     Reason pause =
         pacing.pause(
             audit.standing(),
             log.counts().committed() - audit.progress().join().transfers(),
-            clock.paused());
+            clock);
     running = pause == null;
     RunClock next =
         set(

@@ -1,6 +1,5 @@
 package io.ledgerwatch.harness.lead;
 
-import io.ledgerwatch.audit.Counts;
 import io.ledgerwatch.audit.Pace;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
@@ -8,6 +7,7 @@ import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.check.Audit;
 import io.ledgerwatch.harness.check.AuditStatus;
 import io.ledgerwatch.harness.check.SnapshotPeriod;
+import io.ledgerwatch.harness.facts.RunClock;
 import io.ledgerwatch.harness.worker.Load;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
@@ -53,9 +53,6 @@ final class Pacing {
   private long spacedMillis;
   private long uncontradictedAt;
   private long seenAt;
-  private long committed;
-  private Counts atLastCommit = Counts.ZERO;
-  private long barrenMillis;
 
   /** Whether the workers go on during the pause, as only a commit of theirs can end it. */
   private boolean trying;
@@ -75,13 +72,8 @@ final class Pacing {
   }
 
   /** Takes the audit as it stands, after some time under load or none. */
-  void see(Audit audit, Counts logged, long loadMillis) {
+  void see(Audit audit, long loadMillis) {
     throttle.see(loop.nanoTime(), workers.committed(), audit.stages(), loadMillis);
-    // A worker counts a transfer in doubt as committed. The log tells how it really ended.
-    atLastCommit = logged.committed() == atLastCommit.committed() ? atLastCommit : logged;
-    boolean barren = workers.committed() == committed || logged.aborted() > atLastCommit.aborted();
-    barrenMillis = barren ? barrenMillis + loadMillis : 0;
-    committed = workers.committed();
     seenAt = loop.nanoTime();
     boolean contradicted =
         !audit.ledger().overdue().isEmpty()
@@ -107,11 +99,15 @@ final class Pacing {
   }
 
   /** Why load must pause, or null. */
-  @Nullable Reason pause(AuditStatus audit, long unverified, boolean pausedAlready) {
-    Reason hindrance = hindrance(audit, unverified, pausedAlready);
+  @Nullable Reason pause(AuditStatus audit, long unverified, RunClock clock) {
+    Reason hindrance = hindrance(audit, unverified, clock.paused());
     double turnMillis =
         throttle.rate() == 0 ? 0 : 1000 * spec.workerNodes().size() / throttle.rate();
-    trying = hindrance == null && barrenMillis > BARREN_MILLIS + BARREN_TURNS * turnMillis;
+    // A leader that has not looked yet does not know what committed while nobody led.
+    trying =
+        hindrance == null
+            && (clock.paused() || seenAt != ledSince)
+            && clock.barren().millis() > BARREN_MILLIS + BARREN_TURNS * turnMillis;
     return trying ? BARREN : hindrance;
   }
 

@@ -55,6 +55,7 @@ public interface Load {
    *
    * @param able whether they have open streams and reach the store, so they could carry load
    * @param committed transfers in this life of the node, with those that were in doubt
+   * @param acknowledged the same, without those
    * @param waits over the last second or so
    * @param handingIn whether it has replies on its disk that the log has not taken yet, or has
    *     stopped and is still reading its last commits back
@@ -68,6 +69,7 @@ public interface Load {
   record Status(
       boolean able,
       long committed,
+      long acknowledged,
       RunState.Waits waits,
       boolean handingIn,
       boolean stopped,

@@ -31,6 +31,7 @@ final class Pipeline {
   private final Long2LongHashMap accounts = new Long2LongHashMap(Batch.NONE);
   private final List<Round> logging = new ArrayList<>();
   private boolean alarmSet;
+  private long acknowledged;
 
   Pipeline(
       RunSpec spec,
@@ -54,6 +55,11 @@ final class Pipeline {
     this.unknowns = new UnknownOutcomes(loop, new Fencer(spec, store, loop), slots, pacer, health);
     this.intents = new Intents(spec.bank());
     this.acknowledgements = new Acknowledgements(loop);
+  }
+
+  /** How many transfers the store has acknowledged as committed. */
+  long acknowledged() {
+    return acknowledged;
   }
 
   Acknowledgements acknowledgements() {
@@ -175,6 +181,7 @@ final class Pipeline {
 
   private void finish(Round round, List<StreamReplies> replies, long readAt) {
     logOutcomes(round, replies);
+    acknowledged += round.committed();
     long now = loop.nanoTime();
     pacer.finished(round.size(), round.committed() + round.inDoubt(), now - readAt, now);
     startRounds();

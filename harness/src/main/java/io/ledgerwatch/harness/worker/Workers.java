@@ -82,6 +82,7 @@ public final class Workers implements Load {
     return new Status(
         streams.hasOpenStream() && health.reachesStore(),
         pacer.commits(),
+        pipeline.acknowledged(),
         health.waits(),
         handIns.arePending() || streams.isClosing() || (stopped && !hasReadBack),
         stopped,

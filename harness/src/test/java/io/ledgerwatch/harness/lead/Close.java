@@ -163,6 +163,7 @@ final class Close implements LedgerKeeper, FactKeeper.Shelf {
           new Load.Status(
               false,
               0,
+              0,
               RunState.Waits.NONE,
               handingIn,
               stopped,

@@ -41,10 +41,18 @@ class LongPauseSimulationTest {
         .containsKey("paused: load-lost");
   }
 
+  @Test
+  void aNewLeaderGoesOnCountingThatTime() {
+    assertThat(
+            Schedules.requireAllHold(2, seed -> new Locked(seed, seed % 2 == 0).changingLeaders()))
+        .containsKeys("paused: load-lost", "new leader");
+  }
+
   /** For 12 s the store answers every read, and aborts or ignores what a worker sends. */
   private static final class Locked extends RunSchedule {
     private final boolean silently;
     private boolean locked;
+    private boolean changesLeaders;
 
     Locked(long seed, boolean silently) {
       super(seed, false);
@@ -59,8 +67,23 @@ class LongPauseSimulationTest {
           500,
           () -> {
             locked = true;
+            if (changesLeaders) {
+              for (long at = 3000; at < 12_000; at += 3000) {
+                world.after(at * World.MILLISECOND, () -> leader().ifPresent(this::replace));
+              }
+            }
             world.after(12_000 * World.MILLISECOND, () -> locked = false);
           });
+    }
+
+    Locked changingLeaders() {
+      changesLeaders = true;
+      return this;
+    }
+
+    private void replace(String leader) {
+      world.node(leader).kill();
+      world.after(1500 * World.MILLISECOND, () -> boot(leader));
     }
 
     @Override
