@@ -1,10 +1,11 @@
-# A stream id can come twice when the log and a worker go back together
+# A stream id came twice when the log and a worker went back together
 
-**Found** in the project's own manual, which puts it at once in 340 times. **Open.**
+**Found** in the project's own manual, which put it at once in 340 times.
 
-**Cause.** With every disk of the harness gone back, a worker can only skip a random number of epochs, and may end on a forgotten one.
+**Cause.** With every disk of the harness gone back, a worker could only skip a random number of epochs, and might end on a forgotten one.
 
-**Tried.** The store is a witness too: once both nodes of a pair have restarted, a worker can read a stream's slots before it claims the id, and pass over it if any has a row.
-That passed its own test and the simulation. It changes the timing of the simulation, and was not tried beside the latest changes to the log, so it is not in.
+**Fix.** The store is a witness too. Once both nodes of a pair have restarted, a worker reads a stream's slots before it claims the id, and passes over it if any has a row.
 
-**Test.** `ForgottenIdTest`, expected to fail.
+**Left.** A forgotten stream that has no slot in the store. Nothing but a request that is still on its way can then be taken for the new stream's.
+
+**Test.** `ForgottenIdTest`.

@@ -1,6 +1,5 @@
 package io.ledgerwatch.harness.log;
 
-import io.ledgerwatch.audit.EpochRange;
 import io.ledgerwatch.audit.Transfer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -8,10 +7,10 @@ import java.util.concurrent.CompletableFuture;
 /** The intent log as one worker node writes it. It is used on that node's loop alone. */
 public interface IntentLog {
   /**
-   * Opens a stream with an id never used before, and one of these epochs. Waits for as long as no
-   * group has a quorum.
+   * Opens a stream with an id never used before, and one of these. Waits for as long as no group
+   * has a quorum.
    */
-  CompletableFuture<StreamWriter> open(int worker, EpochRange epochs);
+  CompletableFuture<StreamWriter> open(int worker, StreamIds ids);
 
   /**
    * Hands in what the store had told the writer of a stream that is sealed or that it no longer

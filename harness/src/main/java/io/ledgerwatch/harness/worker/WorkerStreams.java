@@ -1,9 +1,9 @@
 package io.ledgerwatch.harness.worker;
 
-import io.ledgerwatch.audit.EpochRange;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.log.IntentLog;
+import io.ledgerwatch.harness.log.StreamIds;
 import io.ledgerwatch.harness.log.StreamWriter;
 import io.ledgerwatch.wire.Loop;
 import java.util.ArrayDeque;
@@ -30,7 +30,7 @@ final class WorkerStreams {
   private final List<WorkerStream> retired = new ArrayList<>();
 
   private final Deque<Worker> toOpen = new ArrayDeque<>();
-  private EpochRange epochs = EpochRange.ALL;
+  private StreamIds ids = StreamIds.ANY;
   private int opening;
   private int turn;
 
@@ -81,8 +81,8 @@ final class WorkerStreams {
   }
 
   /** Gives a new stream to each worker that has none, or one that is sealed or stalled. */
-  void replenish(EpochRange within) {
-    epochs = within;
+  void replenish(StreamIds free) {
+    ids = free;
     // With one group there is nowhere else to go, and each new stream adds slots to the store.
     boolean canMove = spec.logGroups().size() > 1;
     for (Worker worker : workers) {
@@ -128,8 +128,7 @@ final class WorkerStreams {
     while (opening < MAX_OPENING && !toOpen.isEmpty()) {
       Worker worker = toOpen.remove();
       opening++;
-      loop.when(
-          log.open(worker.number, epochs), (writer, failure) -> opened(worker, writer, failure));
+      loop.when(log.open(worker.number, ids), (writer, failure) -> opened(worker, writer, failure));
     }
   }
 

@@ -5,6 +5,7 @@ import io.ledgerwatch.audit.EpochRange;
 import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.log.IntentLog;
+import io.ledgerwatch.harness.log.StreamIds;
 import io.ledgerwatch.harness.reads.WorkerReads;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
@@ -21,6 +22,7 @@ public final class Workers implements Load {
 
   private final Loop loop;
   private final Store store;
+  private final int ring;
   private final HandIns handIns;
   private final WorkerStreams streams;
   private final Pacer pacer;
@@ -36,6 +38,7 @@ public final class Workers implements Load {
   public Workers(RunSpec spec, String node, Loop loop, Store store, IntentLog log, ReplyDisk disk) {
     this.loop = loop;
     this.store = store;
+    ring = spec.slots();
     ReplyBook book = ReplyBook.takeOver(disk);
     handIns = new HandIns(new Intents(spec.bank()), loop, log, book);
     streams = new WorkerStreams(spec, node, loop, log, book, handIns);
@@ -72,7 +75,7 @@ public final class Workers implements Load {
     // Only a new order replaces a sealed stream: it may have been sealed because the run is over.
     EpochRange epochs = order.epochs();
     if (!stopped && epochs != null) {
-      streams.replenish(epochs);
+      streams.replenish(StreamIds.freeIn(store, epochs, ring));
     }
     tick();
   }

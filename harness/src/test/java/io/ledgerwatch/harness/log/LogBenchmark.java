@@ -1,7 +1,6 @@
 package io.ledgerwatch.harness.log;
 
 import io.ledgerwatch.audit.Bank;
-import io.ledgerwatch.audit.EpochRange;
 import io.ledgerwatch.audit.Ledger;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.harness.RunSpec;
@@ -146,7 +145,7 @@ public final class LogBenchmark {
     for (int worker = SPEC.workerNodes().indexOf(name); worker < SPEC.workers(); worker += nodes) {
       int number = worker;
       loop.submit(
-          () -> log.open(number, EpochRange.ALL).thenAccept(w -> sources.add(new Source(w, rate))));
+          () -> log.open(number, StreamIds.ANY).thenAccept(w -> sources.add(new Source(w, rate))));
     }
     loop.every(TURN, () -> sources.forEach(Source::draw));
     loop.every(Duration.ofMillis(250), () -> sources.forEach(source -> source.writer.keepAlive()));

@@ -2,7 +2,6 @@ package io.ledgerwatch.harness.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ledgerwatch.audit.EpochRange;
 import io.ledgerwatch.audit.Ledger;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Transfer;
@@ -31,7 +30,7 @@ class LostTest {
   @Test
   void aStoreThatGoesBackByAnyAmountHasItsLossCounted() {
     rig.disks.values().forEach(disk -> disk.keep(1000));
-    StreamWriter other = rig.await(rig.log.open(2, EpochRange.ALL));
+    StreamWriter other = rig.await(rig.log.open(2, StreamIds.ANY));
     for (int round = 0; round < 40; round++) {
       rig.commit(writer, 9);
       other.outcome(rig.draw(other).sequence(), Outcome.ABORTED, 0);
@@ -168,7 +167,7 @@ class LostTest {
 
   @Test
   void withNoPositionsTheFirstLoggedComesFirst() {
-    StreamWriter other = rig.await(rig.log.open(2, EpochRange.ALL));
+    StreamWriter other = rig.await(rig.log.open(2, StreamIds.ANY));
     List<Transfer> logged = new ArrayList<>();
     for (StreamWriter next : List.of(other, writer, other)) {
       Transfer intent = rig.draw(next);

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Counts;
 import io.ledgerwatch.audit.Dispute;
-import io.ledgerwatch.audit.EpochRange;
 import io.ledgerwatch.audit.Ledger;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Streams;
@@ -135,7 +134,7 @@ class RepliesTest {
     restarted.handIn(forgotten, List.of(), 1);
     rig.spec.logGroups().get(0).forEach(node -> rig.world.heal(Rig.WORKER, node));
 
-    assertThat(rig.await(restarted.open(Streams.worker(forgotten), EpochRange.ALL)).stream())
+    assertThat(rig.await(restarted.open(Streams.worker(forgotten), StreamIds.ANY)).stream())
         .isGreaterThan(forgotten);
   }
 }

@@ -3,7 +3,6 @@ package io.ledgerwatch.harness.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Counts;
-import io.ledgerwatch.audit.EpochRange;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -215,7 +214,7 @@ class RestartTest {
     rig.log = rig.startWorker(Rig.WORKER);
     rig.tend(3);
     assertThat(rig.page().whole()).isFalse();
-    assertThat(rig.finishes(rig.log.open(0, EpochRange.ALL)))
+    assertThat(rig.finishes(rig.log.open(0, StreamIds.ANY)))
         .as("the id could be an old one")
         .isFalse();
   }
@@ -237,7 +236,7 @@ class RestartTest {
     rig.kill("log-3");
     rig.cut("log-1", "log-2");
     rig.wipe("log-2");
-    StreamWriter early = rig.await(rig.log.open(1, EpochRange.ALL));
+    StreamWriter early = rig.await(rig.log.open(1, StreamIds.ANY));
     rig.await(rig.keeper.begin());
     rig.commit(early, 2);
     rig.kill(Rig.WORKER);

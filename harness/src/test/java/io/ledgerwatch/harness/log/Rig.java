@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Counts;
-import io.ledgerwatch.audit.EpochRange;
 import io.ledgerwatch.audit.Hash;
 import io.ledgerwatch.audit.Ledger;
 import io.ledgerwatch.audit.Outcome;
@@ -126,7 +125,7 @@ final class Rig {
   }
 
   StreamWriter open() {
-    return await(log.open(0, EpochRange.ALL));
+    return await(log.open(0, StreamIds.ANY));
   }
 
   /** Appends an intent, without waiting. */

@@ -3,7 +3,6 @@ package io.ledgerwatch.harness.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Counts;
-import io.ledgerwatch.audit.EpochRange;
 import io.ledgerwatch.audit.Ledger;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Transfer;
@@ -107,7 +106,7 @@ class WritingTest {
   @Test
   void aClaimThatFullDisksRefusedDoesNotBlockTheNext() {
     rig.disks.values().forEach(disk -> disk.setFull(true));
-    CompletableFuture<StreamWriter> opening = rig.log.open(0, EpochRange.ALL);
+    CompletableFuture<StreamWriter> opening = rig.log.open(0, StreamIds.ANY);
     assertThat(rig.finishes(opening)).isFalse();
     rig.disks.values().forEach(disk -> disk.setFull(false));
     rig.commit(rig.await(opening), 1);
@@ -134,7 +133,7 @@ class WritingTest {
     Epochs epochs = new Epochs(2);
     assertThat(epochs.group(wide.open().stream())).isEqualTo(0);
     assertThat(
-            epochs.group(wide.await(wide.startWorker("worker-2").open(1, EpochRange.ALL)).stream()))
+            epochs.group(wide.await(wide.startWorker("worker-2").open(1, StreamIds.ANY)).stream()))
         .isEqualTo(1);
     wide.kill("log-1", "log-2");
     StreamWriter moved = wide.open();

@@ -2,11 +2,11 @@ package io.ledgerwatch.harness.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ledgerwatch.audit.EpochRange;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.harness.log.IntentLog;
+import io.ledgerwatch.harness.log.StreamIds;
 import io.ledgerwatch.harness.log.StreamWriter;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
@@ -28,7 +28,7 @@ final class MemoryLog implements IntentLog {
   }
 
   @Override
-  public CompletableFuture<StreamWriter> open(int worker, EpochRange within) {
+  public CompletableFuture<StreamWriter> open(int worker, StreamIds ids) {
     Writer writer = new Writer(Streams.id(worker, streams.size() + 1));
     streams.add(writer);
     return CompletableFuture.completedFuture(writer);

@@ -4,6 +4,7 @@ import io.ledgerwatch.audit.EpochRange;
 import io.ledgerwatch.audit.Hash;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.harness.RunSpec;
+import io.ledgerwatch.harness.log.StreamIds;
 import io.ledgerwatch.harness.log.protocol.Epochs;
 import io.ledgerwatch.harness.log.protocol.LogCalls;
 import io.ledgerwatch.harness.log.protocol.Poll;
@@ -64,7 +65,7 @@ final class Opener {
   }
 
   /** Makes one attempt, and gives its result on the loop. */
-  void open(int worker, EpochRange within, int group, Consumer<Optional<Grant>> done) {
+  void open(int worker, StreamIds ids, int group, Consumer<Optional<Grant>> done) {
     Poll.Question<Offer> question =
         new Poll.Question<>(
             LogCalls.EPOCH,
@@ -76,7 +77,7 @@ final class Opener {
         new Poll(network, loop).ask(spec.logGroups().get(group), question, Opener::enough),
         (offers, never) -> {
           if (enough(offers)) {
-            claim(worker, within, group, offers, done);
+            choose(worker, ids, group, offers, done);
           } else {
             done.accept(Optional.empty());
           }
@@ -88,13 +89,14 @@ final class Opener {
     return offers.size() >= 2 && !offers.values().stream().allMatch(Offer::wiped);
   }
 
-  private void claim(
+  private void choose(
       int worker,
-      EpochRange within,
+      StreamIds ids,
       int group,
       Map<String, Offer> offers,
       Consumer<Optional<Grant>> done) {
     List<String> nodes = spec.logGroups().get(group);
+    EpochRange within = ids.epochs();
     List<Long> incarnations = new ArrayList<>();
     List<Integer> ranked = new ArrayList<>();
     int remembering = 0;
@@ -114,22 +116,42 @@ final class Opener {
             .anyMatch(offer -> offer != null && offer.unbroken());
     int above = above(worker, highest, unbroken, within);
     long stream = epochs.next(worker, group, ranked.get(0), ranked.get(1), above, within.through());
+    Runnable claim =
+        () -> claim(new Grant(stream, incarnations), nodes, ranked.subList(0, 2), done);
+    if (unbroken) {
+      claim.run();
+      return;
+    }
+    // The skip may have ended on an id that was used, and that every disk has forgotten.
+    loop.when(
+        ids.isUsed().apply(stream),
+        (isUsed, failure) -> {
+          if (failure == null && !isUsed) {
+            claim.run();
+            return;
+          }
+          if (failure == null) {
+            stayAbove(stream);
+          }
+          done.accept(Optional.empty());
+        });
+  }
+
+  private void claim(
+      Grant grant, List<String> nodes, List<Integer> pair, Consumer<Optional<Grant>> done) {
     CompletableFuture<?>[] claims =
-        ranked.stream()
-            .limit(2)
+        pair.stream()
             .map(
                 i ->
                     network.call(
                         nodes.get(i),
                         LogCalls.CLAIM,
-                        new Out().fixed(incarnations.get(i)).unsigned(stream),
+                        new Out().fixed(grant.incarnations().get(i)).unsigned(grant.stream()),
                         LogCalls.WRITE_TIMEOUT))
             .toArray(CompletableFuture[]::new);
     loop.when(
         CompletableFuture.allOf(claims),
-        (granted, failure) ->
-            done.accept(
-                failure == null ? Optional.of(new Grant(stream, incarnations)) : Optional.empty()));
+        (granted, failure) -> done.accept(failure == null ? Optional.of(grant) : Optional.empty()));
   }
 
   /**

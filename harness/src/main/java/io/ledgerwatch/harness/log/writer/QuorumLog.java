@@ -1,10 +1,10 @@
 package io.ledgerwatch.harness.log.writer;
 
-import io.ledgerwatch.audit.EpochRange;
 import io.ledgerwatch.audit.Hash;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.log.IntentLog;
+import io.ledgerwatch.harness.log.StreamIds;
 import io.ledgerwatch.harness.log.StreamWriter;
 import io.ledgerwatch.harness.log.Testimony;
 import io.ledgerwatch.harness.log.protocol.Listing;
@@ -64,9 +64,9 @@ public final class QuorumLog implements IntentLog {
   }
 
   @Override
-  public CompletableFuture<StreamWriter> open(int worker, EpochRange epochs) {
+  public CompletableFuture<StreamWriter> open(int worker, StreamIds ids) {
     CompletableFuture<StreamWriter> opened = new CompletableFuture<>();
-    open(worker, epochs, 0, opened);
+    open(worker, ids, 0, opened);
     return opened;
   }
 
@@ -77,22 +77,22 @@ public final class QuorumLog implements IntentLog {
   }
 
   private void open(
-      int worker, EpochRange epochs, int attempt, CompletableFuture<StreamWriter> opened) {
+      int worker, StreamIds ids, int attempt, CompletableFuture<StreamWriter> opened) {
     if (overBudget) {
-      loop.schedule(REOPEN, () -> open(worker, epochs, attempt, opened));
+      loop.schedule(REOPEN, () -> open(worker, ids, attempt, opened));
       return;
     }
     int group = groupFor(attempt);
     opener.open(
         worker,
-        epochs,
+        ids,
         group,
         grant -> {
           if (grant.isPresent()) {
             opener.stayAbove(grant.get().stream());
             opened.complete(groups.computeIfAbsent(group, Group::new).add(grant.get()));
           } else {
-            loop.schedule(REOPEN, () -> open(worker, epochs, attempt + 1, opened));
+            loop.schedule(REOPEN, () -> open(worker, ids, attempt + 1, opened));
           }
         });
   }
