@@ -31,7 +31,7 @@ final class HistoryGaps {
             all ->
                 all.recorded() > given.recorded()
                     || all.committed() > given.committed()
-                    || all.aborted() > given.aborted());
+                    || all.aborted() > given.aborted() + log.doubtful());
     more.ifPresent(
         all ->
             gaps.add(
@@ -57,10 +57,10 @@ final class HistoryGaps {
           "The log lost records, so transfers may be missing. %d commits are listed from replies alone."
               .formatted(log.unlogged()));
     }
-    if (log.doubtful() > 0 && verdict.orElse(null) != Verdict.PASS) {
+    if (log.doubtful() > 0) {
       gaps.add(
-          ("%d transfers are listed as aborted on the store's later word alone. Their replies are"
-                  + " missing, so they may be acknowledged commits that the store lost.")
+          ("%d transfers that the store lacks are listed as unknown. Their replies are missing,"
+                  + " so they may be aborts, or acknowledged commits that it lost.")
               .formatted(log.doubtful()));
     }
     return gaps;

@@ -15,10 +15,14 @@ import org.junit.jupiter.api.Test;
 class HistoryGapsTest {
   private static final Counts ALL = new Counts(90, 10, 0, 0);
 
-  /** One node is damaged, and two aborts lack their replies. */
   private static List<String> gaps(Counts given, Optional<Verdict> verdict) {
+    return gaps(given, 0, verdict);
+  }
+
+  /** One node is damaged. */
+  private static List<String> gaps(Counts given, long doubtful, Optional<Verdict> verdict) {
     return HistoryGaps.of(
-        new LogHistory.Summary(given, false, Set.of(Path.of("log-1")), 0, 2),
+        new LogHistory.Summary(given, false, Set.of(Path.of("log-1")), 0, doubtful),
         true,
         Optional.of(new Report.Transfers(100, 90, 10, 0, 0, 0L, 0, 0, 0, 0)),
         verdict);
@@ -41,8 +45,10 @@ class HistoryGapsTest {
 
   @Test
   void withNoVerdictItNamesDamageAndDoubtfulAborts() {
-    assertThat(gaps(ALL, Optional.empty()))
+    assertThat(gaps(new Counts(90, 8, 2, 0), 2, Optional.empty()))
+        .hasSize(2)
         .anyMatch(line -> line.contains("log-1 is damaged"))
-        .anyMatch(line -> line.startsWith("2 transfers are listed as aborted"));
+        .anyMatch(
+            line -> line.startsWith("2 transfers that the store lacks are listed as unknown"));
   }
 }

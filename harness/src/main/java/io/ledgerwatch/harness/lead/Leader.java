@@ -117,6 +117,7 @@ public final class Leader {
                 tools.store()::state,
                 auditors.layout().members(),
                 auditors.layout().partitions(),
+                spec.logGroups().stream().mapToInt(List::size).sum(),
                 tools.ledger(),
                 keeper,
                 heartbeats::afterNext));

@@ -72,7 +72,7 @@ final class LogWatch {
       counts = answer.counts();
     }
 
-    missing.take(answer, before.verifiedWindow());
+    missing.take(answer, askedAt, before.verifiedWindow());
     keeper.learn(Witnesses.counted(answer.counts().committed()));
     if (answer.whole() && answer.openStreams() == 0) {
       before

@@ -10,6 +10,7 @@ import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.harness.Patience;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
+import io.ledgerwatch.harness.facts.Progress;
 import io.ledgerwatch.harness.facts.Tails;
 import io.ledgerwatch.harness.facts.Witnesses;
 import io.ledgerwatch.harness.log.LedgerKeeper;
@@ -24,6 +25,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rule for replies that cannot be had. A sealed stream is excused if the store cannot have lost
@@ -41,6 +43,7 @@ final class MissingReplies {
   private final Function<String, CompletableFuture<CopyState>> states;
   private final Patience patience = new Patience();
   private final List<String> members;
+  private final int logNodes;
   private final LedgerKeeper ledger;
   private final FactKeeper keeper;
   private final Consumer<Consumer<Heartbeat>> afterNext;
@@ -54,18 +57,31 @@ final class MissingReplies {
   /** The streams that a reading has failed to excuse. */
   private List<Long> refused = List.of();
 
+  /** The tokens of the last reading, and when this leader first read them. */
+  private Map<String, String> latest = Map.of();
+
+  private long latestSince;
+
+  /** How many intents each stream had after that, if known. Later ones were sent later. */
+  private @Nullable Map<Long, Long> endsSince;
+
+  /** The streams that are not excused, and whose open transfers were all sent later. */
+  private List<Long> sentSince = List.of();
+
   /** {@code afterNext} is {@link Heartbeats#afterNext}. */
   MissingReplies(
       Loop loop,
       Function<String, CompletableFuture<CopyState>> states,
       List<String> members,
       int partitions,
+      int logNodes,
       LedgerKeeper ledger,
       FactKeeper keeper,
       Consumer<Consumer<Heartbeat>> afterNext) {
     this.loop = loop;
     this.states = states;
     this.members = members;
+    this.logNodes = logNodes;
     this.ledger = ledger;
     this.keeper = keeper;
     this.afterNext = afterNext;
@@ -73,14 +89,35 @@ final class MissingReplies {
     loop.every(PERIOD.multipliedBy(1 + partitions / PARTITIONS_FOR_A_PERIOD), this::read);
   }
 
-  /** Takes a status, and the progress of the time when it was asked for. */
-  void take(LogStatus status, long verifiedBefore) {
+  /** Takes a status, with the time when it was asked for and the progress then. */
+  void take(LogStatus status, long askedAt, long verifiedBefore) {
+    // One node may run on an old disk, so only all of them surely know every intent.
+    if (endsSince == null
+        && askedAt - latestSince > 0
+        && status.whole()
+        && status.answered().size() == logNodes) {
+      endsSince = status.ends();
+    }
+    Map<Long, Long> ends = endsSince;
+    sentSince =
+        status.unheard().stream()
+            .filter(closure -> ends != null && isBeyond(closure, ends))
+            .map(Closure::stream)
+            .toList();
     Map<Long, Long> unexcused = new HashMap<>();
-    for (long stream : unvouched(status)) {
-      unexcused.put(stream, openAfter.getOrDefault(stream, verified));
+    for (Closure closure : status.unheard()) {
+      if (!closure.excused()) {
+        unexcused.put(closure.stream(), openAfter.getOrDefault(closure.stream(), verified));
+      }
     }
     openAfter = unexcused;
     verified = status.whole() ? verifiedBefore : verified;
+  }
+
+  private static boolean isBeyond(Closure closure, Map<Long, Long> ends) {
+    long end = ends.getOrDefault(closure.stream(), 0L);
+    return !closure.unheard().isEmpty()
+        && closure.unheard().stream().allMatch(settled -> settled.sequence() >= end);
   }
 
   /** Whether a stream is at risk that no reading to come can excuse. */
@@ -89,9 +126,27 @@ final class MissingReplies {
         .anyMatch(stream -> refused.contains(stream) || !openAfter.containsKey(stream));
   }
 
-  /** The streams that may have had more records or replies than the log knows of. */
-  static List<Long> unvouched(LogStatus status) {
-    return status.unheard().stream().filter(one -> !one.excused()).map(Closure::stream).toList();
+  /**
+   * The streams that may have had more records or replies than the log knows of, if the store has
+   * lost commits. It may then have lost them under the same tokens, so an excuse holds only for
+   * what was verified.
+   */
+  static List<Long> unvouched(LogStatus status, Facts facts) {
+    Progress progress = facts.progress();
+    Map<Long, Long> floors = progress == null ? Map.of() : progress.join().floors();
+    return status.unheard().stream()
+        .filter(
+            closure ->
+                !closure.excused()
+                    || (closure.retiredAt() == null
+                        && closure.unheard().stream()
+                            .filter(settled -> settled.outcome() == Outcome.ABORTED)
+                            .anyMatch(
+                                settled ->
+                                    settled.sequence()
+                                        >= floors.getOrDefault(closure.stream(), 0L))))
+        .map(Closure::stream)
+        .toList();
   }
 
   /** The streams in which a missing reply bars a pass. */
@@ -135,10 +190,16 @@ final class MissingReplies {
   }
 
   private void decide(Map<Long, Long> asked, Map<String, String> tokens) {
+    if (!tokens.equals(latest) || tokens.containsValue("")) {
+      latest = tokens;
+      latestSince = loop.nanoTime();
+      endsSince = null;
+      sentSince = List.of();
+    }
     Tails known = keeper.facts().part(Tails.NONE);
     refused =
         asked.entrySet().stream()
-            .filter(one -> !known.held(one.getValue(), tokens))
+            .filter(one -> !known.held(one.getValue(), tokens) && !sentSince.contains(one.getKey()))
             .map(Map.Entry::getKey)
             .toList();
     ledger.excuse(asked.keySet().stream().filter(one -> !refused.contains(one)).toList());

@@ -59,7 +59,7 @@ final class RollCall {
       quietSince = now;
     }
     // A count of what the store lost is exact only if no stream can have had more.
-    List<Long> unvouched = MissingReplies.unvouched(log.status());
+    List<Long> unvouched = MissingReplies.unvouched(log.status(), facts);
     if (facts.loss().isPresent() && !unvouched.isEmpty() && isOver()) {
       keeper.ruleOutPass(MissingReplies.reason(unvouched, facts));
     } else if (isQuiet() && silent.isEmpty() && log.needsMissingReplies()) {

@@ -53,7 +53,7 @@ final class Close implements LedgerKeeper, FactKeeper.Shelf {
   /** A pass needs 80 commits. */
   private static final RunSpec SPEC = Specs.of(BANK, 1, 1000, 1, 1, 1);
 
-  final Map<Long, Long> ends = Map.of(STREAM, 100L);
+  Map<Long, Long> ends = Map.of(STREAM, 100L);
   final Map<String, String> tails = new HashMap<>(Map.of("a", "first", "b", "first"));
   final FactKeeper keeper;
   boolean whole = true;
@@ -106,7 +106,7 @@ final class Close implements LedgerKeeper, FactKeeper.Shelf {
     workers = new HeardWorkers(term, () -> 0);
     MissingReplies missing =
         new MissingReplies(
-            term, this::state, List.of("a", "b"), 1, this, keeper, next -> listener = next);
+            term, this::state, List.of("a", "b"), 1, 3, this, keeper, next -> listener = next);
     log = new LogWatch(term, this, keeper, missing);
     startClosing();
   }

@@ -11,10 +11,14 @@ import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.harness.facts.Proof;
 import io.ledgerwatch.harness.facts.Witnesses;
+import io.ledgerwatch.harness.log.format.Closure;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Who is heard at the close, and when a run may pass without a reply. */
 class MissingRepliesTest {
@@ -232,6 +236,36 @@ class MissingRepliesTest {
     close.seal(Outcome.COMMITTED);
     close.finish(1);
     assertThat(close.keeper.facts().loss().orElseThrow().lost().exact()).isFalse();
+  }
+
+  @Test
+  void aLossWithNoCrashVoidsTheExcuseOfWhatIsNotVerified() {
+    close.run(2);
+    close.seal(Outcome.ABORTED);
+    close.run(1);
+    assertThat(close.unheard).allMatch(Closure::excused);
+    Exhibit.Fork fork = new Exhibit.Fork(new Heartbeat(9, 1, 5), new Heartbeat(3, 2, 1));
+    Exhibit loss = new Exhibit.Loss(fork, null, 0, 1, 5, new Finding.Lost(0, 0, true), List.of());
+    close.keeper.file(List.of(loss), Check.HEARTBEAT, Instant.EPOCH, List.of());
+    close.finish(1);
+    assertThat(close.keeper.facts().loss().orElseThrow().lost().exact()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anElectionBeforeTheyWereRecordedBarsNothingThoughTheAuditIsNotPastIt(boolean allAnswer) {
+    close.run(2);
+    close.lagWindows = 1_000;
+    close.ends = Map.of(Close.STREAM, 99L);
+    close.answered = allAnswer ? close.answered : Set.of("log-1", "log-2");
+    close.tails.put("b", "elected");
+    close.run(0.6);
+    close.ends = Map.of(Close.STREAM, 100L);
+    close.answered = Set.of("log-1", "log-2", "log-3");
+    close.seal(Outcome.ABORTED);
+    close.run(0.2);
+    close.lagWindows = 0;
+    assertThat(close.finish(3).isPresent()).isEqualTo(allAnswer);
   }
 
   private void assertLost() {

@@ -4,18 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.ledgerwatch.audit.Outcome;
-import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A log that is begun a second time, while the only node that knows of the first is down. */
 class BegunAnewTest {
-  @Test
-  @ExpectedToFail(
-      value = "the new log grants an id again, and the returning node joins two streams into one",
-      withExceptions = AssertionError.class)
-  void theNodeThatReturnsDoesNotCrash() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theNodeThatReturnsDoesNotCrashAndItsRecordsAreReportedLost(boolean retired) {
     Rig rig = new Rig();
-    rig.commit(rig.open(), 3);
+    StreamWriter first = rig.open();
+    rig.commit(first, 3);
+    if (retired) {
+      first.close();
+      rig.verifyFor(12);
+    }
     rig.run(1);
     rig.kill("log-3", Rig.WORKER);
     rig.wipe("log-1");
@@ -37,5 +40,10 @@ class BegunAnewTest {
     rig.start("log-3");
     assertThatCode(() -> rig.tend(5)).doesNotThrowAnyException();
     assertThat(rig.outcomes(again).states()).hasSize(50);
+    assertThat(rig.status().losses()).singleElement().asString().contains("granted its id again");
+
+    rig.cut("log-3", Rig.AUDITOR);
+    rig.replaceKeeper();
+    assertThat(rig.status().losses()).as("the peers tell of it").hasSize(1);
   }
 }

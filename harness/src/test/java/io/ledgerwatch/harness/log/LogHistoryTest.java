@@ -100,6 +100,7 @@ class LogHistoryTest {
     rig.kill(Rig.WORKER);
     rig.tend(4);
     assertThat(LogHistory.read(folders(rig), read::add).doubtful()).isEqualTo(1);
+    assertThat(read).extracting(Transfer::outcome).containsExactly(Outcome.UNKNOWN);
 
     Transfer unlogged = new Transfer(writer.stream(), 7, 1, 2, 3, Outcome.COMMITTED, 9, false);
     rig.await(rig.startWorker(Rig.WORKER).handIn(writer.stream(), List.of(lost, unlogged), 8));
@@ -108,6 +109,20 @@ class LogHistoryTest {
     assertThat(read).containsExactly(lost, unlogged);
     assertThat(summary.doubtful()).isZero();
     assertThat(summary.unlogged()).isEqualTo(1);
+  }
+
+  @Test
+  void doubtsAnAbortWhoseReplyWasDroppedBeforeTheRecordsWentBack() throws IOException {
+    rig.commitUntold(writer);
+    rig.store.clear();
+    rig.kill(Rig.WORKER);
+    rig.tend(4);
+    Transfer mark = new Transfer(writer.stream(), 7, 1, 2, 3, Outcome.COMMITTED, 9, false);
+    rig.await(rig.startWorker(Rig.WORKER).handIn(writer.stream(), List.of(mark), 8));
+    LogHistory.read(folders(rig), read::add);
+    assertThat(read)
+        .extracting(Transfer::outcome)
+        .containsExactly(Outcome.UNKNOWN, Outcome.COMMITTED);
   }
 
   @Test

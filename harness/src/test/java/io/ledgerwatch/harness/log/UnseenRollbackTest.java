@@ -6,13 +6,9 @@ import io.ledgerwatch.audit.Ledger;
 import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class UnseenRollbackTest {
   @Test
-  @ExpectedToFail(
-      value = "a count is called exact though the log's volumes went back, and its writer is gone",
-      withExceptions = AssertionError.class)
   void aCountOnVolumesThatWentBackIsALowerBound() {
     Rig rig = new Rig();
     StreamWriter writer = rig.open();

@@ -7,6 +7,7 @@ import io.ledgerwatch.harness.log.format.Closure;
 import io.ledgerwatch.harness.log.format.Cursor;
 import io.ledgerwatch.harness.log.format.Decoder;
 import io.ledgerwatch.harness.log.format.LogEntry;
+import io.ledgerwatch.harness.log.stream.Births;
 import io.ledgerwatch.harness.log.stream.Closures;
 import io.ledgerwatch.wire.In;
 import java.io.IOException;
@@ -92,6 +93,7 @@ public final class LogHistory {
   private final Consumer<Transfer> sink;
   private final Map<Long, StreamSoFar> streams = new TreeMap<>();
   private final Closures closures = new Closures();
+  private final Births births = new Births();
   private boolean trimmed;
 
   private final Map<Outcome, Long> given = new EnumMap<>(Outcome.class);
@@ -106,7 +108,8 @@ public final class LogHistory {
    * @param trimmed whether older ones are gone
    * @param damaged the folders with a bad frame that is no torn tail
    * @param unlogged acknowledged commits that were given from replies, as their records are gone
-   * @param doubtful those given as aborted whose replies, if there were any, are lost or still due
+   * @param doubtful those given as unknown though they were settled as aborted, as their replies
+   *     are lost or still due
    */
   public record Summary(
       Counts given, boolean trimmed, Set<Path> damaged, long unlogged, long doubtful) {}
@@ -134,6 +137,9 @@ public final class LogHistory {
       Map<Long, Stretch> last = new HashMap<>();
       folder.scan(entry -> survey(folder, Objects.requireNonNull(nodes.get(folder)), last, entry));
     }
+    if (births.clashed()) {
+      throw new IOException("the log was begun twice, and its disks hold two streams with one id");
+    }
     while (skipGaps()) {
       for (SegmentFiles folder : folders) {
         boolean useful = false;
@@ -148,7 +154,10 @@ public final class LogHistory {
     }
     streams.forEach(
         (stream, soFar) ->
-            soFar.decoder.open().forEach(open -> soFar.give(closures.of(stream).outcome(open))));
+            soFar
+                .decoder
+                .open()
+                .forEach(open -> soFar.give(closures.of(stream).provenOutcome(open))));
     List<Transfer> unlogged = closures.all().stream().flatMap(this::unlogged).toList();
     unlogged.forEach(sink);
     return new Summary(
@@ -161,9 +170,7 @@ public final class LogHistory {
         folders.stream().filter(SegmentFiles::damaged).map(nodes::get).collect(Collectors.toSet()),
         unlogged.size(),
         closures.all().stream()
-            .filter(closure -> closure.awaitsReplies() && !closure.excused())
-            .flatMap(closure -> closure.unheard().stream())
-            .filter(settled -> settled.outcome() == Outcome.ABORTED)
+            .flatMap(closure -> closure.settlements().values().stream().filter(closure::isDoubtful))
             .count());
   }
 
@@ -198,6 +205,8 @@ public final class LogHistory {
       soFar(piece.stream()).lengths.merge(node, stretch.end, Math::max);
     } else if (entry instanceof Closure closure) {
       closures.add(closure);
+    } else if (entry instanceof LogEntry.Birth birth) {
+      births.admit(List.of(birth));
     }
   }
 

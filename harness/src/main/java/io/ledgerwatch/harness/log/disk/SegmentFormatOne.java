@@ -22,7 +22,9 @@ final class SegmentFormatOne {
     int tag = in.count();
     return switch (tag) {
       case LogEntry.PIECE -> LogEntry.Piece.read(in, SegmentFormatOne::cursor);
-      case LogEntry.CLOSURE -> Closure.of(in.unsigned(), in.unsigned(), Codec.transfers(in));
+      // That release kept no replies, so its settlements stand.
+      case LogEntry.CLOSURE ->
+          Closure.of(in.unsigned(), in.unsigned(), Codec.transfers(in)).excuse();
       case RETIRED -> retired(in);
       default -> LogEntry.read(tag, in);
     };

@@ -123,6 +123,19 @@ public record Closure(
             false);
   }
 
+  /** The same, but unknown where an acknowledged commit may hide behind a settlement. */
+  public Transfer provenOutcome(Receipt open) {
+    Transfer known = outcome(open);
+    return isDoubtful(known) ? Transfer.unknown(stream, open) : known;
+  }
+
+  /** Whether a transfer was settled as aborted, and a reply that said otherwise may be gone. */
+  public boolean isDoubtful(Transfer settled) {
+    return settled.outcome() == Outcome.ABORTED
+        && !replies.containsKey(settled.sequence())
+        && ((awaitsReplies() && !excused) || !settlements.keySet().containsAll(replies.keySet()));
+  }
+
   /** The counts of some records, once the intents that they leave open have their outcomes. */
   public Counts counts(Counts logged, List<Receipt> open) {
     Counts counts = logged;

@@ -12,12 +12,18 @@ import org.jspecify.annotations.Nullable;
  * copy a stream. Applying one twice does no harm.
  */
 public sealed interface LogEntry
-    permits LogEntry.Piece, LogEntry.Seal, LogEntry.Wiped, LogEntry.CopyLost, Closure {
+    permits LogEntry.Piece,
+        LogEntry.Seal,
+        LogEntry.Wiped,
+        LogEntry.CopyLost,
+        LogEntry.Birth,
+        Closure {
   int PIECE = 0;
   int SEAL = 1;
   int CLOSURE = 2;
   int WIPED = 4;
   int COPY_LOST = 5;
+  int BIRTH = 6;
 
   void write(Out out);
 
@@ -32,6 +38,7 @@ public sealed interface LogEntry
       case CLOSURE -> Closure.read(in);
       case WIPED -> new Wiped(in.flag());
       case COPY_LOST -> new CopyLost(in.unsigned(), in.flag());
+      case BIRTH -> new Birth(in.unsigned(), in.fixed());
       default -> throw new IllegalArgumentException("no entry has the tag " + tag);
     };
   }
@@ -86,6 +93,14 @@ public sealed interface LogEntry
       }
       out.unsigned(offset).unsigned(records.remaining());
       out.raw(records.array(), records.skip(0), records.remaining());
+    }
+  }
+
+  /** The random mark that a stream's writer drew for it. It comes before the records. */
+  record Birth(long stream, long mark) implements LogEntry {
+    @Override
+    public void write(Out out) {
+      out.unsigned(BIRTH).unsigned(stream).fixed(mark);
     }
   }
 

@@ -72,7 +72,7 @@ final class Archive {
   }
 
   void tick() {
-    if (busy || holdings.skips() == 0) {
+    if (busy || holdings.skips() == 0 || holdings.births().clashed()) {
       return;
     }
     try {

@@ -113,8 +113,12 @@ final class CatchUp {
   }
 
   private void takeIn(String peer, Listing listing) {
+    if (!holdings.births().admit(listing.births())) {
+      busy.remove(peer);
+      return;
+    }
     silentTicks.remove(peer);
-    List<LogEntry> news = new ArrayList<>();
+    List<LogEntry> news = new ArrayList<>(holdings.unwritten(listing.births()).toList());
     for (Closure closure : listing.changes().closures()) {
       if (holdings.closures().isNews(closure)) {
         news.add(holdings.complete(closure));

@@ -8,6 +8,7 @@ import io.ledgerwatch.harness.log.format.Closure;
 import io.ledgerwatch.harness.log.format.Cursor;
 import io.ledgerwatch.harness.log.format.LogEntry;
 import io.ledgerwatch.harness.log.protocol.Listing;
+import io.ledgerwatch.harness.log.stream.Births;
 import io.ledgerwatch.harness.log.stream.Closures;
 import io.ledgerwatch.harness.log.stream.StreamView;
 import io.ledgerwatch.wire.Loop;
@@ -20,7 +21,9 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /** All that one log node holds, in memory. It changes by entries that are on the disk already. */
@@ -30,6 +33,8 @@ final class Holdings {
   private final Intents intents;
   private final long incarnation;
   private final Closures closures = new Closures();
+  private final Births births = new Births();
+  private final LongHashSet born = new LongHashSet();
   private final NavigableMap<Long, Replica> ordered = new TreeMap<>();
   private final Long2ObjectHashMap<Replica> replicas = new Long2ObjectHashMap<>();
   private final Map<Integer, Integer> highestEpochs = new HashMap<>();
@@ -75,6 +80,10 @@ final class Holdings {
     return closures;
   }
 
+  Births births() {
+    return births;
+  }
+
   @Nullable Replica get(long stream) {
     return replicas.get(stream);
   }
@@ -105,7 +114,15 @@ final class Holdings {
       change(mark.stream(), replica -> replica.copyLost = mark.copyLost());
     } else if (entry instanceof LogEntry.Wiped mark) {
       wiped = mark.wiped();
+    } else if (entry instanceof LogEntry.Birth birth) {
+      births.admit(List.of(birth));
+      born.add(birth.stream());
     }
+  }
+
+  /** Those of these births that are not on the disk yet. */
+  Stream<LogEntry> unwritten(List<LogEntry.Birth> some) {
+    return some.stream().filter(one -> !born.contains(one.stream())).map(LogEntry.class::cast);
   }
 
   /** A closure, with all that is known here: earlier closures, logged outcomes, marks. */
@@ -143,6 +160,7 @@ final class Holdings {
   /** The entries that rebuild all this, but for the records and the closures. */
   List<LogEntry> checkpoint() {
     List<LogEntry> entries = new ArrayList<>(List.of(new LogEntry.Wiped(wiped)));
+    entries.addAll(births.all());
     entries.addAll(lastCursors);
     for (Replica replica : all()) {
       long stream = replica.view.stream();
@@ -176,7 +194,16 @@ final class Holdings {
     all().forEach(replica -> streams.put(replica.view.stream(), replica.status()));
     Closures.Changes changes = closures.after(seenChange);
     return new Listing(
-        incarnation, knowsAllStreams && !changes.more(), wiped, restored, streams, changes);
+        incarnation,
+        knowsAllStreams && !changes.more(),
+        wiped,
+        restored,
+        births.clashed(),
+        streams,
+        changes,
+        births.of(
+            Stream.concat(
+                streams.keySet().stream(), changes.closures().stream().map(Closure::stream))));
   }
 
   private void append(Replica replica, LogEntry.Piece piece) {

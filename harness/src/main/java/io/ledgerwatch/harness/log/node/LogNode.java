@@ -24,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * One of the three nodes of a log group. It has no leader and takes no decisions: it stores what
@@ -141,12 +142,18 @@ public final class LogNode {
   private CompletableFuture<Out> append(In body) {
     Append request = Append.read(body);
     boolean addressed = request.incarnation() == holdings.incarnation();
-    List<LogEntry> pieces = request.parts().stream().<LogEntry>map(Append.Part::piece).toList();
+    List<LogEntry.Birth> births = request.parts().stream().map(Append.Part::birth).toList();
+    if (!holdings.births().admit(births)) {
+      throw LogCalls.refusal("the node holds another stream with that id");
+    }
     return journal
-        .record(pieces)
+        .record(
+            Stream.concat(
+                    holdings.unwritten(births), request.parts().stream().map(Append.Part::piece))
+                .toList())
         .thenApply(
             applied -> {
-              List<Append.Ack> acks = new ArrayList<>(pieces.size());
+              List<Append.Ack> acks = new ArrayList<>(births.size());
               request.parts().forEach(part -> acks.add(acknowledge(part, addressed)));
               return new Append.Reply(holdings.incarnation(), acks).write();
             });
@@ -167,7 +174,8 @@ public final class LogNode {
     }
     long length = replica.view.length();
     boolean fresh = addressed && part.fresh();
-    replica.current |= fresh || (addressed && part.last() && length >= part.piece().end());
+    replica.confirmed |= fresh || (addressed && part.last() && length >= part.piece().end());
+    replica.current |= replica.confirmed;
     return new Append.Ack(length, fresh || catchUp.knowsSeals(), false, replica.view.verified());
   }
 

@@ -19,6 +19,9 @@ final class Replica {
   /** Whether it holds all that this node ever acknowledged. No restart leaves this set. */
   boolean current;
 
+  /** Whether the writer has shown this incarnation that it holds all there is. */
+  boolean confirmed;
+
   /** The node's ticks since the writer last added to it. A pause of the node adds none. */
   int silentTicks;
 
@@ -62,6 +65,7 @@ final class Replica {
         sealed,
         current,
         copyLost && !current,
-        silent());
+        silent(),
+        confirmed || view.records().head().ended() || view.closure().handedIn());
   }
 }

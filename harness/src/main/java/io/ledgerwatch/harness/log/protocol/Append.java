@@ -16,27 +16,35 @@ public record Append(long incarnation, List<Part> parts) {
     return new Append(
         in.fixed(),
         Codec.list(
-            in, from -> new Part((LogEntry.Piece) LogEntry.read(from), from.flag(), from.flag())));
+            in,
+            from ->
+                new Part(
+                    (LogEntry.Piece) LogEntry.read(from), from.fixed(), from.flag(), from.flag())));
   }
 
   public Out write() {
-    int bytes = parts.stream().mapToInt(part -> part.piece().records().remaining() + 20).sum();
+    int bytes = parts.stream().mapToInt(part -> part.piece().records().remaining() + 28).sum();
     return Codec.write(
         new Out(bytes + 32).fixed(incarnation),
         parts,
         (part, out) -> {
           part.piece().write(out);
-          out.flag(part.fresh()).flag(part.last());
+          out.fixed(part.mark()).flag(part.fresh()).flag(part.last());
         });
   }
 
   /**
    * The records of one stream.
    *
+   * @param mark as in {@link LogEntry.Birth}
    * @param fresh whether the stream was opened during that incarnation
    * @param last whether the writer has no record after these
    */
-  public record Part(LogEntry.Piece piece, boolean fresh, boolean last) {}
+  public record Part(LogEntry.Piece piece, long mark, boolean fresh, boolean last) {
+    public LogEntry.Birth birth() {
+      return new LogEntry.Birth(piece.stream(), mark);
+    }
+  }
 
   /**
    * What the node holds of one stream, on its disk.

@@ -19,14 +19,18 @@ import java.util.Map;
  * @param knowsAllStreams whether it knows every stream for which it ever acknowledged an intent
  * @param wiped as in {@link LogEntry.Wiped}
  * @param restored whether this incarnation began on a copy of a disk
+ * @param clashed whether it has met two streams with one id
+ * @param births of the streams and the closures that are listed
  */
 public record Listing(
     long incarnation,
     boolean knowsAllStreams,
     boolean wiped,
     boolean restored,
+    boolean clashed,
     Map<Long, Status> streams,
-    Closures.Changes changes) {
+    Closures.Changes changes,
+    List<LogEntry.Birth> births) {
 
   /**
    * Asks for a listing.
@@ -49,15 +53,24 @@ public record Listing(
     boolean knowsAllStreams = in.flag();
     boolean wiped = in.flag();
     boolean restored = in.flag();
+    boolean clashed = in.flag();
     Map<Long, Status> streams = new LinkedHashMap<>();
     Codec.list(in, Status::read).forEach(status -> streams.put(status.stream(), status));
     return new Listing(
-        incarnation, knowsAllStreams, wiped, restored, streams, Closures.Changes.read(in));
+        incarnation,
+        knowsAllStreams,
+        wiped,
+        restored,
+        clashed,
+        streams,
+        Closures.Changes.read(in),
+        Codec.list(in, from -> (LogEntry.Birth) LogEntry.read(from)));
   }
 
   public Out write() {
     Out out = new Out().fixed(incarnation).flag(knowsAllStreams).flag(wiped).flag(restored);
-    return changes.write(Codec.write(out, streams.values(), Status::write));
+    changes.write(Codec.write(out.flag(clashed), streams.values(), Status::write));
+    return Codec.write(out, births, LogEntry.Birth::write);
   }
 
   /**
@@ -68,6 +81,7 @@ public record Listing(
    * @param current whether the node holds all that it ever acknowledged of the stream
    * @param copyLost as in {@link LogEntry.CopyLost}
    * @param silent whether its writer has sent nothing for so long that it is taken for gone
+   * @param vouched whether more than this node's disk says that the copy lacks no end
    */
   public record Status(
       long stream,
@@ -79,7 +93,8 @@ public record Listing(
       boolean sealed,
       boolean current,
       boolean copyLost,
-      boolean silent) {
+      boolean silent,
+      boolean vouched) {
     /** The copy that knows most comes last. */
     public static final Comparator<Status> KNOWLEDGE =
         Comparator.comparingLong(Status::length)
@@ -98,6 +113,7 @@ public record Listing(
           false,
           false,
           false,
+          false,
           false);
     }
 
@@ -108,6 +124,7 @@ public record Listing(
           Codec.counts(in),
           in.unsigned(),
           in.unsigned(),
+          in.flag(),
           in.flag(),
           in.flag(),
           in.flag(),
@@ -132,7 +149,7 @@ public record Listing(
     public void write(Out out) {
       Codec.write(out.unsigned(stream).unsigned(length), counts);
       out.unsigned(firstUnknown).unsigned(verified);
-      out.flag(closed).flag(sealed).flag(current).flag(copyLost).flag(silent);
+      out.flag(closed).flag(sealed).flag(current).flag(copyLost).flag(silent).flag(vouched);
     }
   }
 
@@ -141,6 +158,7 @@ public record Listing(
     Status known = streams.get(stream);
     return known != null
         ? known
-        : new Status(stream, 0, Counts.ZERO, 0, 0, false, false, knowsAllStreams, wiped, false);
+        : new Status(
+            stream, 0, Counts.ZERO, 0, 0, false, false, knowsAllStreams, wiped, false, false);
   }
 }

@@ -127,6 +127,11 @@ final class GroupKeeper {
       lastCounts = counts;
     }
     List<String> losses = view.losses(lister.nodes());
+    if (lister.clashed()) {
+      losses.add(
+          "Some of %s forgot a stream, and granted its id again beside a disk that has it."
+              .formatted(String.join(", ", lister.nodes())));
+    }
     disputes.stream()
         .filter(dispute -> dispute.settled().outcome() == Outcome.UNKNOWN)
         .limit(1)

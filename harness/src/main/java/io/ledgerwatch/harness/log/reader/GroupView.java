@@ -49,6 +49,15 @@ final class GroupView {
     return hasEveryStream() && copies.keySet().stream().allMatch(this::hasEveryIntent);
   }
 
+  /**
+   * Whether a stream cannot have been longer. Volumes that went back whole look sound to their
+   * nodes, so that takes the writer's word.
+   */
+  boolean isVouchedFor(long stream) {
+    List<Listing.Status> known = copies.get(stream);
+    return known == null || known.stream().filter(Listing.Status::vouched).count() >= 2;
+  }
+
   /** Every transfer below this sequence number has a definite outcome on two disks. */
   long firm(long stream) {
     List<Listing.Status> known = copies.getOrDefault(stream, List.of());

@@ -7,6 +7,7 @@ import io.ledgerwatch.harness.log.protocol.Epochs;
 import io.ledgerwatch.harness.log.protocol.Listing;
 import io.ledgerwatch.harness.log.protocol.LogCalls;
 import io.ledgerwatch.harness.log.protocol.Poll;
+import io.ledgerwatch.harness.log.stream.Births;
 import io.ledgerwatch.harness.log.stream.Closures;
 import io.ledgerwatch.wire.In;
 import io.ledgerwatch.wire.Out;
@@ -28,6 +29,8 @@ final class Lister {
   private final Epochs epochs;
   private final Poll poll;
   private final Closures closures = new Closures();
+  private final Births births = new Births();
+  private boolean clashed;
   private final Map<Long, Long> seenChanges = new LinkedHashMap<>();
 
   /** The worker nodes whose home this group is, and those that were seen to write to it. */
@@ -53,6 +56,11 @@ final class Lister {
     return closures;
   }
 
+  /** Whether the group has two streams with one id. Its nodes are then read no more. */
+  boolean clashed() {
+    return clashed;
+  }
+
   boolean holds(long stream) {
     return Streams.epoch(stream) > 0 && epochs.group(stream) == number;
   }
@@ -69,7 +77,7 @@ final class Lister {
             nodes(),
             new Poll.Question<>(LogCalls.LIST, request, LogCalls.READ_TIMEOUT, grace, this::takeIn),
             listings -> new GroupView(listings, closures).hasEveryIntent())
-        .thenApply(listings -> new GroupView(listings, closures));
+        .thenApply(listings -> new GroupView(clashed ? Map.of() : listings, closures));
   }
 
   /** Those to read from: the log nodes that answered and, if they may lack some, the writers. */
@@ -83,14 +91,24 @@ final class Lister {
     return poll.ask(List.copyOf(writers), question, all -> false)
         .thenApply(
             own -> {
-              Map<String, Listing> holders = new LinkedHashMap<>(view.listings());
+              own.values().forEach(this::admit);
+              Map<String, Listing> holders =
+                  new LinkedHashMap<>(clashed ? Map.of() : view.listings());
               holders.putAll(own);
               return holders;
             });
   }
 
+  private void admit(Listing listing) {
+    clashed |= listing.clashed() || !births.admit(listing.births());
+  }
+
   private Listing takeIn(In reply) {
     Listing listing = Listing.read(reply);
+    admit(listing);
+    if (clashed) {
+      return listing;
+    }
     listing.changes().closures().forEach(closures::add);
     seenChanges.remove(listing.incarnation());
     seenChanges.put(listing.incarnation(), listing.changes().through());

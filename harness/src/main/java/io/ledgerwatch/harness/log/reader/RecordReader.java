@@ -145,6 +145,7 @@ final class RecordReader {
                   Comparator.comparingLong(Ledger.Loss::transfers)
                       .thenComparing(Ledger.Loss::exact));
       best.ifPresent(parts::add);
+      exact &= view.isVouchedFor(stream);
       exact &= results.stream().anyMatch(one -> one.loss().exact() && one.length() >= length);
     }
     List<Transfer> first =

@@ -102,7 +102,10 @@ final class AppendSender {
     long from = progress.held == QuorumWriter.NodeCopy.UNKNOWN ? records.length() : progress.held;
     LogEntry.Piece piece = records.piece(from, maxBytes, false);
     return new Append.Part(
-        piece, progress.openedUnder == incarnation, piece.end() == records.length());
+        piece,
+        writer.birth().mark(),
+        progress.openedUnder == incarnation,
+        piece.end() == records.length());
   }
 
   private void answered(List<QuorumWriter> asked, Append.Reply reply) {

@@ -111,7 +111,16 @@ public final class QuorumLog implements IntentLog {
     Map<Long, Listing.Status> streams = new LinkedHashMap<>();
     writers.forEach((stream, writer) -> streams.put(stream, Listing.Status.of(writer.view())));
     return CompletableFuture.completedFuture(
-        new Listing(0, false, false, false, streams, Closures.Changes.NONE).write());
+        new Listing(
+                0,
+                false,
+                false,
+                false,
+                false,
+                streams,
+                Closures.Changes.NONE,
+                writers.values().stream().map(QuorumWriter::birth).toList())
+            .write());
   }
 
   private void tick() {
@@ -162,7 +171,8 @@ public final class QuorumLog implements IntentLog {
     QuorumWriter add(Opener.Grant grant) {
       long hashKey = Hash.key(spec.bank().seed());
       StreamView view = new StreamView(grant.stream(), hashKey, loop.nanoTime());
-      QuorumWriter writer = new QuorumWriter(view, grant.incarnations(), this::wake);
+      QuorumWriter writer =
+          new QuorumWriter(view, Hash.key(loop.nanoTime()), grant.incarnations(), this::wake);
       writers.add(writer);
       QuorumLog.this.writers.put(grant.stream(), writer);
       wake();

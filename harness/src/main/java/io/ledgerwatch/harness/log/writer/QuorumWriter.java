@@ -4,6 +4,7 @@ import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.harness.log.StreamWriter;
 import io.ledgerwatch.harness.log.format.Encoder;
+import io.ledgerwatch.harness.log.format.LogEntry;
 import io.ledgerwatch.harness.log.protocol.Append;
 import io.ledgerwatch.harness.log.protocol.LogCalls;
 import io.ledgerwatch.harness.log.stream.StreamView;
@@ -40,6 +41,7 @@ final class QuorumWriter implements StreamWriter {
 
   private final Encoder encoder = new Encoder();
   private final StreamView view;
+  private final long mark;
   private final List<NodeCopy> nodes;
   private final Runnable wake;
   private final Deque<Sync> syncs = new ArrayDeque<>();
@@ -56,8 +58,9 @@ final class QuorumWriter implements StreamWriter {
    *
    * @param wake asks for what was appended to be sent
    */
-  QuorumWriter(StreamView view, List<Long> openedUnder, Runnable wake) {
+  QuorumWriter(StreamView view, long mark, List<Long> openedUnder, Runnable wake) {
     this.view = view;
+    this.mark = mark;
     this.nodes = openedUnder.stream().map(NodeCopy::new).toList();
     this.wake = wake;
   }
@@ -124,6 +127,10 @@ final class QuorumWriter implements StreamWriter {
       syncs.add(last);
     }
     return last.durable();
+  }
+
+  LogEntry.Birth birth() {
+    return new LogEntry.Birth(stream(), mark);
   }
 
   /** All that was appended so far. */
