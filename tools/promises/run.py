@@ -8,7 +8,7 @@ from typing import Any, Iterable, NamedTuple
 import truth
 from model import Bank
 from observed import Observed
-from record import RECEIPTS, SLOT_BITS, Read, Sent, read_record, transfer_id
+from record import Read, Sent, read_record
 from scenarios import Scenario
 from segments import read_log
 from truth import Strike
@@ -90,12 +90,7 @@ class Run:
 
     @cached_property
     def _applied(self) -> dict[str, int]:
-        receipts = (text.replace("%20", ",").split(",") for text in self.record.applied)
-        return {
-            transfer_id((int(words[1]) - RECEIPTS) >> SLOT_BITS, int(words[2])): int(words[0])
-            for words in receipts
-            if len(words) == 6 and words[5] != "0"
-        }
+        return truth.applied(self.record)
 
     @cached_property
     def commits(self) -> list[tuple[int, Sent]]:

@@ -13,9 +13,12 @@ import unittest
 from dataclasses import replace
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
+import truth
 from checks import CHECKS
-from record import MARKERS, Sent
+from observed import Observed
+from record import MARKERS, Acknowledgement, Record, Sent
 from run import COPIES, Run
 from scenarios import SHORT, Scenario, steps
 
@@ -296,5 +299,25 @@ class Loss(Doctored):
         self.breaks("collect", "collect exits 0")
 
 
+class InFlightAtTheBackup(unittest.TestCase):
+    """A transfer with no answer left at time 1. After the backup at 2, a fence found it."""
+
+    def fate(self, position: int, kept_version: int) -> str:
+        sent = Sent("w0-1-0", (1, 2, 3), (), None, 2, 5, (0, "", ""), False, 1)
+        fence = replace(sent, intent=(1, 1, 0), status="COMMITTED", version=20, told_at=3)
+        told = [Acknowledgement(at, when, "", False, "worker-1") for at, when in ((8, 1), (20, 3))]
+        record = Record([sent], [fence], told)
+        seen = Observed(backup_at=2, went_back_at=4, kept_version=kept_version)
+        with mock.patch("truth.applied", return_value={sent.id: position} if position else {}):
+            loss = truth.loss(record, seen)
+        return "lost" if loss.transfers else "either" if loss.in_flight else "kept"
+
+    def test_its_position_decides(self) -> None:
+        self.assertEqual([self.fate(at, 10) for at in (10, 11, 0)], ["kept", "lost", "either"])
+
+    def test_a_store_that_does_not_say_where_its_log_ended(self) -> None:
+        self.assertEqual([self.fate(at, -1) for at in (8, 20, 11)], ["kept", "lost", "either"])
+
+
 if __name__ == "__main__":
-    unittest.main(argv=[sys.argv[0], "Pass", "Fail", "Loss"])
+    unittest.main(argv=[sys.argv[0], "Pass", "Fail", "Loss", "InFlightAtTheBackup"])

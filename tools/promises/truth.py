@@ -1,13 +1,14 @@
 """What really went wrong in a run, from the store's record of its strikes and from ours."""
 
 import json
+import math
 from datetime import datetime
 from pathlib import Path
 from typing import Any, NamedTuple
 
 from deeds import UNPLACED
 from observed import Observed
-from record import Acknowledgement, Record, Sent
+from record import RECEIPTS, SLOT_BITS, Acknowledgement, Record, Sent, transfer_id
 
 
 class Strike(NamedTuple):
@@ -24,6 +25,7 @@ class Loss(NamedTuple):
 
     commits: int  # heartbeats and fences too
     transfers: list[Sent]
+    in_flight: list[Sent]  # committed, and nothing shows whether before the backup or after it
     pings: set[Acknowledgement]  # not among the commits: only their writers know of them
 
 
@@ -70,21 +72,43 @@ def loss(record: Record, seen: Observed) -> Loss:
 
     commits = [commit for commit in record.acknowledged if gone(commit.version, commit.told_at)]
     pings = {commit for commit in commits if commit.is_ping}
-    settled = {
+    told = [t for t in record.transfers if t.status == "COMMITTED" and gone(t.version, t.told_at)]
+    found = {
         fence.id
         for fence in record.fences
         if fence.status == "COMMITTED"
         and fence.intent[0] > fence.sequence
         and gone(fence.version, fence.told_at)
     }
+    settled = [sent for sent in record.transfers if sent.status == "UNKNOWN" and sent.id in found]
+    positions = applied(record) if settled else {}
+    before = (one.version for one in record.acknowledged if one.told_at < seen.backup_at)
+    kept = max([seen.kept_version, *before])
+    # Only the reference store says where its log ended.
+    lost_from = min((one.version for one in commits if one.version), default=math.inf)
+    lost_from = seen.kept_version + 1 if seen.kept_version >= 0 else lost_from
 
     def is_lost(sent: Sent) -> bool:
-        if sent.status == "COMMITTED":
-            return gone(sent.version, sent.told_at)
-        return sent.id in settled and sent.sent_at > seen.backup_at
+        least = positions.get(sent.id, sent.floor + 1)
+        return least >= lost_from or sent.sent_at > seen.backup_at > 0
 
+    def is_kept(sent: Sent) -> bool:
+        return 0 < positions.get(sent.id, 0) <= kept
+
+    settled = [sent for sent in settled if not is_kept(sent)]
     return Loss(
         len(commits) - len(pings),
-        [sent for sent in record.transfers if is_lost(sent)],
+        told + [sent for sent in settled if is_lost(sent)],
+        [sent for sent in settled if not is_lost(sent)],
         pings,
     )
+
+
+def applied(record: Record) -> dict[str, int]:
+    """Where the store's history showed each transfer."""
+    receipts = (text.replace("%20", ",").split(",") for text in record.applied)
+    return {
+        transfer_id((int(words[1]) - RECEIPTS) >> SLOT_BITS, int(words[2])): int(words[0])
+        for words in receipts
+        if len(words) == 6 and words[5] != "0"
+    }

@@ -86,22 +86,27 @@ def loss_counted(run: Run) -> Iterator[str]:
         return
     if run.passed:
         yield f"a pass, with {run.loss.commits} commits lost, {len(transfers)} of them transfers"
-    amount = sum(sent.intent[2] for sent in transfers)
-    due = {"transfers": len(transfers), "amount": amount, "exact": True}
+    # The figures that may be right, for each choice among what was in flight at the backup.
+    sums = {(len(transfers), sum(sent.intent[2] for sent in transfers))}
+    for sent in run.loss.in_flight:
+        sums |= {(count + 1, amount + sent.intent[2]) for count, amount in sums}
+    rights = [{"transfers": n, "amount": amount, "exact": True} for n, amount in sorted(sums)]
+    due = rights[-1]
     for violation in run.report["violations"][:1]:
         said = violation["lost"]
-        unsure = run.scenario.loses_replies and said and said != due
+        unsure = run.scenario.loses_replies and said and said not in rights
         if run.scenario.loses_records or unsure:
             if (
                 not said
                 or said["exact"]
-                or said["transfers"] > len(transfers)
-                or said["amount"] > amount
+                or said["transfers"] > due["transfers"]
+                or said["amount"] > due["amount"]
             ):
                 yield f"the finding has {said}, which is no lower bound of {due}"
-        elif said != due and (transfers or said):
+        elif said not in rights and (transfers or said):
             yield f"the finding has {said}, and the record {due}"
-        if strays := {line["id"] for line in violation["transfers"]} - run.lost:
+        may_be_lost = run.lost | {sent.id for sent in run.loss.in_flight}
+        if strays := {line["id"] for line in violation["transfers"]} - may_be_lost:
             yield f"the finding shows {strays}, which the store had not acknowledged and lost"
 
 

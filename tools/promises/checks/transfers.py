@@ -44,8 +44,6 @@ def nothing_lost(run: Run) -> Iterator[str]:
             continue
         if run.scenario.loses_records and sent.id in run.lost:
             continue
-        if sent.id in run.lost and run.scenario.hides_replies and not run.passed:
-            continue
         if sent.status == "COMMITTED":
             # A worker that died with the reply leaves a settlement, which may have no version.
             if outcome != "committed" or not _same_version(run, sent):
@@ -97,22 +95,26 @@ def _slots_replaced_as_expected(run: Run) -> Iterator[str]:
 
 
 def _taken_back_unseen(run: Run) -> set[str]:
-    """Unanswered transfers that a fence found absent after the store and the log had gone back.
+    """Unanswered transfers that a fence found absent after the store had gone back.
 
+    The answer to an earlier fence may have gone with the log's records, or with a node that died.
     What only some members had in the backup may be kept by one election, and dropped by the next.
     """
-    if not (run.scenario.loses_records and run.loss.commits):
-        return set()
+    unsure = {sent.id for sent in run.loss.transfers + run.loss.in_flight}
     later = (fence for fence in run.record.fences if not run.before_the_loss(fence.sent_at))
     won = {f.id for f in later if f.status == "COMMITTED" and f.intent[0] <= f.sequence}
-    return won & {sent.id for sent in run.record.transfers if sent.status == "UNKNOWN"}
+    won &= {sent.id for sent in run.record.transfers if sent.status == "UNKNOWN"}
+    if run.scenario.loses_records:
+        return won
+    return won & unsure if run.scenario.loses_replies or run.scenario.hides_replies else set()
 
 
 def unknowns_settled(run: Run) -> Iterator[str]:
     if run.report["violations"] and not run.strikes:
         yield f"a false alarm: {run.report['violations'][0]['summary']}"
     committed = {sent.id for _, sent in run.commits}
-    excused = run.disputed | run.lost | _taken_back_unseen(run)
+    told = {sent.id for sent in run.loss.transfers if sent.status == "COMMITTED"}
+    excused = run.disputed | told | _taken_back_unseen(run)
     for fence in run.record.fences:
         if fence.status == "COMMITTED" and fence.id not in excused:
             was_there = fence.intent[0] > fence.sequence
