@@ -27,7 +27,10 @@ public final class FeedCalls {
   /** A reply ends with the first chunk that takes it past this size. */
   public static final int REPLY_BYTES = 2 << 20;
 
-  private static final Duration TIMEOUT = POLL.plusMillis(700);
+  /** A pull with no answer after this long is made again, though its answer is still taken. */
+  public static final Duration OVERDUE = POLL.plusMillis(700);
+
+  private static final Duration TIMEOUT = Duration.ofSeconds(6);
 
   private FeedCalls() {}
 
@@ -53,7 +56,7 @@ public final class FeedCalls {
    */
   public static void retainAfter(Network network, long version) {
     for (String node : RefStoreLayout.COMMIT_NODES) {
-      network.call(node, RETAIN, new Out().unsigned(version), TIMEOUT);
+      network.call(node, RETAIN, new Out().unsigned(version), OVERDUE);
     }
   }
 

@@ -10,9 +10,9 @@ import io.ledgerwatch.wire.Loop;
 import io.ledgerwatch.wire.Network;
 import io.ledgerwatch.wire.Out;
 import java.time.Duration;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +36,10 @@ final class Puller {
   private final FeedTree.Place place;
   private final Sink sink;
   private final FeedBuffer relay = new FeedBuffer(RELAY_BYTES);
-  private final Set<Source> asked = new HashSet<>();
+
+  /** When each source's latest pull was made, while that is open. */
+  private final Map<Source, Long> asked = new HashMap<>();
+
   private @Nullable Source source;
   private long heardAt;
   private long pausedUntil;
@@ -148,16 +151,20 @@ final class Puller {
   }
 
   private void ask(Source from) {
-    if (isPaused() || !asked.add(from)) {
+    long now = loop.nanoTime();
+    Long before = asked.get(from);
+    if (isPaused() || (before != null && now - before < FeedCalls.OVERDUE.toNanos())) {
       return;
     }
+    asked.put(from, now);
     long after = Math.max(0, sink.position() - rewind);
     rewind = 0;
     loop.when(
         FeedCalls.pull(network, from.node(), after, from.leaderOnly()),
         (chunks, failure) -> {
-          asked.remove(from);
+          boolean latest = asked.remove(from, now);
           if (failure != null) {
+            source = latest && from.equals(source) ? null : source;
             failed(from, after, CallException.of(failure));
           } else if (!isPaused()) {
             answered(from, chunks);
@@ -166,9 +173,6 @@ final class Puller {
   }
 
   private void failed(Source from, long after, CallException failure) {
-    if (from.equals(source)) {
-      source = null;
-    }
     if (failure.isRefusal(FeedCalls.TRIMMED) && after == sink.position()) {
       if (trimmedAfter != after) {
         trimmedAfter = after;

@@ -18,6 +18,8 @@ import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StorageNodeTest {
   @TempDir Path dir;
@@ -51,6 +53,17 @@ class StorageNodeTest {
       assertThat(rig.rows(copy, pinned)).isEqualTo(rig.expected(pinned));
       assertThat(rig.wrongInHistory(copy, pinned)).isEmpty();
     }
+  }
+
+  @Test
+  void aNodeBehindASlowLinkStillFollowsTheLog() {
+    rig = new StorageRig(dir, 1, Long.MAX_VALUE);
+    rig.stop("replica-1-1");
+    rig.far.add("replica-1-1");
+    rig.transfer(100);
+    rig.start("replica-1-1");
+    rig.awaitCopy("replica-1");
+    assertThat(rig.rows("replica-1", rig.version)).isEqualTo(rig.expected(rig.version));
   }
 
   @Test
@@ -141,13 +154,16 @@ class StorageNodeTest {
     assertThat(rig.rows("follower", 1)).isEqualTo(rig.expected(1));
   }
 
-  @Test
-  void stopsApplyingAtTheBudgetUntilThePinMoves() {
-    rig = new StorageRig(dir, 1, 1 << 20, 0);
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1 << 20})
+  void stopsApplyingAtTheBudgetAndItsHeadroomUntilThePinMoves(long headroomBytes) {
+    rig = new StorageRig(dir, 1, 1 << 20, headroomBytes);
     rig.pin("audit", 1);
     rig.transfer(100_000);
     eventually(() -> rig.pin("audit", 1) == 1);
-    assertThat(rig.client.newest("follower").join()).isLessThan(rig.version);
+    await()
+        .during(Duration.ofMillis(500))
+        .until(() -> rig.client.newest("follower").join(), newest -> newest < rig.version);
     assertThat(rig.rows("follower", 1)).isEqualTo(rig.expected(1));
 
     eventually(

@@ -35,6 +35,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 
@@ -54,6 +55,9 @@ final class StorageRig implements AutoCloseable {
 
   /** Storage nodes that clients reach, but that get nothing of the log. */
   final Set<String> unfed = ConcurrentHashMap.newKeySet();
+
+  /** Storage nodes that get the log 1.2 s after they ask. */
+  final Set<String> far = ConcurrentHashMap.newKeySet();
 
   final AtomicInteger pullsOfFollowers = new AtomicInteger();
   long version;
@@ -239,7 +243,12 @@ final class StorageRig implements AutoCloseable {
           if (after < trimmedThrough) {
             throw CallException.refusal(FeedCalls.TRIMMED, "trimmed");
           }
-          return log.pull(after);
+          return far.contains(caller)
+              ? log.pull(after)
+                  .thenApplyAsync(
+                      reply -> reply,
+                      CompletableFuture.delayedExecutor(1200, TimeUnit.MILLISECONDS))
+              : log.pull(after);
         });
     network.serve(
         FeedCalls.RETAIN,
