@@ -25,8 +25,8 @@ All were reasoned about; the last was built.
   other alive. This covers a pin whose own client cannot reach the node.
 - A node collects up to the lowest value of the last second, which gives both a chance to arrive.
 
-This is a matter of timing, not a proof. If it fails, the node says "collected" and the run is
-inconclusive; no read is ever wrong.
+This is a matter of timing, not a proof, and is still open: `PinBookTest` has a case that is expected to fail. A run has only the audit's pin, so it is not at risk.
+The second pin is that of `balances`, which then gets "collected"; no read is ever wrong. Keeping each hint until the next was only reasoned about. A hint is always one round old, so that narrows the race and does not end it.
 
 ## Checkpoints follow from it
 

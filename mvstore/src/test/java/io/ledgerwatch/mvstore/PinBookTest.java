@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ledgerwatch.wire.Out;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PinBookTest {
   private PinBook book = new PinBook();
@@ -47,6 +48,16 @@ class PinBookTest {
       assertThat(tick()).isLessThanOrEqualTo(150);
     }
     assertThat(afterSeconds(3)).isEqualTo(900);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a node that missed a pin collects past it if the next hint is two seconds late",
+      withExceptions = AssertionError.class)
+  void aNodeThatMissedAPinKeepsItsHistoryThoughTheNextHintIsLate() {
+    order("audit", 900, 60);
+    book.hint(150, now);
+    assertThat(afterSeconds(3)).isEqualTo(150);
   }
 
   @Test

@@ -16,6 +16,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReadingTest {
   private static AreaReading swept(String copy, long sweeps, long... times) {
@@ -34,6 +35,17 @@ class ReadingTest {
             RunState.Phase.CLOSING,
             RunClock.ZERO.started(Instant.EPOCH).loaded(loadMillis, loadMillis));
     return new Reading(List.of(areas), 0).doubts(null, facts);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a gap that one record has closed counts, though another record fills it",
+      withExceptions = AssertionError.class)
+  void theLongestTimeUnreadIsThatOfAllRecordsTogether() {
+    long[] sparse = LongStream.rangeClosed(0, 7).map(i -> i * 10_000).toArray();
+    long[] dense = LongStream.rangeClosed(0, 700).map(i -> i * 100).toArray();
+    assertThat(swept("a", 0, sparse).merge(swept("a", 0, dense)).longestUnreadMillis(0))
+        .isEqualTo(100);
   }
 
   @Test

@@ -1,0 +1,23 @@
+package io.ledgerwatch.harness.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+class RetiredStreamsTest {
+  @Test
+  @ExpectedToFail(
+      value = "the log keeps a closure for every stream of the run",
+      withExceptions = AssertionError.class)
+  void whatIsKeptDoesNotGrowWithEachStream() {
+    Rig rig = new Rig();
+    for (int streams = 0; streams < 20; streams++) {
+      StreamWriter writer = rig.open();
+      rig.commit(writer, 1);
+      writer.close();
+    }
+    rig.verifyFor(12);
+    assertThat(rig.status().ends()).hasSizeLessThan(20);
+  }
+}
