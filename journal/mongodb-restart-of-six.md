@@ -1,11 +1,13 @@
-# A restart of MongoDB 6.0 leaves commits checked by snapshot only
+# A restart of MongoDB 6.0 left commits checked by snapshot only
 
-**Found by** nobody in a run: it was recorded in [the project's own journal](gaps-in-history.md). **Still open.**
-
-**How it shows.** The commits that the audit had not read from a member when it restarted are not checked one by one on that member. A fault there that heals passes.
+**Found by** nobody in a run: it was recorded in [the project's own journal](gaps-in-history.md). A model developer then showed it: with the auditors paused,
+one commit made money and the next took it back, all three members were restarted, and the run passed.
 
 **Cause.** 6.0 drops its snapshots at a start. The oplog still has the commits, but not what their rows held before, and a row history must give both.
 
-**What would fix it.** A history that may leave out earlier values, so that the audit holds at least the written ones against the other members. It was not tried.
+**Fix.** For the history alone, those values come from each row's previous entry in the oplog, which is read backwards once. Reads of rows still say "collected".
+If one row's entry is gone, nothing before its commit is served: a second hole in one history would count as a loss.
 
-**Test.** `RowsBeforeTest.listsTheCommitsFromBeforeARestartThatDroppedTheSnapshots`, expected to fail.
+**Not taken.** A history with no earlier values. The members' oplogs are copies of each other, so comparing them shows nothing.
+
+**Test.** `DroppedSnapshotsTest`. CI has no 6.0, so the query was checked by hand on 6.0.16.

@@ -42,15 +42,18 @@ import org.jspecify.annotations.Nullable;
 final class Client implements AutoCloseable {
   static final String ADMIN = "admin";
   static final int UNAUTHORIZED = 13;
+
+  /**
+   * SnapshotUnavailable, which is how MongoDB 6.0 refuses a time before the member last started.
+   */
+  static final int SNAPSHOT_DROPPED = 246;
+
   static final Duration QUICK = Duration.ofSeconds(3);
   private static final Duration PATIENT = Duration.ofSeconds(10);
   static final Duration SLOW = Duration.ofSeconds(30);
 
-  /**
-   * SnapshotTooOld, ChangeStreamHistoryLost, and SnapshotUnavailable, which is how MongoDB 6.0
-   * refuses a time before the member last started.
-   */
-  private static final Set<Integer> COLLECTED = Set.of(239, 286, 246);
+  /** The first two are SnapshotTooOld and ChangeStreamHistoryLost. */
+  private static final Set<Integer> COLLECTED = Set.of(239, 286, SNAPSHOT_DROPPED);
 
   /** The driver tells a listener which server answered, on the thread that asked. */
   private static final ThreadLocal<ServerAddress> ANSWERED = new ThreadLocal<>();

@@ -108,7 +108,7 @@ final class Images {
     Map<String, byte[]> values = new HashMap<>();
     for (int at = 0; at < names.size(); at += MAX_NAMES) {
       member
-          .get(version, names.subList(at, Math.min(names.size(), at + MAX_NAMES)))
+          .recall(version, names.subList(at, Math.min(names.size(), at + MAX_NAMES)))
           .forEach(row -> values.put(row.name(), row.value()));
     }
     return values;

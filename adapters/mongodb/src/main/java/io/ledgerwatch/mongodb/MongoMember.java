@@ -22,11 +22,17 @@ final class MongoMember implements Member {
           "[{$collStats: {storageStats: {}}}, {$project: {uri: '$storageStats.wiredTiger.uri'}}]");
 
   private final Client client;
+  private final DroppedSnapshots dropped;
   private volatile Map.Entry<String, String> tableInLife = Map.entry("", "");
   private volatile long reached;
 
   MongoMember(Client client) {
+    this(client, new DroppedSnapshots(new Oplog(client)));
+  }
+
+  private MongoMember(Client client, DroppedSnapshots dropped) {
     this.client = client;
+    this.dropped = dropped;
   }
 
   @Override
@@ -96,6 +102,18 @@ final class MongoMember implements Member {
   }
 
   @Override
+  public List<NamedRow> recall(long version, List<String> names) {
+    try {
+      return get(version, names);
+    } catch (StoreException e) {
+      if (Client.code(e) != Client.SNAPSHOT_DROPPED || !isSixZero(client)) {
+        throw e;
+      }
+      return dropped.recall(this, version, names);
+    }
+  }
+
+  @Override
   public List<NamedRow> page(long version, String from, @Nullable String to, int limit) {
     return find(client.patient(), version, Documents.between(from, to), limit);
   }
@@ -105,8 +123,8 @@ final class MongoMember implements Member {
     // The follower can turn to another member instead.
     boolean history = purpose == Feed.Purpose.HISTORY;
     Client from = history ? client.patient() : client;
-    MongoMember member = history ? new MongoMember(from) : this;
-    boolean sixZero = ReplicaSet.isSixZero(ReplicaSet.ask(from, "hello"));
+    MongoMember member = history ? new MongoMember(from, dropped) : this;
+    boolean sixZero = isSixZero(from);
     Feed stream = new ChangeFeed(from, member, after, history);
     return sixZero ? new WithApplyOps(stream, new Oplog(from), member, after) : stream;
   }
@@ -116,6 +134,10 @@ final class MongoMember implements Member {
       BlockingStore.requireReached(newest(), version);
     }
     return from.find(filter, limit, snapshotAt(version)).rows();
+  }
+
+  private static boolean isSixZero(Client member) {
+    return ReplicaSet.isSixZero(ReplicaSet.ask(member, "hello"));
   }
 
   private static BsonDocument snapshotAt(long version) {

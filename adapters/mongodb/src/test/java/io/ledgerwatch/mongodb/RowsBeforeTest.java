@@ -4,7 +4,6 @@ import static io.ledgerwatch.mongodb.Snapshots.A;
 import static io.ledgerwatch.mongodb.Snapshots.B;
 import static io.ledgerwatch.mongodb.Snapshots.bytes;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ledgerwatch.api.Changes;
@@ -14,7 +13,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the feed says that rows held, for a commit to one account at 2 and to another at 4. */
 class RowsBeforeTest {
@@ -30,14 +28,6 @@ class RowsBeforeTest {
         .isInstanceOfSatisfying(
             StoreException.class,
             e -> assertThat(e.kind()).isEqualTo(StoreException.Kind.COLLECTED));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "MongoDB 6.0 drops its snapshots at a start, and the oplog's commits then go unread",
-      withExceptions = AssertionError.class)
-  void listsTheCommitsFromBeforeARestartThatDroppedTheSnapshots() {
-    assertThatCode(() -> history(Map.of(3L, Map.of(A, "9", B, "10")))).doesNotThrowAnyException();
   }
 
   private static List<String> history(Map<Long, Map<String, String>> snapshots) {

@@ -50,7 +50,7 @@ public interface FeedSource {
 
       @Override
       public void requireKept(long after) {
-        member.get(after, List.of());
+        member.recall(after, List.of());
       }
 
       @Override
@@ -58,7 +58,7 @@ public interface FeedSource {
         if (Names.isStray(key)) { // Its name is not known.
           return true;
         }
-        List<NamedRow> found = member.get(version, List.of(Keys.name(key)));
+        List<NamedRow> found = member.recall(version, List.of(Keys.name(key)));
         return Arrays.equals(found.isEmpty() ? null : found.get(0).value(), value);
       }
     };

@@ -22,6 +22,14 @@ public interface Member {
   /** The rows that exist among those named, in any order. */
   List<NamedRow> get(long version, List<String> names);
 
+  /**
+   * As {@link #get}, for rows that its feeds list at this version or the next. A member whose log
+   * outlasts its snapshots may answer from the log.
+   */
+  default List<NamedRow> recall(long version, List<String> names) {
+    return get(version, names);
+  }
+
   /** The first {@code limit} rows in name order, fewer only if the range has no more. */
   List<NamedRow> page(long version, String from, @Nullable String to, int limit);
 
