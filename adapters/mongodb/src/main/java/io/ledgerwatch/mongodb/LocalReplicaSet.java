@@ -12,13 +12,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntSupplier;
 import java.util.function.IntUnaryOperator;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.bson.BsonArray;
 import org.bson.BsonDocument;
@@ -42,8 +44,8 @@ final class LocalReplicaSet implements LocalCluster {
   /** It stands for no election for 5 s, and answers within the connection's limit. */
   private static final String STEP_DOWN = "{replSetStepDown: 5, secondaryCatchUpPeriodSecs: 2}";
 
-  /** Set once all members have lost their disks, until they form a set again. */
-  private volatile boolean unformed;
+  /** The folders of the members that have started empty since the set was last seen to stand. */
+  private final Set<Path> wiped = ConcurrentHashMap.newKeySet();
 
   private @Nullable ClusterKeys keys;
 
@@ -142,26 +144,32 @@ final class LocalReplicaSet implements LocalCluster {
   /** A wiped member copies the others by itself. If all were wiped, none knows the set. */
   @Override
   public List<String> rejoin(StoreSettings settings, Member member) {
-    if (IntStream.rangeClosed(1, MEMBERS)
-        .noneMatch(
-            i ->
-                Files.exists(
-                    member.dataDir().resolveSibling("member-" + i).resolve("WiredTiger")))) {
-      unformed = true;
+    if (!Files.exists(member.dataDir().resolve("WiredTiger"))) {
+      wiped.add(member.dataDir());
     }
     return member.command();
   }
 
   @Override
   public void tend(StoreSettings settings) {
-    if (unformed) {
+    if (mayBeUnformed()) {
       try (ReplicaSet set = ReplicaSet.of(settings, Client.SLOW)) {
-        if (set.hellos().size() == MEMBERS) {
-          initialize(settings);
-          unformed = false;
+        Collection<BsonDocument> hellos = set.hellos().values();
+        if (hellos.size() == MEMBERS) {
+          if (hellos.stream().noneMatch(hello -> hello.containsKey("setName"))) {
+            initialize(settings);
+          }
+          wiped.clear();
         }
       }
     }
+  }
+
+  /**
+   * One member may be back before another's folder is empty, so each is judged at its own start.
+   */
+  boolean mayBeUnformed() {
+    return wiped.size() == MEMBERS;
   }
 
   /**

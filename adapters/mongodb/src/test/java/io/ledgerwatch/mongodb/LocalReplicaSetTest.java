@@ -1,0 +1,38 @@
+package io.ledgerwatch.mongodb;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ledgerwatch.api.LocalCluster;
+import io.ledgerwatch.api.StoreSettings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LocalReplicaSetTest {
+  @TempDir Path dir;
+
+  @Test
+  void aWipeOfAllMembersIsNoticedThoughEachIsBackBeforeTheNextIsEmpty() throws IOException {
+    LocalReplicaSet set = new LocalReplicaSet();
+    List<Path> folders =
+        List.of(dir.resolve("member-1"), dir.resolve("member-2"), dir.resolve("member-3"));
+    for (Path folder : folders) {
+      Files.createFile(Files.createDirectory(folder).resolve("WiredTiger"));
+    }
+
+    for (Path folder : folders) {
+      assertThat(set.mayBeUnformed()).isFalse();
+      Files.delete(folder.resolve("WiredTiger"));
+      set.rejoin(
+          new StoreSettings(List.of(), "", true, Map.of()),
+          new LocalCluster.Member("127.0.0.1:1", folder, List.of("mongod")));
+      Files.createFile(folder.resolve("WiredTiger"));
+    }
+
+    assertThat(set.mayBeUnformed()).isTrue();
+  }
+}
