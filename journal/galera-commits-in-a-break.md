@@ -3,7 +3,7 @@
 **Found by** nobody in a run: it was recorded in [the project's own journal](galera-binlog.md). A model developer then read which commits were really left out.
 
 **How it showed.** The window of a crash gets the commit check, but not at the break's own position. That hid the first commit after the crash, with any damage that it overwrote.
-It also hid every commit made with `wsrep_on = OFF` since the last one of the cluster: money that was made and taken back on a node just before it was killed passed.
+It also hid every commit made with `wsrep_on = OFF` since the last one of the cluster. In the one real try such a commit was still found, as a copy that stands still is asked for its mishaps. But a pass did not wait for that answer.
 
 **Fix.** The break waits for the first commit that writes no balance and no receipt, which is the next heartbeat at the latest. A local commit in a break is charged to the stretch after it.
 

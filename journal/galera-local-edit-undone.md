@@ -7,6 +7,15 @@ The feed dropped commits of other GTID domains in silence, and the search for th
 The feed now notes each such commit to the run's tables, as rows or as a statement, and the history refuses any stretch that holds one. The copy stands still, is asked
 for its mishaps, and the finding names the GTID. Ending the feed there was the first idea, and would have taken the cached windows before it too.
 
-With `sql_log_bin = 0` as well, the two commits are in no log. That is still open: only a read between them sees the money.
+With `sql_log_bin = 0` as well, the two commits are in no log. That is still open: only a read between them sees the money. These traces were looked for, on 10.11.19:
+
+| trace | result |
+|---|---|
+| all that the run's login can read in `information_schema`, with every status counter | Nothing tells the pair from the same pair on another tenant's table, which is legal. |
+| `ROWS_CHANGED` of each table | It needs `userstat`, which is off by default, and it also counts rows that were rolled back, as refused transfers are. |
+| InnoDB's transaction id in the row | No statement shows it. |
+
+So with the tables as they are, no observer could know. Other tables could keep a trace, and this was not built: a hidden column `ON UPDATE CURRENT_TIMESTAMP`, with a second that repeats the balance, to tell an undone write from damage.
+The next replicated transfer overwrites both, so the binlog's earlier values must be searched too. Every pipeline that reads the binlog would get the two columns.
 
 Tests: `GaleraNeighboursIT.anEditOutsideTheClusterThatIsUndoneIsNotPassedOver`, `LoggedStatementTest`. The open case is `anEditThatIsInNoBinlogIsNotPassedOver`.

@@ -7,4 +7,7 @@ A snapshot now locks all three tables, and [is taken again](galera-wrong-read-in
 
 The errors that the writer takes for an abort were read again, and none was changed: each call holds one transaction, and only a conflict or a lock timeout counts at `COMMIT`.
 
+An `ALTER TABLE` with `wsrep_OSU_method = RSU` hung a node under load. That is MariaDB's own deadlock: the node stops committing, and the `ALTER` waits for the open transactions to commit.
+Four plain writers show it, with no Ledgerwatch.
+
 Tests: `GaleraNeighboursIT.aTableThatIsSwappedUnderASnapshotIsNeverEmpty` and `anAddedColumnChangesNoRow`.

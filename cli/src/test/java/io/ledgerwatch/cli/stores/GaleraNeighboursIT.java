@@ -2,6 +2,7 @@ package io.ledgerwatch.cli.stores;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
@@ -29,13 +30,17 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The adapter, beside a Galera cluster's administrators and other tenants. No run is started. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class GaleraNeighboursIT {
   private static final StoreAdapter.Needs NEEDS =
       new StoreAdapter.Needs(10, 10, Duration.ofMinutes(1), Duration.ofMinutes(1), 1, 1);
@@ -251,6 +256,25 @@ class GaleraNeighboursIT {
     options.put("tls", "false");
     assertThat(adapter.claim(new StoreSettings(remote, "ledgerwatch", false, options), NEEDS))
         .isEmpty();
+  }
+
+  /** It comes last, as the node stays out. */
+  @Test
+  @Order(Integer.MAX_VALUE)
+  @ExpectedToFail(
+      value = "a node that was voted out streams no binlog, so its aborted commits get only bounds",
+      withExceptions = AssertionError.class)
+  void theLastCommitsOfANodeThatIsVotedOutAreListed() throws Exception {
+    long end = beat();
+    cluster.sql(
+        2,
+        "SET wsrep_sync_wait = 15; SELECT count(*) FROM ledgerwatch.account;"
+            + " SET wsrep_on = OFF, sql_log_bin = 0; DELETE FROM ledgerwatch.account WHERE id = 3");
+    sql(EDIT.formatted(5));
+    cluster.awaitState(2, "wsrep_local_state_comment", "Inconsistent");
+    cluster.awaitState(0, "wsrep_cluster_size", "2");
+
+    assertThatCode(() -> history("replica-2", end)).doesNotThrowAnyException();
   }
 
   /** Commits a marker on the first node, and gives its position. */

@@ -24,6 +24,7 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The shapes that a binlog has after a crash. Each commit sets one row. */
 class CommitReaderTest {
@@ -172,6 +173,20 @@ class CommitReaderTest {
     commit(5, 50);
     assertCollected(1, 5);
     assertThat(landmarks.breaks()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a node that goes on in GTID domain 0 after a crash has no history from there on",
+      withExceptions = AssertionError.class)
+  void theClustersCommitsAreFollowedIntoDomainZero() {
+    open(0, file("log.1", 1, NONE), file("log.2", NONE, NONE));
+    commit(1, 10);
+    nextFile("log.2", CommitReader.ARTIFICIAL);
+    commit(0, 1, "marker", 5);
+    commit(0, 2, "marker", 6);
+
+    assertThat(delivered).anyMatch(commit -> commit.endsWith("=6"));
   }
 
   private static BinlogFile file(String name, long first, long limit) {
