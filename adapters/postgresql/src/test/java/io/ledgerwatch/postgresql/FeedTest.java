@@ -17,6 +17,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -64,6 +65,7 @@ class FeedTest {
       Sql.execute(tenant, "CREATE TABLE theirs (id int)");
       List<Integer> seen = new ArrayList<>();
       try (Feed feed = source.feed(source.newest())) {
+        long opened = System.nanoTime();
         List<String> first = readers(slot);
         Sql.execute(admin, "SELECT pg_logical_emit_message(true, '', repeat('x', 20000000))");
         // A successor would start half its way ahead, which these few commits would take minutes to
@@ -78,6 +80,9 @@ class FeedTest {
                   slot.advance(admin, source.newest());
                   return sql(passed).equals("t");
                 });
+        // A feed looks once a second. Its first successor is due at a place that the slot has
+        // passed.
+        TimeUnit.NANOSECONDS.sleep(opened + TimeUnit.SECONDS.toNanos(1) - System.nanoTime());
         // The streams must not wait for a transaction that stays open, as making a slot does.
         Sql.execute(tenant, "BEGIN; INSERT INTO theirs VALUES (1)");
         soon()

@@ -1,6 +1,7 @@
 package io.ledgerwatch.postgresql.history;
 
 import io.ledgerwatch.api.Changes;
+import io.ledgerwatch.api.StoreException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 
@@ -33,6 +34,13 @@ final class Successor implements AutoCloseable {
 
   boolean hasFailed() {
     return arrived.isCompletedExceptionally();
+  }
+
+  /** Whether the run's slot had passed its place before it could copy that slot. */
+  boolean wasOvertaken() {
+    return hasFailed()
+        && arrived.handle((any, e) -> StoreException.of(e).kind()).join()
+            == StoreException.Kind.COLLECTED;
   }
 
   /** Only once it {@link #hasArrived}. */

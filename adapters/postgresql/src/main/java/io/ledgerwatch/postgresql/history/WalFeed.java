@@ -123,6 +123,9 @@ final class WalFeed implements Feed {
       return;
     }
     lookedAt = now;
+    if (successor != null && successor.wasOvertaken()) {
+      dropSuccessor();
+    }
     if (successor != null
         && now - overlapsSince > (successor.hasFailed() ? BETWEEN_TRIES : MAX_OVERLAP).toNanos()) {
       dropSuccessor();
