@@ -20,9 +20,9 @@ Server time for 2,000,000 accounts on 15.18, one run each, on four cores that ot
 |---|---|
 | Every scan reads both ways | A snapshot is cut into pieces of 500,000 keys, and each piece would scan the whole heap: about 70% more at this size, and quadratic above it. |
 | Some of the audit's snapshots scan the heap | The choice must travel from the window through the piece, the store's interface and the roll-back to the adapter, and every second look must repeat it. A busy account's value changes between two looks, so the row rule would call it a wrong read. |
-| A comparison of its own | Chosen. "Both paths give the same rows in one transaction" needs no position, no history and no roll-back. The server sums a hash on each path, and only differing rows travel. |
+| A comparison of its own | Chosen. "Both paths give the same rows in one transaction" needs no position, no history and no roll-back. |
 
-It is the one place where a digest of the server's is believed. That is enough against damage; a server that lies in a sum could lie in its rows too.
+The auditor [hashes the rows of each path itself](digest-of-the-server.md).
 
 The close waits for a comparison in a snapshot that shows the last heartbeat. That is done by not verifying the last window before it, so the verdict needs no rule of its own.
 

@@ -1,6 +1,9 @@
 package io.ledgerwatch.sql;
 
 import io.ledgerwatch.api.Snapshots.Mismatch;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -10,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a snapshot's tables by their index and by their heap. A damaged server can hold a row that
- * only one of the two finds, and a user's {@code SELECT sum(balance)} takes the heap. The server
- * sums a hash of the rows on each path, and rows are fetched only if the sums differ.
+ * only one of the two finds, and a user's {@code SELECT sum(balance)} takes the heap. Every row of
+ * each path is fetched and hashed here. The server is asked only which rows explain a difference.
  */
 record BothPaths(Dialect dialect) {
   private static final int MAX_ROWS = 4;
@@ -41,11 +44,10 @@ record BothPaths(Dialect dialect) {
   private List<Mismatch> compare(Connection connection, SqlTable table) throws SQLException {
     String name = dialect.name(table);
     String byIndex = dialect.indexed(connection, table) + BY_INDEX;
-    String digest =
-        "SELECT concat(count(*), ' rows, hash ', sum(%s)) FROM ".formatted(dialect.hash(table));
-    String indexed = values(connection, digest + byIndex);
-    String stored = values(connection, digest + name);
-    if (Objects.equals(indexed, stored)) {
+    String select = "SELECT id, " + table.column() + " FROM ";
+    String indexed = digest(connection, select + byIndex);
+    String stored = digest(connection, select + name);
+    if (indexed.equals(stored)) {
       return List.of();
     }
     String uneven =
@@ -57,16 +59,35 @@ record BothPaths(Dialect dialect) {
             .formatted(table.column(), name, byIndex, MAX_ROWS);
     List<Mismatch> rows = new ArrayList<>();
     for (long id : Sql.list(connection, row -> row.getLong(1), uneven)) {
-      String select = "SELECT " + table.column() + " FROM ";
+      String value = "SELECT " + table.column() + " FROM ";
       rows.add(
           new Mismatch(
               table.key(id),
-              values(connection, select + byIndex + " AND id = " + id),
-              values(connection, select + name + " WHERE id + 0 = " + id)));
+              values(connection, value + byIndex + " AND id = " + id),
+              values(connection, value + name + " WHERE id + 0 = " + id)));
     }
     rows.removeIf(row -> Objects.equals(row.indexed(), row.stored()));
     // If no single row shows it again, the two sums are the evidence.
     return rows.isEmpty() ? List.of(new Mismatch(table.key(-1), indexed, stored)) : rows;
+  }
+
+  /** The count of a query's rows and the sum of their hashes, which no order changes. */
+  private String digest(Connection connection, String select) throws SQLException {
+    MessageDigest hash;
+    try {
+      hash = MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JDK has it", e);
+    }
+    long[] countAndSum = new long[2];
+    dialect.eachRow(
+        connection,
+        select,
+        row -> {
+          countAndSum[0]++;
+          countAndSum[1] += ByteBuffer.wrap(hash.digest(row)).getLong();
+        });
+    return countAndSum[0] + " rows, hash " + countAndSum[1];
   }
 
   /** The first column of every row, as in {@code "95 and 100"}. */

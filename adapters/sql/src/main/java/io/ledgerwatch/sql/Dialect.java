@@ -6,6 +6,7 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /** Where SQL databases differ in how a run's tables are read. */
@@ -23,8 +24,17 @@ public interface Dialect {
     return 20_000;
   }
 
-  /** An expression that hashes a row's id and value to a number. */
-  String hash(SqlTable table);
+  /** Streams the ids and values that a query gives. Two rows differ just if their bytes do. */
+  default void eachRow(Connection connection, String select, Consumer<byte[]> rows)
+      throws SQLException {
+    Sql.each(
+        connection,
+        row -> {
+          String value = row.getString(2);
+          rows.accept(SqlTable.value(row.getString(1) + (value == null ? "" : " " + value)));
+        },
+        select);
+  }
 
   /** Starts a read-only transaction and takes its snapshot at once, by SQL statements. */
   void beginSnapshot(Connection connection) throws SQLException;

@@ -12,11 +12,18 @@ import java.util.function.Predicate;
 
 /** One-line forms of JDBC, for statements that are not on a hot path. */
 public final class Sql {
+  private static final int FETCH_ROWS = 20_000;
+
   private Sql() {}
 
   /** Makes one item of the current row. */
   public interface RowReader<T> {
     T read(ResultSet row) throws SQLException;
+  }
+
+  /** Takes the current row. */
+  public interface RowSink {
+    void take(ResultSet row) throws SQLException;
   }
 
   /** Runs a statement that has no parameters. */
@@ -66,6 +73,22 @@ public final class Sql {
         }
       }
       return items;
+    }
+  }
+
+  /**
+   * Like {@link #list}, for more rows than memory should hold, where the driver can stream them.
+   */
+  public static void each(Connection connection, RowSink sink, String sql, Object... parameters)
+      throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      bind(statement, parameters);
+      statement.setFetchSize(FETCH_ROWS);
+      try (ResultSet rows = statement.executeQuery()) {
+        while (rows.next()) {
+          sink.take(rows);
+        }
+      }
     }
   }
 

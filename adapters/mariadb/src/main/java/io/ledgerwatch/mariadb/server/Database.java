@@ -52,11 +52,6 @@ public record Database(String name) implements Dialect {
             .orElse("");
   }
 
-  @Override
-  public String hash(SqlTable table) {
-    return "crc32(concat(id, ' ', %s))".formatted(table.column());
-  }
-
   /**
    * Only a snapshot that is asked for by name waits for the commits in progress. One that a first
    * read takes may hold a commit and lack an earlier one.

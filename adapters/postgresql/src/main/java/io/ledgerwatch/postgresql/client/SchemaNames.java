@@ -11,9 +11,11 @@ import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.CRC32;
+import org.postgresql.copy.CopyOut;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.core.TransactionState;
 
@@ -94,7 +96,9 @@ public record SchemaNames(String database, String schema) implements Dialect {
   /** A large bitmap holds whole pages, and would find rows that the index does not. */
   @Override
   public String indexed(Connection connection, SqlTable table) throws SQLException {
-    Sql.execute(connection, "SET LOCAL enable_bitmapscan = off; SET LOCAL enable_indexscan = on");
+    Sql.execute(
+        connection,
+        "SET LOCAL enable_bitmapscan = off; SET LOCAL enable_indexscan = on; SET LOCAL enable_indexonlyscan = off");
     return name(table);
   }
 
@@ -104,9 +108,18 @@ public record SchemaNames(String database, String schema) implements Dialect {
     return 500_000;
   }
 
+  /** In a transaction that it did not begin, the driver streams nothing but a {@code COPY}. */
   @Override
-  public String hash(SqlTable table) {
-    return "hashtextextended(%s::text, id::bigint)".formatted(table.column());
+  public void eachRow(Connection connection, String select, Consumer<byte[]> rows)
+      throws SQLException {
+    CopyOut copy =
+        connection
+            .unwrap(BaseConnection.class)
+            .getCopyAPI()
+            .copyOut("COPY (" + select + ") TO STDOUT");
+    for (byte[] row = copy.readFromCopy(); row != null; row = copy.readFromCopy()) {
+      rows.accept(row);
+    }
   }
 
   /**
