@@ -6,7 +6,11 @@ A slot that is always temporary would not survive the crashes that a run is ther
 left, it swaps the slot for a temporary copy, and swaps back if the run returns. A restart then leaves nothing.
 
 The cost: a run that has lost all its connections to the primary, which then restarts with no failover, has lost its history, and is inconclusive.
-What remains is a run that is killed while the server is down, or in the guard's first 3 s: nothing of the run is then left to act.
 
-Test: `UpkeepTest.aRunThatIsAwayHasOnlyATemporarySlotAndLosesNothingIfItReturns`. What remains is shown by `aRunThatGoesWhileItsGuardIsGoneLeavesNoSlot`,
-which is expected to fail.
+That left a run that is killed while the server is down, or while the guard is gone or new. A slot that outlives a crash is permanent, and the server runs
+nothing of ours after a restart, so someone must connect. The launcher's reaper now starts a process that waits up to an hour for each server, and keeps a guard
+going until the slot is gone. It does not release the prefix: a fleet's other hosts, or a later run, may be using the slot, and the guard can tell.
+
+If the reaper dies too, as with its machine, nothing of the run is left to act. Only the server's `max_slot_wal_keep_size` bounds that slot, until `clean`.
+
+Tests: `UpkeepTest.aRunThatIsAwayHasOnlyATemporarySlotAndLosesNothingIfItReturns` and `aRunThatGoesWhileItsGuardIsGoneLeavesNoSlot`.

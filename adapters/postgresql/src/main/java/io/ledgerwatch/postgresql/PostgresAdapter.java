@@ -12,12 +12,14 @@ import io.ledgerwatch.api.kit.BlockingStore;
 import io.ledgerwatch.api.kit.ClientTls;
 import io.ledgerwatch.api.kit.Endpoint;
 import io.ledgerwatch.api.kit.Options;
+import io.ledgerwatch.api.kit.Pool;
 import io.ledgerwatch.postgresql.client.Lsn;
 import io.ledgerwatch.postgresql.client.Members;
 import io.ledgerwatch.postgresql.client.PostgresOptions;
 import io.ledgerwatch.postgresql.client.PostgresServer;
 import io.ledgerwatch.postgresql.client.SchemaNames;
 import io.ledgerwatch.postgresql.cluster.LocalPostgres;
+import io.ledgerwatch.postgresql.history.SlotGuard;
 import io.ledgerwatch.sql.SqlTable;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -127,6 +129,18 @@ public final class PostgresAdapter implements StoreAdapter {
   public void release(StoreSettings settings) {
     try (SchemaClaim claim = new SchemaClaim(settings)) {
       claim.release();
+    }
+  }
+
+  @Override
+  public void abandon(StoreSettings settings) {
+    List<PostgresServer> servers = PostgresServer.all(settings);
+    try {
+      if (Pool.askEach(servers, SlotGuard::seeOut).size() < servers.size()) {
+        throw new StoreException(StoreException.Kind.UNAVAILABLE, "a server does not answer");
+      }
+    } finally {
+      servers.forEach(PostgresServer::close);
     }
   }
 

@@ -25,6 +25,7 @@ import io.ledgerwatch.cli.plan.UsageException;
 import io.ledgerwatch.cli.process.Jvm;
 import io.ledgerwatch.cli.process.NodeProcess;
 import io.ledgerwatch.cli.process.Supervisor;
+import io.ledgerwatch.cli.store.Abandoned;
 import io.ledgerwatch.cli.store.Adapters;
 import io.ledgerwatch.cli.store.Followers;
 import io.ledgerwatch.cli.store.Identities;
@@ -198,6 +199,7 @@ public final class Deployment implements AutoCloseable {
   }
 
   private List<String> claim(long accounts) {
+    Abandoned.prepare(folder, plan);
     List<String> warnings = store.claim(plan.needs().withAccounts(accounts));
     releasing = true;
     followers.forEach(follower -> Followers.claim(plan.store(), follower));

@@ -92,6 +92,11 @@ public record RunFolder(Path root) {
     return state().resolve("load-seen");
   }
 
+  /** Marks a run that has put something on the user's servers which must not outlast a kill. */
+  public Path toAbandon() {
+    return state().resolve("to-abandon");
+  }
+
   /** Marks a fleet's run as over, so that nothing rejoins it. */
   public Path ended() {
     return state().resolve("ended");

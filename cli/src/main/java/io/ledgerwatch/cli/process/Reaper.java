@@ -30,6 +30,8 @@ public final class Reaper implements AutoCloseable {
   /** Ends the faults that the plan's commands applied. By name, as it uses this package. */
   private static final String LEFTOVERS = "io.ledgerwatch.cli.fault.Leftovers";
 
+  private static final String ABANDONED = "io.ledgerwatch.cli.store.Abandoned";
+
   private static final Duration TO_BE_FREE = Duration.ofSeconds(3);
 
   /** Well beyond the two waits of a reaping. */
@@ -73,12 +75,23 @@ public final class Reaper implements AutoCloseable {
       }
     } finally {
       Disks.sweep(folder);
+      if (Files.exists(folder.toAbandon())) {
+        // It may wait long for a server, and must not hold the launcher's terminal or pipes open.
+        helper(ABANDONED, folder)
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+            .start();
+      }
       if (Underway.any(folder)) {
-        List<String> command = Jvm.command(LEFTOVERS, List.of("-Xmx256m", "-XX:+UseSerialGC"));
-        command.add(args[0]);
-        new ProcessBuilder(command).inheritIO().start().onExit().join();
+        helper(LEFTOVERS, folder).inheritIO().start().onExit().join();
       }
     }
+  }
+
+  private static ProcessBuilder helper(String mainClass, RunFolder folder) {
+    List<String> command = Jvm.command(mainClass, List.of("-Xmx256m", "-XX:+UseSerialGC"));
+    command.add(folder.root().toString());
+    return new ProcessBuilder(command);
   }
 
   /** Ends what a dead launcher left running, or says that a live one has the folder. */

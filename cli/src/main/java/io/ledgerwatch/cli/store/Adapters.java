@@ -98,7 +98,7 @@ public final class Adapters {
   }
 
   /** Whether an adapter has left an optional method as the interface has it. */
-  private static boolean inherits(Object adapter, Class<?> type, String method) {
+  static boolean inherits(Object adapter, Class<?> type, String method) {
     return Arrays.stream(adapter.getClass().getMethods())
         .anyMatch(each -> each.getName().equals(method) && each.getDeclaringClass() == type);
   }

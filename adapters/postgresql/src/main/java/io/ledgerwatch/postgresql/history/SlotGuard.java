@@ -1,5 +1,6 @@
 package io.ledgerwatch.postgresql.history;
 
+import io.ledgerwatch.postgresql.client.Position;
 import io.ledgerwatch.postgresql.client.PostgresServer;
 import io.ledgerwatch.postgresql.client.SchemaNames;
 import io.ledgerwatch.sql.Connections;
@@ -8,6 +9,7 @@ import java.net.SocketTimeoutException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Optional;
 
 /**
  * A loop in the server that drops the run's slot once no session of the run is left. A slot keeps
@@ -67,7 +69,47 @@ public final class SlotGuard {
         END LOOP;
       END""";
 
+  /** Beyond the loop's own wait, so a slot that is still there is in use. */
+  private static final Duration TO_BE_GONE = Duration.ofSeconds(30);
+
+  private static final String NOT_OF_THE_RUN = "SET application_name = ledgerwatch_reaper;";
+
   private SlotGuard() {}
+
+  /**
+   * For a run that may be gone: keeps the loop going until the slot has gone too, and says whether
+   * it has. A standby cannot run the loop, and loses the slot as soon as the run has no session.
+   */
+  public static boolean seeOut(PostgresServer server) {
+    long began = System.nanoTime();
+    while (server.call(PostgresServer.USUAL, on -> stays(on, Slot.of(server.layout())))) {
+      if (System.nanoTime() - began > TO_BE_GONE.toNanos()) {
+        return false;
+      }
+      if (Position.of(server).writable()) {
+        ensure(server);
+      }
+      server.run(
+          PostgresServer.USUAL, on -> Sql.execute(on, NOT_OF_THE_RUN + "SELECT pg_sleep(0.2)"));
+    }
+    return true;
+  }
+
+  private static boolean stays(Connection connection, Slot slot) throws SQLException {
+    Sql.execute(connection, NOT_OF_THE_RUN);
+    Optional<String> stray =
+        Sql.text(
+            connection,
+            """
+            SELECT (pg_is_in_recovery() AND NOT EXISTS (
+              SELECT FROM pg_stat_activity WHERE application_name = slot_name))::text
+            FROM pg_replication_slots WHERE slot_name = ?""",
+            slot.name());
+    if (stray.equals(Optional.of("true"))) {
+      slot.drop(connection);
+    }
+    return stray.isPresent();
+  }
 
   /** Starts the loop unless it runs, or there is no slot. */
   public static void ensure(PostgresServer server) {
