@@ -1,9 +1,13 @@
-# The commits just after a promotion get only a snapshot
+# The commits around a promotion got only a snapshot
 
-Open. Recorded in the project's own manual. A standby that has no copy of the run's slot gets one after its promotion, and the server decodes nothing
-from before that. Damage that begins and heals in that stretch passes. The report names the stretch.
+Recorded in the project's own manual. A standby that has no copy of the run's slot gets one after its promotion, and the server decodes nothing
+from before that. Money that was made and taken back in that stretch passed.
 
-The leader now makes the slot within a second, whether or not a feed opens. The raw reader could parse the stretch, but the server need not have kept
-that WAL, and the reader cannot give every kind of commit. That was not built.
+The raw reader needs no slot, so it now reads from the audit's place on the old timeline up to the new slot. It lacked a place to begin: a slot's restart
+point lies before every transaction that it must give. It now begins with a segment. A transaction counts as seen whole if it is younger than a note of
+running transactions, or ends after the end of a recovery. At any other commit in the run's database it begins again, further back.
 
-Test, expected to fail: `PromotionTest.itsHistoryHasThatCommit`.
+Nothing holds that WAL for the run. So the history is said to start at the promotion, and what lies before is served if it is there. If it is not, the report names the
+stretch, as before. Once the stretch has been served, a commit in it that the raw reader cannot give is lost history, and bars a pass.
+
+Test: `PromotionTest`.

@@ -18,17 +18,15 @@ import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.api.kit.BlockingStore;
 import io.ledgerwatch.api.kit.Pool;
-import io.ledgerwatch.api.kit.StreamedHistory;
 import io.ledgerwatch.postgresql.client.Members;
 import io.ledgerwatch.postgresql.client.Position;
 import io.ledgerwatch.postgresql.client.PostgresOptions;
 import io.ledgerwatch.postgresql.client.PostgresServer;
 import io.ledgerwatch.postgresql.history.Continuity;
 import io.ledgerwatch.postgresql.history.SlotPins;
-import io.ledgerwatch.postgresql.history.WalSource;
+import io.ledgerwatch.postgresql.history.WalHistory;
 import io.ledgerwatch.sql.Reads;
 import io.ledgerwatch.sql.SqlSnapshot;
-import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,8 +44,7 @@ final class PostgresStore implements Store {
   private final Members members;
   private final Map<String, Copy> copies = new LinkedHashMap<>();
   private final PrimaryWriter writer;
-  private final StreamedHistory history;
-  private final Pool historyReads = new Pool("history", 16, Duration.ofSeconds(5));
+  private final WalHistory history;
   private final SlotPins pins;
   private final ApplyErrors applyErrors;
 
@@ -69,7 +66,7 @@ final class PostgresStore implements Store {
     }
     applyErrors = new ApplyErrors(members.servers().get(0));
     writer = new PrimaryWriter(members, options, settings.style());
-    history = StreamedHistory.ofCostlyFeeds("wal", new WalSource(members, !settings.owned()));
+    history = new WalHistory(members, !settings.owned());
     pins = new SlotPins(members, options.walBudgetBytes(), settings.owned());
   }
 
@@ -180,10 +177,7 @@ final class PostgresStore implements Store {
 
   @Override
   public Optional<RowHistory> history() {
-    RowHistory wal =
-        (copy, range, after, through, pages) ->
-            historyReads.run(() -> history.changes(range, after, through, pages));
-    return Optional.of(wal).filter(any -> kind.history() != CopyKind.History.NONE);
+    return Optional.<RowHistory>of(history).filter(any -> kind.history() != CopyKind.History.NONE);
   }
 
   @Override
@@ -195,7 +189,6 @@ final class PostgresStore implements Store {
   public void close() {
     writer.close();
     history.close();
-    historyReads.close();
     pins.close();
     for (Copy copy : copies.values()) {
       copy.questions.close();

@@ -28,6 +28,7 @@ final class Recipients {
         WHERE relnamespace = schema AND is_new
       UNION SELECT slot_name, format('the replication slot %I (plugin %I)', slot_name, plugin)
         FROM pg_replication_slots WHERE database = current_database() AND plugin <> 'pgoutput'
+          AND NOT (temporary AND starts_with(slot_name, 'ledgerwatch_'))
       ORDER BY 2""";
 
   private Recipients() {}

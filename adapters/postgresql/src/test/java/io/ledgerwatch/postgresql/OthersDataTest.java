@@ -16,31 +16,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A run and its removal take nothing that is someone else's, and send nobody its rows. */
-class OthersDataTest {
-  @TempDir static Path dir;
-  private static SharedServer server;
-
-  @BeforeAll
-  static void start() throws Exception {
-    server = new SharedServer(dir);
-  }
-
-  @AfterAll
-  static void stop() throws SQLException {
-    if (server != null) {
-      server.close();
-    }
-  }
-
+class OthersDataTest extends OnASharedServer {
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

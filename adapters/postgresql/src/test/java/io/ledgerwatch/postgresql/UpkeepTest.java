@@ -5,14 +5,17 @@ import static io.ledgerwatch.postgresql.TestCluster.ADAPTER;
 import static io.ledgerwatch.postgresql.TestCluster.NEEDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.Commits.Status;
 import io.ledgerwatch.api.CopyState;
+import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Snapshots;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.postgresql.Bank.Change;
+import io.ledgerwatch.postgresql.client.Lsn;
 import io.ledgerwatch.sql.Sql;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -23,36 +26,17 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What operators and other users do to a server in the middle of a run. */
-class UpkeepTest {
+class UpkeepTest extends OnASharedServer {
   private static final String SLOTS =
       "SELECT temporary FROM pg_replication_slots WHERE starts_with(slot_name, ?)";
   private static final String GUARDS =
       " FROM pg_stat_activity WHERE application_name = ? || '_guard'";
-
-  @TempDir static Path dir;
-  private static SharedServer server;
-
-  @BeforeAll
-  static void start() throws Exception {
-    server = new SharedServer(dir);
-  }
-
-  @AfterAll
-  static void stop() throws SQLException {
-    if (server != null) {
-      server.close();
-    }
-  }
 
   @ParameterizedTest
   @ValueSource(strings = {"25006", "42883", "3F000", "55P03"})
@@ -231,32 +215,71 @@ class UpkeepTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "money that one table rewrite makes and the next takes back is in no history",
-      withExceptions = AssertionError.class)
-  void aRewriteThatChangesBalancesIsInTheHistory() throws SQLException {
+  void whatRewritesChangeIsInTheHistoryAndSoundOnesAddNothing() throws SQLException {
     try (Run run = new Run("minted")) {
+      String alter = "ALTER TABLE minted.account ALTER balance TYPE bigint USING balance + %d;";
       run.bank.insist(1, "5");
+      run.bank.insist(Keys.of(Keys.RECEIPTS, 1), "it's id[bigint]:2 new-tuple:");
       long start = run.bank.newest("primary");
-      for (String change : List.of("+ 1000", "- 1000")) {
-        server.execute(
-            "ALTER TABLE minted.account ALTER balance TYPE bigint USING balance " + change);
-      }
+      server.execute(alter.formatted(7) + alter.formatted(-7));
+      server.execute("VACUUM FULL minted.account");
+      server.execute("ALTER TABLE minted.receipt ALTER body TYPE text USING body || ''");
+      run.bank.insist(2, "6");
       assertThat(soon().until(() -> run.bank.changes("primary", start), Objects::nonNull))
-          .isNotEmpty();
+          .extracting(Change::key)
+          .containsExactly(2L);
+
+      long sound = run.bank.newest("primary");
+      server.execute(alter.formatted(1000));
+      long between = run.bank.newest("primary");
+      server.execute(
+          "ALTER TABLE minted.account ALTER balance TYPE bigint USING balance - 1000,"
+              + " ALTER id TYPE bigint USING id * id");
+      List<Change> changes =
+          soon().until(() -> run.bank.changes("primary", sound), Objects::nonNull);
+
+      assertThat(changes)
+          .extracting(one -> one.version() <= between, Change::key, Change::before, Change::after)
+          .containsExactly(
+              tuple(true, 1L, "5", "1005"),
+              tuple(true, 2L, "6", "1006"),
+              tuple(false, 1L, "1005", "5"),
+              tuple(false, 2L, "1006", null),
+              tuple(false, 4L, null, "6"));
+      server.execute("CREATE EXTENSION pg_walinspect");
+      String record = "SELECT record_type FROM pg_get_wal_record_info(?::pg_lsn)";
+      assertThat(server.column(record, Lsn.text(changes.get(0).version())))
+          .containsExactly("COMMIT");
     }
   }
 
-  /** A restart ends the guard in the same way, and only a run that lives can start another. */
+  /** The server's own hash of a row with a NULL is NULL, whatever its id. */
   @Test
-  @ExpectedToFail(
-      value = "a run that is killed while its slot has no guard leaves that slot",
-      withExceptions = AssertionError.class)
+  void pathsThatGiveOtherRowsDifferEvenIfTheServersSumsWouldNot() throws SQLException {
+    try (Run run = new Run("paths")) {
+      server.execute(
+          """
+          ALTER TABLE paths.account ALTER balance DROP NOT NULL, ENABLE ROW LEVEL SECURITY,
+            FORCE ROW LEVEL SECURITY;
+          INSERT INTO paths.account VALUES (1, NULL), (2, NULL);
+          CREATE POLICY by_path ON paths.account USING ((id = 1) = (current_query() LIKE '%id >=%'));
+          DROP TABLE paths.receipt""");
+
+      try (Snapshots.Snapshot now = run.bank.store().snapshots().get().open("primary").join()) {
+        assertThat(now.comparePaths().join()).isNotEmpty();
+      }
+    }
+  }
+
+  /** A restart ends the guard in the same way. */
+  @Test
   void aRunThatGoesWhileItsGuardIsGoneLeavesNoSlot() throws SQLException {
     try (Run run = new Run("unguarded")) {
       String end = "SELECT pg_terminate_backend(pid, 30000)" + GUARDS;
       soon().until(() -> !server.column(end, run.name).isEmpty());
       run.bank.close();
+
+      ADAPTER.abandon(run.settings);
       assertThat(server.column(SLOTS, run.name)).doesNotContain("f");
     }
   }

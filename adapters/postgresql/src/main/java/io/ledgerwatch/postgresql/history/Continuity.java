@@ -38,7 +38,8 @@ public final class Continuity {
           long start = slot.start(connection).orElse(0L);
           String note = slot.note(connection);
           String history = timeline + (start == 0 ? " after " : " ") + Slot.identity(note);
-          return new CopyState(own.life(), own.tail(), history, Math.max(0, start - 1))
+          long served = slot.promotion(connection).orElse(start);
+          return new CopyState(own.life(), own.tail(), history, Math.max(0, served - 1))
               .begunAt(
                   Slot.began(note, timeline).map(lsn -> lsn - 1).orElse(CopyState.NOT_RECORDED));
         });

@@ -1,10 +1,19 @@
 package io.ledgerwatch.postgresql.history;
 
-/** WAL that {@link RawFeed} does not understand, and so leaves to the server's own decoding. */
-final class NotPlain extends Exception {
+/** WAL that {@link RawCommits} does not understand, and so leaves to the server's own decoding. */
+sealed class NotPlain extends Exception {
   private static final long serialVersionUID = 1;
 
   NotPlain(String what) {
     super(what);
+  }
+
+  /** A reader that starts earlier may understand it. */
+  static final class LateStart extends NotPlain {
+    private static final long serialVersionUID = 1;
+
+    LateStart(String what) {
+      super(what);
+    }
   }
 }

@@ -20,6 +20,7 @@ import java.util.Set;
 @SuppressWarnings("ByteBufferBackingArray") // Each buffer wraps a whole array.
 final class RawCommits {
   // Resource managers, and their kinds of record.
+  private static final int XLOG = 0;
   private static final int XACT = 1;
   private static final int STANDBY = 8;
   private static final int HEAP2 = 9;
@@ -27,8 +28,10 @@ final class RawCommits {
   private static final int KIND = 0x70;
   private static final int COMMIT = 0x00;
   private static final int PREPARE = 0x10;
-  private static final int ABORT = 0x20;
   private static final int COMMIT_PREPARED = 0x30;
+  private static final int ABORT_PREPARED = 0x40;
+  private static final int SHUTDOWN = 0x00;
+  private static final int END_OF_RECOVERY = 0x90;
   private static final int INSERT = 0x00;
   private static final int DELETE = 0x10;
   private static final int UPDATE = 0x20;
@@ -37,6 +40,7 @@ final class RawCommits {
   private static final int CATALOG_ROW = 0x70;
   private static final int CATALOG_FILE_AT = 24;
   private static final int RUNNING = 0x10;
+  private static final int NEXT_XID_AT = 12;
   private static final int OLDEST_RUNNING_AT = 16;
 
   // What follows the time in the record that ends a transaction.
@@ -67,6 +71,7 @@ final class RawCommits {
   private static final int VALUE_AT = ID_AT + Long.BYTES;
 
   private final RawTables tables;
+  private final Horizon horizon;
   private final long after;
   private final int statisticBytes;
   private final RecordParts parts = new RecordParts();
@@ -83,8 +88,12 @@ final class RawCommits {
   /** Whether the WAL has shown that the tables were as they are now before the first commit. */
   private boolean tablesKnown;
 
+  private boolean sawRunning;
+
   /** Gives the commits above {@code after}. */
-  RawCommits(RawTables tables, long after, int release) {
+  RawCommits(RawTables tables, long after, int release, Horizon horizon) {
+    this.horizon = horizon;
+    tablesKnown = tables.areUnaltered();
     statisticBytes = release < 18 ? 12 : 16;
     this.tables = tables;
     this.after = after;
@@ -95,17 +104,27 @@ final class RawCommits {
     int kind = record.get(WalRecords.INFO_AT) & KIND;
     int xid = record.getInt(WalRecords.XID_AT);
     if (lsn > after && !tablesKnown) {
-      throw new NotPlain("tables that were made or altered since");
+      String what = "tables that were made or altered since";
+      throw sawRunning ? new NotPlain(what) : new NotPlain.LateStart(what);
     }
     if (manager == STANDBY && kind == RUNNING) {
       parts.find(record);
       tablesKnown |= tables.areOlderThan(record.getInt(parts.mainAt + OLDEST_RUNNING_AT));
+      sawRunning = true;
+      horizon.running(record.getInt(parts.mainAt + NEXT_XID_AT));
+    } else if (manager == XLOG) {
+      int what = record.get(WalRecords.INFO_AT) & 0xF0;
+      if (what == SHUTDOWN || what == END_OF_RECOVERY) {
+        horizon.restarted();
+      }
+    } else if (manager == XACT && kind == PREPARE) {
+      horizon.prepared(xid);
     } else if (manager == HEAP2 && kind == CATALOG_ROW) {
       parts.find(record);
       if (!tables.statistics().contains(record.getInt(parts.mainAt + CATALOG_FILE_AT))) {
         defining.add(record.getInt(parts.mainAt)); // The top transaction.
       }
-    } else if (manager == XACT && kind <= COMMIT_PREPARED) {
+    } else if (manager == XACT && kind <= ABORT_PREPARED) {
       end(lsn, record, kind, xid, into);
     } else if (manager == HEAP || (manager == HEAP2 && kind == MULTI_INSERT)) {
       parts.find(record);
@@ -117,28 +136,41 @@ final class RawCommits {
   }
 
   private void end(long lsn, ByteBuffer record, int kind, int xid, Changes into) throws NotPlain {
-    Changes changes = open.remove(xid);
-    boolean plain = !odd.remove(xid);
-    boolean defines = defining.remove(xid) && kind == COMMIT;
-    if (kind == PREPARE || kind == COMMIT_PREPARED) {
-      throw new NotPlain("a prepared transaction");
-    }
+    boolean twoPhase = kind >= COMMIT_PREPARED;
+    boolean plain = true;
+    boolean alters = false;
+    int database = tables.database();
     if ((record.get(WalRecords.INFO_AT) & HAS_INFO) != 0) {
       parts.find(record);
       record.position(parts.mainAt + Long.BYTES);
       int has = record.getInt();
-      skip(record, (has & HAS_DATABASE) == 0 ? 0 : 2 * Integer.BYTES);
+      if ((has & HAS_DATABASE) != 0) {
+        database = record.getInt();
+        skip(record, Integer.BYTES); // Its tablespace.
+      }
       for (int left = (has & HAS_CHILDREN) == 0 ? 0 : record.getInt(); left > 0; left--) {
         int child = record.getInt();
         boolean wrote = open.remove(child) != null;
         plain &= !odd.remove(child) && !wrote;
       }
-      if (defines && (has & HAS_INVALIDATIONS) != 0 && altersTables(record, has)) {
-        throw new NotPlain("a change to the run's tables themselves");
-      }
+      alters = (twoPhase || defining.contains(xid)) && altersTables(record, has);
+      xid = twoPhase ? record.getInt() : xid;
     }
-    if (kind == ABORT || lsn <= after) {
+    Changes changes = open.remove(xid);
+    plain &= !odd.remove(xid);
+    alters &= defining.remove(xid);
+    boolean whole = horizon.ends(xid, twoPhase);
+    if (kind != COMMIT && kind != COMMIT_PREPARED) {
       return;
+    }
+    if (alters && (lsn > after || !tables.show(xid))) {
+      throw new NotPlain("a change to the run's tables themselves");
+    }
+    if (lsn <= after) {
+      return;
+    }
+    if (!whole && database == tables.database()) {
+      throw new NotPlain.LateStart("a transaction that began earlier");
     }
     if (!plain) {
       throw new NotPlain("a commit with a savepoint, a bulk insert, a NULL or a long value");
@@ -151,18 +183,19 @@ final class RawCommits {
     }
   }
 
+  /** Reads on to where a prepared transaction has its id. */
   private boolean altersTables(ByteBuffer record, int has) {
     skip(record, (has & HAS_FILES) == 0 ? 0 : 3 * Integer.BYTES * record.getInt());
     skip(record, (has & HAS_STATISTICS) == 0 ? 0 : statisticBytes * record.getInt());
-    for (int left = record.getInt(); left > 0; left--) {
+    boolean alters = false;
+    for (int left = (has & HAS_INVALIDATIONS) == 0 ? 0 : record.getInt(); left > 0; left--) {
       int at = record.position();
-      if (record.get(at) == OF_A_RELATION
-          && tables.include(record.getInt(at + 4), record.getInt(at + 8))) {
-        return true;
-      }
+      alters |=
+          record.get(at) == OF_A_RELATION
+              && tables.include(record.getInt(at + 4), record.getInt(at + 8));
       skip(record, INVALIDATION_BYTES);
     }
-    return false;
+    return alters;
   }
 
   /** False if it is a change that is not plain. Locks, and the like, change no row. */

@@ -26,7 +26,8 @@ record RawTables(List<Table> tables, List<Integer> statistics) {
   private static final String PLAIN =
       """
       SELECT c.oid, coalesce(nullif(c.reltablespace, 0), d.dattablespace), d.oid, c.relfilenode,
-        c.xmin::text::bigint
+        c.xmin::text::bigint, age(c.xmin) >= (SELECT age(xmin) FROM pg_publication WHERE pubname = ?),
+        pg_snapshot_xmin(pg_current_snapshot())::text::bigint
       FROM pg_class c, pg_database d
       WHERE c.oid = to_regclass(?) AND d.datname = current_database()
         AND c.relkind = 'r' AND c.relpersistence = 'p' AND c.relreplident = 'f' AND c.relnatts = 2
@@ -34,8 +35,20 @@ record RawTables(List<Table> tables, List<Integer> statistics) {
         AND ? = (SELECT string_agg(attname || ' ' || atttypid::regtype, ', ' ORDER BY attnum)
           FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0)""";
 
-  /** {@code since} is the transaction that made it, or last altered it. */
-  record Table(SqlTable kind, int id, int tablespace, int database, int file, int since) {}
+  /**
+   * @param since the transaction that made it, or last altered it
+   * @param unaltered whether that was before the run
+   * @param oldestRunning the oldest transaction that was running when it was looked up
+   */
+  record Table(
+      SqlTable kind,
+      int id,
+      int tablespace,
+      int database,
+      int file,
+      int since,
+      boolean unaltered,
+      int oldestRunning) {}
 
   /** Empty unless all are plain. */
   static Optional<RawTables> on(Connection connection, SchemaNames layout) throws SQLException {
@@ -51,14 +64,31 @@ record RawTables(List<Table> tables, List<Integer> statistics) {
                       (int) row.getLong(2),
                       (int) row.getLong(3),
                       (int) row.getLong(4),
-                      (int) row.getLong(5)),
+                      (int) row.getLong(5),
+                      row.getBoolean(6),
+                      (int) row.getLong(7)),
               PLAIN,
+              layout.runName(),
               layout.name(kind),
               FoundTable.columns(kind)));
     }
     return Optional.of(
             new RawTables(tables, Sql.list(connection, row -> (int) row.getLong(1), STATISTICS)))
         .filter(all -> tables.size() == SqlTable.values().length);
+  }
+
+  /** Whether all have been as they are since the run began. */
+  boolean areUnaltered() {
+    return tables.stream().allMatch(Table::unaltered);
+  }
+
+  /** Whether a transaction had ended when they were looked up, so that they show what it did. */
+  boolean show(int xid) {
+    return tables.stream().allMatch(table -> table.oldestRunning - xid > 0);
+  }
+
+  int database() {
+    return tables.get(0).database;
   }
 
   /** Whether all were as they are before a transaction began. Its id may have wrapped around. */

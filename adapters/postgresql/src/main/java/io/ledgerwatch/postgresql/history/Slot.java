@@ -30,6 +30,7 @@ public record Slot(String name) {
 
   private static final String UNDEFINED_FILE = "58P01";
   private static final String BEGAN = ", on timeline ";
+  private static final String PROMOTED = " after a promotion";
 
   /** Temporary slots that are named after it: the readers' copies, and one that is being made. */
   private static final String TEMPORARY =
@@ -54,6 +55,24 @@ public record Slot(String name) {
               ELSE confirmed_flush_lsn <= pg_current_wal_insert_lsn() END""",
             name)
         .map(Lsn::parse);
+  }
+
+  /**
+   * Where the server was promoted, while the audit may need commits from before the slot's start:
+   * it has had no slot since, or its first one has not moved. 0 if it has restarted, and forgotten.
+   */
+  Optional<Long> promotion(Connection connection) throws SQLException {
+    Optional<Long> start = start(connection);
+    String note = note(connection);
+    Optional<Long> began = began(note, Position.on(connection).timeline());
+    if (began.isEmpty()
+        ? !note.contains(BEGAN)
+        : !note.endsWith(PROMOTED) || !began.equals(start)) {
+      return Optional.empty();
+    }
+    return Sql.text(connection, "SELECT coalesce(pg_last_wal_replay_lsn(), '0/0')::text")
+        .map(Lsn::parse)
+        .filter(at -> at < start.orElse(Long.MAX_VALUE));
   }
 
   /** Where reading must begin, to see all of the transactions that it has; 0 if it is missing. */
@@ -96,7 +115,10 @@ public record Slot(String name) {
     return true;
   }
 
-  /** Fails if it is missing, and cannot be made before someone ends a prepared transaction. */
+  /**
+   * Fails if it is missing, and cannot be made before someone ends a prepared transaction. After a
+   * {@link #promotion} the history does not wait for it.
+   */
   void requireNotHeldUp(Connection connection) throws SQLException {
     Optional<String> prepared =
         Sql.text(
@@ -107,7 +129,7 @@ public record Slot(String name) {
               AND NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = ?)
             ORDER BY prepared""",
             name);
-    if (prepared.isPresent()) {
+    if (prepared.isPresent() && promotion(connection).isEmpty()) {
       throw new StoreException(
           StoreException.Kind.UNAVAILABLE,
           "no replication slot can be made until the prepared transaction %s is committed or rolled back"
@@ -148,7 +170,8 @@ public record Slot(String name) {
       dropItself(connection);
       Sql.text(
           connection,
-          "SELECT pg_copy_logical_replication_slot(slot_name, ?, false) FROM (SELECT slot_name"
+          "SELECT pg_copy_logical_replication_slot(slot_name, ?, false, 'pgoutput')"
+              + " FROM (SELECT slot_name"
               + TEMPORARY
               + " AND confirmed_flush_lsn IS NOT NULL ORDER BY confirmed_flush_lsn LIMIT 1) oldest",
           name,
@@ -159,7 +182,12 @@ public record Slot(String name) {
     long timeline = Position.on(connection).timeline();
     if (start.isPresent() && began(note, timeline).isEmpty()) {
       new Publication(name)
-          .note(connection, identity(note) + beganOn(timeline) + Lsn.text(start.get()));
+          .note(
+              connection,
+              identity(note)
+                  + beganOn(timeline)
+                  + Lsn.text(start.get())
+                  + (note.contains(BEGAN) ? PROMOTED : ""));
     }
     return start.isPresent();
   }
@@ -199,7 +227,10 @@ public record Slot(String name) {
    * lost.
    */
   static Optional<Long> began(String note, long timeline) {
-    return Stream.of(note.split(beganOn(timeline), 2)).skip(1).findFirst().map(Lsn::parse);
+    return Stream.of(note.split(beganOn(timeline), 2))
+        .skip(1)
+        .findFirst()
+        .map(rest -> Lsn.parse(rest.replace(PROMOTED, "")));
   }
 
   private static String beganOn(long timeline) {

@@ -22,12 +22,14 @@ public final class SlotPins implements Pins, AutoCloseable {
 
   private static final Duration BETWEEN_SWEEPS = Duration.ofSeconds(1);
 
-  /** A limit of -1 is none. */
+  /** A limit of -1 is none. A slot holds WAL while it is being made, too. */
   private static final String SHARE =
       """
       SELECT (pg_current_wal_lsn() - restart_lsn) / least(?, nullif(
           pg_size_bytes(current_setting('max_slot_wal_keep_size')), -1))::numeric
-      FROM pg_replication_slots WHERE slot_name = ?""";
+      FROM pg_replication_slots, CAST(? AS text) AS run
+      WHERE slot_name = run OR (starts_with(slot_name, run) AND confirmed_flush_lsn IS NULL)
+      ORDER BY restart_lsn""";
 
   private final Members members;
   private final long budgetBytes;

@@ -25,6 +25,7 @@ final class WalRecords {
   static final int MANAGER_AT = 17;
 
   private static final int PREVIOUS_AT = 8;
+  private static final int REST_AT = 16;
   private static final int CRC_AT = 20;
   private static final int PAGE_HEADER_BYTES = 24;
   private static final int SEGMENT_HEADER_BYTES = 40;
@@ -50,7 +51,9 @@ final class WalRecords {
   private long next;
   private int have;
 
-  /** {@code position} is where a record, or a page that begins with one, starts. */
+  /**
+   * {@code position} is where a record or a page starts. The rest of an earlier record is skipped.
+   */
   WalRecords(long position, long segmentBytes) {
     this.position = position;
     this.segmentBytes = segmentBytes;
@@ -78,7 +81,7 @@ final class WalRecords {
         count = Math.min(to - at, header - inPage);
         System.arraycopy(bytes, at, page.array(), inPage, count);
         if (inPage + count == header) {
-          checkPage(position - inPage);
+          checkPage(position - inPage, header);
         }
       } else {
         start = have == 0 ? position : start;
@@ -109,12 +112,18 @@ final class WalRecords {
     return length;
   }
 
-  private void checkPage(long address) throws NotPlain {
+  private void checkPage(long address, int header) throws NotPlain {
     boolean continues = (page.getShort(2) & CONTINUES_RECORD) != 0;
+    boolean skips = continues && previous == 0 && have == 0;
     if (!MAGIC.contains((int) page.getChar(0))
         || page.getLong(8) != address
-        || continues != (have > 0)) {
+        || continues != (have > 0 || skips)) {
       throw new NotPlain("a page of another release, or one that a crash cut short");
+    }
+    if (skips) {
+      next =
+          Math.min(
+              address + PAGE_BYTES, roundUp(address + header + page.getInt(REST_AT), Long.BYTES));
     }
   }
 
@@ -128,10 +137,13 @@ final class WalRecords {
     }
     sink.accept(start, record.clear().limit(have));
     boolean switches = record.get(MANAGER_AT) == 0 && (record.get(INFO_AT) & 0xF0) == XLOG_SWITCH;
-    long unit = switches ? segmentBytes : Long.BYTES;
-    next = (end + unit - 1) / unit * unit;
+    next = roundUp(end, switches ? segmentBytes : Long.BYTES);
     previous = start;
     have = 0;
+  }
+
+  private static long roundUp(long place, long unit) {
+    return (place + unit - 1) / unit * unit;
   }
 
   private static ByteBuffer buffer(byte[] bytes) {

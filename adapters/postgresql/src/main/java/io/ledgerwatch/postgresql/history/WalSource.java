@@ -3,6 +3,7 @@ package io.ledgerwatch.postgresql.history;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.kit.Feed;
 import io.ledgerwatch.api.kit.FeedSource;
+import io.ledgerwatch.api.kit.Pool;
 import io.ledgerwatch.postgresql.client.Members;
 import io.ledgerwatch.postgresql.client.Position;
 import io.ledgerwatch.postgresql.client.PostgresServer;
@@ -11,9 +12,10 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongFunction;
 
 /** The WAL of whichever server is the primary. */
-public final class WalSource implements FeedSource {
+public final class WalSource implements FeedSource, AutoCloseable {
   private final Members members;
   private final boolean guarded;
+  private final Pool making = new Pool("make-slot", 1, PostgresServer.QUICK);
 
   /** Where the raw WAL last had something that only the server can decode. */
   private final AtomicLong notPlainAt = new AtomicLong(-1);
@@ -51,6 +53,21 @@ public final class WalSource implements FeedSource {
   @Override
   public Feed feed(long after) {
     PostgresServer primary = members.primary();
+    Slot slot = Slot.of(primary.layout());
+    if (primary.call(PostgresServer.USUAL, slot::promotion).isEmpty()
+        || primary.call(PostgresServer.USUAL, slot::start).orElse(Long.MAX_VALUE) <= after + 1) {
+      return fromSlot(primary, after);
+    }
+    var unused = making.run(() -> slot.keep(primary, guarded));
+    return new PromotionFeed(primary, after, from -> fromSlot(primary, from));
+  }
+
+  @Override
+  public void close() {
+    making.close();
+  }
+
+  private Feed fromSlot(PostgresServer primary, long after) {
     LongFunction<WalStream> streams =
         from -> {
           prepare(primary, from);
@@ -69,10 +86,7 @@ public final class WalSource implements FeedSource {
         .orElseGet(() -> new WalFeed(primary, after, streams, Long.MAX_VALUE));
   }
 
-  /**
-   * Gives the restart point of the run's slot. A promoted standby may have no slot. It gets one
-   * here, and lacks the history before that.
-   */
+  /** Gives the restart point of the run's slot. */
   private long prepare(PostgresServer primary, long after) {
     Slot slot = Slot.of(primary.layout());
     slot.keep(primary, guarded);

@@ -1,0 +1,155 @@
+package io.ledgerwatch.postgresql.history;
+
+import io.ledgerwatch.api.Changes;
+import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.api.kit.BlockingStore;
+import io.ledgerwatch.api.kit.Pool;
+import io.ledgerwatch.postgresql.client.Lsn;
+import io.ledgerwatch.postgresql.client.Members;
+import io.ledgerwatch.postgresql.client.PostgresServer;
+import io.ledgerwatch.postgresql.client.SchemaNames;
+import io.ledgerwatch.sql.Sql;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.NavigableMap;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What {@code ALTER COLUMN ... USING} has changed, which no feed lists. Only a statement that
+ * alters a column computes new values, so {@code VACUUM FULL} and {@code CLUSTER} cost nothing
+ * here.
+ */
+final class Rewrites implements AutoCloseable {
+  private static final Duration MAX_WAIT = Duration.ofSeconds(2);
+
+  /**
+   * A commit is in the WAL before a query shows it. Its id is widened by the current one's epoch.
+   */
+  private static final String COLUMNS =
+      """
+      SELECT concat(pg_postmaster_start_time(), left(pg_walfile_name(pg_current_wal_flush_lsn()), 8)),
+        pg_current_wal_flush_lsn()::text, pg_current_wal_insert_lsn()::text,
+        concat(string_agg(a.xmin::text, ' ' ORDER BY attrelid, attnum)),
+        bool_or(relfilenode <> c.oid AND age(a.xmin) <= (
+          SELECT age(catalog_xmin) FROM pg_replication_slots
+          WHERE slot_name = ? AND wal_status IS DISTINCT FROM 'lost')),
+        bool_or(CASE WHEN a.xmax <> '0' THEN pg_xact_status(
+          (now + ((a.xmax::text::bigint - now) << 32 >> 32))::text::xid8) <> 'aborted' END)
+      FROM pg_class c JOIN pg_attribute a ON attrelid = c.oid,
+        (SELECT pg_snapshot_xmax(pg_current_snapshot())::text::bigint) AS ids (now)
+      WHERE relnamespace = to_regnamespace(?) AND relname IN ('account', 'receipt', 'marker')
+        AND attname IN ('id', 'balance', 'body')""";
+
+  /**
+   * The tables' columns, on one branch of history.
+   *
+   * @param written every commit that has altered them starts below this
+   * @param writers the transactions that last altered them
+   * @param recent whether the slot may still hold one of those
+   * @param open whether one is altering them now
+   */
+  private record Columns(
+      String branch, long flushed, long written, String writers, boolean recent, boolean open) {}
+
+  private final Members members;
+  private final Pool scans = new Pool("rewrites", 1, PostgresServer.SLOW);
+  private final NavigableMap<Long, Changes> found = new TreeMap<>();
+  private @Nullable Columns first;
+  private CompletableFuture<Void> scan = CompletableFuture.completedFuture(null);
+  private long scannedThrough;
+
+  Rewrites(Members members) {
+    this.members = members;
+  }
+
+  /** By its LSN, the changes of each rewrite in a window, with no version. */
+  SortedMap<Long, Changes> between(long after, long through) throws InterruptedException {
+    PostgresServer primary = members.primary();
+    Columns now = primary.call(PostgresServer.QUICK, on -> columns(on, primary.layout()));
+    BlockingStore.requireReached(now.flushed - 1, through);
+    if (now.open) {
+      throw new StoreException(StoreException.Kind.NOT_YET, "someone is altering the run's tables");
+    }
+    long needed = Math.min(through, alteredBelow(now) - 1);
+    while (now.recent && scannedThrough() < needed) {
+      await(scan(primary, now.branch));
+    }
+    synchronized (this) {
+      return new TreeMap<>(found.subMap(Math.min(after, through), false, through, true));
+    }
+  }
+
+  @Override
+  public void close() {
+    scans.close();
+  }
+
+  /** Keeps the first sight of the columns as they are now. */
+  private synchronized long alteredBelow(Columns now) {
+    if (first == null || !first.branch.equals(now.branch)) {
+      found.clear();
+      scannedThrough = 0;
+      first = now;
+    } else if (!first.writers.equals(now.writers)) {
+      first = now;
+    }
+    return first.written;
+  }
+
+  private synchronized long scannedThrough() {
+    return scannedThrough;
+  }
+
+  private synchronized CompletableFuture<Void> scan(PostgresServer primary, String branch) {
+    if (scan.isDone()) {
+      scan = scans.run(() -> keep(RewriteScan.of(primary), branch));
+    }
+    return scan;
+  }
+
+  /** A later scan may start later, and so know fewer of the old rows. */
+  private synchronized void keep(RewriteScan.Result result, String branch) {
+    if (first != null && first.branch.equals(branch)) {
+      found.headMap(result.start()).clear();
+      result.commits().forEach(found::putIfAbsent);
+      scannedThrough = result.through();
+    }
+  }
+
+  private static void await(CompletableFuture<Void> scan) throws InterruptedException {
+    try {
+      scan.get(MAX_WAIT.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (TimeoutException e) {
+      throw new StoreException(StoreException.Kind.NOT_YET, "a table rewrite is being decoded", e);
+    } catch (ExecutionException e) {
+      throw new StoreException(
+          StoreException.Kind.UNAVAILABLE,
+          "cannot decode a table rewrite: " + StoreException.of(e).getMessage(),
+          e);
+    }
+  }
+
+  private static Columns columns(Connection connection, SchemaNames layout) throws SQLException {
+    return Sql.list(
+            connection,
+            row ->
+                new Columns(
+                    row.getString(1),
+                    Lsn.parse(row.getString(2)),
+                    Lsn.parse(row.getString(3)),
+                    row.getString(4),
+                    row.getBoolean(5),
+                    row.getBoolean(6)),
+            COLUMNS,
+            layout.runName(),
+            SchemaNames.quote(layout.schema()))
+        .get(0);
+  }
+}

@@ -1,0 +1,66 @@
+package io.ledgerwatch.postgresql.history;
+
+import io.ledgerwatch.api.Changes;
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.RowHistory;
+import io.ledgerwatch.api.kit.Pool;
+import io.ledgerwatch.api.kit.StreamedHistory;
+import io.ledgerwatch.postgresql.client.Members;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** The history that the members share: what the feeds list, with what rewrites have changed. */
+public final class WalHistory implements RowHistory, AutoCloseable {
+  private static final int PAGE_CHANGES = 4096;
+
+  private final Pool reads = new Pool("history", 16, Duration.ofSeconds(5));
+  private final WalSource source;
+  private final StreamedHistory listed;
+  private final Rewrites rewrites;
+
+  /** {@code guarded} is for a server that outlives the run: see {@link SlotGuard}. */
+  public WalHistory(Members members, boolean guarded) {
+    source = new WalSource(members, guarded);
+    listed = StreamedHistory.ofCostlyFeeds("wal", source);
+    rewrites = new Rewrites(members);
+  }
+
+  @Override
+  public CompletableFuture<Void> changes(
+      String copy, KeyRange range, long after, long through, Consumer<Changes> pages) {
+    return reads.run(
+        () -> {
+          long at = after;
+          for (Map.Entry<Long, Changes> rewrite : rewrites.between(after, through).entrySet()) {
+            listed.changes(range, at, rewrite.getKey(), pages);
+            at = rewrite.getKey();
+            pass(at, rewrite.getValue(), range, pages);
+          }
+          listed.changes(range, at, through, pages);
+        });
+  }
+
+  @Override
+  public void close() {
+    listed.close();
+    source.close();
+    rewrites.close();
+    reads.close();
+  }
+
+  private static void pass(long version, Changes all, KeyRange range, Consumer<Changes> pages) {
+    for (int from = 0; from < all.size(); from += PAGE_CHANGES) {
+      Changes page = new Changes(16);
+      for (int i = from; i < Math.min(all.size(), from + PAGE_CHANGES); i++) {
+        if (range.contains(all.keys().get(i))) {
+          page.add(version, all.keys().get(i), all.before().get(i), all.after().get(i));
+        }
+      }
+      if (page.size() > 0) {
+        pages.accept(page);
+      }
+    }
+  }
+}
