@@ -24,6 +24,9 @@ final class WatchedMember implements Victim {
   /** A launcher that is stopped waits this long still, as it may rejoin. */
   private static final Duration USUAL_SHOWING = Duration.ofSeconds(5);
 
+  /** How often a failover may be ordered while its effect is awaited. */
+  private static final int ORDERS = 6;
+
   private final String name;
   private final CommandVictim commands;
   private final MemberProbe store;
@@ -73,10 +76,7 @@ final class WatchedMember implements Victim {
     }
     inForce.add(episode);
     if (episode.action() == Action.FAILOVER) {
-      commands.apply(episode);
-      if (!within(() -> store.leader().filter(leader -> !leader.equals(name)).isPresent())) {
-        throw unseen(episode, "no other member took the writes");
-      }
+      applyUntilAnotherLeads(episode);
     } else if (silences) {
       applyUntilSilent(episode);
     } else {
@@ -102,6 +102,51 @@ final class WatchedMember implements Victim {
     return episode.action().stops()
         && inForce.stream()
             .noneMatch(other -> other.action().stops() || other.action() == Action.PARTITION);
+  }
+
+  /**
+   * A cluster's manager refuses while it is still mending the last fault, with any exit status. So
+   * the order is given again, but only while this member still takes the writes.
+   */
+  private void applyUntilAnotherLeads(Episode episode) throws IOException {
+    Order order = new Order(episode);
+    order.give();
+    BooleanSupplier moved =
+        () -> {
+          if (order.isDueAgain() && store.leader().equals(Optional.of(name))) {
+            order.give();
+          }
+          return store.leader().filter(leader -> !leader.equals(name)).isPresent();
+        };
+    if (!within(moved)) {
+      throw order.refusal.orElseGet(() -> unseen(episode, "no other member took the writes"));
+    }
+  }
+
+  private final class Order {
+    private final Episode episode;
+    private Optional<IOException> refusal = Optional.empty();
+    private long endedAt;
+    private int given;
+
+    Order(Episode episode) {
+      this.episode = episode;
+    }
+
+    void give() {
+      try {
+        commands.apply(episode);
+        refusal = Optional.empty();
+      } catch (IOException e) {
+        refusal = Optional.of(e);
+      }
+      given++;
+      endedAt = System.nanoTime();
+    }
+
+    boolean isDueAgain() {
+      return given < ORDERS && System.nanoTime() - endedAt > store.patience().toNanos() / ORDERS;
+    }
   }
 
   /**

@@ -92,7 +92,7 @@ class InjectorTest {
   private final class Leader implements MemberProbe {
     @Override
     public Optional<String> leader() {
-      return Optional.ofNullable(leader);
+      return Optional.ofNullable(Files.exists(dir.resolve("switched")) ? "member-2" : leader);
     }
 
     @Override
@@ -448,6 +448,15 @@ class InjectorTest {
     strike(action, action + " = 'true', restart = 'true', resume = 'true'");
     assertThat(reported).isEmpty();
     assertThat(failed).singleElement().asString().contains("not applied", "status 0, but");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"true", "false"})
+  void aFailoverThatIsRefusedAtFirstIsOrderedAgain(String refusal) throws IOException {
+    String script = "cd \"%s\"; if mkdir asked; then %s; else mkdir switched; fi";
+    strike("failover", "failover = '" + script.formatted(dir, refusal) + "'");
+    assertThat(failed).isEmpty();
+    assertThat(reported).extracting(AppliedFault::number).containsOnly(1);
   }
 
   @Test
