@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What operators and other users do to a server in the middle of a run. */
 class UpkeepTest extends OnASharedServer {
@@ -268,6 +269,25 @@ class UpkeepTest extends OnASharedServer {
       try (Snapshots.Snapshot now = run.bank.store().snapshots().get().open("primary").join()) {
         assertThat(now.comparePaths().join()).isNotEmpty();
       }
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a reply has no LSN, so a commit that is lost before it is decoded has only bounds",
+      withExceptions = AssertionError.class)
+  void aReplyNamesItsCommit() {
+    try (Run run = new Run("named")) {
+      long start = run.bank.newest("primary");
+      Transactions batch = new Transactions(1);
+      Bank.write(batch, 1, null, "5");
+      batch.end();
+
+      long version = run.bank.store().commit(batch).join().version(0);
+
+      assertThat(soon().until(() -> run.bank.changes("primary", start), Objects::nonNull))
+          .extracting(Change::version)
+          .containsExactly(version);
     }
   }
 
