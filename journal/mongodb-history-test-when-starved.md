@@ -1,9 +1,9 @@
-# `MongoHistoryIT` fails on a starved machine
+# `MongoHistoryIT` and `EtcdHistoryIT` failed on a starved machine
 
-**Found by** a model developer, in repeated runs of the test on overloaded machines: 1 of 24 failed. **Still open.**
+**Found by** a model developer, in repeated runs on overloaded machines.
 
-**What was seen since.** On two cores of an overloaded machine, both cases failed. In one, no transfer had committed after 2 minutes.
-In the other, none committed between the backup and the restore, so nothing was lost, and the run rightly named no loss.
+**Cause.** Their faults struck at fixed times. If no transfer committed between the backup and the restore, nothing was lost, and the run rightly named no loss.
+The tests' own witness, a watch or a tail of the oplog, could also begin after the member that it was to read had gone.
 
-**Cause, as far as it is known.** The faults strike at fixed times, and the test takes for granted that transfers commit before them. The output of the first
-failure was not at hand, so it may have had another cause.
+**Fix.** A command of the plan stands just before the fault, and the fault waits behind it. The test ends that command once its witness has seen 200 more transfers (`Gate`).
+The faults and the assertions are as they were. One failure was [a bug of the throwaway set](mongodb-wiped-set-never-formed.md).

@@ -24,12 +24,16 @@ public final class OpenEnded {
 
   /** Lets some more transfers commit, so that they meet what the test did, and ends the load. */
   public static void finish(Path run) throws IOException {
+    finish(run, TRANSFERS_AFTER);
+  }
+
+  public static void finish(Path run, long transfers) throws IOException {
     long before = Report.read(run).transfers().committed();
     await()
         .atMost(Program.PATIENCE)
         .until(
             () -> Report.read(run),
-            now -> isClosing(now) || now.transfers().committed() > before + TRANSFERS_AFTER);
+            now -> isClosing(now) || now.transfers().committed() > before + transfers);
     endLoad(run);
   }
 

@@ -107,15 +107,10 @@ class ContinuityIT {
   void aFullStateTransferReplacesAGaleraNodesHistory() throws Exception {
     Program.assumeInstalled("mariadb-install-db", "wsrep_sst_rsync");
     String wipe = "faults=[{at='2s',action='wipe',target='member-2',for='1s'}]";
-    try (Run run =
-        Run.light(
-            dir,
-            "mariadb.toml",
-            "harness.audit_delay=1s",
-            "duration=6s",
-            "pass.min_load=0.1",
-            wipe)) {
-      assertThat(run.expectPass().get("not_checked").toString()).contains("replica-1 had no");
+    try (Run run = Run.openEnded(dir, "mariadb.toml", "harness.audit_delay=1s", wipe)) {
+      run.awaitFault();
+      assertThat(run.finishAfter(480).expectPass().get("not_checked").toString())
+          .contains("replica-1 had no");
     }
   }
 

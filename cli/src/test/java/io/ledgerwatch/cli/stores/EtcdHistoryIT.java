@@ -38,12 +38,11 @@ class EtcdHistoryIT {
   @ParameterizedTest
   @ValueSource(strings = {"action='wipe',for='1s'", "action='restore',back='2s'"})
   void namesTheFirstTransferThatAllMembersLost(String fault) throws Exception {
-    try (Run run =
-        Run.light(
-            dir, "etcd.toml", "--keep-store", "faults=[{at='4s',target='member'," + fault + "}]")) {
-      // A watch that began only under load could come too late to see what is lost.
-      run.awaitHarness();
+    Gate gate = new Gate(dir);
+    try (Run run = gate.run("etcd.toml", 4, fault)) {
+      run.awaitLoad();
       try (EtcdWatch before = new EtcdWatch(dir, run.address(1))) {
+        gate.open(run, () -> before.transfers().size());
         Loss.expectNamed(
             run.awaitOnlyViolation(),
             before.transfers(),
@@ -56,19 +55,16 @@ class EtcdHistoryIT {
   void namesTheFirstTransferThatAPowerLossTookWithNoFsync() throws Exception {
     assumeTrue(
         System.getenv("CI") != null || Disks.lack().isEmpty(), "needs to mount a disk image");
+    Gate gate = new Gate(dir);
     try (Run run =
-        Run.light(
-            dir,
-            "etcd.toml",
-            "--keep-store",
-            "store.settings.unsafe-no-fsync=true",
-            "faults=[{at='5s',target='member',action='power-loss'}]")) {
+        gate.run("etcd.toml", 5, "action='power-loss'", "store.settings.unsafe-no-fsync=true")) {
       run.awaitLoad();
       // As the kernel would in time. A member that has never reached its disk does not serve again.
       for (int member = 1; member <= 3; member++) {
         Program.start(dir, "sync", "-f", run.member(member).get("data_dir").asString()).expect(0);
       }
       try (EtcdWatch before = new EtcdWatch(dir, run.address(1))) {
+        gate.open(run, () -> before.transfers().size());
         Loss.expectNamed(
             run.awaitOnlyViolation(),
             before.transfers(),

@@ -10,6 +10,8 @@ import com.mongodb.client.MongoClients;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import org.bson.BsonDocument;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,27 +31,29 @@ class MongoHistoryIT {
   @ParameterizedTest
   @ValueSource(strings = {"action='wipe',for='1s'", "action='restore',back='6s'"})
   void namesTheFirstTransferThatAllMembersLost(String fault) throws Exception {
-    try (Run run =
-        Run.light(
-            dir,
-            "mongodb.toml",
-            "--keep-store",
-            "pass.max_pause=90s",
-            "faults=[{at='7s',target='member'," + fault + "}]")) {
+    Gate gate = new Gate(dir);
+    try (Run run = gate.run("mongodb.toml", 7, fault, "pass.max_pause=90s")) {
       run.awaitLoad();
-      Map<Long, String> before = transfers(run.mongoUrl(run.address(1)), CursorType.TailableAwait);
+      String url = run.mongoUrl(run.address(1));
+      Map<Long, String> before = new ConcurrentSkipListMap<>();
+      CompletableFuture<?> witness =
+          CompletableFuture.runAsync(() -> transfers(url, CursorType.TailableAwait, before));
+      gate.open(run, before::size);
+      witness.join();
       JsonNode violation = run.awaitOnlyViolation();
       Loss.expectNamed(
-          violation, before, transfers(run.mongoUrl(run.address(2)), CursorType.NonTailable));
+          violation,
+          before,
+          transfers(run.mongoUrl(run.address(2)), CursorType.NonTailable, new TreeMap<>()));
       long first = Long.parseLong(violation.get("first_bad_commit").asString());
       assertThat(violation.get("commit_label").asString())
           .isEqualTo("Timestamp({ t: %d, i: %d })", first >>> 32, (int) first);
     }
   }
 
-  /** The transactions that update accounts. A tailing read ends when the member dies. */
-  private static Map<Long, String> transfers(String url, CursorType type) {
-    Map<Long, String> transfers = new TreeMap<>();
+  /** Adds the transactions that update accounts. A tailing read ends when the member dies. */
+  private static Map<Long, String> transfers(
+      String url, CursorType type, Map<Long, String> transfers) {
     try (MongoClient client =
         MongoClients.create(url + "&directConnection=true&retryReads=false")) {
       FindIterable<BsonDocument> entries =

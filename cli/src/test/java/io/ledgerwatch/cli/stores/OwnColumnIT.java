@@ -12,9 +12,9 @@ class OwnColumnIT {
   void anUpdateOfThatColumnIsNoViolation() throws Exception {
     Program.assumeInstalled("psql", "pg_config");
     String fault = "faults=[{at='1s',action='own-column',target='follower'}]";
-    try (Run run =
-        Run.light(dir, "postgresql-own-column.toml", "duration=3s", "pass.min_load=0.4", fault)) {
-      run.expectPassAfterFaults(1);
+    try (Run run = Run.openEnded(dir, "postgresql-own-column.toml", fault)) {
+      run.awaitFault();
+      run.finish().expectPassAfterFaults(1);
     }
   }
 }

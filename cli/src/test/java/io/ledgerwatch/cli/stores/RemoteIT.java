@@ -2,6 +2,7 @@ package io.ledgerwatch.cli.stores;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ledgerwatch.cli.OpenEnded;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -57,18 +58,11 @@ class RemoteIT {
     copy("go");
     Program.start(dir, "go", "build").expect(0);
     doctor();
-    assertThat(
-            ledgerwatch(
-                0,
-                "run",
-                "plan.toml",
-                "--out",
-                "run",
-                "--set",
-                "duration=3s",
-                "--set",
-                "pass.min_load=0.1"))
-        .contains("PASS");
+    String plan = dir.resolve("plan.toml").toString();
+    try (Run run = new Run(dir, plan, OpenEnded.SETTINGS.toArray(String[]::new))) {
+      run.awaitLoad();
+      run.finishAfter(480).expectPass();
+    }
   }
 
   @Test

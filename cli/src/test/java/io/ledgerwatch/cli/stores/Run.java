@@ -61,11 +61,14 @@ final class Run implements AutoCloseable {
     return this;
   }
 
-  /** The store is up and claimed by then, and load is still to come. */
-  void awaitHarness() {
-    await()
-        .atMost(Duration.ofMinutes(2))
-        .until(() -> Files.exists(out.resolve("logs/auditor-1.log")));
+  Run finishAfter(long transfers) throws IOException {
+    OpenEnded.finish(out, transfers);
+    return this;
+  }
+
+  void awaitFault() throws IOException {
+    awaitLoad();
+    await().atMost(Duration.ofMinutes(2)).until(() -> !report().get("faults").isEmpty());
   }
 
   void awaitLoad() throws IOException {
