@@ -56,7 +56,7 @@ public final class Secrets {
             stores.stream()
                 .flatMap(
                     store ->
-                        Stream.of("password_file", "key_file", "token_file")
+                        Stream.of("password_file", "key_file", "cert_file", "token_file")
                             .map(store.options()::get))
                 .filter(Objects::nonNull),
             Stream.of(folder.secret(), keys.password(), keys.key()).map(Path::toString));

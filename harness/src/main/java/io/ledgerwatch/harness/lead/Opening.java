@@ -1,5 +1,6 @@
 package io.ledgerwatch.harness.lead;
 
+import io.ledgerwatch.audit.copy.EarlierAccounts;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Store;
@@ -210,7 +211,7 @@ final class Opening {
       return;
     }
     persist(
-        () -> EarlierSlots.epochs(store),
+        () -> EarlierAccounts.requireNone(store, bank).thenCompose(none -> EarlierSlots.epochs(store)),
         taken -> {
           keeper.learn(
               Facts.of(new RunEpochs(EpochRange.avoiding(taken, shown.nonce()), !taken.isEmpty())));
