@@ -24,6 +24,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tools.jackson.databind.JsonNode;
 
 /** Keeps one evidence file for each violation, numbered as the report orders them. */
 final class EvidenceWriter {
@@ -91,10 +92,6 @@ final class EvidenceWriter {
   /** All else that a bug report needs. */
   private Map<String, String> context(Report report) {
     Map<String, String> context = new HashMap<>();
-    context.put("plan.toml", plan.toToml());
-    context.put("faults.json", ReportJson.MAPPER.writeValueAsString(report.faults()));
-    context.put(
-        Report.FILE, ReportJson.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(report));
     context.put(ReportFiles.HTML, new Page(report).html());
     List<String> nodes =
         Stream.concat(
@@ -109,6 +106,15 @@ final class EvidenceWriter {
       }
     }
     context.replaceAll((name, text) -> secrets.hide(text));
+    context.put("plan.toml", Plan.toToml(secrets.hide(plan.toTree())));
+    context.put("faults.json", ReportJson.MAPPER.writeValueAsString(hidden(report.faults())));
+    context.put(
+        Report.FILE,
+        ReportJson.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(hidden(report)));
     return context;
+  }
+
+  private JsonNode hidden(Object value) {
+    return secrets.hide(ReportJson.MAPPER.<JsonNode>valueToTree(value));
   }
 }

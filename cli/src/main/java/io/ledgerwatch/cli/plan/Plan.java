@@ -67,7 +67,11 @@ public record Plan(
 
   /** The effective plan as a plan file, which reads back as the same plan. */
   public String toToml() {
-    return PlanFile.TOML.writeValueAsString(toTree());
+    return toToml(toTree());
+  }
+
+  public static String toToml(JsonNode tree) {
+    return PlanFile.TOML.writeValueAsString(tree);
   }
 
   /**

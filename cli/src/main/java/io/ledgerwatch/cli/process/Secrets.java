@@ -27,6 +27,10 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.node.StringNode;
 
 /** Takes the secrets that a run knows of out of text that may be sent to someone else. */
 public final class Secrets {
@@ -88,6 +92,19 @@ public final class Secrets {
       hidden = hidden.replace(secret, "[hidden]");
     }
     return hidden;
+  }
+
+  /** Changes only texts, so that a secret such as {@code true} leaves a file readable. */
+  public JsonNode hide(JsonNode tree) {
+    if (tree instanceof ObjectNode object) {
+      ObjectNode hidden = object.objectNode();
+      object.forEachEntry((name, value) -> hidden.set(name, hide(value)));
+      return hidden;
+    }
+    if (tree instanceof ArrayNode array) {
+      return array.arrayNode().addAll(array.valueStream().map(this::hide).toList());
+    }
+    return tree.isString() ? StringNode.valueOf(hide(tree.stringValue())) : tree;
   }
 
   /**

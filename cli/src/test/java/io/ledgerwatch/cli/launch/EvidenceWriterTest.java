@@ -1,6 +1,7 @@
 package io.ledgerwatch.cli.launch;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Finding;
@@ -10,6 +11,8 @@ import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.PlanFile;
 import io.ledgerwatch.cli.process.Secrets;
 import io.ledgerwatch.report.Coverage;
+import io.ledgerwatch.report.Report;
+import io.ledgerwatch.report.ReportJson;
 import io.ledgerwatch.report.Reporter;
 import java.io.IOException;
 import java.nio.file.FileSystem;
@@ -38,7 +41,7 @@ class EvidenceWriterTest {
     Files.createDirectories(folder.state());
     Files.createDirectories(folder.logs());
     Secret.create(folder);
-    Path file = Files.writeString(dir.resolve("login"), PASSWORD + "\n");
+    Path file = Files.writeString(dir.resolve("login"), PASSWORD + "\ntrue\n");
     String toml = "store.kind = 'etcd'\nstore.options.password_file = '%s'".formatted(file);
     plan = PlanFile.of("plan", toml).plan();
   }
@@ -92,6 +95,14 @@ class EvidenceWriterTest {
             .contains("login [hidden] and [hidden]")
             .doesNotContain("horse", "staple", secret);
       }
+      // The password file has a line that is also a value in both.
+      assertThatCode(
+              () -> {
+                ReportJson.MAPPER.readValue(
+                    Files.readString(zip.getPath("report.json")), Report.class);
+                PlanFile.of("plan", Files.readString(zip.getPath("plan.toml"))).plan();
+              })
+          .doesNotThrowAnyException();
     }
   }
 

@@ -1,6 +1,5 @@
 package io.ledgerwatch.harness.lead;
 
-import io.ledgerwatch.audit.copy.EarlierAccounts;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Store;
@@ -13,6 +12,7 @@ import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.capture.PieceTally;
 import io.ledgerwatch.audit.capture.Tallier;
+import io.ledgerwatch.audit.copy.EarlierAccounts;
 import io.ledgerwatch.audit.copy.EarlierSlots;
 import io.ledgerwatch.audit.join.Join;
 import io.ledgerwatch.audit.judge.SearchExtent;
@@ -211,7 +211,9 @@ final class Opening {
       return;
     }
     persist(
-        () -> EarlierAccounts.requireNone(store, bank).thenCompose(none -> EarlierSlots.epochs(store)),
+        () ->
+            EarlierAccounts.requireNone(store, bank)
+                .thenCompose(none -> EarlierSlots.epochs(store)),
         taken -> {
           keeper.learn(
               Facts.of(new RunEpochs(EpochRange.avoiding(taken, shown.nonce()), !taken.isEmpty())));
