@@ -14,4 +14,6 @@ another mark for one of its ids, and tells the audit. The run ends as `records-l
 | Random epochs whenever the third node misses the beginning | It often misses it at an ordinary start, and the same seed would then draw other transfers. |
 | A mark for each stream | It has one author, so it never differs in a sound run. It costs 8 bytes for each stream in an append. |
 
+The mark was first a new kind of entry. That broke the promise check's own reader of segments, as it would any other, so it is now an empty piece.
+
 Test: `BegunAnewTest`, for an open stream and for a retired one.

@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import Iterator, NamedTuple
 
 FORMAT = 2
-PIECE, SEAL, CLOSURE, WIPED, COPY_LOST, BIRTH = 0, 1, 2, 4, 5, 6
+PIECE, SEAL, CLOSURE, WIPED, COPY_LOST = 0, 1, 2, 4, 5
 NUMBERS_AFTER_TAG = {SEAL: 1, WIPED: 1, COPY_LOST: 2}
 NUMBERS_IN_TRANSFER = 9
 NUMBERS_IN_INTENT = 4
@@ -134,9 +134,6 @@ def _pieces(data: bytes) -> Iterator[tuple[Piece, bytes]]:
                     yield Piece(file_length, stream, start, start + length), records
             elif tag == CLOSURE:
                 _skip_closure(numbers)
-            elif tag == BIRTH:
-                numbers.skip(1)
-                numbers.take(8)
             else:
                 numbers.skip(NUMBERS_AFTER_TAG[tag])
 

@@ -23,7 +23,6 @@ public sealed interface LogEntry
   int CLOSURE = 2;
   int WIPED = 4;
   int COPY_LOST = 5;
-  int BIRTH = 6;
 
   void write(Out out);
 
@@ -33,12 +32,11 @@ public sealed interface LogEntry
 
   static LogEntry read(int tag, In in) {
     return switch (tag) {
-      case PIECE -> Piece.read(in, Cursor::read);
+      case PIECE -> Birth.ifOne(Piece.read(in, Cursor::read));
       case SEAL -> new Seal(in.unsigned());
       case CLOSURE -> Closure.read(in);
       case WIPED -> new Wiped(in.flag());
       case COPY_LOST -> new CopyLost(in.unsigned(), in.flag());
-      case BIRTH -> new Birth(in.unsigned(), in.fixed());
       default -> throw new IllegalArgumentException("no entry has the tag " + tag);
     };
   }
@@ -96,11 +94,24 @@ public sealed interface LogEntry
     }
   }
 
-  /** The random mark that a stream's writer drew for it. It comes before the records. */
+  /**
+   * The random mark that a stream's writer drew for it. It comes before the records, as an empty
+   * piece at an offset that no stream reaches, which any reader of the format passes over.
+   */
   record Birth(long stream, long mark) implements LogEntry {
+    private static final long LEAST_MARK = 1L << 62;
+
+    public static long markOf(long random) {
+      return LEAST_MARK | random >>> 2;
+    }
+
+    static LogEntry ifOne(Piece piece) {
+      return piece.offset() >= LEAST_MARK ? new Birth(piece.stream(), piece.offset()) : piece;
+    }
+
     @Override
     public void write(Out out) {
-      out.unsigned(BIRTH).unsigned(stream).fixed(mark);
+      new Piece(stream, true, null, mark, new In(new byte[0])).write(out);
     }
   }
 

@@ -7,6 +7,7 @@ import io.ledgerwatch.harness.log.IntentLog;
 import io.ledgerwatch.harness.log.StreamIds;
 import io.ledgerwatch.harness.log.StreamWriter;
 import io.ledgerwatch.harness.log.Testimony;
+import io.ledgerwatch.harness.log.format.LogEntry;
 import io.ledgerwatch.harness.log.protocol.Listing;
 import io.ledgerwatch.harness.log.protocol.LogCalls;
 import io.ledgerwatch.harness.log.search.LedgerAnswers;
@@ -172,7 +173,11 @@ public final class QuorumLog implements IntentLog {
       long hashKey = Hash.key(spec.bank().seed());
       StreamView view = new StreamView(grant.stream(), hashKey, loop.nanoTime());
       QuorumWriter writer =
-          new QuorumWriter(view, Hash.key(loop.nanoTime()), grant.incarnations(), this::wake);
+          new QuorumWriter(
+              view,
+              LogEntry.Birth.markOf(Hash.key(loop.nanoTime())),
+              grant.incarnations(),
+              this::wake);
       writers.add(writer);
       QuorumLog.this.writers.put(grant.stream(), writer);
       wake();
