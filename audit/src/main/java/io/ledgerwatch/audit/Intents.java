@@ -1,6 +1,7 @@
 package io.ledgerwatch.audit;
 
 import java.math.BigInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Draws transfers. An intent follows from the seed, the stream and the sequence number alone, and
@@ -43,6 +44,14 @@ public final class Intents {
     }
     long amount = 1 + Math.multiplyHigh(random >>> 2, maxAmount << 2);
     return new Receipt(sequence, accountOfRank(from), accountOfRank(to), amount);
+  }
+
+  /**
+   * Whether what a slot holds is a fence, or the transfer that its stream draws for that number.
+   */
+  public boolean allow(long slot, @Nullable Receipt held) {
+    return held != null
+        && (held.fences() || held.equals(draw(Streams.ofSlotKey(slot), held.sequence())));
   }
 
   /**

@@ -40,6 +40,11 @@ public final class Layout {
     return Copies.mayGroup(kind(copy));
   }
 
+  /** Whether a copy's history says what its own slots held, which a borrowed one does not. */
+  public boolean hasOwnSlots(String copy) {
+    return !Copies.borrowers(store).contains(copy);
+  }
+
   public CopyKind kind(String copy) {
     return store.kind(copy);
   }

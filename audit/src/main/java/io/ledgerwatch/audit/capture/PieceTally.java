@@ -22,6 +22,7 @@ import java.util.stream.Stream;
  * @param malformed how many rows are no balance of a real account, or no receipt
  * @param watched each {@link Watched#state} that a change to a watched account left or reached
  * @param streams how many receipts each stream has
+ * @param slots the slots and markers
  */
 public record PieceTally(
     Tally rows,
@@ -32,9 +33,10 @@ public record PieceTally(
     long placed,
     long malformed,
     Set<Long> watched,
-    Map<Long, Long> streams) {
+    Map<Long, Long> streams,
+    SlotTally slots) {
   public static final PieceTally ZERO =
-      new PieceTally(Tally.ZERO, 0, 0, 0, Tally.ZERO, 0, 0, Set.of(), Map.of());
+      new PieceTally(Tally.ZERO, 0, 0, 0, Tally.ZERO, 0, 0, Set.of(), Map.of(), SlotTally.ZERO);
 
   public PieceTally plus(PieceTally other) {
     Map<Long, Long> receipts = new HashMap<>(streams);
@@ -48,7 +50,13 @@ public record PieceTally(
         placed + other.placed,
         malformed + other.malformed,
         Stream.concat(watched.stream(), other.watched.stream()).collect(Collectors.toSet()),
-        receipts);
+        receipts,
+        slots.plus(other.slots));
+  }
+
+  public PieceTally with(SlotTally other) {
+    return new PieceTally(
+        rows, weight, unreceipted, surplus, transfers, placed, malformed, watched, streams, other);
   }
 
   /** The commit check, for the whole history of one copy in a window. */

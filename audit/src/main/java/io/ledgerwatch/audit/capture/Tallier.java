@@ -126,7 +126,8 @@ public final class Tallier {
         placed,
         malformed,
         states,
-        receipts);
+        receipts,
+        SlotTally.ZERO);
   }
 
   private static int part(long[] starts, long key) {

@@ -66,7 +66,32 @@ record Step(
           .thenCompose(
               turned ->
                   unmerged(turned)
-                      .thenCompose(changes -> complete(after, through, turned, changes, suspects)));
+                      .thenCompose(
+                          changes -> likeliest(after, through, turned, changes, suspects)));
+    }
+
+    /**
+     * A slot that had lost its receipt seems to pass over transfers that came before the step. The
+     * accounts tell: they moved by the receipts that were read, and by no others.
+     */
+    private CompletableFuture<Step> likeliest(
+        long after, long through, Changes turned, Changes changes, long[] suspects) {
+      boolean passedOver = changes.size() > turned.size();
+      return complete(after, through, turned, changes, suspects)
+          .thenCompose(
+              step ->
+                  step.isSound() || !passedOver
+                      ? CompletableFuture.completedFuture(step)
+                      : complete(
+                              after,
+                              through,
+                              turned,
+                              Differences.inOrder(turned),
+                              LongStream.concat(
+                                      LongStream.of(suspects),
+                                      LongStream.of(step.changes.keys().toArray()))
+                                  .toArray())
+                          .thenApply(bare -> bare.isSound() ? bare : step));
     }
 
     /** Changes to slots, each with the receipts before it that the log says it passed over. */

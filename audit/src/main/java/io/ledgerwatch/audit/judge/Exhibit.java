@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Exhibit.Placement.class, name = "transfer"),
   @JsonSubTypes.Type(value = Exhibit.Row.class, name = "row"),
   @JsonSubTypes.Type(value = Exhibit.Paths.class, name = "paths"),
+  @JsonSubTypes.Type(value = Exhibit.Stored.class, name = "stored"),
   @JsonSubTypes.Type(value = Exhibit.Listing.class, name = "listing"),
   @JsonSubTypes.Type(value = Exhibit.Numbering.class, name = "numbering"),
   @JsonSubTypes.Type(value = Exhibit.Reads.class, name = "reads"),
@@ -210,6 +211,35 @@ public sealed interface Exhibit {
     @Override
     public long fullness() {
       return -through;
+    }
+  }
+
+  /**
+   * What a copy held in a slot or a marker.
+   *
+   * @param lasted whether a commit replaced that value, or a read gave it again seconds later
+   * @param witness the copy that had {@code witnessed} there at the same heartbeat; this copy, if
+   *     its last commit to the row left that; null if there is neither
+   * @param after a position at which every slot and marker was right
+   */
+  record Stored(
+      String copy,
+      long key,
+      @Nullable String held,
+      boolean lasted,
+      @Nullable String witness,
+      @Nullable String witnessed,
+      long after,
+      long through)
+      implements Exhibit {
+    @Override
+    public String subject() {
+      return "slots of " + copy;
+    }
+
+    @Override
+    public long fullness() {
+      return (lasted ? Long.MAX_VALUE : 0) - through;
     }
   }
 

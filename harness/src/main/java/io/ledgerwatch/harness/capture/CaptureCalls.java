@@ -7,6 +7,7 @@ import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.capture.PieceTally;
 import io.ledgerwatch.audit.capture.Receipts;
+import io.ledgerwatch.audit.capture.SlotTally;
 import io.ledgerwatch.audit.capture.Versions;
 import io.ledgerwatch.harness.log.format.Codec;
 import io.ledgerwatch.wire.Columns;
@@ -101,7 +102,11 @@ final class CaptureCalls {
     write(out, tally.transfers()).fixed(tally.placed()).unsigned(tally.malformed());
     out.unsigned(tally.watched().size());
     tally.watched().forEach(out::fixed);
-    return Codec.writeNumbers(out, tally.streams());
+    SlotTally slots = tally.slots();
+    return Codec.writeNumbers(out, tally.streams())
+        .fixed(slots.reached())
+        .fixed(slots.text())
+        .unsigned(slots.forged());
   }
 
   static PieceTally pieceTally(In in) {
@@ -114,7 +119,8 @@ final class CaptureCalls {
         in.fixed(),
         in.unsigned(),
         Stream.generate(in::fixed).limit(in.unsigned()).collect(Collectors.toSet()),
-        Codec.map(in, In::unsigned));
+        Codec.map(in, In::unsigned),
+        new SlotTally(in.fixed(), in.fixed(), in.unsigned()));
   }
 
   static Out write(Out out, Tally tally) {

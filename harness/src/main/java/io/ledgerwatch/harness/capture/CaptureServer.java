@@ -8,15 +8,18 @@ import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Hash;
+import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.Tally;
 import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.capture.PieceTally;
 import io.ledgerwatch.audit.capture.Receipts;
+import io.ledgerwatch.audit.capture.SlotTallier;
 import io.ledgerwatch.audit.capture.Tallier;
 import io.ledgerwatch.audit.capture.Versions;
 import io.ledgerwatch.audit.capture.Watched;
 import io.ledgerwatch.audit.copy.ConcurrencyLimit;
+import io.ledgerwatch.audit.judge.Text;
 import io.ledgerwatch.harness.Cells;
 import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.RunSpec;
@@ -50,6 +53,7 @@ public final class CaptureServer {
   private static final int SCANS_OF_A_COPY = 4;
 
   private final Bank bank;
+  private final Intents intents;
   private final int slots;
   private final Cells cells;
   private final Map<String, ConcurrencyLimit> scans = new ConcurrentHashMap<>();
@@ -61,6 +65,7 @@ public final class CaptureServer {
   public CaptureServer(RunSpec spec, Store store, Map<String, Watched> watched, Network network) {
     this.watched = watched;
     bank = spec.bank();
+    intents = new Intents(bank);
     slots = spec.slots();
     cells = new Cells(spec);
     this.store = store;
@@ -128,8 +133,12 @@ public final class CaptureServer {
 
   private CompletableFuture<Captures.Reading> readAndTally(Piece piece) {
     Tallier tallier = new Tallier(bank, watched.getOrDefault(piece.copy(), Watched.NONE));
-    return read(piece, tallier::add, tallier::add)
-        .thenApply(capture -> new Captures.Reading(capture, tallier.result()));
+    SlotTallier others = new SlotTallier(bank, intents);
+    Consumer<Rows> rows = Text.isAccount(piece.range().from()) ? tallier::add : others::add;
+    Consumer<Changes> changes = tallier::add;
+    return read(piece, rows, changes.andThen(others::add))
+        .thenApply(
+            capture -> new Captures.Reading(capture, tallier.result().with(others.result())));
   }
 
   private CompletableFuture<Out> receipts(List<Piece> pieces, long cell) {

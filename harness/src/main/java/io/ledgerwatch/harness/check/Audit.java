@@ -13,6 +13,7 @@ import io.ledgerwatch.harness.capture.Released;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.Progress;
+import io.ledgerwatch.harness.facts.SlotTotals;
 import io.ledgerwatch.harness.reads.BalanceChange;
 import io.ledgerwatch.harness.reads.ReadDoubt;
 import io.ledgerwatch.harness.reads.Reading;
@@ -47,6 +48,7 @@ public final class Audit {
   private final ReadAudit reads;
   private final DoubtAudit doubts;
   private final PathAudit paths;
+  private final SlotAudit slots;
   private final Map<String, CopyAudit> copies = new LinkedHashMap<>();
   private final LedgerAudit ledger;
   private final SnapshotPeriod snapshotPeriod;
@@ -79,6 +81,7 @@ public final class Audit {
     reads = new ReadAudit(from.window(), copy -> layout.kind(copy).downstream());
     doubts = new DoubtAudit(scope, auditors, windows, keeper);
     paths = new PathAudit(scope, store, keeper, windows::latestPosition);
+    slots = new SlotAudit(scope, auditors, windows, keeper, this::isQuiet);
     PartAudit parts = new PartAudit(windows, this::advance);
     checks = new Checks(spec.bank(), layout, windows, reads, parts, keeper, loop::nanoTime);
     for (String copy : layout.copies()) {
@@ -178,6 +181,8 @@ public final class Audit {
     if (keeper.facts().suspicion() == null && keeper.facts().filings().isEmpty()) {
       verify();
       doubts.advance(copy -> cleared(copy).ordinal());
+    } else if (isQuiet() && verifiable().ordinal() > progress.window()) {
+      slots.clear(progress.slots(), verifiable());
     }
   }
 
@@ -247,6 +252,7 @@ public final class Audit {
       }
       window.common = common || (window.snapshot && lastCommon <= checkedThrough());
       lastCommon = window.common ? window.ordinal() : lastCommon;
+      slots.marked(window, common);
       snapshotMarkedAt = window.snapshot ? window.markedAt : snapshotMarkedAt;
     }
     return later;
@@ -260,20 +266,39 @@ public final class Audit {
     return copies.values().stream().mapToLong(CopyAudit::checkedThrough).min().orElseThrow();
   }
 
-  private void verify() {
+  /** Whether nothing has been found, and no window has failed a check. */
+  private boolean isQuiet() {
+    return keeper.facts().filings().isEmpty()
+        && ledger.overdue().isEmpty()
+        && windows.unverified().stream().allMatch(Window::isSound);
+  }
+
+  private Window verifiable() {
     long checked = Math.min(Math.min(ledger.cleared(), checkedThrough()), paths.clearedThrough());
-    Window end =
-        windows.reach(
-            window -> window.isSound() && window.ordinal() <= checked,
-            window -> window.snapshots.size() == copies.size() && ledger.isSavedAt(window));
+    return windows.reach(
+        window -> window.isSound() && window.ordinal() <= checked,
+        window -> window.snapshots.size() == copies.size() && ledger.isSavedAt(window));
+  }
+
+  private void verify() {
+    Window end = verifiable();
     Join.State join = end.ordinal() > progress.window() ? ledger.savedAt(end).orElse(null) : null;
-    if (join != null && checks.balances(end, join)) {
+    if (join == null || !checks.balances(end, join)) {
+      return;
+    }
+    SlotTotals totals = slots.clear(progress.slots(), end).orElse(null);
+    if (totals != null) {
       Tally rows = end.snapshots.values().iterator().next().total().rows();
       keeper.learn(
           Facts.of(checks.coveredThrough(end, join.transfers() - progress.join().transfers())));
       progress =
           new Progress(
-              end.heartbeat, windows.position(end), new TreeMap<>(end.positions), rows, join);
+              end.heartbeat,
+              windows.position(end),
+              new TreeMap<>(end.positions),
+              rows,
+              join,
+              totals);
       windows.verify(end);
       keeper.learn(Facts.of(progress));
       ReadAudit.Judged judged = reads.judge(end.ordinal(), progress.position());

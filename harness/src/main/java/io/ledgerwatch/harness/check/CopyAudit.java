@@ -208,6 +208,7 @@ final class CopyAudit {
     }
     if (missed != null && (shown.snapshot || shown.spare)) {
       shown.common |= missed.common;
+      shown.scansSlots |= missed.scansSlots;
       missed = null;
       if (!shown.snapshot) {
         shown.snapshot = true;
@@ -243,14 +244,24 @@ final class CopyAudit {
     snapping = true;
     snapped = window;
     long startedAt = loop.nanoTime();
+    Consumer<TalliedRead> accountsRead;
+    if (window.scansSlots && reader.auditors().layout().hasOwnSlots(copy)) {
+      accountsRead = new SlotScan(loop, reader, copy, window, this::takeSnapshot)::accountsRead;
+    } else {
+      accountsRead = this::takeSnapshot;
+    }
     reader.read(
         Piece.snapshot(copy, KeyRange.table(Keys.ACCOUNTS), window.own(copy)),
         reading -> {
-          nextSnapshot = reading;
           long took = loop.nanoTime() - startedAt;
           usualNanos = Math.min(snapshotNanos, took);
           snapshotNanos = took;
-          moved.run();
+          accountsRead.accept(reading);
         });
+  }
+
+  private void takeSnapshot(TalliedRead accounts) {
+    nextSnapshot = accounts;
+    moved.run();
   }
 }

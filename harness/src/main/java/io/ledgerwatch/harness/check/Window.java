@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The commits between two heartbeats, and what the checks have made of them so far. */
@@ -31,6 +32,12 @@ public final class Window {
   /** Whether every copy must take that snapshot, so that they can be compared and verified here. */
   boolean common;
 
+  /** Whether a snapshot here takes in the slots and markers too. */
+  boolean scansSlots;
+
+  /** How long the quickest copy took for that. */
+  long scanNanos = Long.MAX_VALUE;
+
   /** The heartbeat's position on each copy that has shown it. */
   final Map<String, Long> positions = new HashMap<>();
 
@@ -38,6 +45,7 @@ public final class Window {
   final Map<String, TalliedRead> histories = new HashMap<>();
 
   final Map<String, TalliedRead> snapshots = new HashMap<>();
+  final Map<String, TalliedRead> slots = new TreeMap<>();
   final Map<String, Failure> failedSnapshots = new LinkedHashMap<>();
   @Nullable Failure failure;
 

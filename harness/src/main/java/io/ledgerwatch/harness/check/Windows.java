@@ -7,6 +7,7 @@ import io.ledgerwatch.audit.Tally;
 import io.ledgerwatch.audit.capture.Layout;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.capture.PieceTally;
+import io.ledgerwatch.audit.capture.SlotTally;
 import io.ledgerwatch.audit.search.RowSearch;
 import io.ledgerwatch.harness.facts.Progress;
 import java.util.Collection;
@@ -31,7 +32,16 @@ public final class Windows {
     start.positions.putAll(from.positions());
     PieceTally rows =
         new PieceTally(
-            from.rows(), from.join().weight(), 0, 0, Tally.ZERO, 0, 0, Set.of(), Map.of());
+            from.rows(),
+            from.join().weight(),
+            0,
+            0,
+            Tally.ZERO,
+            0,
+            0,
+            Set.of(),
+            Map.of(),
+            SlotTally.ZERO);
     from.positions()
         .forEach(
             (copy, own) ->

@@ -4,6 +4,7 @@ import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Tally;
 import io.ledgerwatch.audit.join.Join;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * Every check has passed on every copy through a heartbeat. A new leader starts from here.
@@ -11,9 +12,30 @@ import java.util.Map;
  * @param position the heartbeat's on the members
  * @param positions each copy's own
  * @param rows the accounts there
+ * @param slots the slots and markers there
  */
 public record Progress(
-    Heartbeat heartbeat, long position, Map<String, Long> positions, Tally rows, Join.State join) {
+    Heartbeat heartbeat,
+    long position,
+    Map<String, Long> positions,
+    Tally rows,
+    Join.State join,
+    SlotTotals slots) {
+  /** Saved facts may have no totals of the slots. */
+  public Progress {
+    slots = Objects.requireNonNullElse(slots, SlotTotals.UNKNOWN);
+  }
+
+  /** At the opening. */
+  public Progress(
+      Heartbeat heartbeat,
+      long position,
+      Map<String, Long> positions,
+      Tally rows,
+      Join.State join) {
+    this(heartbeat, position, positions, rows, join, SlotTotals.opening(position));
+  }
+
   public long window() {
     return heartbeat.ordinal();
   }

@@ -2,41 +2,73 @@ package io.ledgerwatch.harness.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.harness.sim.Broken.Invariant;
+import io.ledgerwatch.harness.sim.store.SimCopy;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DamagedSlotsSimulationTest {
   @Test
-  @ExpectedToFail(
-      value = "a member's receipts are checked only as they are written",
-      withExceptions = AssertionError.class)
-  void aMemberWhoseReceiptsAreDamagedAtRestDoesNotPass() {
-    assertThat(Schedules.requireAllHold(8, Damage::new)).containsKey("receipts rot");
+  void aMemberWhoseSlotsOrMarkersAreDamagedAtRestIsBlamedAlone() {
+    assertThat(Schedules.requireAllHold(20, Damage::new))
+        .containsKeys(Stream.of(Harm.values()).map(Harm::name).toArray(String[]::new));
+  }
+
+  private enum Harm {
+    AMOUNTS,
+    REMOVAL,
+    JUNK,
+    ONE_RECEIPT,
+    MARKERS
   }
 
   private static final class Damage extends RunSchedule {
+    private static final String VICTIM = "replica-2";
+
+    private final Harm harm;
+    private boolean struck;
+
     Damage(long seed) {
       super(seed, false);
       troubled = false;
+      harm = Harm.values()[(int) (seed % Harm.values().length)];
     }
 
     @Override
     void plan() {
-      underLoad(
-          5000,
-          6000,
-          () -> {
-            cluster.copy("replica-2").rotReceipts();
-            world.mark("receipts rot");
-          });
+      underLoad(1000, 6000, () -> struck = strike(cluster.copy(VICTIM)));
+    }
+
+    private boolean strike(SimCopy copy) {
+      AtomicBoolean first = new AtomicBoolean(true);
+      return switch (harm) {
+        case AMOUNTS -> copy.rotTable(Keys.RECEIPTS, text -> text + "9");
+        case REMOVAL -> copy.rotTable(Keys.RECEIPTS, text -> null);
+        case JUNK -> copy.rotTable(Keys.RECEIPTS, text -> "junk");
+        case ONE_RECEIPT ->
+            copy.rotTable(Keys.RECEIPTS, text -> first.getAndSet(false) ? text + "9" : text);
+        case MARKERS -> copy.rotTable(Keys.MARKERS, text -> text.contains(" ") ? text : "0" + text);
+      };
     }
 
     @Override
     void judge(RunState report) {
-      require(report.ending().verdict() != Verdict.PASS, Invariant.PASS_EARNED, "a pass", report);
+      if (!struck) {
+        requirePass(report);
+        return;
+      }
+      world.mark(harm.name());
+      require(report.ending().verdict() == Verdict.FAIL, Invariant.PASS_EARNED, "no fail", report);
+      require(
+          report.findings().stream().allMatch(one -> one.copies().equals(List.of(VICTIM))),
+          Invariant.NO_FALSE_ALARM,
+          "a sound copy is blamed",
+          report);
     }
   }
 }

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 
 /** One copy: every version of every row, in its own positions, and the commits yet to apply. */
 public final class SimCopy {
@@ -184,15 +185,18 @@ public final class SimCopy {
     pending.clear();
   }
 
-  /** Changes the amount of every stored receipt in place. */
-  public void rotReceipts() {
+  /** Changes every stored row of a table in place, and says whether any is different for it. */
+  public boolean rotTable(int table, UnaryOperator<String> change) {
     catchUp();
-    rows.forEach(
-        (key, cell) -> {
-          if (Keys.table(key) == Keys.RECEIPTS && cell.stored != null) {
-            cell.stored += "9";
-          }
-        });
+    boolean changed = false;
+    for (Cell cell : rows.values()) {
+      if (Keys.table(cell.key) == table && cell.stored != null) {
+        String was = cell.stored;
+        cell.stored = change.apply(was);
+        changed |= !was.equals(cell.stored);
+      }
+    }
+    return changed;
   }
 
   /** Changes a stored row in place. */

@@ -1,0 +1,70 @@
+package io.ledgerwatch.audit.capture;
+
+import io.ledgerwatch.api.Changes;
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.api.Rows;
+import io.ledgerwatch.api.Values;
+import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.Hash;
+import io.ledgerwatch.audit.Intents;
+import io.ledgerwatch.audit.Receipt;
+import java.util.List;
+
+/** Adds up the slots and markers in the pages of one piece, and passes over all other rows. */
+public final class SlotTallier {
+  /** The slots, and the markers that Ledgerwatch can have written. */
+  public static final List<KeyRange> RANGES =
+      List.of(
+          KeyRange.table(Keys.RECEIPTS),
+          new KeyRange(Keys.of(Keys.MARKERS, 0), Keys.of(Keys.MARKERS, Keys.FIRST_STRAY)));
+
+  private static final KeyRange BOTH = new KeyRange(RANGES.get(0).from(), RANGES.get(1).to());
+
+  private final Intents intents;
+  private final long hashKey;
+  private long reached;
+  private long text;
+  private long forged;
+
+  public SlotTallier(Bank bank, Intents intents) {
+    this.intents = intents;
+    hashKey = Hash.key(bank.seed());
+  }
+
+  public static boolean counts(long key) {
+    return BOTH.contains(key);
+  }
+
+  public void add(Rows page) {
+    for (int i = 0; i < page.size(); i++) {
+      add(page.keys().get(i), page.values(), i, 1, true);
+    }
+  }
+
+  /** What a change leaves is judged by the other checks. */
+  public void add(Changes page) {
+    for (int i = 0; i < page.size(); i++) {
+      add(page.keys().get(i), page.before(), i, -1, true);
+      add(page.keys().get(i), page.after(), i, 1, false);
+    }
+  }
+
+  public SlotTally result() {
+    return new SlotTally(reached, text, forged);
+  }
+
+  private void add(long key, Values values, int i, int sign, boolean stored) {
+    if (!counts(key) || values.isAbsent(i)) {
+      return;
+    }
+    long row = Hash.mix(hashKey, key);
+    text += sign * Hash.mix(row, values, i);
+    if (Keys.table(key) == Keys.RECEIPTS) {
+      Receipt held = Receipt.read(values, i);
+      long passed = Receipt.reached(held);
+      reached += passed == 0 ? 0 : sign * Hash.mix(row, passed);
+      forged += stored && !intents.allow(key, held) ? 1 : 0;
+    }
+  }
+}

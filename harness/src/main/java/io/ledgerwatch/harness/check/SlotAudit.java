@@ -1,0 +1,131 @@
+package io.ledgerwatch.harness.check;
+
+import io.ledgerwatch.audit.Check;
+import io.ledgerwatch.audit.capture.Layout;
+import io.ledgerwatch.audit.capture.SlotTally;
+import io.ledgerwatch.harness.capture.Auditors;
+import io.ledgerwatch.harness.facts.FactKeeper;
+import io.ledgerwatch.harness.facts.SlotTotals;
+import io.ledgerwatch.wire.Loop;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+
+/**
+ * The continuity check of slots and markers: what each change replaced, and now and then a scan of
+ * them all. Nearly every other fault leaves wrong slots too, so it judges only windows that have
+ * passed all other checks.
+ */
+final class SlotAudit {
+  private static final long LEAST_REST_NANOS = Duration.ofSeconds(10).toNanos();
+
+  /** Under load, scans are this many times as far apart as the last one took. */
+  private static final int REST_FACTOR = 10;
+
+  private final Windows windows;
+  private final FactKeeper keeper;
+  private final SlotSums sums;
+  private final SlotExaminer examiner;
+  private final List<String> copies;
+  private long scanMarkedAt;
+  private long scanNanos;
+  private boolean closing;
+
+  /** {@code quiet} says whether no other check has failed, in any window. */
+  SlotAudit(
+      Loop loop, Auditors auditors, Windows windows, FactKeeper keeper, BooleanSupplier quiet) {
+    Layout layout = auditors.layout();
+    this.windows = windows;
+    this.keeper = keeper;
+    sums = new SlotSums(layout);
+    examiner = new SlotExaminer(loop, auditors, windows, keeper, quiet);
+    copies = layout.copies().stream().filter(layout::hasOwnSlots).toList();
+    scanMarkedAt = loop.nanoTime();
+  }
+
+  /** Decides whether a new window's snapshots take in the slots. From the close on, all do. */
+  void marked(Window window, boolean closes) {
+    closing |= closes;
+    long rest = Math.max(LEAST_REST_NANOS, REST_FACTOR * scanNanos);
+    if (closing || (window.common && window.markedAt - scanMarkedAt >= rest)) {
+      window.scansSlots = true;
+      scanMarkedAt = window.markedAt;
+    }
+  }
+
+  /** The totals at the end of some sound windows, once their slots and markers have passed too. */
+  Optional<SlotTotals> clear(SlotTotals verified, Window end) {
+    Window start = windows.verified();
+    for (Window window : windows.unverified()) {
+      if (window.ordinal() <= end.ordinal()
+          && !alike(window).allMatch(some -> pass(some, verified, window))) {
+        return Optional.empty();
+      }
+    }
+    // A copy that shows few heartbeats may share no single window with another.
+    if (!pass(histories(start, end), verified, end)) {
+      return Optional.empty();
+    }
+    SlotTotals totals = verified;
+    for (Window window : windows.unverified()) {
+      if (window.ordinal() > end.ordinal() || window.slots.isEmpty()) {
+        continue;
+      }
+      SlotTotals due = sums.carried(totals, SlotSums.of(histories(start, window)));
+      Map<String, SlotTally> scans = SlotSums.of(window.slots);
+      if (!sums.scansPass(scans, due)) {
+        if (sums.receiptsAreWrong(scans, due)) {
+          keeper.suspect(Check.CONTINUITY, windows.position(window));
+        }
+        examiner.scanned(window, due);
+        return Optional.empty();
+      }
+      // Only a heartbeat that every copy has can be the start of all their histories.
+      if (scans.size() == copies.size()) {
+        totals = sums.totals(scans, windows.position(window));
+        start = window;
+        scanNanos = window.scanNanos;
+      }
+    }
+    return Optional.of(
+        start.equals(end) ? totals : sums.carried(totals, SlotSums.of(histories(start, end))));
+  }
+
+  private boolean pass(Map<String, TalliedRead> histories, SlotTotals verified, Window end) {
+    boolean agree = sums.historiesAgree(SlotSums.of(histories));
+    if (!agree) {
+      keeper.suspect(Check.CONTINUITY, windows.position(end));
+      examiner.replaced(histories, verified.scannedAt(), end);
+    }
+    return agree;
+  }
+
+  /** A window's histories, by where they begin. What is left beside a hole stands alone. */
+  private Stream<Map<String, TalliedRead>> alike(Window window) {
+    Map<Object, Map<String, TalliedRead>> groups = new LinkedHashMap<>();
+    for (String copy : copies) {
+      if (window.readOn().contains(copy)) {
+        TalliedRead history = window.history(copy);
+        Object begin = history.isGap() ? copy : windows.commonStart(window, List.of(copy));
+        groups.computeIfAbsent(begin, none -> new LinkedHashMap<>()).put(copy, history);
+      }
+    }
+    return groups.values().stream();
+  }
+
+  /** Those of the copies that have all of it. */
+  private Map<String, TalliedRead> histories(Window start, Window end) {
+    Map<String, TalliedRead> histories = new LinkedHashMap<>();
+    for (String copy : copies) {
+      TalliedRead history = windows.between(start, end, copy);
+      if (end.readOn().contains(copy) && !history.isGap()) {
+        histories.put(copy, history);
+      }
+    }
+    return histories;
+  }
+}

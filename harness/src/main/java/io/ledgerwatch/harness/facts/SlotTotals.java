@@ -1,0 +1,19 @@
+package io.ledgerwatch.harness.facts;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a scan of the slots and markers must add up to at a heartbeat, as in a {@link
+ * io.ledgerwatch.audit.capture.SlotTally}. A figure is null if no history has carried it there from
+ * the last scan.
+ *
+ * @param scannedAt the position at which every copy's were last seen to be right
+ */
+public record SlotTotals(@Nullable Long reached, @Nullable Long text, long scannedAt) {
+  public static final SlotTotals UNKNOWN = new SlotTotals(null, null, 0);
+
+  /** No transfer has been sent yet. */
+  public static SlotTotals opening(long position) {
+    return new SlotTotals(0L, null, position);
+  }
+}
