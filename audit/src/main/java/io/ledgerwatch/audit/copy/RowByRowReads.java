@@ -115,6 +115,7 @@ final class RowByRowReads implements Copy {
       return beats
           .above(due.version())
           .thenCompose(ahead -> present.look((snapshot, shown) -> look(snapshot, shown, ahead)))
+          .thenCompose(looked -> patience.hasRunOut(1) ? excuseNewer() : completedFuture(null))
           .thenRun(
               () -> {
                 if (!invented.isEmpty() && !present.store().kind(present.name()).ordered()) {
@@ -153,6 +154,18 @@ final class RowByRowReads implements Copy {
           .thenRun(() -> looks = patience.look(shown));
     }
 
+    /** In a replay the heartbeat goes back, and the rows that it has yet to reach stay ahead. */
+    private CompletableFuture<Void> excuseNewer() {
+      if (mismatches.isEmpty()) {
+        return completedFuture(null);
+      }
+      WantedRows asked = WantedRows.distinct(mismatches.keySet().stream().mapToLong(key -> key));
+      return lender
+          .newest()
+          .thenCompose(newest -> lender.changes(asked, due.version(), newest))
+          .thenAccept(changes -> dropExplained(new LaterChanges(changes)));
+    }
+
     private CompletableFuture<Void> findInvented() {
       mismatches.forEach((key, one) -> doubted.add(key, one.values().get(one.values().size() - 1)));
       return past.invented(doubted.keys(), doubted.values(), due.version())
@@ -184,6 +197,10 @@ final class RowByRowReads implements Copy {
           Objects.requireNonNull(mismatches.get(rows.keys().get(i))).values().add(rows.values(), i);
         }
       }
+      dropExplained(tail);
+    }
+
+    private void dropExplained(LaterChanges tail) {
       mismatches
           .entrySet()
           .removeIf(one -> isExplained(one.getKey(), one.getValue().values(), tail));

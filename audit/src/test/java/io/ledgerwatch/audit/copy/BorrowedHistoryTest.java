@@ -284,6 +284,34 @@ class BorrowedHistoryTest {
   }
 
   @Test
+  void aRowThatASlowReplayHasYetToReachIsNotWrong() {
+    for (int seed = 0; seed < 6; seed++) {
+      Model model = new Model(seed, 4096, ROWS);
+      List<Source.Commit> commits = model.source.commits;
+      int[] offset = {1};
+      int[] each = {Integer.MAX_VALUE};
+      model.clock.every(
+          5,
+          () -> {
+            for (int i = 0; i < each[0] && offset[0] < commits.size(); i++) {
+              commits.get(offset[0]++).after().forEach(model::write);
+            }
+          });
+      Store store = model.uniform();
+      model.clock.pass(1000);
+      long heartbeat = model.source.lastHeartbeat();
+      follow(model, store, heartbeat);
+      model.clock.pass(4000);
+      offset[0] = 1;
+      each[0] = 1;
+      model.clock.pass(600);
+      assertThat(model.scanned(store, heartbeat))
+          .as("seed %d", seed)
+          .contains(model.source.at(heartbeat));
+    }
+  }
+
+  @Test
   void aCopyThatLagsIsNeitherReadNorPassed() {
     for (CopyKind kind : List.of(ATOMIC, ROWS)) {
       Model model = new Model(1, 512, kind);
