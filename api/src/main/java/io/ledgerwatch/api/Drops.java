@@ -10,4 +10,9 @@ public interface Drops {
 
   /** It may count from any time before the run, and may start again from 0. */
   CompletableFuture<Long> count();
+
+  /** False if the count can also rise for rows that are not the run's. */
+  default CompletableFuture<Boolean> countsOnlyTheRun() {
+    return CompletableFuture.completedFuture(true);
+  }
 }

@@ -31,6 +31,14 @@ final class ApplyErrors {
         SELECT srsubid FROM pg_subscription_rel JOIN pg_class ON oid = srrelid
         WHERE relnamespace = to_regnamespace(?) AND relname IN ('account', 'receipt', 'marker'))""";
 
+  private static final String OTHER_TABLES =
+      """
+      WITH fed AS (
+        SELECT srsubid,
+          relnamespace = to_regnamespace(?) AND relname IN ('account', 'receipt', 'marker') AS ours
+        FROM pg_subscription_rel JOIN pg_class ON oid = srrelid)
+      SELECT count(*) FROM fed WHERE NOT ours AND srsubid IN (SELECT srsubid FROM fed WHERE ours)""";
+
   private record Errors(String subscription, long count, boolean disabled) {}
 
   private final PostgresServer server;
@@ -65,11 +73,25 @@ final class ApplyErrors {
         });
   }
 
-  /** The updates for which its subscriptions found no row, which is no error to them. */
-  long missedUpdates() {
+  /** Counts the updates for which its subscriptions found no row, which is no error to them. */
+  Drops missedUpdates(Pool questions) {
+    return new Drops() {
+      @Override
+      public CompletableFuture<Long> count() {
+        return questions.call(() -> number(MISSED));
+      }
+
+      @Override
+      public CompletableFuture<Boolean> countsOnlyTheRun() {
+        return questions.call(() -> number(OTHER_TABLES) == 0);
+      }
+    };
+  }
+
+  private long number(String ofTheSchema) {
     String schema = SchemaNames.quote(server.layout().schema());
     return server.call(
-        PostgresServer.QUICK, on -> Sql.list(on, row -> row.getLong(1), MISSED, schema).get(0));
+        PostgresServer.QUICK, on -> Sql.list(on, row -> row.getLong(1), ofTheSchema, schema).get(0));
   }
 
   private boolean hasHalted(Errors errors, Optional<String> shown) {

@@ -8,6 +8,9 @@ final class Effects {
   private Effects() {}
 
   static boolean follow(Setting setting, Event cause, Event effect) {
+    if (cause.exhibit() instanceof Exhibit.Dropped || effect.exhibit() instanceof Exhibit.Dropped) {
+      return DropRule.explains(cause, effect);
+    }
     if (cause.is(Kind.SPLIT_BRAIN)) {
       return ofASplit(cause, effect);
     }

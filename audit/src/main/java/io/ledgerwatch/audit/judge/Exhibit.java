@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Exhibit.Placement.class, name = "transfer"),
   @JsonSubTypes.Type(value = Exhibit.Row.class, name = "row"),
   @JsonSubTypes.Type(value = Exhibit.Paths.class, name = "paths"),
+  @JsonSubTypes.Type(value = Exhibit.Dropped.class, name = "drops"),
   @JsonSubTypes.Type(value = Exhibit.Stored.class, name = "stored"),
   @JsonSubTypes.Type(value = Exhibit.Listing.class, name = "listing"),
   @JsonSubTypes.Type(value = Exhibit.Numbering.class, name = "numbering"),
@@ -206,6 +207,24 @@ public sealed interface Exhibit {
     @Override
     public String subject() {
       return "paths of " + copy;
+    }
+
+    @Override
+    public long fullness() {
+      return -through;
+    }
+  }
+
+  /**
+   * Two readings of a follower's own count of the changes to the run's rows that it has left out.
+   *
+   * @param after it had gone past this position when the count had not risen
+   * @param through the members had gone no further when it had
+   */
+  record Dropped(String copy, long was, long is, long after, long through) implements Exhibit {
+    @Override
+    public String subject() {
+      return "drops of " + copy;
     }
 
     @Override

@@ -79,6 +79,11 @@ final class CutOffStore extends ForwardingStore {
   }
 
   @Override
+  public Optional<Drops> drops(String copy) {
+    return super.drops(copy).map(CutOffDrops::new);
+  }
+
+  @Override
   public CompletableFuture<Rows> read(String copy, long version, long[] keys) {
     return call(() -> super.read(copy, version, keys));
   }
@@ -175,6 +180,24 @@ final class CutOffStore extends ForwardingStore {
 
   private static StoreException timeout() {
     return new StoreException(StoreException.Kind.UNAVAILABLE, "the store did not answer in time");
+  }
+
+  private final class CutOffDrops implements Drops {
+    private final Drops inner;
+
+    CutOffDrops(Drops inner) {
+      this.inner = inner;
+    }
+
+    @Override
+    public CompletableFuture<Long> count() {
+      return call(inner::count);
+    }
+
+    @Override
+    public CompletableFuture<Boolean> countsOnlyTheRun() {
+      return call(inner::countsOnlyTheRun);
+    }
   }
 
   private final class CutOffPins implements Pins {

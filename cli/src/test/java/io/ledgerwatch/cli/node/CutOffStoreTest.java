@@ -34,6 +34,11 @@ class CutOffStoreTest {
             }
 
             @Override
+            public Optional<Drops> drops(String copy) {
+              return Optional.of(() -> newest(copy));
+            }
+
+            @Override
             public CompletableFuture<Commits> commit(Transactions batch) {
               return reply;
             }
@@ -58,6 +63,13 @@ class CutOffStoreTest {
     assertThat(store.newest("primary").join()).isEqualTo(7);
     assertThatThrownBy(dropped::join).hasCauseInstanceOf(StoreException.class);
     assertThat(requests).isEqualTo(1);
+  }
+
+  @Test
+  void aFollowersCountOfDropsIsOutOfReachToo() {
+    cut = true;
+    assertThat(store.drops("follower").orElseThrow().count()).isNotCompleted();
+    assertThat(requests).isZero();
   }
 
   @Test

@@ -16,12 +16,13 @@ public record DropCounts(Map<String, Seen> copies) implements Part<DropCounts> {
    *
    * @param lowest what it has been at the least, so that anything more came during the run
    * @param transfers it had not risen once the follower had gone past so many
+   * @param position the members' position of those
    */
-  public record Seen(long lowest, long transfers) {
-    public static final Seen NOT_YET = new Seen(Long.MAX_VALUE, -1);
+  public record Seen(long lowest, long transfers, long position) {
+    public static final Seen NOT_YET = new Seen(Long.MAX_VALUE, -1, 0);
 
     Seen merge(Seen other) {
-      return new Seen(Math.min(lowest, other.lowest), Math.max(transfers, other.transfers));
+      return new Seen(Math.min(lowest, other.lowest), Math.max(transfers, other.transfers), Math.max(position, other.position));
     }
   }
 

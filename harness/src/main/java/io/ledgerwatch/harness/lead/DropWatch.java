@@ -1,51 +1,88 @@
 package io.ledgerwatch.harness.lead;
 
-import io.ledgerwatch.api.Drops;
-import io.ledgerwatch.audit.Reason;
-import io.ledgerwatch.audit.ReasonCode;
-import io.ledgerwatch.harness.facts.DropCounts;
 import io.ledgerwatch.harness.facts.DropCounts.Seen;
-import io.ledgerwatch.harness.facts.FactKeeper;
-import io.ledgerwatch.harness.facts.Facts;
-import io.ledgerwatch.harness.facts.Progress;
-import io.ledgerwatch.wire.Loop;
-import java.time.Duration;
-import java.util.Map;
 
 /**
  * Watches a follower's own count of the changes that it has left out. The next write mends such a
- * row, often before any read sees it, so the count may be the only trace. It names no row, and so
- * bars a pass without being a finding.
+ * row, often before any read sees it, so the count may be the only trace. It names no row and no
+ * commit, so the finding has bounds.
+ *
+ * @param newest gives a position that no commit of the members is above
  */
-record DropWatch(Loop loop, FactKeeper keeper, String copy, Drops drops) {
+record DropWatch(
+    Loop loop,
+    FactKeeper keeper,
+    String copy,
+    Drops drops,
+    Supplier<CompletableFuture<Long>> newest) {
   private static final Duration PERIOD = Duration.ofMillis(500);
+  private static final Duration LIMIT = Duration.ofSeconds(2);
+
+  /** The highest of the members' newest positions. One that is silent may be anywhere. */
+  static CompletableFuture<Long> newest(Loop loop, Auditors auditors) {
+    List<String> members = auditors.layout().members();
+    return auditors
+        .patience()
+        .some(loop, LIMIT, members, auditors::newest)
+        .thenApply(
+            all -> all.size() < members.size() ? Finding.UNBOUNDED : Collections.max(all.values()));
+  }
 
   void start() {
     learn(Seen.NOT_YET);
     loop.every(PERIOD, this::readOnceCounted);
-    read(Seen.NOT_YET.transfers());
+    read(null);
   }
 
   private void readOnceCounted() {
     Progress progress = keeper.facts().progress();
     if (progress == null) {
-      read(Seen.NOT_YET.transfers());
+      read(null);
     } else {
-      loop.schedule(Drops.LAG, () -> read(progress.join().transfers()));
+      loop.schedule(Drops.LAG, () -> read(progress));
     }
   }
 
-  /** An answer is held only against those that came before it was asked for. */
-  private void read(long transfers) {
-    long before =
-        keeper.facts().part(DropCounts.NONE).copies().getOrDefault(copy, Seen.NOT_YET).lowest();
+  /**
+   * An answer is held only against those that came before it was asked for.
+   *
+   * @param counted what the follower had gone past long enough ago, if anything
+   */
+  private void read(@Nullable Progress counted) {
+    Seen before = keeper.facts().part(DropCounts.NONE).copies().getOrDefault(copy, Seen.NOT_YET);
     loop.when(
         drops.count(),
         (count, failure) -> {
-          if (failure == null && count > before) {
-            keeper.ruleOutPass(reason(count - before));
+          if (failure == null && count > before.lowest()) {
+            report(before, count);
           } else if (failure == null) {
-            learn(new Seen(count, transfers));
+            learn(
+                counted == null
+                    ? new Seen(count, Seen.NOT_YET.transfers(), 0)
+                    : new Seen(count, counted.join().transfers(), counted.position()));
+          }
+        });
+  }
+
+  private void report(Seen before, long count) {
+    Instant seenAt = keeper.now();
+    loop.when(
+        drops.countsOnlyTheRun(),
+        (only, failure) -> {
+          if (failure != null) {
+            keeper.suspect(Check.AGREEMENT, before.position());
+          } else if (only && keeper.facts().progress() != null) {
+            keeper.suspect(Check.AGREEMENT, before.position());
+            loop.when(newest.get(), (through, crash) -> {
+              Futures.crashOn(crash);
+              keeper.file(
+                  List.of(new Exhibit.Dropped(copy, before.lowest(), count, before.position(), through)),
+                  Check.AGREEMENT,
+                  seenAt,
+                  List.of("Asked " + copy + " twice a second how many changes it had left out."));
+            });
+          } else {
+            keeper.ruleOutPass(reason(count - before.lowest()));
           }
         });
   }
@@ -53,12 +90,11 @@ record DropWatch(Loop loop, FactKeeper keeper, String copy, Drops drops) {
   private Reason reason(long dropped) {
     return new Reason(
         ReasonCode.UNEXPLAINED,
-        ("By its own count, "
-                + copy
-                + " has left out "
-                + dropped
-                + " of the changes that it was sent.")
-            + " Its log may name them; with a history of its own, the run would.");
+        "By its own count, "
+            + copy
+            + " has left out "
+            + dropped
+            + " of the changes that it was sent, which need not be this run's. Its log may name them.");
   }
 
   private void learn(Seen seen) {

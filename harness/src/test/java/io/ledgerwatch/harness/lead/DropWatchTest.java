@@ -8,9 +8,12 @@ import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DropWatchTest {
+  private static final long NEWEST = 1000;
+
   private final Close close = new Close();
   private long count = 7;
   private boolean answers = true;
+  private boolean shared;
 
   @Test
   void aCountFromBeforeTheRunOrOneThatStartsAgainBarsNothing() {
@@ -26,7 +29,7 @@ class DropWatchTest {
     assertThat(close.finish(2)).isEmpty();
     count++;
     assertThat(close.finish(5)).isEmpty();
-    assertThat(close.obstacles()).containsExactly(ReasonCode.UNEXPLAINED);
+    assertThat(findings()).hasSize(1);
   }
 
   @Test
@@ -37,7 +40,7 @@ class DropWatchTest {
     count++;
     watch();
     assertThat(close.finish(5)).isEmpty();
-    assertThat(close.obstacles()).containsExactly(ReasonCode.UNEXPLAINED);
+    assertThat(findings()).hasSize(1);
   }
 
   @Test
@@ -50,23 +53,54 @@ class DropWatchTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a change that a follower without history leaves out, and that heals, is no finding",
-      withExceptions = AssertionError.class)
-  void aDropIsAFinding() {
+  void aDropIsAFindingBetweenWhatWasCountedAndWhereTheMembersAre() {
+    watch();
+    close.run(6);
+    long counted = close.heartbeat().ordinal() - Drops.LAG.toMillis() / 100;
+    count++;
+    assertThat(close.finish(5)).isEmpty();
+    assertThat(findings())
+        .singleElement()
+        .satisfies(
+            finding -> {
+              assertThat(finding.copies()).containsExactly("b");
+              assertThat(finding.commit()).isNull();
+              assertThat(finding.goodThrough()).isBetween(counted - 10, counted);
+              assertThat(finding.badAt()).isEqualTo(NEWEST);
+            });
+  }
+
+  @Test
+  void aCountThatOtherTablesShareBarsThePassAndBlamesNobody() {
+    shared = true;
     watch();
     close.run(1);
     count++;
-    close.finish(5);
-    assertThat(close.keeper.facts().filings()).isNotEmpty();
+    assertThat(close.finish(5)).isEmpty();
+    assertThat(close.obstacles()).containsExactly(ReasonCode.UNEXPLAINED);
+    assertThat(findings()).isEmpty();
+  }
+
+  private List<Finding> findings() {
+    return Grouping.entries(close.keeper.judge(), close.keeper.facts().filings(), SearchExtent.NONE)
+        .stream()
+        .map(Grouping.Entry::finding)
+        .toList();
   }
 
   private void watch() {
-    new DropWatch(
-            close.term(),
-            close.keeper,
-            "b",
-            () -> answers ? CompletableFuture.completedFuture(count) : new CompletableFuture<>())
-        .start();
+    Drops drops =
+        new Drops() {
+          @Override
+          public CompletableFuture<Long> count() {
+            return answers ? CompletableFuture.completedFuture(count) : new CompletableFuture<>();
+          }
+
+          @Override
+          public CompletableFuture<Boolean> countsOnlyTheRun() {
+            return CompletableFuture.completedFuture(!shared);
+          }
+        };
+    new DropWatch(close.term(), close.keeper, "b", drops, () -> CompletableFuture.completedFuture(NEWEST)).start();
   }
 }
