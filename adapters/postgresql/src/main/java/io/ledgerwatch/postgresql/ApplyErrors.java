@@ -1,12 +1,15 @@
 package io.ledgerwatch.postgresql;
 
+import io.ledgerwatch.api.Drops;
 import io.ledgerwatch.api.Mishaps;
+import io.ledgerwatch.api.kit.Pool;
 import io.ledgerwatch.postgresql.client.PostgresServer;
 import io.ledgerwatch.postgresql.client.SchemaNames;
 import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlTable;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Tells a subscriber that cannot apply its next commit from one that is only behind. The server
@@ -91,7 +94,8 @@ final class ApplyErrors {
   private long number(String ofTheSchema) {
     String schema = SchemaNames.quote(server.layout().schema());
     return server.call(
-        PostgresServer.QUICK, on -> Sql.list(on, row -> row.getLong(1), ofTheSchema, schema).get(0));
+        PostgresServer.QUICK,
+        on -> Sql.list(on, row -> row.getLong(1), ofTheSchema, schema).get(0));
   }
 
   private boolean hasHalted(Errors errors, Optional<String> shown) {

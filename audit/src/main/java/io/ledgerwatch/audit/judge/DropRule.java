@@ -1,5 +1,8 @@
 package io.ledgerwatch.audit.judge;
 
+import io.ledgerwatch.audit.Kind;
+import java.util.List;
+
 /** A follower that leaves out a change to one of the run's rows has applied part of a commit. */
 final class DropRule {
   private DropRule() {}

@@ -3,6 +3,7 @@ package io.ledgerwatch.cli.node;
 import io.ledgerwatch.api.ChangeStream;
 import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.CopyState;
+import io.ledgerwatch.api.Drops;
 import io.ledgerwatch.api.ForwardingStore;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.LatestRows;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.ledgerwatch.api.ChangeStream;
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.Commits;
+import io.ledgerwatch.api.Drops;
 import io.ledgerwatch.api.ForwardingStore;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreException;

@@ -15,7 +15,10 @@ import io.ledgerwatch.harness.ClosableLoop;
 import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.capture.PieceSet;
+import io.ledgerwatch.harness.facts.Chain;
 import io.ledgerwatch.harness.facts.FactKeeper;
+import io.ledgerwatch.harness.facts.Facts;
+import io.ledgerwatch.harness.facts.Unanswered;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -27,6 +30,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
@@ -40,6 +44,7 @@ public final class CopyReader {
 
   private final ClosableLoop scope;
   private final Auditors auditors;
+  private final FactKeeper keeper;
   private final String copy;
   private final int snapshotPieces;
   private final Holes holes;
@@ -60,6 +65,7 @@ public final class CopyReader {
       Loop loop, Auditors auditors, FactKeeper keeper, String copy, int snapshotPieces) {
     this.scope = new ClosableLoop(loop);
     this.auditors = auditors;
+    this.keeper = keeper;
     this.copy = copy;
     this.snapshotPieces = snapshotPieces;
     holes = new Holes(auditors, keeper, copy);
@@ -234,16 +240,31 @@ public final class CopyReader {
     if (beats.through() <= beats.after()) {
       return completedFuture(Map.of());
     }
-    return heartbeatsIn(beats)
+    return changesIn(beats)
         .thenCompose(
-            shown -> {
+            changes -> {
+              Map<Heartbeat, Long> shown = positions(changes);
               shown.keySet().removeIf(wanted.negate());
               return shown.isEmpty()
                   ? completedFuture(shown)
                   : wasOfKnownHistory(beats, anchor)
                       .thenCompose(
-                          was -> was ? completedFuture(shown) : shown(beats, anchor, wanted));
+                          was -> {
+                            if (!was) {
+                              return shown(beats, anchor, wanted);
+                            }
+                            noteUnanswered(changes, shown.keySet());
+                            return completedFuture(shown);
+                          });
             });
+  }
+
+  private void noteUnanswered(Changes changes, Set<Heartbeat> acknowledged) {
+    Unanswered passed =
+        Unanswered.in(changes, acknowledged::contains, keeper.facts().part(Chain.NONE));
+    if (!passed.heartbeats().isEmpty() && auditors.layout().members().contains(copy)) {
+      keeper.learn(Facts.of(passed));
+    }
   }
 
   /** A read belongs to a history only if the copy gave that token both before and after it. */
@@ -280,7 +301,8 @@ public final class CopyReader {
         || !holes.in(last).isEmpty()) {
       return completedFuture(null);
     }
-    return heartbeatsIn(last)
+    return changesIn(last)
+        .thenApply(CopyReader::positions)
         .thenAccept(
             shown -> {
               if (!Objects.equals(shown.get(anchor), after)) {
@@ -289,20 +311,20 @@ public final class CopyReader {
             });
   }
 
-  private CompletableFuture<Map<Heartbeat, Long>> heartbeatsIn(Piece wanted) {
+  private CompletableFuture<Changes> changesIn(Piece wanted) {
     return Futures.all(
             holes.served(wanted).stream()
                 .map(part -> searchingIfGone(part, auditors.read(part)))
                 .toList())
-        .thenApply(
-            captures -> {
-              Map<Heartbeat, Long> shown = new HashMap<>();
-              Changes changes = Capture.join(captures).changesIn(KeyRange.ALL);
-              for (int i = 0; i < changes.size(); i++) {
-                shown.putIfAbsent(Heartbeat.read(changes.after(), i), changes.versions().get(i));
-              }
-              return shown;
-            });
+        .thenApply(captures -> Capture.join(captures).changesIn(KeyRange.ALL));
+  }
+
+  private static Map<Heartbeat, Long> positions(Changes changes) {
+    Map<Heartbeat, Long> shown = new HashMap<>();
+    for (int i = 0; i < changes.size(); i++) {
+      shown.putIfAbsent(Heartbeat.read(changes.after(), i), changes.versions().get(i));
+    }
+    return shown;
   }
 
   private Piece beats(long after, long through) {

@@ -22,7 +22,10 @@ public record DropCounts(Map<String, Seen> copies) implements Part<DropCounts> {
     public static final Seen NOT_YET = new Seen(Long.MAX_VALUE, -1, 0);
 
     Seen merge(Seen other) {
-      return new Seen(Math.min(lowest, other.lowest), Math.max(transfers, other.transfers), Math.max(position, other.position));
+      return new Seen(
+          Math.min(lowest, other.lowest),
+          Math.max(transfers, other.transfers),
+          Math.max(position, other.position));
     }
   }
 

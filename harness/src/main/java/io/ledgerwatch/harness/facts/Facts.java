@@ -203,6 +203,7 @@ public final class Facts {
       Chain chain = both.part(Chain.NONE);
       chain
           .fork()
+          .or(() -> both.part(Unanswered.NONE).fork(chain))
           .map(fork -> List.of(chain.filing(fork, both.loss(), now)))
           .ifPresent(filed -> both.filings = Filings.merge(judge, both.filings, filed));
     }

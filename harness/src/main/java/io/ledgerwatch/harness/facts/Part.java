@@ -23,6 +23,7 @@ import java.util.List;
   @JsonSubTypes.Type(value = FollowerMarks.class, name = "followers"),
   @JsonSubTypes.Type(value = RunEpochs.class, name = "epochs"),
   @JsonSubTypes.Type(value = Chain.class, name = "chain"),
+  @JsonSubTypes.Type(value = Unanswered.class, name = "unanswered"),
   @JsonSubTypes.Type(value = HistoryCoverage.class, name = "history"),
   @JsonSubTypes.Type(value = Deeds.class, name = "deeds"),
 })

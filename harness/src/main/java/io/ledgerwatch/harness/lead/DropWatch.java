@@ -1,6 +1,27 @@
 package io.ledgerwatch.harness.lead;
 
+import io.ledgerwatch.api.Drops;
+import io.ledgerwatch.audit.Check;
+import io.ledgerwatch.audit.Finding;
+import io.ledgerwatch.audit.Reason;
+import io.ledgerwatch.audit.ReasonCode;
+import io.ledgerwatch.audit.judge.Exhibit;
+import io.ledgerwatch.harness.Futures;
+import io.ledgerwatch.harness.capture.Auditors;
+import io.ledgerwatch.harness.facts.DropCounts;
 import io.ledgerwatch.harness.facts.DropCounts.Seen;
+import io.ledgerwatch.harness.facts.FactKeeper;
+import io.ledgerwatch.harness.facts.Facts;
+import io.ledgerwatch.harness.facts.Progress;
+import io.ledgerwatch.wire.Loop;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Watches a follower's own count of the changes that it has left out. The next write mends such a
@@ -73,14 +94,19 @@ record DropWatch(
             keeper.suspect(Check.AGREEMENT, before.position());
           } else if (only && keeper.facts().progress() != null) {
             keeper.suspect(Check.AGREEMENT, before.position());
-            loop.when(newest.get(), (through, crash) -> {
-              Futures.crashOn(crash);
-              keeper.file(
-                  List.of(new Exhibit.Dropped(copy, before.lowest(), count, before.position(), through)),
-                  Check.AGREEMENT,
-                  seenAt,
-                  List.of("Asked " + copy + " twice a second how many changes it had left out."));
-            });
+            loop.when(
+                newest.get(),
+                (through, crash) -> {
+                  Futures.crashOn(crash);
+                  keeper.file(
+                      List.of(
+                          new Exhibit.Dropped(
+                              copy, before.lowest(), count, before.position(), through)),
+                      Check.AGREEMENT,
+                      seenAt,
+                      List.of(
+                          "Asked " + copy + " twice a second how many changes it had left out."));
+                });
           } else {
             keeper.ruleOutPass(reason(count - before.lowest()));
           }

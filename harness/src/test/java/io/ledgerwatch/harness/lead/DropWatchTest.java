@@ -2,10 +2,14 @@ package io.ledgerwatch.harness.lead;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ledgerwatch.api.Drops;
+import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.ReasonCode;
+import io.ledgerwatch.audit.judge.Grouping;
+import io.ledgerwatch.audit.judge.SearchExtent;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DropWatchTest {
   private static final long NEWEST = 1000;
@@ -58,13 +62,14 @@ class DropWatchTest {
     close.run(6);
     long counted = close.heartbeat().ordinal() - Drops.LAG.toMillis() / 100;
     count++;
+    close.run(1);
     assertThat(close.finish(5)).isEmpty();
     assertThat(findings())
         .singleElement()
         .satisfies(
             finding -> {
               assertThat(finding.copies()).containsExactly("b");
-              assertThat(finding.commit()).isNull();
+              assertThat(finding.firstBadCommit()).isNull();
               assertThat(finding.goodThrough()).isBetween(counted - 10, counted);
               assertThat(finding.badAt()).isEqualTo(NEWEST);
             });
@@ -101,6 +106,8 @@ class DropWatchTest {
             return CompletableFuture.completedFuture(!shared);
           }
         };
-    new DropWatch(close.term(), close.keeper, "b", drops, () -> CompletableFuture.completedFuture(NEWEST)).start();
+    new DropWatch(
+            close.term(), close.keeper, "b", drops, () -> CompletableFuture.completedFuture(NEWEST))
+        .start();
   }
 }
