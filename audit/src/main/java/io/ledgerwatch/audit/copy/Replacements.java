@@ -8,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
-/** Lists a row that one transaction deletes and inserts again as one change. */
+/** Lists a row that one transaction deletes and inserts again as one change, or as none. */
 final class Replacements {
   private final Consumer<Changes> pages;
 
@@ -48,6 +48,9 @@ final class Replacements {
       Changes deletion = deleted.remove(key);
       if (deletion != null && deletion.versions().get(0) == at) {
         before = deletion.before().get(0);
+        if (deletion.before().same(0, page.after(), i)) {
+          continue;
+        }
       } else if (deletion != null) {
         out.add(deletion, 0);
       }

@@ -117,6 +117,19 @@ class UngroupedTest {
   }
 
   @Test
+  void rowsThatAreDeletedAndInsertedAsTheyWereAreNoWrites() {
+    Model model = new Model(1, 512, CopyKind.MEMBER);
+    Follower follower = new Follower(model, 170, Style.EACH_WRITE);
+    model.clock.pass(1230);
+    NavigableMap<Long, String> rows = follower.states.get(follower.states.size() - 1);
+    rows.forEach((key, value) -> follower.write(key, value, null));
+    rows.forEach((key, value) -> follower.write(key, null, value));
+    follower.states.add(rows);
+    model.clock.pass(1000);
+    assertThat(wrongWindows(model, follower)).isZero();
+  }
+
+  @Test
   void aSkippedCommitStillShows() {
     for (int seed = 0; seed < 9; seed++) {
       Model model = new Model(seed, 512, CopyKind.MEMBER);
