@@ -252,7 +252,7 @@ public final class Audit {
       }
       window.common = common || (window.snapshot && lastCommon <= checkedThrough());
       lastCommon = window.common ? window.ordinal() : lastCommon;
-      slots.marked(window, common);
+      slots.marked(window, common, standing().snapshotNanos());
       snapshotMarkedAt = window.snapshot ? window.markedAt : snapshotMarkedAt;
     }
     return later;

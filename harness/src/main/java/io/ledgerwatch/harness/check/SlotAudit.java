@@ -26,6 +26,9 @@ final class SlotAudit {
   /** Under load, scans are this many times as far apart as the last one took. */
   private static final int REST_FACTOR = 10;
 
+  /** A scan that would make a snapshot take longer than this could lower the rate. */
+  private static final long ROOM_NANOS = Duration.ofSeconds(4).toNanos();
+
   private final Windows windows;
   private final FactKeeper keeper;
   private final SlotSums sums;
@@ -48,10 +51,11 @@ final class SlotAudit {
   }
 
   /** Decides whether a new window's snapshots take in the slots. From the close on, all do. */
-  void marked(Window window, boolean closes) {
+  void marked(Window window, boolean closes, long snapshotNanos) {
     closing |= closes;
     long rest = Math.max(LEAST_REST_NANOS, REST_FACTOR * scanNanos);
-    if (closing || (window.common && window.markedAt - scanMarkedAt >= rest)) {
+    boolean due = window.common && window.markedAt - scanMarkedAt >= rest;
+    if (closing || (due && snapshotNanos > 0 && snapshotNanos + scanNanos < ROOM_NANOS)) {
       window.scansSlots = true;
       scanMarkedAt = window.markedAt;
     }
