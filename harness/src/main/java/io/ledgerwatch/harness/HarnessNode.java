@@ -37,7 +37,7 @@ public final class HarnessNode implements AutoCloseable {
 
   /** Starts the parts that the run gives to this node's name. */
   public static HarnessNode start(RunSpec spec, Network network, Store store, Path dataDir) {
-    HarnessNode node = new HarnessNode(spec, network, store, dataDir);
+    HarnessNode node = new HarnessNode(spec.on(store), network, store, dataDir);
     String self = network.self();
     if (spec.workerNodes().contains(self)) {
       node.startWorkers();

@@ -1,6 +1,11 @@
 package io.ledgerwatch.harness;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.Streams;
+import io.ledgerwatch.audit.copy.Copies;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -13,6 +18,7 @@ import java.util.Objects;
  * @param startUp how long the opening waits for nodes that have not started
  * @param workerNodes node names; worker {@code w} runs on node {@code w % workerNodes.size()}
  * @param logGroups three node names each
+ * @param keepsReceipts whether a slot is all that shows a commit on some copy, so rings are long
  */
 public record RunSpec(
     Bank bank,
@@ -27,7 +33,16 @@ public record RunSpec(
     Duration startUp,
     List<String> workerNodes,
     List<List<String>> logGroups,
-    List<String> auditors) {
+    List<String> auditors,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) boolean keepsReceipts) {
+  /** Every slot is read at the close, and in the search for a loss. */
+  private static final long MOST_KEPT_SLOTS = 1 << 18;
+
+  /**
+   * Load pauses after three minutes with nothing verified, and a commit can take several attempts.
+   */
+  private static final long KEPT_SLOTS_PER_RATE = 1000;
+
   public static final Duration ONE_MACHINE_START_UP = Duration.ofSeconds(90);
 
   /** The hosts of a fleet are started one after another. */
@@ -36,6 +51,57 @@ public record RunSpec(
   /** A saved run may have no time to start up. */
   public RunSpec {
     startUp = Objects.requireNonNullElse(startUp, ONE_MACHINE_START_UP);
+  }
+
+  /** As the plan gives it, before the store's copies are known. */
+  public RunSpec(
+      Bank bank,
+      int workers,
+      long rate,
+      long likelyRate,
+      Duration duration,
+      Duration auditDelay,
+      boolean keepLog,
+      double minLoad,
+      Duration maxPause,
+      Duration startUp,
+      List<String> workerNodes,
+      List<List<String>> logGroups,
+      List<String> auditors) {
+    this(
+        bank,
+        workers,
+        rate,
+        likelyRate,
+        duration,
+        auditDelay,
+        keepLog,
+        minLoad,
+        maxPause,
+        startUp,
+        workerNodes,
+        logGroups,
+        auditors,
+        false);
+  }
+
+  /** The same, for the copies of a store. */
+  public RunSpec on(Store store) {
+    return new RunSpec(
+        bank,
+        workers,
+        rate,
+        likelyRate,
+        duration,
+        auditDelay,
+        keepLog,
+        minLoad,
+        maxPause,
+        startUp,
+        workerNodes,
+        logGroups,
+        auditors,
+        Copies.needLongRings(store));
   }
 
   /**
@@ -51,6 +117,9 @@ public record RunSpec(
     // In a large fleet a slot is busy for half a second, and half of the attempts abort.
     // A small run may have a small, hot bank, where a commit takes many attempts.
     long inFlight = rate == 0 ? 1 << 17 : Math.max(2 * rate, Math.min(8 * rate, 1 << 15));
-    return (int) Math.min(4096, Math.max(64, Long.highestOneBit(inFlight / workers)));
+    long ring = Math.min(4096, Math.max(64, Long.highestOneBit(inFlight / workers)));
+    long kept = rate == 0 ? MOST_KEPT_SLOTS : Math.min(MOST_KEPT_SLOTS, KEPT_SLOTS_PER_RATE * rate);
+    long longRing = Math.min(Streams.MAX_SLOTS, Long.highestOneBit(kept / workers));
+    return (int) (keepsReceipts ? Math.max(ring, longRing) : ring);
   }
 }
