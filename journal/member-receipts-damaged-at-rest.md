@@ -1,10 +1,17 @@
-# A member with damaged receipts passes
+# A member with damaged receipts passed
 
-**Open.** Found by a model tester of the connectors. A MongoDB secondary was stopped, had its receipts deleted or their amounts changed, and was started again. The run passed, three times of three.
-The same edit to a balance is a `damaged-row`.
+**Found** by a model tester of the connectors. A MongoDB secondary was stopped, had its receipts deleted or their amounts changed, and was started again. The run passed, three times of three.
 
-**Cause.** Receipts are checked as they are written. Snapshots read only accounts, and a change's old value is not held against the slot's last receipt.
+**Cause.** Receipts were checked as they were written. Snapshots read only accounts, and nobody looked at what a change to a slot or a marker replaced.
 
-**Not tried, for lack of time.** The close already compares all slots of a follower with borrowed history. Members need that too, and each change's old value should be compared.
+**Fix.** `SlotAudit` gives slots and markers a continuity check. Each history's tally says what it added less what it replaced, the copies must agree on that, and a scan must equal the sum.
+A receipt that is read or replaced must also be the one that its stream draws. It judges only windows that have passed all else, since a skipped commit leaves a wrong slot too.
 
-**Test.** `DamagedSlotsSimulationTest`, expected to fail.
+**What failed.** A scan beside every snapshot was rejected, as dead streams keep their slots all night. A scan every 10 s still made slow snapshots miss their deadline in the simulation, which cut the rate.
+So under load there is one only where snapshots have room. The new test also showed an older fault: with no row history, a slot that had lost its receipt seemed to pass over old transfers,
+and the sound copies were blamed for lacking them. `Step` now lets the accounts decide.
+
+**Left.** After a gap in every copy's history there is no sum, and the next scans are held only against each other and the intents. A receipt that all copies lose in that gap, in a stream that has ended, is missed.
+The log could show it; that was not built.
+
+**Test.** `DamagedSlotsSimulationTest`.

@@ -25,8 +25,7 @@ After a restore the chain regains its height, so the highest heartbeat says noth
 | Keep each term as a fact: what it built on, and its last acknowledged heartbeat | Chosen. Sorted by their starts, each term must begin at or above the end of the one before. |
 
 The test is pure and has no clock, so `collect` finds a fork between two folders that never met. Only the newest term is sent while the digests agree.
-One case is left. If each lost heartbeat is replaced by heartbeats whose replies were all lost, two or more in a row and by a process that then dies, no term covers them.
-Only heartbeats can hide so; transfers have marks of their own.
+No term covers heartbeats whose replies were all lost, so [the history does](heartbeats-hide-behind-unheard-ones.md).
 
 ## Marks of transfers
 
