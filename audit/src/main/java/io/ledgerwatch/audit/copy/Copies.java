@@ -93,6 +93,7 @@ public final class Copies {
       StorePast past =
           new StorePast(
               store,
+              ledger,
               lender,
               exact,
               bank,

@@ -75,6 +75,10 @@ final class PastReceipts {
         && (receipt.fences() || receipt.equals(intents.draw(stream, receipt.sequence())));
   }
 
+  boolean hasCommitOf(long stream) {
+    return streams.containsKey(stream);
+  }
+
   boolean mayHaveHad(long slot, Receipt receipt) {
     if (!isAsDrawn(slot, receipt) || receipt.fences()) {
       return isAsDrawn(slot, receipt);

@@ -176,6 +176,12 @@ final class RowByRowReads implements Copy {
                       doubted.keys().get(i), Objects.requireNonNull(doubted.values().get(i)));
                 }
                 doubted = new Rows(0, 0);
+                mismatches
+                    .entrySet()
+                    .removeIf(
+                        one ->
+                            one.getValue().values().isAbsent(0)
+                                && past.mayBeLeftOver(one.getKey()));
               });
     }
 

@@ -15,9 +15,13 @@ import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.audit.Hash;
 import io.ledgerwatch.audit.Heartbeat;
+import io.ledgerwatch.audit.Ledger;
 import io.ledgerwatch.audit.Receipt;
+import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.judge.Text;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -39,6 +43,8 @@ final class StorePast {
 
   private final ConcurrencyLimit gate = new ConcurrencyLimit(1);
   private final Store store;
+  private final Ledger ledger;
+  private final int slots;
   private final Copy lender;
   private final Waits waits;
   private final Bank bank;
@@ -51,6 +57,9 @@ final class StorePast {
 
   /** Hashes of the store's values that no sound store has. Those are the members' fault. */
   private final Set<Long> odd = new HashSet<>();
+
+  /** The streams of an earlier run whose receipts have come since the opening. */
+  private final Set<Long> earlier = new HashSet<>();
 
   /** History is read again from here, as a failover may take back what follows. */
   private long cursor = UNKNOWN;
@@ -70,6 +79,7 @@ final class StorePast {
   /** {@code exact} says whether the lender lists every value. If not, any balance may have been. */
   StorePast(
       Store store,
+      Ledger ledger,
       Copy lender,
       boolean exact,
       Bank bank,
@@ -78,6 +88,8 @@ final class StorePast {
       Supplier<Optional<Notebook.Mark>> handedOn,
       LongPredicate leftOver) {
     this.store = store;
+    this.ledger = ledger;
+    this.slots = slots;
     this.lender = lender;
     this.exact = exact;
     this.bank = bank;
@@ -104,7 +116,36 @@ final class StorePast {
             rows ->
                 rows.length == 0 || !exact
                     ? completedFuture(rows)
-                    : catchUpWithNow(after).thenApply(read -> unknown.get()));
+                    : catchUpWithNow(after)
+                        .thenCompose(read -> noteEarlier(keys, values))
+                        .thenApply(noted -> unknown.get()));
+  }
+
+  /**
+   * A queue may bring an earlier run's receipts at any time. With the same seed they are as drawn,
+   * but neither the store nor the log has their stream.
+   */
+  private synchronized CompletableFuture<Void> noteEarlier(Longs keys, Values values) {
+    List<TransferColumns.Id> strangers = new ArrayList<>();
+    for (int i : unknown(keys, values)) {
+      long key = keys.get(i);
+      Receipt receipt = Text.isSlot(key) ? Receipt.read(values, i) : null;
+      if (receipt != null
+          && receipts.isAsDrawn(key, receipt)
+          && !receipts.hasCommitOf(Streams.ofSlotKey(key))) {
+        strangers.add(new TransferColumns.Id(key, receipt.sequence()));
+      }
+    }
+    return TransferColumns.logged(ledger, strangers, slots)
+        .thenAccept(
+            logged ->
+                strangers.stream()
+                    .filter(id -> !logged.containsKey(id))
+                    .forEach(this::noteEarlier));
+  }
+
+  private synchronized void noteEarlier(TransferColumns.Id transfer) {
+    earlier.add(transfer.stream());
   }
 
   /** Reads the lender's history as far as it goes. */
@@ -310,6 +351,9 @@ final class StorePast {
       return false;
     }
     receipts.had(key, receipt);
+    if (!earlier.isEmpty()) {
+      earlier.remove(Streams.ofSlotKey(key));
+    }
     return true;
   }
 
@@ -335,8 +379,8 @@ final class StorePast {
   }
 
   /** Whether a row may be an earlier run's slot, which can still come late or again. */
-  boolean mayBeLeftOver(long key) {
-    return Text.isSlot(key) && leftOver.test(key);
+  synchronized boolean mayBeLeftOver(long key) {
+    return Text.isSlot(key) && (leftOver.test(key) || earlier.contains(Streams.ofSlotKey(key)));
   }
 
   private boolean mayHaveHad(long key, Values values, int i) {

@@ -195,6 +195,21 @@ class InventionsTest {
   }
 
   @Test
+  void aReceiptOfAStreamThatNeitherTheStoreNorTheLogHasIsAnEarlierRuns() {
+    long stream = Streams.id(1, 2026);
+    long slot = Streams.slotKey(stream, 50, 512);
+    String receipt = new Intents(Source.BANK).draw(stream, 50).text();
+    for (CopyKind kind : List.of(MIRROR, ROWS)) {
+      start(15, kind);
+      model.write(slot, receipt);
+      assertThat(found()).isEmpty();
+      model.source.loaded = false;
+      long heartbeat = audit(1500);
+      assertThat(model.scanned(store, heartbeat)).contains(model.source.at(heartbeat));
+    }
+  }
+
+  @Test
   void aReloadAndAReplayOfTheWholeRunAreLegalAlsoForANewAuditorAndAcrossAGap() {
     start(5, MIRROR);
     replayFromTheStart();

@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -194,6 +195,7 @@ final class Source implements Ledger {
   /** A transfer has no outcome while it holds its locks. */
   @Override
   public CompletableFuture<List<Transfer>> transfers(Map<Long, long[]> sequences) {
+    found.removeIf(Objects::isNull);
     return clock.call(
         () -> {
           List<Transfer> found = new ArrayList<>();
