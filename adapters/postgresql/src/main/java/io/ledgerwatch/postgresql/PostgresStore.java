@@ -142,7 +142,7 @@ final class PostgresStore implements Store {
 
   @Override
   public Optional<Drops> drops(String copy) {
-    return Optional.<Drops>of(() -> copy(copy).questions.call(applyErrors::missedUpdates))
+    return Optional.of(applyErrors.missedUpdates(copy(copy).questions))
         .filter(any -> kind.downstream() && kind.history() == CopyKind.History.NONE);
   }
 
