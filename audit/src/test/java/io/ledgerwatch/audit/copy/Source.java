@@ -195,7 +195,6 @@ final class Source implements Ledger {
   /** A transfer has no outcome while it holds its locks. */
   @Override
   public CompletableFuture<List<Transfer>> transfers(Map<Long, long[]> sequences) {
-    found.removeIf(Objects::isNull);
     return clock.call(
         () -> {
           List<Transfer> found = new ArrayList<>();
@@ -208,6 +207,7 @@ final class Source implements Ledger {
                   }
                 }
               });
+          found.removeIf(Objects::isNull);
           return found;
         });
   }
