@@ -36,7 +36,7 @@ class DamagedSlotsSimulationTest {
     Damage(long seed) {
       super(seed, false);
       troubled = false;
-      harm = Harm.values()[(int) (seed % Harm.values().length)];
+      harm = List.of(Harm.values()).get((int) (seed % Harm.values().length));
     }
 
     @Override
