@@ -14,6 +14,9 @@
 Before it stops a member that an earlier fault should be holding, the launcher looks. One that answers is held by nothing.
 A kill ends only the pauses that came before it, and a pause is resumed when its own time is over. A command that was skipped is reported as such.
 
-## Test
+The first fix still took a kill's exit status for the end of a pause. On a starved machine `OwnEtcdIT`, whose kill does nothing, met a pause that was late, and left etcd stopped.
+Now `resume` follows such a kill, and is allowed to fail.
 
-`InjectorTest.aMemberThatItsSupervisorBringsBackIsKilledAgainAndItsPauseIsEnded`.
+## Tests
+
+`InjectorTest.aMemberThatItsSupervisorBringsBackIsKilledAgainAndItsPauseIsEnded` and `aPauseIsResumedThoughAKillShouldHaveEndedIt`.

@@ -13,9 +13,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A node that is reached through the plan's {@code [store.commands]}. */
 final class CommandVictim implements Victim {
+  private static final Logger LOG = LoggerFactory.getLogger(CommandVictim.class);
+
   private final StoreCommands commands;
   private final DeedBook book;
   private final StoreCommands.Target target;
@@ -58,7 +62,7 @@ final class CommandVictim implements Victim {
       holding.add(effect.command());
     }
     if (effect.action().kills()) {
-      undone(other -> other.action() == Action.PAUSE);
+      endPause();
     }
     return Optional.of(AppliedFault.ONLY_RAN);
   }
@@ -119,6 +123,22 @@ final class CommandVictim implements Victim {
                   .filter(deed -> !still.contains(deed.number()))
                   .map(deed -> deed.endedAt(deed.atMillis() + now - deed.wallMillis()))
                   .toList()));
+    }
+  }
+
+  /**
+   * A kill ends a pause, unless its command missed, or sent a signal that a paused process does not
+   * take. So the pause is resumed too, which may well fail on a member that is dead.
+   */
+  private void endPause() {
+    Effect pause = applied.get(Action.PAUSE.verb());
+    if (pause != null) {
+      try {
+        commands.run(pause.undoCommand(), target, Map.of(), () -> {});
+      } catch (IOException e) {
+        LOG.debug("{} is taken to be dead", target.node(), e);
+      }
+      undone(other -> other.action() == Action.PAUSE);
     }
   }
 

@@ -497,6 +497,28 @@ class InjectorTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"START", "START; echo no such process; false"})
+  void aPauseIsResumedThoughAKillShouldHaveEndedIt(String resume) throws IOException {
+    try (Injector injector =
+        start(
+            """
+            faults = [
+              {at='1s', action='pause', target='member-1', for='5s'},
+              {at='2s', action='kill', target='member-1', for='1s'}]
+            [store]
+            kind = 'etcd'
+            endpoints = ['a:1']
+            commands = {pause = 'STOP', resume = '%s', kill = 'true', restart = 'true'}
+            """
+                .formatted(resume))) {
+      advance(injector, 1000);
+      advance(injector, 2000);
+    }
+    assertThat(dir.resolve("member-1.silent")).doesNotExist();
+    assertThat(failed).isEmpty();
+  }
+
   @Test
   void aFaultThatStrikesAfterTheLastAuditIsUndoneAndDoesNotCount() throws IOException {
     try (Injector injector =
