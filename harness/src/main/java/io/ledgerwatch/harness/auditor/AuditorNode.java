@@ -92,6 +92,7 @@ public final class AuditorNode {
   private final Election election;
   private final Pulse pulse;
   private final CheckIns checkIns;
+  private final HeardClock clock;
   private @Nullable Term term;
   private @Nullable LeaderUpdate heard;
   private boolean leaderIsGone;
@@ -139,6 +140,7 @@ public final class AuditorNode {
     election = new Election(loop, rank);
     pulse = new Pulse(given.pulse(), network, roster.candidates());
     checkIns = new CheckIns(loop);
+    clock = new HeardClock(loop);
     tickedAt = loop.nanoTime();
     serve(LeaderUpdate.METHOD, (from, body) -> hear(from, body.json(LeaderUpdate.class)));
     serve(Pulse.METHOD, (from, body) -> election.hearPulse(body.json(LeadClaim.class)));
@@ -205,6 +207,11 @@ public final class AuditorNode {
     if (term == null) {
       keeper.see(beat.view());
     }
+    boolean newTerm = heard == null || heard.claim().term() != beat.claim().term();
+    if (newTerm) {
+      checkIns.dropOldStatuses();
+    }
+    clock.hear(beat.facts().clock().ageMillis(), newTerm);
     heard = beat;
     leaderIsGone = false;
     heardAt = loop.nanoTime();
@@ -352,7 +359,6 @@ public final class AuditorNode {
     ClosableLoop scope = new ClosableLoop(loop);
     Auditors auditors =
         new Auditors(scope, network, new Layout(tools.store(), spec.bank()), new Cells(spec));
-    // Workers ran on under their lease while nobody led, so that time counts.
     long gapMillis = heard == null ? 0 : Duration.ofNanos(now - heardAt).toMillis();
     List<WindowEnd> marks =
         heard == null
@@ -366,9 +372,9 @@ public final class AuditorNode {
             auditors);
     term = begun;
     // A leader that was only cut off has counted part of it, and launchers may have passed that on.
-    long counted =
-        heard == null ? 0 : keeper.facts().clock().ageMillis() - heard.facts().clock().ageMillis();
-    tick(begun, Math.max(0, Math.min(gapMillis, Load.LEASE.toMillis()) - Math.max(0, counted)));
+    long counted = keeper.facts().clock().ageMillis() - clock.ageMillis();
+    begun.auditors.review(begun.heard.readers(), begun.heard.up());
+    begun.leader.takeOver(heard == null ? 0 : clock.millisSince(), Math.max(0, counted));
     scope.every(LeaderUpdate.PERIOD, () -> beat(begun));
   }
 

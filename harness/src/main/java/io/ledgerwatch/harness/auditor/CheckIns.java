@@ -22,6 +22,7 @@ final class CheckIns {
   private record Seen(long at, long patienceNanos) {}
 
   private final Loop loop;
+  private final Map<String, Long> toldAt = new HashMap<>();
   private final Map<String, Load.Status> workers = new HashMap<>();
   private final Map<String, Seen> auditors = new HashMap<>();
 
@@ -31,11 +32,19 @@ final class CheckIns {
 
   void worker(String node, Load.Status status) {
     workers.put(node, status);
+    toldAt.put(node, loop.nanoTime());
+  }
+
+  /** A new leader asks what the workers did while nobody led, which old word does not say. */
+  void dropOldStatuses() {
+    workers
+        .keySet()
+        .removeIf(node -> loop.nanoTime() - toldAt.getOrDefault(node, 0L) > FRESH_NANOS);
   }
 
   void auditor(String node, LeaderUpdate.Reply told) {
     auditors.put(node, new Seen(loop.nanoTime(), told.patienceNanos()));
-    workers.putAll(told.workers());
+    told.workers().forEach(this::worker);
   }
 
   /** All that has come since the last time, with this node's own {@code changes}. */

@@ -4,12 +4,14 @@ import io.ledgerwatch.api.Promise;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.RunState.Phase;
+import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.WrongReads;
 import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.Progress;
+import io.ledgerwatch.harness.facts.Witnesses;
 import io.ledgerwatch.harness.reads.BalanceChange;
 import io.ledgerwatch.harness.reads.Readers;
 import io.ledgerwatch.harness.reads.Reading;
@@ -99,6 +101,11 @@ final class ReadLink implements Readers.Listener {
     say(
         "Some commits on %s were not read back, as it or its reader fell behind, so one that was hidden only briefly may have been missed.",
         copy);
+  }
+
+  @Override
+  public void takenBack(TransferId transfer) {
+    loop.execute(() -> keeper.learn(Witnesses.told(List.of(transfer), List.of())));
   }
 
   private void say(String text, String copy) {

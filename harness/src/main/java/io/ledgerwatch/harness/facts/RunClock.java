@@ -30,9 +30,13 @@ public record RunClock(
     Barren barren) {
   public static final RunClock ZERO = new RunClock(0, null, 0, 0, 0, 0, List.of(), Barren.NONE);
 
-  /** So much load has run since a commit was last seen, when the log had counted so many. */
-  public record Barren(long millis, long committed) {
-    static final Barren NONE = new Barren(0, 0);
+  /**
+   * So much load has run since a commit was last seen, when the log had counted so many.
+   *
+   * @param paused whether there has been a pause since then, which the next one continues
+   */
+  public record Barren(long millis, long committed, boolean paused) {
+    static final Barren NONE = new Barren(0, 0, false);
   }
 
   /** The folder of an older release lacks the barren time. */
@@ -63,7 +67,7 @@ public record RunClock(
   /** Time under load, which counts up to the plan's duration. */
   public RunClock loaded(long millis, long durationMillis) {
     return next(millis, Math.min(loadMillis + millis, durationMillis), 0, 0, resumed())
-        .with(new Barren(barren.millis + millis, barren.committed));
+        .with(new Barren(barren.millis + millis, barren.committed, barren.paused));
   }
 
   /**
@@ -73,16 +77,22 @@ public record RunClock(
    * @param acknowledged whether a worker has told of one since the last call
    */
   public RunClock sawCommits(long committed, boolean acknowledged) {
-    return acknowledged || committed > barren.committed ? with(new Barren(0, committed)) : this;
+    return acknowledged || committed > barren.committed
+        ? with(new Barren(0, committed, false))
+        : this;
   }
 
   /** Time in a pause; {@code stalled} is the part in which the leader reached the store. */
   public RunClock paused(long millis, long stalled, Reason reason) {
     List<Pause> all = new ArrayList<>(pauses);
-    Pause last = paused() ? all.remove(all.size() - 1) : new Pause(elapsedMillis, 0, reason, true);
+    Pause last =
+        paused() || barren.paused
+            ? all.remove(all.size() - 1)
+            : new Pause(elapsedMillis, 0, reason, true);
     all.add(new Pause(last.atMillis(), last.millis() + millis, last.reason(), true));
     List<Pause> latest = all.subList(Math.max(0, all.size() - RunState.MAX_PAUSES), all.size());
-    return next(millis, loadMillis, stalledMillis + stalled, 0, List.copyOf(latest));
+    return next(millis, loadMillis, stalledMillis + stalled, 0, List.copyOf(latest))
+        .with(new Barren(barren.millis, barren.committed, true));
   }
 
   /** Time in the opening or the closing, where any step forward ends a stall. */

@@ -22,7 +22,7 @@ import java.util.stream.Stream;
  *
  * @param committed the most commits that the log has ever counted
  * @param outlived for some streams, the last acknowledged commit that the worker was known to hold
- *     while its log had no quorum
+ *     while its log had no quorum, or that the store showed and took back. Its reply must be heard
  * @param marks the latest acknowledged commits that witnesses have told of. They reach the audit
  *     even when the log does not
  * @param testified the nodes whose disks a launcher has read, and handed in, during the close

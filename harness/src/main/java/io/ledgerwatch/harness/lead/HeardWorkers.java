@@ -47,6 +47,10 @@ final class HeardWorkers {
     return committed;
   }
 
+  Stream<Load.Standstill> standstills() {
+    return recent().map(Load.Status::standstill);
+  }
+
   int up() {
     return (int) recent().count();
   }

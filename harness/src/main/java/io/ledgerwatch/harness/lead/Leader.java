@@ -81,6 +81,7 @@ public final class Leader {
   private final Pin pin;
   private final Pacing pacing;
   private final Viewer viewer;
+  private @Nullable Interregnum interregnum;
   private @Nullable Opening opening;
   private @Nullable Work work;
   private @Nullable Closing closing;
@@ -153,6 +154,18 @@ public final class Leader {
     }
   }
 
+  /** Makes the first step, after so long with no leader, of which the clock has a part. */
+  public void takeOver(long gapMillis, long countedMillis) {
+    Facts facts = keeper.facts();
+    if (facts.phase() == Phase.LOAD) {
+      long age = facts.clock().ageMillis() + Math.max(0, gapMillis - countedMillis);
+      interregnum = new Interregnum(spec, workers, age);
+      tick(0);
+    } else {
+      tick(Math.max(0, Math.min(gapMillis, Load.LEASE.toMillis()) - countedMillis));
+    }
+  }
+
   /** Moves the run on by some time. */
   public void tick(long millis) {
     Facts facts = keeper.facts();
@@ -175,6 +188,9 @@ public final class Leader {
         || facts.clock().loadMillis() >= spec.duration().toMillis()) {
       judgePauses(current.audit);
       close(current, millis, stalled);
+    } else if (facts.phase() == Phase.LOAD && interregnum != null) {
+      running = pause(current.audit, facts.clock()) == null;
+      interregnum.end(facts.clock(), millis).ifPresent(this::resume);
     } else if (facts.phase() == Phase.LOAD) {
       load(current.audit, millis, stalled);
     } else {
@@ -299,11 +315,7 @@ public final class Leader {
     if (settledIn) {
       pacing.see(audit, running ? millis : 0);
     }
-    Reason pause =
-        pacing.pause(
-            audit.standing(),
-            log.counts().committed() - audit.progress().join().transfers(),
-            clock);
+    Reason pause = pause(audit, clock);
     running = pause == null;
     RunClock next =
         set(
@@ -315,6 +327,16 @@ public final class Leader {
     } else if (reachedMillis > HEARS_RIVAL_MILLIS) {
       judgePauses(audit);
     }
+  }
+
+  private void resume(RunClock clock) {
+    interregnum = null;
+    set(clock);
+  }
+
+  private @Nullable Reason pause(Audit audit, RunClock clock) {
+    return pacing.pause(
+        audit.standing(), log.counts().committed() - audit.progress().join().transfers(), clock);
   }
 
   /** A pause counts whole, whatever became of the store meanwhile, and though it is over. */

@@ -39,6 +39,7 @@ final class HistoryReader implements Reader {
   private final Sweeps sweeps;
   private final Readers.Listener listener;
   private final Lists lists;
+  private final ShownReceipts receipts;
   private final List<PartitionReader> partitions = new ArrayList<>();
   private final Deque<Step> lastSteps = new ArrayDeque<>();
   private long position;
@@ -65,6 +66,7 @@ final class HistoryReader implements Reader {
     this.listener = listener;
     slices = new Slices(spec.bank().keys(), loop::nanoTime);
     lists = new Lists(loop, suspects, slices::mostChanges);
+    receipts = new ShownReceipts(listener::takenBack);
     steppedAt = loop.nanoTime();
     for (KeyRange range : area.partitions()) {
       int number = partitions.size();
@@ -169,6 +171,7 @@ final class HistoryReader implements Reader {
       lastSteps.removeIf(step -> now - step.at() > READ_AGAIN_NANOS);
       lastSteps.add(new Step(after, now));
     }
+    listed.forEach(pages -> pages.forEach(receipts::take));
     position = through;
     steppedAt = loop.nanoTime();
     for (int i = 0; i < partitions.size(); i++) {

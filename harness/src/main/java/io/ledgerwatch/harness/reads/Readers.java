@@ -3,6 +3,7 @@ package io.ledgerwatch.harness.reads;
 import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.WrongReads;
 import io.ledgerwatch.audit.capture.Watched;
 import io.ledgerwatch.harness.RunSpec;
@@ -46,6 +47,9 @@ public final class Readers {
 
     /** Some commits of this copy are not read back at all, as its reader fell too far behind. */
     default void passedOver(String copy) {}
+
+    /** A transfer that a copy had shown was later fenced as absent. */
+    default void takenBack(TransferId transfer) {}
 
     /** Only the audit has the history by which these can be judged. */
     default void changed(List<BalanceChange> changes) {}

@@ -50,12 +50,21 @@ public interface Load {
     }
   }
 
+  /** A time in which a node's workers had no order to run, or could not. It may still last. */
+  record Standstill(long millis, long endedMillisAgo) {
+    /** How much of it lies within so long before now. */
+    public long within(long spanMillis) {
+      return Math.max(0, Math.min(millis, spanMillis - endedMillisAgo));
+    }
+  }
+
   /**
    * How the workers are.
    *
    * @param able whether they have open streams and reach the store, so they could carry load
    * @param committed transfers in this life of the node, with those that were in doubt
    * @param acknowledged the same, without those
+   * @param standstill the latest time in which they carried no load
    * @param waits over the last second or so
    * @param handingIn whether it has replies on its disk that the log has not taken yet, or has
    *     stopped and is still reading its last commits back
@@ -70,6 +79,7 @@ public interface Load {
       boolean able,
       long committed,
       long acknowledged,
+      Standstill standstill,
       RunState.Waits waits,
       boolean handingIn,
       boolean stopped,

@@ -96,6 +96,10 @@ final class Pacer {
     credit = Math.max(-slack, Math.min(credit, 1 + inFlight * expectedShare() + slack));
   }
 
+  boolean runs(long now) {
+    return runUntil - now > 0;
+  }
+
   long commits() {
     return commits;
   }
@@ -108,7 +112,7 @@ final class Pacer {
   /** How long until the next round may start; 0 if it may now. */
   long nanosUntilDue(long now) {
     earn(now);
-    if (runUntil - now <= 0 || !hasRoom()) {
+    if (!runs(now) || !hasRoom()) {
       return NEVER;
     }
     long wait = notBefore - now;

@@ -12,14 +12,41 @@ final class WorkerHealth {
   /** A store that keeps every read waiting for this long is as good as out of reach. */
   private static final long MAX_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+  /** A shorter time between two ticks under load is only a busy machine's. */
+  private static final long LEAST_STANDSTILL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final Loop loop;
   private final Histogram waitMicros = new Histogram(SIGNIFICANT_DIGITS);
   private RunState.Waits waits = RunState.Waits.NONE;
   private long answeredAt;
+  private long ranAt;
+  private long stoodNanos;
+  private long stoodUntil;
 
   WorkerHealth(Loop loop) {
     this.loop = loop;
     answeredAt = loop.nanoTime() - MAX_SILENCE_NANOS;
+    // What an earlier life of the node did is not known.
+    ranAt = loop.nanoTime() - Long.MAX_VALUE / 2;
+  }
+
+  /** Notes that the workers carry load now. */
+  void running() {
+    long now = loop.nanoTime();
+    if (now - ranAt > LEAST_STANDSTILL_NANOS) {
+      stoodNanos = now - ranAt;
+      stoodUntil = now;
+    }
+    ranAt = now;
+  }
+
+  Load.Standstill standstill() {
+    long now = loop.nanoTime();
+    return now - ranAt > LEAST_STANDSTILL_NANOS
+        ? new Load.Standstill(TimeUnit.NANOSECONDS.toMillis(now - ranAt), 0)
+        : new Load.Standstill(
+            TimeUnit.NANOSECONDS.toMillis(stoodNanos),
+            TimeUnit.NANOSECONDS.toMillis(now - stoodUntil));
   }
 
   void waited(long nanos, int transfers) {

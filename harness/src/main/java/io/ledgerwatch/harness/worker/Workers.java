@@ -83,9 +83,10 @@ public final class Workers implements Load {
   @Override
   public Status status() {
     return new Status(
-        streams.hasOpenStream() && health.reachesStore(),
+        isAble(),
         pacer.commits(),
         pipeline.acknowledged(),
+        health.standstill(),
         health.waits(),
         handIns.arePending() || streams.isClosing() || (stopped && !hasReadBack),
         stopped,
@@ -101,7 +102,14 @@ public final class Workers implements Load {
     return pipeline.acknowledgements();
   }
 
+  private boolean isAble() {
+    return streams.hasOpenStream() && health.reachesStore();
+  }
+
   private void tick() {
+    if (pacer.runs(loop.nanoTime()) && isAble()) {
+      health.running();
+    }
     if (stopped) {
       streams.retireAll();
     } else {

@@ -164,6 +164,7 @@ final class Close implements LedgerKeeper, FactKeeper.Shelf {
               false,
               0,
               0,
+              new Load.Standstill(0, 0),
               RunState.Waits.NONE,
               handingIn,
               stopped,

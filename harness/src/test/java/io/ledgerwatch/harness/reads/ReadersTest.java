@@ -1,5 +1,6 @@
 package io.ledgerwatch.harness.reads;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.CopyKind;
@@ -12,6 +13,7 @@ import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.ReadCounts;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Streams;
+import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.WrongReads;
 import io.ledgerwatch.audit.WrongReads.How;
 import io.ledgerwatch.harness.RunSpec;
@@ -47,6 +49,7 @@ class ReadersTest {
 
   private final Intents intents = new Intents(BANK);
   private final List<WrongReads> found = new ArrayList<>();
+  private final List<TransferId> takenBack = new ArrayList<>();
   private final Map<String, Readers> readers = new HashMap<>();
   private RunSpec spec = Specs.of(BANK, 1, 500, 1, 1, 3);
   private World world;
@@ -90,7 +93,17 @@ class ReadersTest {
             copy -> name.equals(feedOwner),
             time.withZone(ZoneOffset.UTC),
             () -> Optional.of(facts),
-            found::add));
+            new Readers.Listener() {
+              @Override
+              public void wrong(WrongReads reads) {
+                found.add(reads);
+              }
+
+              @Override
+              public void takenBack(TransferId transfer) {
+                takenBack.add(transfer);
+              }
+            }));
   }
 
   private ReadCounts counts(String node) {
@@ -248,6 +261,26 @@ class ReadersTest {
     store.collectedBelow = edge - 200;
     run(1000);
     assertThat(longest().rows()).allMatch(row -> row.got() == null && row.position() < edge);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aTransferThatWasShownAndIsFencedAsAbsentIsToldOf(boolean dropped) {
+    start(1, CopyKind.MEMBER, false);
+    world.node("load").kill();
+    long before = store.newest();
+    transfer(1);
+    run(100);
+    if (dropped) {
+      store.takeBack(before);
+    }
+    run(100);
+    long last = sequence - 1;
+    Receipt fence = Receipt.fence(last, dropped ? null : intents.draw(1, last));
+    store.commit(Map.of(Streams.slotKey(1, last, 4096), fence.text().getBytes(US_ASCII)));
+    run(200);
+    assertThat(takenBack.stream().distinct().toList())
+        .isEqualTo(dropped ? List.of(new TransferId(1, last)) : List.of());
   }
 
   @Test

@@ -48,6 +48,43 @@ class LongPauseSimulationTest {
         .containsKeys("paused: load-lost", "new leader");
   }
 
+  @Test
+  void timeWithNoLeaderIsAPauseAsFarAsTheWorkersStoodStill() {
+    Schedules.requireAllHold(2, seed -> new Frozen(seed, seed % 2 == 0));
+  }
+
+  /** Every node stands still for 6 s, and the workers perhaps for 4 s more. */
+  private static final class Frozen extends RunSchedule {
+    private final long workersMillis;
+
+    Frozen(long seed, boolean workersLonger) {
+      super(seed, false);
+      workersMillis = workersLonger ? 12_000 : 6000;
+      troubled = false;
+    }
+
+    @Override
+    void plan() {
+      underLoad(1000, 1500, () -> Specs.nodes(spec).forEach(this::freeze));
+    }
+
+    private void freeze(String node) {
+      world.node(node).pause();
+      long millis = spec.workerNodes().contains(node) ? workersMillis : 6000;
+      world.after(millis * World.MILLISECOND, world.node(node)::resume);
+    }
+
+    @Override
+    void judge(RunState report) {
+      requirePass(report);
+      require(
+          report.pauses().stream().anyMatch(pause -> pause.millis() > workersMillis - 500),
+          Invariant.PASS_EARNED,
+          "it was counted as load",
+          report);
+    }
+  }
+
   /** For 12 s the store answers every read, and aborts or ignores what a worker sends. */
   private static final class Locked extends RunSchedule {
     private final boolean silently;
