@@ -10,4 +10,7 @@ running transactions, or ends after the end of a recovery. At any other commit i
 Nothing holds that WAL for the run. So the history is said to start at the promotion, and what lies before is served if it is there. If it is not, the report names the
 stretch, as before. Once the stretch has been served, a commit in it that the raw reader cannot give is lost history, and bars a pass.
 
-Test: `PromotionTest`.
+The first version hung a sound run whose old primary was cloned at once, which removed that WAL. The audit then bisects for the end of the hole, and each copy's probes
+joined the other's feed, which was about to be refused. A reader that has joined such a feed now gets its own.
+
+Tests: `PromotionTest`, and `StreamedHistoryTest.aReaderThatHadJoinedARefusedFeedGetsItsOwn`.

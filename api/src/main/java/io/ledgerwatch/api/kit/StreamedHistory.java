@@ -72,7 +72,19 @@ public final class StreamedHistory implements AutoCloseable {
     Tail.Cursor cursor = acquire(range, after);
     try {
       for (long at = after; at < through; ) {
-        Tail.Taken taken = cursor.take(through, newest);
+        Tail.Taken taken;
+        try {
+          taken = cursor.take(through, newest);
+        } catch (StoreException e) {
+          if (!cursor.endedBelow()) {
+            throw e;
+          }
+          // Readers that search for the end of a hole would otherwise keep failing one another.
+          Tail.Cursor refused = cursor;
+          cursor = acquire(range, at);
+          release(refused);
+          continue;
+        }
         if (cursor.feedStartedSince(askedAt) || stillHeld(taken.last())) {
           pass(taken, range, at, pages);
           at = taken.through();

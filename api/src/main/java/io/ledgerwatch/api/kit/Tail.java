@@ -70,6 +70,13 @@ final class Tail {
       return startedAt - nanoTime >= 0;
     }
 
+    /** Whether the feed lacked something below this place, which says nothing of what is above. */
+    boolean endedBelow() {
+      synchronized (Tail.this) {
+        return Tail.this.endedBelow(call.at);
+      }
+    }
+
     /** Gives what is cached from here up to a version, once there is any, and moves past it. */
     Taken take(long through, long newest) throws InterruptedException {
       synchronized (Tail.this) {
@@ -156,10 +163,14 @@ final class Tail {
     }
     if (end != null) {
       // What is gone is what the feed needed next, and a later window may well be kept.
-      throw end.kind() == Kind.COLLECTED && after > complete
+      throw endedBelow(after)
           ? new StoreException(Kind.UNAVAILABLE, "a feed of older history has ended", end)
           : end;
     }
+  }
+
+  private boolean endedBelow(long after) {
+    return end != null && end.kind() == Kind.COLLECTED && after > complete;
   }
 
   private void pump(FeedSource source, long after) {

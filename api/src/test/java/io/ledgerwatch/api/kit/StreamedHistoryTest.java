@@ -11,6 +11,8 @@ import io.ledgerwatch.api.StoreException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
@@ -106,6 +108,25 @@ class StreamedHistoryTest {
         .isEqualTo(StoreException.Kind.COLLECTED);
     assertThat(assertThrows(StoreException.class, () -> kept.take(60, FAR)).kind())
         .isEqualTo(StoreException.Kind.UNAVAILABLE);
+  }
+
+  @Test
+  void aReaderThatHadJoinedARefusedFeedGetsItsOwn() throws Exception {
+    cache(LEAST_BYTES, Duration.ofHours(1));
+    Thread reader = Thread.currentThread();
+    Semaphore opening = new Semaphore(0);
+    server.oldest = 50;
+    server.beforeRefusal =
+        () -> {
+          opening.release();
+          while (reader.getState() != Thread.State.TIMED_WAITING) {
+            Thread.onSpinWait();
+          }
+        };
+    new Thread(new FutureTask<>(() -> values(KeyRange.ALL, 0, 60))).start();
+    opening.acquire();
+
+    assertThat(values(KeyRange.ALL, 50, 60)).isNotEmpty();
   }
 
   @Test
@@ -227,9 +248,12 @@ class StreamedHistoryTest {
       return !readsThePast || value[0] == restores;
     }
 
+    volatile Runnable beforeRefusal = () -> {};
+
     @Override
     public Feed feed(long after) {
       if (after < oldest) {
+        beforeRefusal.run();
         throw new StoreException(StoreException.Kind.COLLECTED, "it starts at " + oldest);
       }
       opened.incrementAndGet();

@@ -78,8 +78,9 @@ final class Rewrites implements AutoCloseable {
       throw new StoreException(StoreException.Kind.NOT_YET, "someone is altering the run's tables");
     }
     long needed = Math.min(through, alteredBelow(now) - 1);
-    while (now.recent && scannedThrough() < needed) {
+    if (now.recent && scannedThrough() < needed) {
       await(scan(primary, now.branch));
+      BlockingStore.requireReached(scannedThrough(), needed);
     }
     synchronized (this) {
       return new TreeMap<>(found.subMap(Math.min(after, through), false, through, true));
