@@ -163,7 +163,7 @@ final class ChangeFeed implements Feed {
 
   private void hold(Images.Write write) {
     if (Names.inTable(write.name())) {
-      held.put(write.name(), write);
+      held.merge(write.name(), write, Images.Write::then);
     }
   }
 }

@@ -28,9 +28,20 @@ final class Images {
    * A row's net change in one commit.
    *
    * @param patched whether the event gave only a difference, so that {@code after} must be read
+   * @param reinserted whether the commit deleted the row first. With its old value, it has not
+   *     changed
    */
   @SuppressWarnings("ArrayRecordComponent") // Passed along, never compared.
-  record Write(String name, byte @Nullable [] after, boolean patched) {}
+  record Write(String name, byte @Nullable [] after, boolean patched, boolean reinserted) {
+    Write(String name, byte @Nullable [] after, boolean patched) {
+      this(name, after, patched, false);
+    }
+
+    /** This write and a later one of the same commit, as one. */
+    Write then(Write later) {
+      return new Write(name, later.after, later.patched, reinserted || (after == null && !patched));
+    }
+  }
 
   /** The writes of one commit, each to another row. */
   record Commit(long version, List<Write> writes) {}
@@ -95,11 +106,11 @@ final class Images {
             commit.writes.stream().filter(Write::patched).map(Write::name).toList());
     Changes changes = new Changes(commit.writes.size());
     for (Write write : commit.writes) {
-      changes.add(
-          commit.version,
-          Keys.parse(write.name),
-          before.get(write.name),
-          write.patched ? patched.get(write.name) : write.after);
+      byte[] was = before.get(write.name);
+      byte[] is = write.patched ? patched.get(write.name) : write.after;
+      if (!write.reinserted || was == null || !Arrays.equals(was, is)) {
+        changes.add(commit.version, Keys.parse(write.name), was, is);
+      }
     }
     return changes;
   }

@@ -3,9 +3,13 @@ package io.ledgerwatch.mongodb;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ledgerwatch.api.Changes;
+import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.kit.Feed;
 import io.ledgerwatch.api.kit.Member;
 import io.ledgerwatch.api.kit.NamedRow;
+import io.ledgerwatch.api.kit.Pool;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -20,7 +24,7 @@ class ImagesTest {
 
     @Override
     public List<NamedRow> get(long version, List<String> names) {
-      throw new UnsupportedOperationException();
+      return page(version, "", null, 0).stream().filter(row -> names.contains(row.name())).toList();
     }
 
     @Override
@@ -45,5 +49,21 @@ class ImagesTest {
     assertThat(Images.differences(member, 1))
         .map(one -> one.name() + (one.after() == null ? "-" : new String(one.after(), US_ASCII)))
         .containsExactly("b9", "d4", "c-");
+  }
+
+  @Test
+  void aRowThatIsDeletedAndInsertedAsItWasHasNotChanged() {
+    Member member = new Versions(List.of(Map.of(Keys.name(1), "5", Keys.name(2), "5")));
+    List<Images.Write> writes = List.of(reinserted(1, "5"), reinserted(2, "6"));
+    Changes changes = new Changes(2);
+    try (Pool reads = new Pool("images", 1, Duration.ofMinutes(1))) {
+      Images.add(member, reads, List.of(new Images.Commit(1, writes)), true, changes);
+    }
+    assertThat(changes.keys().toArray()).containsExactly(2);
+  }
+
+  private static Images.Write reinserted(long key, String value) {
+    return new Images.Write(Keys.name(key), null, false)
+        .then(new Images.Write(Keys.name(key), value.getBytes(US_ASCII), false));
   }
 }
