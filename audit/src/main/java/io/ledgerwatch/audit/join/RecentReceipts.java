@@ -3,6 +3,8 @@ package io.ledgerwatch.audit.join;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.capture.Receipts;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
@@ -58,6 +60,23 @@ public final class RecentReceipts {
   /** Notes that a window cannot be given. */
   public void interrupt() {
     interrupted = true;
+  }
+
+  /** The latest transfers, the last first, as far back as none is left out or has no place. */
+  public List<Place> latest() {
+    List<Place> places = new ArrayList<>();
+    for (Window window : windows) {
+      if (!window.follows || (!window.placed && window.size() > 0)) {
+        places.clear();
+      }
+      for (Receipts receipts : window.placed ? window.receipts : List.<Receipts>of()) {
+        for (int i = 0; i < receipts.size(); i++) {
+          places.add(new Place(receipts.id(i), receipts.positions().get(i)));
+        }
+      }
+    }
+    places.sort(Comparator.comparingLong(Place::position).reversed());
+    return places;
   }
 
   /** The first transfer that is gone, unless an earlier one may be unknown or it has no place. */

@@ -57,6 +57,7 @@ record Event(
                         ReadRule.takesBack(
                             other.exhibit(), entry.getValue().exhibit(), entry.getKey())));
     SlotEffects.apply(judge.setting(), all);
+    SurvivorRule.apply(all);
     Precedence.apply(all);
     List<Anomaly> causes = all.stream().map(Map.Entry::getKey).toList();
     all.removeIf(entry -> causes.stream().anyMatch(cause -> unplaces(cause, entry)));

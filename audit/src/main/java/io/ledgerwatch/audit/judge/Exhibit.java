@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Exhibit.Remains.class, name = "remains"),
   @JsonSubTypes.Type(value = Exhibit.Branch.class, name = "branch"),
   @JsonSubTypes.Type(value = Exhibit.Loss.class, name = "loss"),
+  @JsonSubTypes.Type(value = Exhibit.Survivor.class, name = "survivor"),
   @JsonSubTypes.Type(value = Exhibit.Unkept.class, name = "bookkeeping"),
   @JsonSubTypes.Type(value = Exhibit.Disputed.class, name = "dispute")
 })
@@ -361,6 +362,28 @@ public sealed interface Exhibit {
       // A count from fewer members may include what those alone have skipped.
       long exact = lost.exact() ? 1L << 62 | Math.min(copies, 63) << 56 : 0;
       return exact | lost.transfers() << 16 | copies << 2 | facts;
+    }
+  }
+
+  /**
+   * A copy's balances after a {@link Loss}, against the transfers that its slots have kept.
+   *
+   * @param expected the weighted sum of the balances that those transfers leave
+   * @param weight that of the balances that it has
+   * @param balances the first few that differ; none if the verified snapshot is out of reach
+   * @param first the earliest kept transfer that must lack a leg, with the position that it had
+   */
+  record Survivor(
+      String copy, long expected, long weight, List<Balance> balances, @Nullable Transfer first)
+      implements Exhibit {
+    @Override
+    public String subject() {
+      return "survivor " + copy;
+    }
+
+    @Override
+    public long fullness() {
+      return first == null ? balances.size() : Long.MAX_VALUE - first.version();
     }
   }
 

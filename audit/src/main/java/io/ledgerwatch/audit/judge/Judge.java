@@ -43,6 +43,8 @@ public final class Judge {
       return BranchRule.anomalies(branch);
     } else if (exhibit instanceof Exhibit.Unkept unkept) {
       return BookkeepingRule.anomalies(setting, unkept);
+    } else if (exhibit instanceof Exhibit.Survivor survivor) {
+      return SurvivorRule.anomalies(survivor);
     } else if (exhibit instanceof Exhibit.Loss loss) {
       return LossRule.anomalies(setting, loss);
     }

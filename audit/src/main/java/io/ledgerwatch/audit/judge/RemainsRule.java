@@ -117,7 +117,7 @@ final class RemainsRule {
     return was == Decimal.MALFORMED ? null : was + row.moved();
   }
 
-  private static Finding.Account account(String copy, Exhibit.Balance row) {
+  static Finding.Account account(String copy, Exhibit.Balance row) {
     return new Finding.Account(row.key(), expected(row), Collections.singletonMap(copy, row.is()));
   }
 }

@@ -4,6 +4,8 @@ import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.audit.Ledger;
+import io.ledgerwatch.audit.Receipt;
+import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.copy.Present;
@@ -17,6 +19,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Holds one snapshot of a copy against its own slots. */
@@ -48,24 +51,29 @@ public record RemainsSearch(Bank bank, Unverified log, Present copy) {
    * With no such snapshot, only rows that are missing, extra or no balance are found.
    */
   public List<Exhibit.Balance> wrongBalances(Optional<Capture> verified) {
+    return wrongBalances(
+        verified.filter(any -> log.canTell(copy)),
+        log.keptBy(copy).map(Transfer::receipt),
+        MAX_BALANCES);
+  }
+
+  /** The same, for any moves since the snapshot. */
+  List<Exhibit.Balance> wrongBalances(Optional<Capture> verified, Stream<Receipt> moves, int most) {
     int accounts = Math.toIntExact(bank.accounts());
     long[] was = new long[accounts];
     Arrays.fill(was, Decimal.MALFORMED);
     long[] moved = new long[accounts];
-    if (verified.isPresent() && log.all().noneMatch(one -> log.isInDoubt(copy, one))) {
+    if (verified.isPresent()) {
       for (Rows page : verified.get().rows()) {
         for (int i = 0; i < page.size(); i++) {
           was[(int) page.keys().get(i)] = Decimal.read(page.values(), i);
         }
       }
-      log.all()
-          .filter(one -> log.isIn(copy, one))
-          .map(log::transfer)
-          .forEach(
-              one -> {
-                moved[(int) one.from()] -= one.amount();
-                moved[(int) one.to()] += one.amount();
-              });
+      moves.forEach(
+          one -> {
+            moved[(int) one.from()] -= one.amount();
+            moved[(int) one.to()] += one.amount();
+          });
     }
     NavigableMap<Long, Exhibit.Balance> wrong = new TreeMap<>();
     BitSet missing = new BitSet();
@@ -79,15 +87,15 @@ public record RemainsSearch(Bank bank, Unverified log, Present copy) {
           missing.clear((int) key);
           right &= was[(int) key] == Decimal.MALFORMED || is == was[(int) key] + moved[(int) key];
         }
-        if (!right && wrong.size() < MAX_BALANCES) {
+        if (!right && wrong.size() < most) {
           wrong.put(key, balance(key, was, moved, Text.of(page.values(), i)));
         }
       }
     }
     missing.stream()
-        .limit(MAX_BALANCES)
+        .limit(most)
         .forEach(key -> wrong.put((long) key, balance(key, was, moved, null)));
-    return wrong.values().stream().limit(MAX_BALANCES).toList();
+    return wrong.values().stream().limit(most).toList();
   }
 
   private static Exhibit.Balance balance(long key, long[] was, long[] moved, @Nullable String is) {

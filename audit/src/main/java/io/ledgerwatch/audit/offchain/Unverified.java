@@ -133,9 +133,42 @@ public final class Unverified {
     return Ledger.Outcomes.isAborted(one.state) ? beyond == 1 : beyond > 0;
   }
 
-  /** Whether the log is too far behind to tell: the slot has moved on, and the outcome is open. */
-  boolean isInDoubt(Present copy, Logged one) {
-    return one.state == Ledger.Outcomes.OPEN && copy.reached(one.id, slots) > one.id.sequence() + 1;
+  /** False if the log is too far behind: a slot has moved on, and its outcome is open. */
+  public boolean canTell(Present copy) {
+    return all()
+        .filter(one -> one.state == Ledger.Outcomes.OPEN)
+        .noneMatch(one -> copy.reached(one.id, slots) > one.id.sequence() + 1);
+  }
+
+  /** Whether one of them had no reply, and was settled as aborted. */
+  public boolean hasFenced() {
+    return all().anyMatch(one -> one.state == Ledger.Outcomes.FENCED);
+  }
+
+  /** How many committed transfers a copy lacks. */
+  public long lackedBy(Present copy) {
+    return all()
+        .filter(one -> one.state != Ledger.Outcomes.OPEN && !Ledger.Outcomes.isAborted(one.state))
+        .filter(one -> !isIn(copy, one))
+        .count();
+  }
+
+  /** Whether a committed transfer is in the verified snapshot. */
+  public boolean isVerified(TransferId id) {
+    Join.Floor floor = verified.streams().get(id.stream());
+    return verified.retired().containsKey(id.stream())
+        || (floor != null
+            && (id.sequence() < floor.sequence()
+                || BitSet.valueOf(floor.shown()).get((int) (id.sequence() - floor.sequence()))));
+  }
+
+  /** Whether a copy has a transfer that committed, verified or not. */
+  public boolean isKept(Present copy, TransferId id) {
+    return copy.reached(id, slots) > id.sequence();
+  }
+
+  Stream<Transfer> keptBy(Present copy) {
+    return all().filter(one -> isIn(copy, one)).map(this::transfer);
   }
 
   Transfer transfer(Logged one) {

@@ -44,6 +44,7 @@ class EtcdHistoryIT {
       try (EtcdWatch before = new EtcdWatch(dir, run.address(1))) {
         gate.open(run, () -> before.transfers().size());
         Loss.expectNamed(
+            run,
             run.awaitOnlyViolation(),
             before.transfers(),
             EtcdWatch.transfersOn(dir, run.address(2)));
@@ -66,6 +67,7 @@ class EtcdHistoryIT {
       try (EtcdWatch before = new EtcdWatch(dir, run.address(1))) {
         gate.open(run, () -> before.transfers().size());
         Loss.expectNamed(
+            run,
             run.awaitOnlyViolation(),
             before.transfers(),
             EtcdWatch.transfersOn(dir, run.address(2)));

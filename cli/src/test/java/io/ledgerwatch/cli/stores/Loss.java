@@ -9,20 +9,25 @@ import tools.jackson.databind.JsonNode;
 
 /** Holds a finding of lost history against what a store's own tools showed before and after. */
 final class Loss {
-  /** How many of the last transfers may have been unacknowledged, or not yet seen by the tool. */
-  private static final int IN_FLIGHT = 64;
-
   private Loss() {}
 
-  /** Both maps have the transfers by their versions. */
-  static void expectNamed(JsonNode violation, Map<Long, String> before, Map<Long, String> after) {
+  /**
+   * Both maps have the transfers by their versions. The first may lack the last few before the
+   * store died, and have some whose replies never came.
+   */
+  static void expectNamed(
+      Run run, JsonNode violation, Map<Long, String> before, Map<Long, String> after)
+      throws Exception {
     NavigableMap<Long, String> lost = new TreeMap<>(before);
     lost.entrySet().removeAll(after.entrySet());
     assertThat(violation.get("kind").asString()).isEqualTo("lost-history");
     assertThat(Run.texts(violation.get("copies")))
         .containsExactly("primary", "replica-1", "replica-2");
     assertThat(violation.get("first_bad_commit").asString()).isEqualTo(lost.firstKey().toString());
+    JsonNode transfers = run.report().get("transfers");
     assertThat(violation.at("/lost/transfers").asInt())
-        .isBetween(Math.max(1, lost.size() - IN_FLIGHT), lost.size() + IN_FLIGHT);
+        .isPositive()
+        .isGreaterThanOrEqualTo(lost.size() - transfers.get("unanswered").asInt())
+        .isEqualTo(transfers.get("committed").asInt() - after.size());
   }
 }

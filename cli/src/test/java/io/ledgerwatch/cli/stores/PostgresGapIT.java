@@ -8,8 +8,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -18,7 +21,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** A server that the user runs loses the history that the audit was reading. */
@@ -28,6 +30,16 @@ class PostgresGapIT {
   /** One more than the sequence number of the last transfer in a slot. */
   private static final String REACHED =
       "CASE WHEN body LIKE '% 0' THEN split_part(body, ' ', 2)::int ELSE split_part(body, ' ', 1)::int + 1 END";
+
+  /** Those whose balance is not the opening one plus what the receipts say. No slot is reused. */
+  private static final String WRONG_ACCOUNTS =
+      """
+      SELECT id FROM (
+        SELECT id, balance - 1000 AS error FROM ledgerwatch.account
+        UNION ALL
+        SELECT split_part(body, ' ', leg)::int, (5 - 2 * leg) * split_part(body, ' ', 4)::int
+        FROM ledgerwatch.receipt, generate_series(2, 3) leg
+      ) errors GROUP BY id HAVING sum(error) <> 0""";
 
   private static final Pattern COMMIT =
       Pattern.compile("tx: +(\\d+), lsn: (\\S+), .* desc: COMMIT");
@@ -62,70 +74,96 @@ class PostgresGapIT {
   void aResetWalIsNamedAndCountedAsTheOldWalHasIt() throws Exception {
     try (Run run = run(1)) {
       run.awaitLoad();
-      checkpointAndGoOn(run);
-      tool("pg_ctl", "stop", "-mimmediate", "-D", "0");
-      folder.start(List.of("cp", "-a", "0", "1")).expect(0);
-      tool("pg_resetwal", "-f", "0");
-      // What the reset left, before any client writes again; and what recovery would have kept.
-      String receipts = "SELECT id || ' ' || " + REACHED + " FROM ledgerwatch.receipt";
-      folder.start(List.of("mv", "1", "recovered")).expect(0);
-      folder.start(List.of("cp", "-a", "0", "1")).expect(0);
-      start(1);
-      List<String> left = sql(1, receipts).lines().toList();
-      tool("pg_ctl", "stop", "-mimmediate", "-D", "1");
-      start(0);
-
-      JsonNode violation = run.expectViolation();
-      folder.start(List.of("sh", "-c", "rm -r 1 && mv recovered 1")).expect(0);
-      String dump = bin + "pg_waldump -r Transaction 1/pg_wal/000000010000000000000001; :";
-      String wal = folder.start(List.of("sh", "-c", dump)).expect(0);
-      start(1);
-      List<String> lost =
-          sql(
-                  1,
-                  "SELECT id || ' ' || "
-                      + REACHED
-                      + " || ',' || xmin FROM ledgerwatch.receipt WHERE body NOT LIKE '% 0'")
-              .lines()
-              .filter(row -> !left.contains(row.split(",", -1)[0]))
-              .map(row -> row.split(",", -1)[1])
-              .toList();
-      assertThat(violation.get("kind").asString()).isEqualTo("lost-history");
-      assertThat(
-              COMMIT
-                  .matcher(wal)
-                  .results()
-                  .filter(commit -> lost.contains(commit.group(1)))
-                  .map(commit -> commit.group(2)))
-          .startsWith(violation.get("commit_label").asString());
-      assertThat(violation.at("/lost/exact").asBoolean()).isTrue();
-      int unanswered = run.report().at("/transfers/unanswered").asInt();
-      assertThat(violation.at("/lost/transfers").asInt())
-          .isBetween(lost.size() - unanswered, lost.size());
+      sql(0, "CHECKPOINT");
+      goOn(run);
+      expectTheResetAsTheServersShowIt(run, Optional.empty());
     }
   }
 
   /** A checkpoint under load writes each table at another moment. Here they are far apart. */
   @Test
-  @ExpectedToFail(
-      value = "a transfer whose receipt outlives a loss counts as kept, even if its legs are gone",
-      withExceptions = AssertionError.class)
   void aResetWalThatLeavesReceiptsWithoutTheirLegsIsPlacedAtTheFirstOfThose() throws Exception {
     try (Run run = run(1)) {
       run.awaitLoad();
       String accounts = "0/" + sql(0, "SELECT pg_relation_filepath('ledgerwatch.account')");
-      checkpointAndGoOn(run);
+      checkpointWholeCommits();
       folder.start(List.of("cp", accounts, "earlier")).expect(0);
-      long receiptsKeptThrough = checkpointAndGoOn(run);
-      tool("pg_ctl", "stop", "-mimmediate", "-D", "0");
-      folder.start(List.of("cp", "earlier", accounts)).expect(0);
-      tool("pg_resetwal", "-f", "0");
-      start(0);
+      goOn(run);
+      long receiptsKeptThrough = checkpointWholeCommits();
+      goOn(run);
+      // Only receipts that the audit has read have a place.
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> run.report().get("verified_through").asLong() > receiptsKeptThrough);
 
-      JsonNode violation = run.expectViolation();
+      JsonNode violation = expectTheResetAsTheServersShowIt(run, Optional.of(accounts));
       assertThat(Long.parseLong(violation.get("bad_at").asString()))
           .isLessThan(receiptsKeptThrough);
     }
+  }
+
+  /**
+   * Crashes the server and resets its WAL. Holds the finding against what that left, before any
+   * client writes again, and against what recovery would have kept.
+   *
+   * @param older a file that goes back to its earlier copy
+   */
+  private JsonNode expectTheResetAsTheServersShowIt(Run run, Optional<String> older)
+      throws Exception {
+    tool("pg_ctl", "stop", "-mimmediate", "-D", "0");
+    folder.start(List.of("cp", "-a", "0", "recovered")).expect(0);
+    if (older.isPresent()) {
+      folder.start(List.of("cp", "earlier", older.get())).expect(0);
+    }
+    tool("pg_resetwal", "-f", "0");
+    folder.start(List.of("mv", "0", "1")).expect(0);
+    start(1);
+    // Rows that were written during the checkpoint show once their transaction ids come again.
+    sql(1, "DO $$ BEGIN FOR n IN 1..5000 LOOP PERFORM txid_current(); COMMIT; END LOOP; END $$");
+    String receipts = "SELECT id || ' ' || " + REACHED;
+    List<String> left = sql(1, receipts + " FROM ledgerwatch.receipt").lines().toList();
+    List<String> wrong = sql(1, WRONG_ACCOUNTS).lines().toList();
+    tool("pg_ctl", "stop", "-mfast", "-D", "1");
+    folder.start(List.of("mv", "1", "0")).expect(0);
+    start(0);
+
+    JsonNode violation = run.expectViolation();
+    folder.start(List.of("mv", "recovered", "1")).expect(0);
+    String dump = bin + "pg_waldump -r Transaction 1/pg_wal/000000010000000000000001; :";
+    String wal = folder.start(List.of("sh", "-c", dump)).expect(0);
+    start(1);
+    List<String[]> all =
+        sql(1, receipts + ", xmin, body FROM ledgerwatch.receipt WHERE body NOT LIKE '% 0'")
+            .lines()
+            .map(row -> row.split("\\|", -1))
+            .toList();
+    List<String> lost =
+        all.stream().filter(row -> !left.contains(row[0])).map(row -> row[1]).toList();
+    List<String> ofWrongAccounts =
+        all.stream()
+            .filter(
+                row -> Stream.of(row[2].split(" ", -1)).skip(1).limit(2).anyMatch(wrong::contains))
+            .map(row -> row[1])
+            .toList();
+    List<MatchResult> commits = COMMIT.matcher(wal).results().toList();
+    List<String> mayBeFirst = new ArrayList<>();
+    for (MatchResult commit : commits) {
+      if (lost.contains(commit.group(1)) || ofWrongAccounts.contains(commit.group(1))) {
+        mayBeFirst.add(commit.group(2));
+      }
+      if (lost.contains(commit.group(1))) {
+        break;
+      }
+    }
+    assertThat(violation.get("kind").asString()).isEqualTo("lost-history");
+    // With whole commits, that is the first whose receipt is gone.
+    assertThat(mayBeFirst).contains(violation.get("commit_label").asString());
+    assertThat(violation.at("/lost/exact").asBoolean()).isEqualTo(wrong.isEmpty());
+    assertThat(violation.get("first_proven").asBoolean() && !wrong.isEmpty()).isFalse();
+    int unanswered = run.report().at("/transfers/unanswered").asInt();
+    assertThat(violation.at("/lost/transfers").asInt())
+        .isBetween(lost.size() - unanswered, lost.size());
+    return violation;
   }
 
   @Test
@@ -165,17 +203,20 @@ class PostgresGapIT {
   }
 
   /** Writers are held off, so that it has whole commits. Gives its place in the WAL. */
-  private long checkpointAndGoOn(Run run) throws Exception {
+  private long checkpointWholeCommits() throws Exception {
     String place =
         sql(
             0,
             "BEGIN; LOCK ledgerwatch.account, ledgerwatch.receipt, ledgerwatch.marker IN SHARE MODE;"
                 + " CHECKPOINT; COMMIT; SELECT redo_lsn - '0/0' FROM pg_control_checkpoint()");
+    return Long.parseLong(place);
+  }
+
+  private static void goOn(Run run) throws Exception {
     long committed = run.report().at("/transfers/committed").asLong();
     await()
         .atMost(Duration.ofMinutes(1))
         .until(() -> run.report().at("/transfers/committed").asLong() > committed + 250);
-    return Long.parseLong(place);
   }
 
   private Run run(int servers) throws IOException {

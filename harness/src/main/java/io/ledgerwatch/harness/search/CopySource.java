@@ -42,6 +42,13 @@ record CopySource(
   private static final Duration QUICK = Duration.ofSeconds(2);
   private static final Duration SLOW = Duration.ofSeconds(10);
 
+  /** A look holds every balance in memory, at about 60 bytes each. */
+  private static final long MAX_ACCOUNTS = Runtime.getRuntime().maxMemory() / 200;
+
+  boolean fitsInMemory() {
+    return bank().accounts() <= MAX_ACCOUNTS;
+  }
+
   Bank bank() {
     return keeper.judge().setting().bank();
   }

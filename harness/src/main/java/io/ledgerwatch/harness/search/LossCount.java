@@ -3,7 +3,9 @@ package io.ledgerwatch.harness.search;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Rows;
+import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Ledger;
+import io.ledgerwatch.audit.LostAmounts;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Streams;
@@ -11,6 +13,7 @@ import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.join.RecentReceipts;
+import io.ledgerwatch.audit.offchain.Unverified;
 import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.check.Audit;
 import io.ledgerwatch.harness.search.SlotReader.Due;
@@ -39,6 +42,7 @@ final class LossCount {
   private final Auditors auditors;
   private final Ledger ledger;
   private final Audit audit;
+  private final Bank bank;
   private final int slots;
   private final Due due;
 
@@ -56,6 +60,7 @@ final class LossCount {
       Auditors auditors,
       Ledger ledger,
       Audit audit,
+      Bank bank,
       int slots,
       Collection<Capture> members,
       int holders,
@@ -64,6 +69,7 @@ final class LossCount {
     this.auditors = auditors;
     this.ledger = ledger;
     this.audit = audit;
+    this.bank = bank;
     this.slots = slots;
     this.due = due;
     reached = keptBy(holders, members.stream().map(this::reached).toList(), slots);
@@ -72,7 +78,24 @@ final class LossCount {
 
   /** Empty if nothing is lost. */
   CompletableFuture<Optional<Found>> first(List<Look> looks) {
-    return find().thenCompose(found -> placed(found, looks));
+    return find().thenCompose(found -> placed(found, looks)).thenCompose(this::bounded);
+  }
+
+  /**
+   * A transfer with no reply is counted only if its fence came before the loss. Once some are among
+   * the lost, those that were fenced too late to tell make the figures lower bounds.
+   */
+  private CompletableFuture<Optional<Found>> bounded(Optional<Found> found) {
+    if (found.isEmpty() || found.get().totals().first().stream().noneMatch(Transfer::settled)) {
+      return CompletableFuture.completedFuture(found);
+    }
+    return Unverified.ask(ledger, bank, slots, audit.progress().join())
+        .thenApplyAsync(
+            log ->
+                log.filter(one -> !one.hasFenced()).isPresent()
+                    ? found
+                    : found.map(one -> new Found(one.first, one.position, one.totals.inexact())),
+            loop);
   }
 
   /** Whether the log could count all of it. Ask only once {@link #first} has completed. */
@@ -112,11 +135,6 @@ final class LossCount {
           }
         });
     return kept;
-  }
-
-  /** Amounts are never negative, and a lower bound may stop at the largest number. */
-  static long plus(long one, long other) {
-    return one + other < 0 ? Long.MAX_VALUE : one + other;
   }
 
   private boolean isLost(TransferId id) {
@@ -175,7 +193,7 @@ final class LossCount {
                       .map(RecentReceipts.Place::position)
                       .orElse(byReplies ? one.version() : 0);
           List<Transfer> told = List.copyOf(lost.values());
-          long amount = told.stream().mapToLong(Transfer::amount).reduce(0, LossCount::plus);
+          long amount = LostAmounts.of(told.stream());
           Ledger.Loss totals =
               told.size() > loss.transfers()
                   ? new Ledger.Loss(told.size(), amount, told, loss.highest(), false)

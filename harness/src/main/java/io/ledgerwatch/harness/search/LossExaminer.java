@@ -194,7 +194,16 @@ final class LossExaminer {
     }
     Due due = Objects.requireNonNull(members.keySet().iterator().next().due());
     IntFunction<LossCount> counts =
-        holders -> new LossCount(auditors, ledger, audit, slots, members.values(), holders, due);
+        holders ->
+            new LossCount(
+                auditors,
+                ledger,
+                audit,
+                keeper.judge().setting().bank(),
+                slots,
+                members.values(),
+                holders,
+                due);
     LossCount count = counts.apply(fork == null ? 1 : (members.size() + 1) / 2);
     return count
         .first(looks)

@@ -34,6 +34,7 @@ final class OffChain {
   private final BranchExaminer branches;
   private final Map<String, Watch> watches = new LinkedHashMap<>();
   private final Looks branchLooks;
+  private final SurvivorExaminer survivors;
 
   /** One copy, and since when its history has been checked through the same window. */
   private final class Watch {
@@ -55,6 +56,7 @@ final class OffChain {
     keeper = source.keeper();
     branches = new BranchExaminer(source);
     branchLooks = new Looks(loop);
+    survivors = new SurvivorExaminer(source);
     for (String copy : source.auditors().layout().copies()) {
       if (source.auditors().layout().kind(copy).atomic()) {
         watches.put(copy, new Watch(new RemainsExaminer(source, copy)));
@@ -69,6 +71,7 @@ final class OffChain {
   /** Whether no look is owed that could still change a finding. */
   boolean idle() {
     return hasLookedAtSides()
+        && survivors.idle()
         && (!judgesRows()
             || watches.values().stream()
                 .noneMatch(
@@ -76,9 +79,9 @@ final class OffChain {
                         watch.looks.isOwed(() -> watch.examiner.isSettled(watch.unexplained))));
   }
 
-  /** Whether it is known, as far as it can be, which members a loss is to be blamed on. */
+  /** Whether it is known, as far as it can be, which members had a loss, and what it left. */
   boolean knowsSides() {
-    return hasLookedAtSides() && !branches.awaitsAMember();
+    return hasLookedAtSides() && survivors.idle() && !branches.awaitsAMember();
   }
 
   private boolean hasLookedAtSides() {
@@ -94,6 +97,7 @@ final class OffChain {
     if (maySplit()) {
       branchLooks.start(known.logClosed(), () -> branches.look(known));
     }
+    survivors.advance();
     Facts facts = keeper.facts();
     boolean stuck =
         facts.phase() == RunState.Phase.CLOSING && facts.clock().stalledMillis() > STUCK_MILLIS;

@@ -27,9 +27,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Looks at one copy as it is now. What a look finds is filed once the next has found it too. */
 final class RemainsExaminer {
-  /** A look holds every balance in memory, at about 60 bytes each. */
-  private static final long MAX_ACCOUNTS = Runtime.getRuntime().maxMemory() / 200;
-
   private static final List<String> STEPS =
       List.of(
           "No heartbeat placed this copy, or no history explained its rows.",
@@ -68,7 +65,7 @@ final class RemainsExaminer {
 
   /** Whether all that the last look found is confirmed, and it read the rows if they are owed. */
   boolean isSettled(boolean rowsOwed) {
-    return !inDoubt && (readRows || !rowsOwed || !isMember() || !fitsInMemory());
+    return !inDoubt && (readRows || !rowsOwed || !isMember() || !source.fitsInMemory());
   }
 
   /**
@@ -124,10 +121,6 @@ final class RemainsExaminer {
     return source.auditors().layout().members().contains(copy);
   }
 
-  private boolean fitsInMemory() {
-    return source.bank().accounts() <= MAX_ACCOUNTS;
-  }
-
   private CompletableFuture<Boolean> isWanted(Cause cause) {
     if (cause != Cause.HOLDS_UP_THE_CLOSE) {
       return CompletableFuture.completedFuture(cause == Cause.FAILED_CHECK);
@@ -144,7 +137,7 @@ final class RemainsExaminer {
 
   private CompletableFuture<List<Exhibit>> read(
       Mishaps mishaps, Progress progress, Window verified, @Nullable Window stalledAt) {
-    boolean withAccounts = fitsInMemory();
+    boolean withAccounts = source.fitsInMemory();
     long through = Math.max(progress.position() + 1, windows.latestPosition());
     CompletableFuture<HistoryTail> tail =
         stalledAt == null

@@ -2,8 +2,12 @@ package io.ledgerwatch.harness.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ledgerwatch.audit.LostAmounts;
+import io.ledgerwatch.audit.Outcome;
+import io.ledgerwatch.audit.Transfer;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class LossCountTest {
@@ -16,8 +20,12 @@ class LossCountTest {
 
   @Test
   void aLowerBoundOfAnAmountDoesNotWrap() {
-    assertThat(LossCount.plus(Long.MAX_VALUE - 1, 5)).isEqualTo(Long.MAX_VALUE);
-    assertThat(LossCount.plus(2, 5)).isEqualTo(7);
+    assertThat(LostAmounts.of(Stream.of(of(Long.MAX_VALUE - 1), of(5)))).isEqualTo(Long.MAX_VALUE);
+    assertThat(LostAmounts.of(Stream.of(of(2), of(5)))).isEqualTo(7);
+  }
+
+  private static Transfer of(long amount) {
+    return new Transfer(1, 0, 0, 1, amount, Outcome.COMMITTED, 0, false);
   }
 
   @Test

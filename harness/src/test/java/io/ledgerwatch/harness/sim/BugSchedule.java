@@ -196,9 +196,15 @@ class BugSchedule extends RunSchedule {
             .allMatch(copy -> cluster.isNumbered("replica-1") && cluster.isNumbered(copy))) {
       // The first member lacks that commit, or has it elsewhere, so it goes by another's position.
       world.mark("named by a copy's own position");
-      return entry.goodThrough() < first;
+      return entry.goodThrough() < first && right.anyMatch(one -> isOwnPosition(entry, one));
     }
     return right.anyMatch(entry.firstBadCommit()::equals);
+  }
+
+  private boolean isOwnPosition(Finding entry, long version) {
+    return Cluster.COPIES.stream()
+        .filter(copy -> entry.summary().contains(" is " + copy + "'s own."))
+        .anyMatch(copy -> entry.firstBadCommit() == cluster.copy(copy).positionOf(version));
   }
 
   /** Whether only bounds can be given, as the commit is in no reply and not on the first member. */

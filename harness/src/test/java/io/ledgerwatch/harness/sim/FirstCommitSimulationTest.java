@@ -8,10 +8,12 @@ import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.sim.Broken.Invariant;
 import io.ledgerwatch.harness.sim.store.Bug;
 import io.ledgerwatch.harness.sim.store.Cluster;
+import io.ledgerwatch.harness.sim.store.Commit;
 import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.Plant;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.junit.jupiter.api.Test;
 
 /** A second fault strikes before the audit has come to the first. */
@@ -24,6 +26,16 @@ class FirstCommitSimulationTest {
   @Test
   void aRestoreAloneIsProvenFirst() {
     assertThat(Schedules.requireAllHold(12, RestoreAlone::new)).containsKey("proven");
+  }
+
+  @Test
+  void aRestoreThatKeepsReceiptsWithoutTheirLegsIsNotProvenToBeginLater() {
+    assertThat(Schedules.requireAllHold(16, TornRestore::new)).containsKey("a torn one named");
+  }
+
+  @Test
+  void aLossAmongUnansweredCommitsIsExactOnlyIfItCountsThemAll() {
+    assertThat(Schedules.requireAllHold(6, UnansweredAndRestore::new)).containsKey("bounded");
   }
 
   @Test
@@ -109,6 +121,94 @@ class FirstCommitSimulationTest {
       boolean provable = loss.firstBadCommit() != null && !modes.contains(Mode.NO_HISTORY);
       require(loss.firstProven() == provable, Invariant.RIGHT_FINDING, "wrong proof", report);
       world.mark(provable ? "proven" : "not provable");
+    }
+  }
+
+  /** The backup has the accounts of one moment, and all else of a later one. */
+  private static final class TornRestore extends RunSchedule {
+    private List<Long> torn = List.of();
+
+    TornRestore(long seed) {
+      super(seed, false);
+      troubled = false;
+      truth.distrustStore();
+    }
+
+    @Override
+    void plan() {
+      underLoad(300, 3000, () -> later(200, 800, this::backUp));
+    }
+
+    /** Takes the present version to an action. */
+    private void later(long fromMillis, long toMillis, LongConsumer action) {
+      long now = cluster.version();
+      world.after(world.nanosBetween(fromMillis, toMillis), () -> action.accept(now));
+    }
+
+    private void backUp(long accountsAt) {
+      later(
+          600,
+          3000,
+          last -> {
+            cluster.goBackTo(last, null);
+            cluster.takeBalancesBackTo(accountsAt);
+            torn = cluster.transfersAfter(accountsAt).stream().map(Commit::version).toList();
+          });
+    }
+
+    @Override
+    void judge(RunState report) {
+      require(report.findings().size() == 1, Invariant.RIGHT_FINDING, "not one entry", report);
+      Finding loss = report.findings().get(0);
+      boolean modest = !loss.firstProven() && !loss.lost().exact() && !loss.accounts().isEmpty();
+      require(
+          torn.isEmpty()
+              || (modest && loss.goodThrough() < torn.get(0) && loss.badAt() >= torn.get(0)),
+          Invariant.RIGHT_FINDING,
+          "torn: " + torn,
+          report);
+      world.mark(torn.contains(loss.firstBadCommit()) ? "a torn one named" : "bounded");
+    }
+  }
+
+  /** The store goes back just after a commit that no fence has settled yet. */
+  private static final class UnansweredAndRestore extends RunSchedule {
+    private List<Commit> lost = List.of();
+
+    UnansweredAndRestore(long seed) {
+      super(seed, false);
+      troubled = false;
+      truth.distrustStore();
+    }
+
+    @Override
+    void plan() {
+      underLoad(300, 3000, this::loseReplies);
+    }
+
+    private void loseReplies() {
+      long last = cluster.version();
+      long until = world.nowNanos() + world.nanosBetween(1500, 2500);
+      cluster.unanswered =
+          commit -> {
+            if (commit.isTransfer() && world.nowNanos() > until) {
+              cluster.unanswered = later -> false;
+              world.after(1, () -> lost = cluster.goBackTo(last, null));
+            }
+            return commit.isTransfer() && (world.nowNanos() > until || world.chance(0.4));
+          };
+    }
+
+    @Override
+    void judge(RunState report) {
+      Finding.Lost said = report.findings().get(0).lost();
+      long truly = lost.stream().filter(Commit::isTransfer).count();
+      require(
+          said.exact() ? said.transfers() == truly : said.transfers() <= truly,
+          Invariant.RIGHT_FINDING,
+          "lost " + truly,
+          report);
+      world.mark(said.exact() ? "exact" : "bounded");
     }
   }
 

@@ -3,6 +3,7 @@ package io.ledgerwatch.harness.sim;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.RunState;
+import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.harness.Roster;
 import io.ledgerwatch.harness.sim.Broken.Invariant;
 import io.ledgerwatch.harness.sim.store.Bug;
@@ -151,10 +152,13 @@ final class FleetSchedule extends RunSchedule {
         report);
   }
 
-  /** A lost commit has no position where replies give none, so only bounds can be asked. */
+  /** A commit that is in no reply and on no copy has no position. Its transfer is named. */
   private boolean isAt(Finding entry, long version) {
     return (modes.contains(Mode.OWN_POSITIONS) && plant.bug() == Bug.LOST_ACKED_COMMIT)
-        ? (entry.goodThrough() < version && version <= entry.badAt())
+        ? (entry.firstBadCommit() == null
+            && entry.goodThrough() < version
+            && version <= entry.badAt()
+            && TransferId.of(entry.transfers().get(0)).equals(plant.struck().get(0).id()))
         : Objects.equals(entry.firstBadCommit(), version);
   }
 

@@ -65,7 +65,10 @@ class LossSchedule extends RunSchedule {
   @Override
   final void judge(RunState report) {
     List<Commit> told = lost.stream().filter(one -> one.isTransfer() && isVouchedFor(one)).toList();
-    List<Commit> remembered = told.stream().filter(this::isRemembered).toList();
+    List<Commit> remembered =
+        told.stream()
+            .filter(one -> isRemembered(one) || truth.isSettledAsCommitted(one.id()))
+            .toList();
     if (lost.stream().allMatch(one -> one.heardBy() == null) && staying == null) {
       require(report.findings().isEmpty(), Invariant.NO_FALSE_ALARM, "nobody was told", report);
     }

@@ -66,14 +66,16 @@ public final class LossSearch extends Search {
 
   /**
    * The earliest lost transfers of several streams: by position, else in the order found. One that
-   * was settled with no position may be the earliest of all, so it is kept besides.
+   * was settled is kept besides, and one with no position if any: it may be the earliest of all.
    */
   static final class Earliest {
-    private @Nullable Transfer unplaced;
+    private @Nullable Transfer settled;
     private final List<Transfer> transfers = new ArrayList<>();
 
     public void add(Transfer lost) {
-      unplaced = unplaced == null && lost.settled() && lost.version() == 0 ? lost : unplaced;
+      if (lost.settled() && (settled == null || (settled.version() != 0 && lost.version() == 0))) {
+        settled = lost;
+      }
       int at = transfers.size();
       while (at > 0 && Acknowledged.BY_POSITION.compare(lost, transfers.get(at - 1)) < 0) {
         at--;
@@ -85,7 +87,7 @@ public final class LossSearch extends Search {
     }
 
     public List<Transfer> transfers() {
-      return Stream.concat(transfers.stream(), Stream.ofNullable(unplaced)).distinct().toList();
+      return Stream.concat(transfers.stream(), Stream.ofNullable(settled)).distinct().toList();
     }
   }
 

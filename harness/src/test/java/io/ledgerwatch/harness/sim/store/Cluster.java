@@ -54,6 +54,9 @@ public final class Cluster {
   /** What the adapter passes on of a copy's state. */
   public UnaryOperator<CopyState> telling = UnaryOperator.identity();
 
+  /** The commits whose clients are told that the outcome is unknown. */
+  public Predicate<Commit> unanswered = commit -> false;
+
   private final List<Commit> dropped = new ArrayList<>();
   private Predicate<Commit> drops = commit -> false;
   private long version;
@@ -106,6 +109,11 @@ public final class Cluster {
             commit -> commit.isTransfer() && commit.version > after && commit.version <= through);
   }
 
+  /** The transfers above a version, in order. */
+  public List<Commit> transfersAfter(long after) {
+    return log.stream().filter(commit -> commit.isTransfer() && commit.version > after).toList();
+  }
+
   public void arm(Plant plant) {
     plants.add(plant);
     plant.bug.armed(this, plant);
@@ -146,6 +154,15 @@ public final class Cluster {
     forked = false;
     silent = false;
     return lost;
+  }
+
+  /** Gives each account of every copy the balance that it had at a version, in place. */
+  public void takeBalancesBackTo(long last) {
+    for (SimCopy copy : copies.values()) {
+      for (long account = 0; account < bank.accounts(); account++) {
+        copy.rot(account, copy.value(account, copy.positionOf(last)));
+      }
+    }
   }
 
   boolean isDownstream(String copy) {
@@ -274,6 +291,9 @@ public final class Cluster {
       commit.answer = Commits.Status.UNKNOWN;
     } else {
       witness.decided(batch, t, commit.version);
+    }
+    if (unanswered.test(commit)) {
+      commit.answer = Commits.Status.UNKNOWN;
     }
     // Two bugs in one commit would hide each other.
     for (Plant plant : plants) {

@@ -160,7 +160,7 @@ public final class SimCopy {
     return positionOf(version());
   }
 
-  long positionOf(long version) {
+  public long positionOf(long version) {
     return positions.floorEntry(version).getValue();
   }
 

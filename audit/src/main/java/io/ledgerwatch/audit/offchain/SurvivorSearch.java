@@ -1,0 +1,122 @@
+package io.ledgerwatch.audit.offchain;
+
+import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.Decimal;
+import io.ledgerwatch.audit.Hash;
+import io.ledgerwatch.audit.Intents;
+import io.ledgerwatch.audit.Outcome;
+import io.ledgerwatch.audit.Receipt;
+import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.TransferId;
+import io.ledgerwatch.audit.capture.Capture;
+import io.ledgerwatch.audit.capture.Tallier;
+import io.ledgerwatch.audit.capture.Weights;
+import io.ledgerwatch.audit.copy.Present;
+import io.ledgerwatch.audit.join.Join;
+import io.ledgerwatch.audit.join.RecentReceipts;
+import io.ledgerwatch.audit.judge.Exhibit;
+import io.ledgerwatch.audit.judge.Text;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Holds the balances that survived a loss against the receipts that did. A store whose tables went
+ * back to different moments keeps receipts without their legs.
+ *
+ * @param undone the verified transfers that the copy's slots lack
+ */
+public record SurvivorSearch(
+    Bank bank, Join.State verified, Unverified log, Present copy, List<Transfer> undone) {
+  private static final int MAX_BALANCES = 32;
+
+  public boolean isWhole() {
+    return weight() == expectedWeight();
+  }
+
+  /**
+   * What there is to see of a copy that is not whole.
+   *
+   * @param rows the verified snapshot, without which no account can be named
+   * @param past the latest receipts, the last first
+   * @param lostAt the first position whose receipts are known to be gone
+   */
+  public Exhibit.Survivor exhibit(
+      String name, Optional<Capture> rows, List<RecentReceipts.Place> past, long lostAt) {
+    List<Exhibit.Balance> wrong =
+        new RemainsSearch(bank, log, copy).wrongBalances(rows, moves(), Integer.MAX_VALUE);
+    return new Exhibit.Survivor(
+        name,
+        expectedWeight(),
+        weight(),
+        wrong.stream().limit(MAX_BALANCES).toList(),
+        firstWithoutALeg(wrong, past, lostAt).orElse(null));
+  }
+
+  private long weight() {
+    Tallier tallier = new Tallier(bank);
+    copy.accounts().forEach(tallier::add);
+    return tallier.result().weight();
+  }
+
+  private long expectedWeight() {
+    long hashKey = Hash.key(bank.seed());
+    return moves()
+        .mapToLong(move -> Weights.move(0, hashKey, move))
+        .reduce(verified.weight(), Weights::plus);
+  }
+
+  /** From the verified snapshot to what the slots hold. */
+  private Stream<Receipt> moves() {
+    return Stream.concat(
+        log.keptBy(copy).map(Transfer::receipt),
+        undone.stream()
+            .map(one -> new Receipt(one.sequence(), one.to(), one.from(), one.amount())));
+  }
+
+  /**
+   * Takes each wrong account back, leg by leg, until it has the balance that it has now. Legs may
+   * add up to nothing, so an earlier one can be gone too. Empty unless that explains every account.
+   */
+  private Optional<Transfer> firstWithoutALeg(
+      List<Exhibit.Balance> wrong, List<RecentReceipts.Place> past, long lostAt) {
+    Map<Long, Long> errors = new HashMap<>();
+    for (Exhibit.Balance row : wrong) {
+      if (row.was() == null || Text.balance(row.is()) == Decimal.MALFORMED) {
+        return Optional.empty();
+      }
+      errors.put(row.key(), Text.balance(row.is()) - Text.balance(row.was()) - row.moved());
+    }
+    if (past.stream().limit(1).allMatch(last -> last.position() < lostAt)) {
+      // The transfers just before the loss were never read, so their order is not known.
+      Map<TransferId, Transfer> unplaced = new HashMap<>();
+      log.keptBy(copy).forEach(one -> unplaced.put(TransferId.of(one), one));
+      past.forEach(place -> unplaced.remove(place.id()));
+      unplaced.values().forEach(one -> errors.keySet().removeAll(List.of(one.from(), one.to())));
+    }
+    Intents intents = new Intents(bank);
+    for (RecentReceipts.Place place : past) {
+      if (!errors.isEmpty() && place.position() < lostAt && log.isKept(copy, place.id())) {
+        Receipt it = intents.draw(place.id().stream(), place.id().sequence());
+        errors.computeIfPresent(
+            it.from(), (key, by) -> by == it.amount() ? null : by - it.amount());
+        errors.computeIfPresent(it.to(), (key, by) -> by == -it.amount() ? null : by + it.amount());
+        if (errors.isEmpty()) {
+          return Optional.of(
+              new Transfer(
+                  place.id().stream(),
+                  it.sequence(),
+                  it.from(),
+                  it.to(),
+                  it.amount(),
+                  Outcome.COMMITTED,
+                  place.position(),
+                  false));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+}
