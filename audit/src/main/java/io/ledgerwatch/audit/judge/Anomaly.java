@@ -76,6 +76,21 @@ public record Anomaly(
         remark);
   }
 
+  Anomaly as(Kind other) {
+    return new Anomaly(
+        other,
+        copies,
+        examined,
+        blame,
+        commit,
+        goodThrough,
+        badAt,
+        transfers,
+        accounts,
+        lost,
+        remark);
+  }
+
   /** An anomaly of one commit. */
   static Anomaly at(
       Kind kind,

@@ -1,5 +1,6 @@
 package io.ledgerwatch.audit.judge;
 
+import java.util.function.Predicate;
 import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Kind;
@@ -57,6 +58,7 @@ record Event(
                         ReadRule.takesBack(
                             other.exhibit(), entry.getValue().exhibit(), entry.getKey())));
     SlotEffects.apply(judge.setting(), all);
+    LossRule.apply(all);
     SurvivorRule.apply(all);
     Precedence.apply(all);
     List<Anomaly> causes = all.stream().map(Map.Entry::getKey).toList();
@@ -249,6 +251,24 @@ record Event(
   /** Whether one of its accounts is wrong in a later event. */
   boolean involves(Event later) {
     return !Collections.disjoint(accounts, later.wrongAccounts());
+  }
+
+  /**
+   * Whether a listed step has a wrong account that none of its transfers links to one that was
+   * wrong already. Commits that share a version can carry an old error and make a new one.
+   */
+  boolean hasAFaultBeyond(Predicate<Long> wasWrong) {
+    Set<Long> unexplained = new HashSet<>(wrongAccounts());
+    unexplained.removeIf(wasWrong);
+    anomalies.stream()
+        .flatMap(anomaly -> anomaly.transfers().stream())
+        .map(one -> List.of(one.from(), one.to()))
+        .filter(legs -> legs.stream().anyMatch(wasWrong))
+        .forEach(unexplained::removeAll);
+    return !unexplained.isEmpty()
+        && !isInherited()
+        && exhibit() instanceof Exhibit.Step step
+        && step.grain() == Exhibit.Grain.POSITION;
   }
 
   /** Whether an account is off by the same amount in both, or by one that is not known. */

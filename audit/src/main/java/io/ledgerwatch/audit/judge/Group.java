@@ -47,6 +47,19 @@ final class Group {
     events.add(later);
   }
 
+  /** Each copy shows a damaged row at its own time, so two entries can grow to the same copies. */
+  boolean isRepeatedBy(Group later) {
+    return cause().is(Kind.DAMAGED_ROW)
+        && later.cause().is(Kind.DAMAGED_ROW)
+        && blamed.equals(later.blamed);
+  }
+
+  void addAll(Group later) {
+    events.addAll(later.events);
+    carried.addAll(later.carried);
+    presumed.addAll(later.presumed);
+  }
+
   Event cause() {
     return events.get(0);
   }

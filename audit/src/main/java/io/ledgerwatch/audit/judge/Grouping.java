@@ -60,16 +60,26 @@ public final class Grouping {
         }
       }
     }
-    return groups.stream()
+    List<Group> merged = new ArrayList<>();
+    for (Group group : groups) {
+      merged.stream()
+          .filter(earlier -> earlier.isRepeatedBy(group))
+          .findFirst()
+          .ifPresentOrElse(earlier -> earlier.addAll(group), () -> merged.add(group));
+    }
+    return merged.stream()
         .map(group -> new Entry(Writeup.finding(group), filings(group)))
         .sorted(Comparator.comparing(Entry::finding, Finding.ORDER))
         .toList();
   }
 
   private static boolean joins(List<Group> groups, Event event, List<Relation> relations) {
+    boolean ownFault =
+        event.hasAFaultBeyond(
+            account -> groups.stream().anyMatch(group -> group.any(one -> one.accounts().contains(account))));
     for (Relation relation : relations) {
       for (Group group : groups) {
-        if (relation.holds(group, event)) {
+        if (!(ownFault && relation.goesByAccount()) && relation.holds(group, event)) {
           group.add(event, relation);
           return true;
         }

@@ -8,8 +8,10 @@ import io.ledgerwatch.audit.Kind;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.judge.Exhibit.Slot;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -98,6 +100,28 @@ final class LossRule {
             List.of(),
             lost ? new Finding.Lost(1, told.amount(), false) : null,
             "Its worker handed that reply in after the transfer had been settled."));
+  }
+
+  /**
+   * One transfer that no slot has may never have been applied. If the history of a copy that now
+   * lacks it has shown it, that copy went back.
+   */
+  static void apply(List<Map.Entry<Anomaly, Filing>> all) {
+    List<Exhibit> exhibits = all.stream().map(entry -> entry.getValue().exhibit()).toList();
+    all.replaceAll(
+        entry ->
+            entry.getValue().exhibit() instanceof Exhibit.Loss
+                    && entry.getKey().kind() == Kind.MISSING_COMMIT
+                    && exhibits.stream().anyMatch(other -> hadIt(other, entry.getKey()))
+                ? Map.entry(entry.getKey().as(Kind.LOST_HISTORY), entry.getValue())
+                : entry);
+  }
+
+  private static boolean hadIt(Exhibit exhibit, Anomaly loss) {
+    return exhibit instanceof Exhibit.Placement placement
+        && placement.id().equals(TransferId.of(loss.transfers().get(0)))
+        && placement.copies().stream()
+            .anyMatch(shown -> !shown.receipts().isEmpty() && loss.copies().contains(shown.copy()));
   }
 
   private static boolean holds(Slot slot, @Nullable Transfer transfer) {

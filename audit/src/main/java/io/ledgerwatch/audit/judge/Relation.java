@@ -238,6 +238,11 @@ enum Relation {
 
   abstract boolean holds(Group group, Event later);
 
+  /** Whether one account is enough for it, though the event may have others. */
+  boolean goesByAccount() {
+    return this == SAME_ACCOUNT || this == READ_AND_WRITTEN;
+  }
+
   Reach reach(Group group, Event later) {
     return reach;
   }

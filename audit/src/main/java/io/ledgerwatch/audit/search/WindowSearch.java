@@ -350,7 +350,9 @@ public final class WindowSearch {
       List<Change> rows = new ArrayList<>();
       for (int i : side.history.writes(id)) {
         long own = side.history.own(i);
-        long position = position(side, own, besides(side, own, id));
+        // A step that was worked out from reads may hold a whole window of sound commits.
+        boolean alone = side.grain == Grain.READS && !side.history.repeats(i);
+        long position = position(side, own, alone ? List.of(id) : besides(side, own, id));
         if (side.grain == Grain.READS
             && writes.isEmpty()
             && logged != null

@@ -21,7 +21,6 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each relation, with a pair that it joins and a near one that it must leave apart. */
 class RelationTest {
@@ -38,6 +37,7 @@ class RelationTest {
     final long at;
     long after;
     long account = 7;
+    Long besides;
     String value = "101";
     long sequence;
     List<String> examined = ALL;
@@ -71,6 +71,11 @@ class RelationTest {
 
     Seen in(long other) {
       account = other;
+      return this;
+    }
+
+    Seen andIn(long other) {
+      besides = other;
       return this;
     }
 
@@ -120,7 +125,10 @@ class RelationTest {
       Transfer transfer =
           new Transfer(1, sequence, account, 50 + at, 1, Outcome.COMMITTED, at, false);
       Map<String, String> actual = copies.stream().collect(Collectors.toMap(c -> c, c -> value));
-      List<Finding.Account> accounts = List.of(new Finding.Account(account, 100L, actual));
+      List<Finding.Account> accounts =
+          Stream.concat(Stream.of(account), Stream.ofNullable(besides))
+              .map(one -> new Finding.Account(one, 100L, actual))
+              .toList();
       Anomaly anomaly =
           new Anomaly(
               kind, copies, examined, blame, at, after, at, List.of(transfer), accounts, null, "");
@@ -129,7 +137,7 @@ class RelationTest {
           List.of(anomaly),
           List.of(filing),
           Set.copyOf(copies),
-          Set.of(account),
+          accounts.stream().map(Finding.Account::account).collect(Collectors.toSet()),
           Set.of(TransferId.of(transfer)));
     }
   }
@@ -259,6 +267,15 @@ class RelationTest {
   }
 
   @Test
+  void aSharedVersionThatCarriesAnErrorCanHaveAFaultOfItsOwn() {
+    Seen torn = seen(Kind.MISSING_LEG, "a", 10);
+    Seen both = seen(Kind.WRONG_AMOUNT, "a", 20).andIn(8);
+    assertThat(entries(torn, both)).containsExactly("missing-leg a", "wrong-amount a");
+    assertThat(entries(torn, seen(Kind.STRAY_WRITE, "a", 15).in(8), both))
+        .containsExactly("missing-leg a", "stray-write a");
+  }
+
+  @Test
   void aTransferCarriesTheSameErrorFromACopyThatIsRead() {
     Seen everywhere = seen(Kind.WRONG_AMOUNT, "a b c sink", 20);
     joins(Relation.READ_AND_WRITTEN, seen(Kind.MISSING_LEG, "a", 10), everywhere);
@@ -353,9 +370,6 @@ class RelationTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "damage to two rows is two entries if one copy has narrower bounds for one of them",
-      withExceptions = AssertionError.class)
   void damageToTwoRowsOfEveryCopyIsOneEntry() {
     assertThat(
             entries(

@@ -9,8 +9,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -30,16 +33,6 @@ class PostgresGapIT {
   /** One more than the sequence number of the last transfer in a slot. */
   private static final String REACHED =
       "CASE WHEN body LIKE '% 0' THEN split_part(body, ' ', 2)::int ELSE split_part(body, ' ', 1)::int + 1 END";
-
-  /** Those whose balance is not the opening one plus what the receipts say. No slot is reused. */
-  private static final String WRONG_ACCOUNTS =
-      """
-      SELECT id FROM (
-        SELECT id, balance - 1000 AS error FROM ledgerwatch.account
-        UNION ALL
-        SELECT split_part(body, ' ', leg)::int, (5 - 2 * leg) * split_part(body, ' ', 4)::int
-        FROM ledgerwatch.receipt, generate_series(2, 3) leg
-      ) errors GROUP BY id HAVING sum(error) <> 0""";
 
   private static final Pattern COMMIT =
       Pattern.compile("tx: +(\\d+), lsn: (\\S+), .* desc: COMMIT");
@@ -94,7 +87,7 @@ class PostgresGapIT {
       // Only receipts that the audit has read have a place.
       await()
           .atMost(Duration.ofMinutes(1))
-          .until(() -> run.report().get("verified_through").asLong() > receiptsKeptThrough);
+          .until(() -> run.report().at("/verified_through/primary").asLong(0) > receiptsKeptThrough);
 
       JsonNode violation = expectTheResetAsTheServersShowIt(run, Optional.of(accounts));
       assertThat(Long.parseLong(violation.get("bad_at").asString()))
@@ -122,7 +115,7 @@ class PostgresGapIT {
     sql(1, "DO $$ BEGIN FOR n IN 1..5000 LOOP PERFORM txid_current(); COMMIT; END LOOP; END $$");
     String receipts = "SELECT id || ' ' || " + REACHED;
     List<String> left = sql(1, receipts + " FROM ledgerwatch.receipt").lines().toList();
-    List<String> wrong = sql(1, WRONG_ACCOUNTS).lines().toList();
+    Map<String, Long> leftBalances = balances(1);
     tool("pg_ctl", "stop", "-mfast", "-D", "1");
     folder.start(List.of("mv", "1", "0")).expect(0);
     start(0);
@@ -139,6 +132,15 @@ class PostgresGapIT {
             .toList();
     List<String> lost =
         all.stream().filter(row -> !left.contains(row[0])).map(row -> row[1]).toList();
+    Map<String, Long> right = balances(1);
+    for (String[] row : all) {
+      String[] receipt = row[2].split(" ", -1);
+      long undone = lost.contains(row[1]) ? Long.parseLong(receipt[3]) : 0;
+      right.merge(receipt[1], undone, Long::sum);
+      right.merge(receipt[2], -undone, Long::sum);
+    }
+    right.entrySet().removeAll(leftBalances.entrySet());
+    Set<String> wrong = right.keySet();
     List<String> ofWrongAccounts =
         all.stream()
             .filter(
@@ -212,6 +214,15 @@ class PostgresGapIT {
     return Long.parseLong(place);
   }
 
+  private Map<String, Long> balances(int server) throws Exception {
+    Map<String, Long> balances = new HashMap<>();
+    sql(server, "SELECT id, balance FROM ledgerwatch.account")
+        .lines()
+        .map(row -> row.split("\\|", -1))
+        .forEach(row -> balances.put(row[0], Long.parseLong(row[1])));
+    return balances;
+  }
+
   private static void goOn(Run run) throws Exception {
     long committed = run.report().at("/transfers/committed").asLong();
     await()
@@ -227,6 +238,8 @@ class PostgresGapIT {
             .limit(servers)
             .map(port -> "'127.0.0.1:" + port + "'")
             .collect(Collectors.joining(",", "store.endpoints=[", "]")),
+        // So many slots that none is used twice, and the receipts list every transfer.
+        "load.workers=256",
         "store.options.user_file=" + Files.writeString(dir.resolve("user"), "postgres"),
         "store.options.password_file=" + Files.writeString(dir.resolve("password"), PASSWORD));
   }

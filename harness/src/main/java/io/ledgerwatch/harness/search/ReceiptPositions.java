@@ -35,9 +35,8 @@ record ReceiptPositions(Loop loop, Auditors auditors, ToLongFunction<String> sta
     Layout layout = auditors.layout();
     List<Shown> inexact =
         placement.copies().stream()
-            .filter(
-                shown ->
-                    !layout.listsCommits(shown.copy()) && layout.hasMembersPositions(shown.copy()))
+            .filter(shown -> !layout.listsCommits(shown.copy()))
+            .filter(shown -> layout.hasMembersPositions(shown.copy()) || !isPlaced(shown))
             .filter(shown -> !shown.receipts().isEmpty() && end.readOn().contains(shown.copy()))
             .toList();
     return auditors
@@ -51,19 +50,29 @@ record ReceiptPositions(Loop loop, Auditors auditors, ToLongFunction<String> sta
                     placement.copies().stream().map(shown -> refine(shown, answers)).toList()));
   }
 
+  private static boolean isPlaced(Shown shown) {
+    return shown.receipts().stream().allMatch(write -> write.position() == write.commit());
+  }
+
   private CompletableFuture<Capture> slotHistory(Shown shown) {
     KeyRange slot = KeyRange.single(shown.receipts().get(0).slot().key());
     return auditors.read(
         Piece.history(shown.copy(), slot, start.applyAsLong(shown.copy()), end.own(shown.copy())));
   }
 
-  /** A copy with positions of its own takes those of a member. */
+  /** A copy with positions of its own takes those of a member, if one shows the transfer. */
   private Shown refine(Shown shown, Map<Shown, Capture> answers) {
     if (auditors.layout().listsCommits(shown.copy())) {
       return shown;
     }
+    Layout layout = auditors.layout();
+    boolean byItself = !layout.hasMembersPositions(shown.copy()) && !isPlaced(shown);
+    Stream<Capture> ofMembers =
+        answers.entrySet().stream()
+            .filter(answer -> !byItself && layout.hasMembersPositions(answer.getKey().copy()))
+            .map(Map.Entry::getValue);
     List<Exhibit.Change> exact =
-        Stream.concat(Stream.ofNullable(answers.get(shown)), answers.values().stream())
+        Stream.concat(Stream.ofNullable(answers.get(shown)), ofMembers)
             .flatMap(answer -> RowSearch.changes(answer).stream())
             .toList();
     List<Write> writes =
@@ -73,7 +82,12 @@ record ReceiptPositions(Loop loop, Auditors auditors, ToLongFunction<String> sta
                     exact.stream()
                         .filter(change -> Objects.equals(change.after(), write.slot().after()))
                         .findFirst()
-                        .map(change -> new Write(change.own(), change.own(), write.slot()))
+                        .map(
+                            change ->
+                                new Write(
+                                    byItself ? write.position() : change.own(),
+                                    change.own(),
+                                    write.slot()))
                         .orElse(write))
             .toList();
     return new Shown(shown.copy(), shown.numbered(), shown.heartbeatAt(), writes, shown.rows());

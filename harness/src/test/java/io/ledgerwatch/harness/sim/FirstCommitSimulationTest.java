@@ -39,6 +39,16 @@ class FirstCommitSimulationTest {
   }
 
   @Test
+  void withNoRowHistoryACopysOwnNumberIsThatOfTheCommit() {
+    assertThat(
+            Schedules.requireAllHold(
+                3,
+                Schedules.withModes(
+                    SkipOnTheFirstMember::new, Mode.OWN_POSITIONS, Mode.NO_HISTORY)))
+        .containsKey("named by a copy's own position");
+  }
+
+  @Test
   void aCopyThatWasSeenToLackTheLossStaysBlamedWhenItGoesAway() {
     assertThat(Schedules.requireAllHold(4, RestoreAndAbsence::new)).containsKey("went away");
   }
@@ -46,6 +56,18 @@ class FirstCommitSimulationTest {
   @Test
   void noCommitIsProvenFirstWithoutTheLog() {
     assertThat(Schedules.requireAllHold(8, LieAndDeadLog::new)).containsKey("the later one named");
+  }
+
+  private static final class SkipOnTheFirstMember extends BugSchedule {
+    SkipOnTheFirstMember(long seed) {
+      super(seed);
+      troubled = false;
+    }
+
+    @Override
+    void plan() {
+      underLoad(300, 2000, () -> arm(new Plant(Bug.SKIPPED_ENTRY, "primary", 1)));
+    }
   }
 
   private abstract static class LateAudit extends RunSchedule {

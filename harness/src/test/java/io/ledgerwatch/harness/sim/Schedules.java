@@ -1,5 +1,6 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.sim.store.Mode;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +46,16 @@ final class Schedules {
     }
     System.out.println("Of " + played + " schedules, those with each marker: " + markers);
     return markers;
+  }
+
+  /** For each seed, the first of its own thousand schedules that draws all of some modes. */
+  static LongFunction<Schedule> withModes(LongFunction<RunSchedule> schedules, Mode... modes) {
+    return seed ->
+        LongStream.range(1000 * seed, 1000 * (seed + 1))
+            .mapToObj(schedules)
+            .filter(one -> one.modes.containsAll(List.of(modes)))
+            .findFirst()
+            .orElseThrow();
   }
 
   /** Whether any of so many schedules breaks this invariant. */

@@ -1,0 +1,64 @@
+package io.ledgerwatch.audit.judge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.Check;
+import io.ledgerwatch.audit.Finding;
+import io.ledgerwatch.audit.Outcome;
+import io.ledgerwatch.audit.Streams;
+import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.TransferId;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** The transfer at version 181 is in no copy's slot, and no heartbeat went with it. */
+class LossOfOneTransferTest {
+  private static final List<String> ALL = List.of("a", "b", "c", "follower");
+  private static final Judge JUDGE =
+      new Judge(new Setting(new Bank(1, 99, 9900, 0, 5), ALL, false, true));
+  private static final Transfer TOLD = new Transfer(1, 0, 3, 4, 5, Outcome.COMMITTED, 181, false);
+  private static final Exhibit LOSS =
+      new Exhibit.Loss(
+          null,
+          TOLD,
+          181,
+          150,
+          190,
+          new Finding.Lost(1, 5, true),
+          ALL.stream().map(copy -> new Exhibit.Slot(copy, true, null)).toList());
+
+  @Test
+  void itIsLostHistoryIfSomeCopiesHadShownIt() {
+    Exhibit placement =
+        new Exhibit.Placement(
+            TransferId.of(TOLD),
+            TOLD,
+            List.of(
+                shown("a", true), shown("b", false), shown("c", true), shown("follower", false)));
+    assertThat(entries(LOSS, placement)).containsExactly("lost-history-181-a-b-c-follower");
+  }
+
+  @Test
+  void otherwiseItMayNeverHaveBeenApplied() {
+    assertThat(entries(LOSS)).containsExactly("missing-commit-181-a-b-c-follower");
+  }
+
+  private static Exhibit.Shown shown(String copy, boolean has) {
+    Exhibit.Change slot = new Exhibit.Change(181, Streams.slotKey(1, 0, 64), null, "0 3 4 5");
+    List<Exhibit.Write> writes = has ? List.of(new Exhibit.Write(181, 181, slot)) : List.of();
+    return new Exhibit.Shown(copy, true, 183, writes, List.of());
+  }
+
+  private static List<String> entries(Exhibit... exhibits) {
+    List<Filing> filings =
+        Stream.of(exhibits)
+            .map(one -> new Filing(one, Check.LEDGER, Instant.EPOCH, Instant.EPOCH, List.of()))
+            .toList();
+    return Grouping.entries(JUDGE, filings, SearchExtent.through(ALL, 200)).stream()
+        .map(entry -> entry.finding().id())
+        .toList();
+  }
+}
