@@ -85,6 +85,13 @@ public record BranchSearch(
         .toList();
   }
 
+  /** The rows of the acknowledged transfers that a suspect has and most lack, the earliest first. */
+  public Stream<Long> slotsOfStranded(String copy) {
+    return stranded(copy).stream()
+        .sorted(Comparator.comparingLong(Unverified.Logged::position))
+        .map(one -> log.slotKey(one.id()));
+  }
+
   /**
    * What there is to see of a suspect.
    *

@@ -167,6 +167,10 @@ public final class Unverified {
     return copy.reached(id, slots) > id.sequence();
   }
 
+  long slotKey(TransferId id) {
+    return Streams.slotKey(id.stream(), id.sequence(), slots);
+  }
+
   Stream<Transfer> keptBy(Present copy) {
     return all().filter(one -> isIn(copy, one)).map(this::transfer);
   }

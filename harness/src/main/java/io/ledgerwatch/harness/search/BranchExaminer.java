@@ -1,5 +1,6 @@
 package io.ledgerwatch.harness.search;
 
+import java.util.stream.Stream;
 import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.audit.Check;
@@ -41,6 +42,7 @@ final class BranchExaminer {
           "Found the first write that most of them lack in that member's own history.");
 
   private static final int REMEMBERED = 64;
+  private static final int MAX_ROWS = 128;
 
   private final CopySource source;
   private final Windows windows;
@@ -114,7 +116,7 @@ final class BranchExaminer {
             members,
             copy ->
                 source
-                    .tail(copy, KeyRange.single(Heartbeat.KEY), verified.own(copy))
+                    .tail(copy, KeyRange.single(Heartbeat.KEY), List.of(Heartbeat.KEY), verified.own(copy))
                     .thenApply(Optional::of));
     return each(members, copy -> source.present(copy, false))
         .thenCompose(
@@ -170,12 +172,21 @@ final class BranchExaminer {
         .findFirst();
   }
 
-  /** Slots place a transfer without any history. A marker needs its row's. */
-  private CompletableFuture<HistoryTail> tail(String copy, long after) {
-    return unkept()
-        .filter(any -> source.store().kind(copy).history() == CopyKind.History.NONE)
-        .map(write -> source.tailOfRows(copy, List.of(Heartbeat.KEY, write.key()), after))
-        .orElseGet(() -> source.tail(copy, KeyRange.ALL, after));
+  /** With no row history, it is that of the rows which can show what a member did alone. */
+  private CompletableFuture<HistoryTail> tail(BranchSearch search, String copy, long after) {
+    Stream<Long> markers = source.keeper().facts().part(Markers.NONE).byKey().keySet().stream();
+    return source.tail(
+        copy,
+        KeyRange.ALL,
+        Stream.of(
+                Stream.of(Heartbeat.KEY),
+                unkept().stream().map(Exhibit.Unkept::key),
+                search.slotsOfStranded(copy).limit(MAX_ROWS),
+                markers.sorted().limit(MAX_ROWS))
+            .flatMap(some -> some)
+            .distinct()
+            .toList(),
+        after);
   }
 
   private CompletableFuture<List<Boolean>> examineAll(
@@ -193,7 +204,7 @@ final class BranchExaminer {
   /** Completes with whether it is settled if the suspect is to blame. */
   private CompletableFuture<Boolean> examine(
       BranchSearch search, String copy, Window verified, boolean exact, Instant since) {
-    return tail(copy, verified.own(copy))
+    return tail(search, copy, verified.own(copy))
         .thenApply(
             tail -> {
               Exhibit.Branch branch =

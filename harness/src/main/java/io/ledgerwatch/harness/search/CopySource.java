@@ -85,8 +85,11 @@ record CopySource(
     return read(copy, range, after);
   }
 
-  /** The same for a copy with old reads and no history, where it is worked out for single rows. */
-  CompletableFuture<HistoryTail> tailOfRows(String copy, List<Long> keys, long after) {
+  /** The same, but on a copy with old reads and no history it is worked out for some rows. */
+  CompletableFuture<HistoryTail> tail(String copy, KeyRange range, List<Long> keys, long after) {
+    if (store.kind(copy).history() != CopyKind.History.NONE) {
+      return tail(copy, range, after);
+    }
     return Futures.all(keys.stream().map(key -> read(copy, KeyRange.single(key), after)).toList())
         .thenApply(HistoryTail::merge);
   }

@@ -52,6 +52,7 @@ final class OffChainSchedule extends RunSchedule {
   private long tiedNanos;
 
   private long thirdStaysNanos;
+  private boolean losesTheLeader;
 
   /** The members divide while one is away, for good or for a time. */
   static OffChainSchedule tied(long seed) {
@@ -65,6 +66,14 @@ final class OffChainSchedule extends RunSchedule {
     OffChainSchedule run = new OffChainSchedule(seed, Fate.SPLITS, Duration.ZERO);
     run.troubled = false;
     run.thirdStaysNanos = 1000 * World.MILLISECOND;
+    return run;
+  }
+
+  /** The leader dies soon after the other side has begun to take writes. */
+  static OffChainSchedule losingTheLeader(long seed) {
+    OffChainSchedule run = new OffChainSchedule(seed, Fate.SPLITS, Duration.ZERO);
+    run.troubled = false;
+    run.losesTheLeader = true;
     return run;
   }
 
@@ -127,12 +136,21 @@ final class OffChainSchedule extends RunSchedule {
         truth.distrustStore();
         world.after(
             thirdStaysNanos + world.nanosBetween(0, 1500),
-            () -> outcast.takeWrites(Commits.Status.COMMITTED));
+            this::takeAcknowledged);
       }
       default -> {}
     }
     if (fate.name().startsWith("HALTS")) {
       world.after(world.nanosBetween(1000, 1500), outcast::halt);
+    }
+  }
+
+  private void takeAcknowledged() {
+    outcast.takeWrites(Commits.Status.COMMITTED);
+    if (losesTheLeader) {
+      world.after(
+          world.nanosBetween(100, 900),
+          () -> leader().ifPresent(node -> faults.kill(node, 2000 * World.MILLISECOND)));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.sim.store.Mode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -42,6 +43,14 @@ class OffChainSimulationTest {
   @Test
   void aMemberThatIsLostAfterItWentOnWithTheOthersStillOutvotesASplit() {
     assertThat(Schedules.requireAllHold(6, OffChainSchedule::outvoted))
+        .containsKey("one side named");
+  }
+
+  @Test
+  void aSplitIsBlamedOnTheSideThatLeftWithNoRowHistoryThoughTheLeaderDies() {
+    assertThat(
+            Schedules.requireAllHold(
+                6, Schedules.withModes(OffChainSchedule::losingTheLeader, Mode.NO_HISTORY)))
         .containsKey("one side named");
   }
 
