@@ -32,15 +32,17 @@ one let a swap reach into the other bug's account, and one refused a copy's own 
 
 With new seeds, 10,000 schedules of a reseed and a bug then had no failure, where 15 had failed before. Of 10,000 schedules of disks none passed wrongly, and five were inexact.
 
-| once in about | what happens | why it stays |
+| once in about | what happened | now |
 |---|---|---|
-| 2,000 of two bugs | The second strikes in a shared version that also carries the first one's error, and joins its entry. | Asking that every wrong account be explained would make a third entry wherever a version carries both errors. Not built. |
-| 1,500 off the chain | Damage to two rows on every copy is two entries, as one copy has exact bounds for one of them. | |
-| 8,000 sound runs | With no row history, a slot's last aborted transfer is verified and has left all three log nodes, so the close waits for its outcome in vain. | Taking it for aborted would give a stale leader a false step. |
-| 8,000 with an absent copy | With the first member gone for good and the search's attempts spent in a partition, a commit that was refused and applied ends as inconclusive. | |
-| 10,000 of disks | An auditor keeps a capture from before a restore that every witness has forgotten, so the loss is called an undone commit. | |
-| 10,000 bugs | A wrong listing is called damage at rest, after the leader has lost the store. | |
-| 10,000 with an absent copy | A search that is repeated after the ending files half of a swap, until the next window has been searched again. | |
+| 2,000 of two bugs | The second strikes in a shared version that also carries the first one's error, and joins its entry. | Mended. A step joins by an account only if some entry explains each of its wrong ones, so a version with both errors makes no third. `RelationTest.aSharedVersionThatCarriesAnErrorCanHaveAFaultOfItsOwn`. |
+| 1,500 off the chain | Damage to two rows on every copy is two entries, as one copy has exact bounds for one of them. | Mended. Entries of damaged rows that end with the same copies are one. `RelationTest.damageToTwoRowsOfEveryCopyIsOneEntry`. |
+| 10,000 bugs | A wrong listing is called damage at rest, after the leader has lost the store. | [Mended](wrong-listing-never-asked-again.md). |
+| 8,000 sound runs | With no row history, a slot's last aborted transfer is verified and has left all three log nodes, so the close waits for its outcome in vain. | ROW3 |
+| 8,000 with an absent copy | With the first member gone for good and the search's attempts spent in a partition, a commit that was refused and applied ends as inconclusive. | Not seen again in 116 schedules that aimed at it: the leader or all nodes were cut off from the log, the other auditor or the store for up to 20 s, around the failed check. Nothing was changed, and no test shows it. |
+| 10,000 of disks | An auditor keeps a capture from before a restore that every witness has forgotten, so the loss is called an undone commit. | It stays. The capture shows that the commit was applied, and the rows that it is gone. Nothing that is left shows that it was acknowledged, which `lost-history` would claim. |
+| 10,000 with an absent copy | A search that is repeated after the ending files half of a swap, until the next window has been searched again. | Open. Dropping exhibits that come after an ending would make a merge depend on its order. A relation that takes the half for an effect would name the second commit when the half is the first. `RelationTest.halfOfASwapJoinsItsEntry` is expected to fail. |
+
+The first two were mended from these descriptions. Their seeds were not kept, so they were not played again.
 
 ## The last sweep
 
@@ -52,6 +54,4 @@ Sixteen times CI's count of every seeded test, on new seeds and with deputies, w
 | 9540005 | a store that goes back, with cells | A later commit was named as proven first. | [mended](window-read-across-a-restore.md) |
 | 9440150 | a store that goes back | The follower was listed as not examined, though an earlier look had read it. | [mended](slow-taken-for-silent.md) |
 | 9540071 | a gap | A downstream follower was listed as not examined. | The schedule was wrong: such a follower is not judged by its slots, and its history showed nothing. |
-| 9540007 | a split brain, with no row history | `lost-history` is blamed on the side that stayed. | Open. Only the leader had seen that the other side's transfers were recorded after a heartbeat that it lacks, and the leader was killed. |
-
-The seven under "What is left" are open too. `RelationTest.damageToTwoRowsOfEveryCopyIsOneEntry` shows the second, and is expected to fail.
+| 9540007 | a split brain, with no row history | `lost-history` is blamed on the side that stayed. | [mended](split-without-row-history.md) |

@@ -1,6 +1,5 @@
 package io.ledgerwatch.audit.judge;
 
-import java.util.function.Predicate;
 import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Kind;
@@ -16,6 +15,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

@@ -76,7 +76,9 @@ public final class Grouping {
   private static boolean joins(List<Group> groups, Event event, List<Relation> relations) {
     boolean ownFault =
         event.hasAFaultBeyond(
-            account -> groups.stream().anyMatch(group -> group.any(one -> one.accounts().contains(account))));
+            account ->
+                groups.stream()
+                    .anyMatch(group -> group.any(one -> one.accounts().contains(account))));
     for (Relation relation : relations) {
       for (Group group : groups) {
         if (!(ownFault && relation.goesByAccount()) && relation.holds(group, event)) {

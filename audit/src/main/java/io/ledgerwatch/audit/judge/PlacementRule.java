@@ -67,7 +67,8 @@ final class PlacementRule {
     // If it belongs after the heartbeat, a copy that was read only that far is right to lack it.
     boolean due = right.getKey().heartbeatAt() == 0 || !isLate(right.getKey(), place);
     // Reads show a receipt again once a slot that was set back is right. It was due before.
-    due &= setting.listsCommits() || transfer.version() == 0 || transfer.version() >= place.position();
+    due &=
+        setting.listsCommits() || transfer.version() == 0 || transfer.version() >= place.position();
     for (Shown shown : exhibit.copies()) {
       if (due && shown.receipts().isEmpty()) {
         String remark =

@@ -85,7 +85,9 @@ public record BranchSearch(
         .toList();
   }
 
-  /** The rows of the acknowledged transfers that a suspect has and most lack, the earliest first. */
+  /**
+   * The rows of the acknowledged transfers that a suspect has and most lack, the earliest first.
+   */
   public Stream<Long> slotsOfStranded(String copy) {
     return stranded(copy).stream()
         .sorted(Comparator.comparingLong(Unverified.Logged::position))

@@ -23,11 +23,13 @@ class ReceiptSeenAgainTest {
 
   private static List<String> blamedIfTold(long version) {
     Transfer told = new Transfer(1, 64, 3, 4, 5, Outcome.COMMITTED, version, false);
-    Exhibit.Change slot = new Exhibit.Change(200, Streams.slotKey(1, 64, 64), "0 1 2 3", "64 3 4 5");
+    Exhibit.Change slot =
+        new Exhibit.Change(200, Streams.slotKey(1, 64, 64), "0 1 2 3", "64 3 4 5");
     List<Exhibit.Shown> copies =
         List.of(
             new Exhibit.Shown("a", false, 200, List.of(), List.of()),
-            new Exhibit.Shown("b", false, 200, List.of(new Exhibit.Write(200, 200, slot)), List.of()));
+            new Exhibit.Shown(
+                "b", false, 200, List.of(new Exhibit.Write(200, 200, slot)), List.of()));
     return JUDGE.anomalies(new Exhibit.Placement(TransferId.of(told), told, copies)).stream()
         .flatMap(anomaly -> anomaly.copies().stream())
         .toList();

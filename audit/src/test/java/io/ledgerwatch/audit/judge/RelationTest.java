@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each relation, with a pair that it joins and a near one that it must leave apart. */
 class RelationTest {
@@ -377,6 +378,18 @@ class RelationTest {
                 seen(Kind.DAMAGED_ROW, "b c sink", 21).since(6),
                 seen(Kind.DAMAGED_ROW, "a b c sink", 20).since(6).in(8)))
         .hasSize(1);
+  }
+
+  /** The other half is in the next window, which a search that began anew has yet to reach. */
+  @Test
+  @ExpectedToFail(
+      value = "half of a swap across a heartbeat is an entry of its own, against the sound copies",
+      withExceptions = AssertionError.class)
+  void halfOfASwapJoinsItsEntry() {
+    assertThat(
+            entries(
+                seen(Kind.MISPLACED_COMMIT, "sink", 10), seen(Kind.MISSING_COMMIT, "a b c", 11)))
+        .containsExactly("misplaced-commit sink");
   }
 
   @Test

@@ -87,7 +87,8 @@ class PostgresGapIT {
       // Only receipts that the audit has read have a place.
       await()
           .atMost(Duration.ofMinutes(1))
-          .until(() -> run.report().at("/verified_through/primary").asLong(0) > receiptsKeptThrough);
+          .until(
+              () -> run.report().at("/verified_through/primary").asLong(0) > receiptsKeptThrough);
 
       JsonNode violation = expectTheResetAsTheServersShowIt(run, Optional.of(accounts));
       assertThat(Long.parseLong(violation.get("bad_at").asString()))

@@ -1,7 +1,5 @@
 package io.ledgerwatch.harness.search;
 
-import java.util.stream.Stream;
-import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Heartbeat;
@@ -31,6 +29,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Looks for a member that has writes which the others lack, because it took them on its own. */
@@ -116,7 +115,11 @@ final class BranchExaminer {
             members,
             copy ->
                 source
-                    .tail(copy, KeyRange.single(Heartbeat.KEY), List.of(Heartbeat.KEY), verified.own(copy))
+                    .tail(
+                        copy,
+                        KeyRange.single(Heartbeat.KEY),
+                        List.of(Heartbeat.KEY),
+                        verified.own(copy))
                     .thenApply(Optional::of));
     return each(members, copy -> source.present(copy, false))
         .thenCompose(

@@ -79,6 +79,7 @@ public final class Searches {
   private final SnapshotExaminer snapshots;
   private final LossExaminer losses;
   private final MissedCommits missed;
+  private final SecondAnswers secondAnswers;
   private final OffChain offChain;
   private final Map<Subject, Done> done = new HashMap<>();
   private final Set<Subject> running = new HashSet<>();
@@ -115,6 +116,7 @@ public final class Searches {
     snapshots = new SnapshotExaminer(auditors, audit, keeper, slowWork);
     losses = new LossExaminer(auditors, ledger, audit, keeper, slots);
     missed = new MissedCommits(auditors, audit, keeper);
+    secondAnswers = new SecondAnswers(loop, auditors, keeper);
     offChain =
         new OffChain(new CopySource(store, auditors, ledger, audit, keeper, slots, slowWork));
   }
@@ -128,6 +130,7 @@ public final class Searches {
   public boolean idle() {
     return running.isEmpty()
         && missed.idle()
+        && secondAnswers.idle()
         && !losses.isConfirming()
         && offChain.idle()
         && (kept == null || losses.hasLooked())
@@ -186,6 +189,7 @@ public final class Searches {
     }
     losses.advance(known, Objects.requireNonNullElse(contradictedSince, keeper.now()));
     owed().stream().filter(this::mayStart).forEachOrdered(this::start);
+    secondAnswers.advance();
     if (kept == null) {
       missed.advance();
     } else {

@@ -122,7 +122,8 @@ final class SurvivorExaminer {
             (stream, floor) ->
                 wanted.put(
                     stream,
-                    lacked(copy, stream, floor.sequence() + Long.SIZE * floor.shown().length)));
+                    lacked(
+                        copy, stream, floor.sequence() + (long) Long.SIZE * floor.shown().length)));
     for (long stream : verified.retired().keySet()) {
       wanted.put(stream, lacked(copy, stream, reached(copy, stream).max().orElseThrow() + more));
     }

@@ -294,7 +294,7 @@ final class WindowExaminer {
                 ? "Asked again, a copy gave another answer."
                 : again.answered
                     ? "Asked the blamed copies again, and none took its answer back."
-                    : "Asked the blamed copies again, and not all of them answered.");
+                    : SecondAnswers.OWED);
     listings.forEach(listing -> withdrawn(listing.copy()).add(end.ordinal()));
     // A copy that lists its commits shows which one is the first misnumbered. For any other, the
     // positions of its heartbeats are the only evidence.

@@ -134,9 +134,7 @@ final class OffChainSchedule extends RunSchedule {
               world.nanosBetween(2000, 4000), () -> Outcast.move(cluster.copy(name), account, 11));
       case SPLITS -> {
         truth.distrustStore();
-        world.after(
-            thirdStaysNanos + world.nanosBetween(0, 1500),
-            this::takeAcknowledged);
+        world.after(thirdStaysNanos + world.nanosBetween(0, 1500), this::takeAcknowledged);
       }
       default -> {}
     }

@@ -1,8 +1,8 @@
 package io.ledgerwatch.harness.sim;
 
-import io.ledgerwatch.harness.sim.store.Mode;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ledgerwatch.harness.sim.store.Mode;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
