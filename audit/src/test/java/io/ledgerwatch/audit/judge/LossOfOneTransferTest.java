@@ -46,10 +46,11 @@ class LossOfOneTransferTest {
     assertThat(entries(LOSS)).containsExactly("missing-commit-181-a-b-c-follower");
   }
 
+  /** The store gave that version to a heartbeat, which a feed that had the transfer passed over. */
   private static Exhibit.Shown shown(String copy, boolean has) {
     Exhibit.Change slot = new Exhibit.Change(181, Streams.slotKey(1, 0, 64), null, "0 3 4 5");
     List<Exhibit.Write> writes = has ? List.of(new Exhibit.Write(181, 181, slot)) : List.of();
-    return new Exhibit.Shown(copy, true, 183, writes, List.of());
+    return new Exhibit.Shown(copy, true, has ? 0 : 181, writes, List.of());
   }
 
   private static List<String> entries(Exhibit... exhibits) {
