@@ -1,11 +1,13 @@
 # A restore of etcd gave two missing commits for one loss
 
-Seen once by a model developer, on starved cores: `missing-commit` at 181 on one replica and the follower, and again at 181 on all four copies.
+Seen once by a model developer, on starved cores: `missing-commit` at 181 on one replica and the follower, and again at 181 on all four copies. The run's folder was not kept.
 
-**Cause.** The run's folder was not kept, so this is inferred from the two entries. The store lost one transfer and no heartbeat, which the slots call a missing commit on
-every copy. Two copies' feeds had delivered it before the restore. The other two showed a heartbeat under its version, which the window calls a missing commit on those.
-Such exhibits gave exactly these two entries. A first guess, with the heartbeat at one version on all four, gave only one.
+**Cause, in part.** A `missing-commit` on every copy is what the slots make of a loss of one transfer and no heartbeat. The entry on two copies says that the other two had delivered
+a commit at that version. So the store had gone back, and the kind was wrong.
 
-**Fix.** If a copy's history has shown a transfer that its slot now lacks, the copy went back. The loss is then `lost-history`, and takes the other anomaly as its effect.
+**Fix.** If the copies differed on a transfer, and one that showed it now lacks it in its slot, the loss is `lost-history`. That takes the other anomaly as its effect.
+
+**Not explained.** Such exhibits, made by hand, gave one `missing-commit` before the fix, and never two. Five real restores of 30 ms to 2 s, or wipes, each gave one `lost-history`.
+The run may have had another cause, such as a feed that went on across the restore.
 
 **Test.** `LossOfOneTransferTest`.
