@@ -1,0 +1,29 @@
+package io.ledgerwatch.audit.copy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ledgerwatch.api.CopyKind;
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.audit.Outcome;
+import io.ledgerwatch.audit.Transfer;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+class TrimmedAbortTest {
+  @Test
+  @ExpectedToFail(
+      value = "with no row history, a window waits for an abort that was verified and trimmed",
+      withExceptions = AssertionError.class)
+  void aWindowNeedsNoRecordFromBeforeIt() {
+    Model model = new Model(0, 4, CopyKind.MEMBER.with(CopyKind.History.NONE));
+    model.clock.pass(500);
+    long after = model.source.lastHeartbeat();
+    // The model's log has every key, so a record that is gone is one with no outcome.
+    model.source.log.replaceAll(
+        (id, one) ->
+            one.outcome() == Outcome.ABORTED ? Transfer.unknown(one.stream(), one.receipt()) : one);
+    model.clock.pass(500);
+    assertThat(model.listed(model.uniform(), KeyRange.ALL, after, model.source.lastHeartbeat()))
+        .isPresent();
+  }
+}
