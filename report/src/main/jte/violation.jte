@@ -34,7 +34,7 @@
     @if(!violation.accounts().isEmpty())
     !{var copies = page.copiesRead(violation);}
     <div>
-      <h3>Balances at version ${telling.label(violation.badAt())}</h3>
+      <h3>Balances at version ${telling.label(telling.readAt())}</h3>
       <table class="accounts">
         <tr>
           <th class="number">account</th><th class="number">expected</th>
@@ -90,7 +90,7 @@
   <pre>${String.join("\n", violation.lookups())}</pre>
   @elseif(!violation.copies().isEmpty())
   <p class="aside">In the store, but only while the run lasts. If it cannot read the past, leave the version out:</p>
-  <pre>ledgerwatch balances . --copy ${Words.argument(violation.copies().get(0))} --version ${violation.badAt()}</pre>
+  <pre>ledgerwatch balances . --copy ${Words.argument(violation.copies().get(0))} --version ${telling.readAt()}</pre>
   @endif
   <h3>How it was found</h3>
   <ol>

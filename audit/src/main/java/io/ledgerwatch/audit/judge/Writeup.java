@@ -71,6 +71,12 @@ final class Writeup {
                 ? "The transfer may have read a balance that was already wrong on %s, so it is not named as the cause."
                     .formatted(Explanation.names(unexamined))
                 : "The copies differed before that commit, so it is not named as the cause.";
+    // A commit that the first member was never asked about is known only to follow a heartbeat.
+    boolean unbounded =
+        !anomaly.isPlaced()
+            && unexamined.contains(setting.copies().get(0))
+            && (cause.exhibit() instanceof Exhibit.Step
+                || cause.exhibit() instanceof Exhibit.Placement);
     Filing filing = cause.filings().get(0);
     return new Finding(
         (anomaly.kind().label() + "-" + anomaly.badAt() + "-" + String.join("-", copies))
@@ -88,7 +94,7 @@ final class Writeup {
         commit == null && cause.exhibit() instanceof Exhibit.Disputed
             ? 0
             : Math.min(anomaly.goodThrough(), knownRight),
-        anomaly.badAt(),
+        unbounded ? Finding.UNBOUNDED : anomaly.badAt(),
         bySlots && anomaly.kind() == Kind.LOST_HISTORY
             ? 1
             : group.stream().filter(event -> event.anomaly().kind() == anomaly.kind()).count(),

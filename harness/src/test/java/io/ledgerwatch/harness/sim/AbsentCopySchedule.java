@@ -84,6 +84,11 @@ final class AbsentCopySchedule extends BugSchedule {
             || plant.struck().stream().anyMatch(one -> one.version() == named)
             || isFirst(entry, plant);
     require(right, Invariant.RIGHT_FINDING, "an innocent commit is named", report);
+    require(
+        named == null || plant.struck().stream().anyMatch(one -> one.version() <= entry.badAt()),
+        Invariant.RIGHT_FINDING,
+        "a version that was right is called wrong",
+        report);
     if (entry.unexamined().contains(absent)) {
       world.mark("copy not examined");
       require(!entry.firstProven(), Invariant.RIGHT_FINDING, "proven without " + absent, report);

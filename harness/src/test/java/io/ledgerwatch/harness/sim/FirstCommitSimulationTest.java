@@ -49,6 +49,14 @@ class FirstCommitSimulationTest {
   }
 
   @Test
+  void aCommitThatTheFirstMemberNeverShowedHasNoBoundBelowIt() {
+    assertThat(
+            Schedules.requireAllHold(
+                3, Schedules.withModes(TearAndAbsence::new, Mode.OWN_POSITIONS)))
+        .containsKey("unplaced");
+  }
+
+  @Test
   void aCopyThatWasSeenToLackTheLossStaysBlamedWhenItGoesAway() {
     assertThat(Schedules.requireAllHold(4, RestoreAndAbsence::new)).containsKey("went away");
   }
@@ -90,6 +98,32 @@ class FirstCommitSimulationTest {
     final void restore() {
       long last = cluster.version();
       world.after(world.nanosBetween(600, 1200), () -> cluster.goBackTo(last, null));
+    }
+  }
+
+  private static final class TearAndAbsence extends LateAudit {
+    private final Plant tear = new Plant(Bug.TORN_REPLICATION, "replica-2", 1);
+
+    TearAndAbsence(long seed) {
+      super(seed);
+      modes.remove(Mode.NO_HISTORY);
+    }
+
+    @Override
+    void plan() {
+      underLoad(300, 1000, () -> cluster.arm(tear));
+      afterStrike(tear, () -> cluster.copy("primary").goDown(Long.MAX_VALUE / 4));
+    }
+
+    @Override
+    void judge(RunState report) {
+      Finding entry = report.findings().get(0);
+      require(
+          entry.badAt() >= tear.struck().get(0).version(),
+          Invariant.RIGHT_FINDING,
+          tear.toString(),
+          report);
+      world.mark(entry.badAt() == Finding.UNBOUNDED ? "unplaced" : "placed");
     }
   }
 

@@ -77,6 +77,14 @@ public record Telling(Report report, Violation violation) {
                 + label(violation.badAt());
   }
 
+  /** Where its balances were read. A commit with no place on the members has its own number. */
+  public String readAt() {
+    String commit = violation.firstBadCommit();
+    return commit != null && violation.badAt().equals(Long.toString(Finding.UNBOUNDED))
+        ? commit
+        : violation.badAt();
+  }
+
   /** A version as the store prints it. */
   public String label(String version) {
     return report.story().labels().getOrDefault(version, version);
