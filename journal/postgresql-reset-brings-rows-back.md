@@ -10,7 +10,7 @@ for kept, and called the first commit after those proven. Any backup whose table
 **Fix.** Once a loss is counted exactly, each member's balances are held against the last verified snapshot, less the lost transfers, plus the kept ones.
 A weighted sum decides that, so it needs no capture. If it differs, nothing is proven, the figures are lower bounds, and the wrong accounts are listed.
 Where the leader has the receipts' order, each wrong account is taken back leg by leg, which names the first transfer that must lack one.
-Legs can add up to nothing, so `good_through` is 0.
+It yields to an earlier bug, and to a skipped commit in the same accounts. Legs can add up to nothing, so `good_through` is 0.
 
 Reading the slots before the first write would not do, as any session uses up ids. Adding up the balances would miss a transfer that lost both legs.
 

@@ -51,7 +51,7 @@ final class SurvivorRule {
           survivors.stream()
               .filter(one -> !Collections.disjoint(one.getKey().copies(), loss.copies()))
               .toList();
-      if (!torn.isEmpty()) {
+      if (!torn.stream().allMatch(one -> comesOfSkips(one.getKey(), all))) {
         all.remove(entry);
         Stream.concat(Stream.of(entry), torn.stream())
             .forEach(one -> all.add(Map.entry(widened(loss, torn, one.getKey()), one.getValue())));
@@ -68,6 +68,18 @@ final class SurvivorRule {
             || (other.badAt() <= loss.goodThrough()
                 && other.kind() != Kind.UNDONE_COMMIT
                 && other.kind() != Kind.WRONG_READ);
+  }
+
+  /** Whether each wrong account is of a transfer on which the copies' histories differ. */
+  private static boolean comesOfSkips(Anomaly survivor, List<Map.Entry<Anomaly, Filing>> all) {
+    List<Long> skipped =
+        all.stream()
+            .filter(one -> one.getValue().exhibit() instanceof Exhibit.Placement)
+            .flatMap(one -> one.getKey().accounts().stream())
+            .map(Finding.Account::account)
+            .toList();
+    return !survivor.accounts().isEmpty()
+        && survivor.accounts().stream().map(Finding.Account::account).allMatch(skipped::contains);
   }
 
   private static Anomaly widened(

@@ -324,16 +324,24 @@ final class LossExaminer {
           Math.max(
               totals.highest(), found.position() == 0 ? bound : audit.windows().latestPosition());
       List<Slot> seen = withEarlier(first, views);
-      file(
-          new Exhibit.Loss(
-              fork,
-              first,
-              found.position(),
-              after,
-              through,
-              new Finding.Lost(totals.transfers(), totals.amount(), exact),
-              seen),
-          since);
+      // A count from fewer members than the last may include what those alone have skipped.
+      boolean fromFewer =
+          seen.stream()
+                  .filter(slot -> slot.current() && layout.members().contains(slot.copy()))
+                  .count()
+              > members.size();
+      if (!fromFewer || keeper.facts().loss().filter(last -> last.lost().exact()).isEmpty()) {
+        file(
+            new Exhibit.Loss(
+                fork,
+                first,
+                found.position(),
+                after,
+                through,
+                new Finding.Lost(totals.transfers(), totals.amount(), exact),
+                seen),
+            since);
+      }
       boolean everyCopy =
           seen.stream().filter(slot -> slot.current() || holds.test(slot)).count()
               == layout.copies().size();
