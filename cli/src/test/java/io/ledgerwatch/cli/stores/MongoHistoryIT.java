@@ -41,7 +41,8 @@ class MongoHistoryIT {
       gate.open(run, before::size);
       witness.join();
       JsonNode violation = run.awaitOnlyViolation();
-      Loss.expectNamed(run, 
+      Loss.expectNamed(
+          run,
           violation,
           before,
           transfers(run.mongoUrl(run.address(2)), CursorType.NonTailable, new TreeMap<>()));
