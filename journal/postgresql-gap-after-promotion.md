@@ -13,4 +13,6 @@ stretch, as before. Once the stretch has been served, a commit in it that the ra
 The first version hung a sound run whose old primary was cloned at once, which removed that WAL. The audit then bisects for the end of the hole, and each copy's probes
 joined the other's feed, which was about to be refused. A reader that has joined such a feed now gets its own.
 
+Another such run was inconclusive, as the WAL went after it had been served. So the history's token changes once a checkpoint may have removed it.
+
 Tests: `PromotionTest`, and `StreamedHistoryTest.aReaderThatHadJoinedARefusedFeedGetsItsOwn`.

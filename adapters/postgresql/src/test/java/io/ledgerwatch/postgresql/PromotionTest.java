@@ -56,6 +56,18 @@ class PromotionTest extends OnASharedServer {
       try (Bank later = new Bank(ADAPTER.open(settings))) {
         assertThat(after(later, copy, state.historyStart())).containsExactly("5", "3", "6");
       }
+
+      // Once the server may remove that WAL, its going is no loss.
+      try (Connection admin = server.cluster.asSuperuser(leader)) {
+        Sql.execute(admin, "ALTER SYSTEM SET wal_keep_size = 0");
+        Sql.execute(admin, "SELECT pg_reload_conf(), pg_switch_wal(); CHECKPOINT");
+      }
+      CopyState later =
+          soon()
+              .until(
+                  () -> bank.store().state(copy).join(),
+                  now -> now.historyStart() == state.historyBegan());
+      assertThat(later.history()).isNotEqualTo(state.history());
     }
   }
 

@@ -4,6 +4,7 @@ import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.postgresql.client.Position;
 import io.ledgerwatch.postgresql.client.PostgresServer;
 import io.ledgerwatch.sql.Sql;
+import java.util.Optional;
 
 /** The tokens of {@link CopyState}, from views that every role may read. */
 public final class Continuity {
@@ -37,8 +38,11 @@ public final class Continuity {
           // Asked first: a slot is named before it is made, so its start never gets an older name.
           long start = slot.start(connection).orElse(0L);
           String note = slot.note(connection);
-          String history = timeline + (start == 0 ? " after " : " ") + Slot.identity(note);
-          long served = slot.promotion(connection).orElse(start);
+          // Nothing holds the WAL before a promoted server's slot, so it may go as a history does.
+          Optional<Long> promotion = slot.promotion(connection);
+          String kind = start == 0 ? " after " : promotion.isPresent() ? " before " : " ";
+          String history = timeline + kind + Slot.identity(note);
+          long served = promotion.orElse(start);
           return new CopyState(own.life(), own.tail(), history, Math.max(0, served - 1))
               .begunAt(
                   Slot.began(note, timeline).map(lsn -> lsn - 1).orElse(CopyState.NOT_RECORDED));

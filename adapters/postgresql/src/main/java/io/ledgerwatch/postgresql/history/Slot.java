@@ -37,6 +37,14 @@ public record Slot(String name) {
       " FROM pg_replication_slots WHERE temporary AND starts_with(slot_name, ? || '_')"
           + " AND wal_status IS DISTINCT FROM 'lost'";
 
+  /** A checkpoint removes the segments before its own, but for {@code wal_keep_size}. */
+  private static final String PROMOTION =
+      """
+      SELECT fork::text FROM coalesce(pg_last_wal_replay_lsn(), '0/0') AS fork,
+        pg_size_bytes(current_setting('wal_segment_size')) AS segment, pg_control_checkpoint()
+      WHERE ? OR div(redo_lsn - '0/0', segment) <= div(fork - '0/0', segment)
+        OR pg_current_wal_lsn() - fork < pg_size_bytes(current_setting('wal_keep_size'))""";
+
   public static Slot of(SchemaNames layout) {
     return new Slot(layout.runName());
   }
@@ -59,7 +67,8 @@ public record Slot(String name) {
 
   /**
    * Where the server was promoted, while the audit may need commits from before the slot's start:
-   * it has had no slot since, or its first one has not moved. 0 if it has restarted, and forgotten.
+   * it has had no slot since, or its first one has not moved and that WAL is still kept. 0 if it
+   * has restarted, and forgotten.
    */
   Optional<Long> promotion(Connection connection) throws SQLException {
     Optional<Long> start = start(connection);
@@ -70,7 +79,7 @@ public record Slot(String name) {
         : !note.endsWith(PROMOTED) || !began.equals(start)) {
       return Optional.empty();
     }
-    return Sql.text(connection, "SELECT coalesce(pg_last_wal_replay_lsn(), '0/0')::text")
+    return Sql.text(connection, PROMOTION, start.isEmpty())
         .map(Lsn::parse)
         .filter(at -> at < start.orElse(Long.MAX_VALUE));
   }
