@@ -6,7 +6,8 @@ import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.judge.Exhibit;
-import io.ledgerwatch.harness.facts.Chain;
+import io.ledgerwatch.harness.Futures;
+import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.facts.DropCounts;
 import io.ledgerwatch.harness.facts.DropCounts.Seen;
 import io.ledgerwatch.harness.facts.FactKeeper;
@@ -15,32 +16,37 @@ import io.ledgerwatch.harness.facts.Progress;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Watches a follower's own count of the changes that it has left out. The next write mends such a
  * row, often before any read sees it, so the count may be the only trace. It names no row and no
  * commit, so the finding has bounds.
+ *
+ * @param newest gives a position that no commit of the members is above
  */
-final class DropWatch {
+record DropWatch(
+    Loop loop,
+    FactKeeper keeper,
+    String copy,
+    Drops drops,
+    Supplier<CompletableFuture<Long>> newest) {
   private static final Duration PERIOD = Duration.ofMillis(500);
+  private static final Duration LIMIT = Duration.ofSeconds(2);
 
-  private final Loop loop;
-  private final FactKeeper keeper;
-  private final String copy;
-  private final Drops drops;
-
-  /** The ordinal of the last heartbeat that had been acknowledged when a rise was first seen. */
-  private long risenAt = Long.MAX_VALUE;
-
-  DropWatch(Loop loop, FactKeeper keeper, String copy, Drops drops) {
-    this.loop = loop;
-    this.keeper = keeper;
-    this.copy = copy;
-    this.drops = drops;
+  /** The highest of the members' newest positions. One that is silent may be anywhere. */
+  static CompletableFuture<Long> newest(Loop loop, Auditors auditors) {
+    List<String> members = auditors.layout().members();
+    return auditors
+        .patience()
+        .some(loop, LIMIT, members, auditors::newest)
+        .thenApply(
+            all -> all.size() < members.size() ? Finding.UNBOUNDED : Collections.max(all.values()));
   }
 
   void start() {
@@ -81,35 +87,30 @@ final class DropWatch {
 
   private void report(Seen before, long count) {
     Instant seenAt = keeper.now();
-    risenAt = Math.min(risenAt, keeper.facts().heartbeat().ordinal());
     loop.when(
         drops.countsOnlyTheRun(),
         (only, failure) -> {
           if (failure != null) {
             keeper.suspect(Check.AGREEMENT, before.position());
           } else if (only && keeper.facts().progress() != null) {
-            keeper.file(
-                List.of(
-                    new Exhibit.Dropped(
-                        copy, before.lowest(), count, before.position(), pastTheRise())),
-                Check.AGREEMENT,
-                seenAt,
-                List.of("Asked " + copy + " twice a second how many changes it had left out."));
+            keeper.suspect(Check.AGREEMENT, before.position());
+            loop.when(
+                newest.get(),
+                (through, crash) -> {
+                  Futures.crashOn(crash);
+                  keeper.file(
+                      List.of(
+                          new Exhibit.Dropped(
+                              copy, before.lowest(), count, before.position(), through)),
+                      Check.AGREEMENT,
+                      seenAt,
+                      List.of(
+                          "Asked " + copy + " twice a second how many changes it had left out."));
+                });
           } else {
             keeper.ruleOutPass(reason(count - before.lowest()));
           }
         });
-  }
-
-  /**
-   * The position of a heartbeat that was sent after the rise. The next may have been on its way.
-   */
-  private long pastTheRise() {
-    return keeper.facts().part(Chain.NONE).terms().stream()
-        .filter(term -> term.last().ordinal() - 1 > risenAt)
-        .flatMap(term -> Stream.ofNullable(term.position()))
-        .findFirst()
-        .orElse(Finding.UNBOUNDED);
   }
 
   private Reason reason(long dropped) {

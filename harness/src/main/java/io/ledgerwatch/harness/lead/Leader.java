@@ -126,7 +126,10 @@ public final class Leader {
       tools
           .store()
           .drops(copy)
-          .ifPresent(drops -> new DropWatch(scope, keeper, copy, drops).start());
+          .ifPresent(
+              drops ->
+                  new DropWatch(scope, keeper, copy, drops, () -> DropWatch.newest(scope, auditors))
+                      .start());
     }
     pin = new Pin(scope, tools.store().pins(), keeper);
     pacing = new Pacing(scope, spec, heartbeats, pin, workers, keeper.view().gauges().pace());

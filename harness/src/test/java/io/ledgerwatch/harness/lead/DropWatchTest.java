@@ -4,12 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.Drops;
 import io.ledgerwatch.audit.Finding;
-import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.judge.Grouping;
 import io.ledgerwatch.audit.judge.SearchExtent;
-import io.ledgerwatch.harness.facts.Chain;
-import io.ledgerwatch.harness.facts.Facts;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -66,10 +63,6 @@ class DropWatchTest {
     long counted = close.heartbeat().ordinal() - Drops.LAG.toMillis() / 100;
     count++;
     close.run(1);
-    assertThat(findings()).extracting(Finding::badAt).containsExactly(Finding.UNBOUNDED);
-    Chain.Term later = new Chain.Term(1, Heartbeat.NONE, close.heartbeat(), null, NEWEST);
-    close.keeper.learn(Facts.of(new Chain(List.of(later))));
-    close.run(1);
     assertThat(close.finish(5)).isEmpty();
     assertThat(findings())
         .singleElement()
@@ -113,6 +106,8 @@ class DropWatchTest {
             return CompletableFuture.completedFuture(!shared);
           }
         };
-    new DropWatch(close.term(), close.keeper, "b", drops).start();
+    new DropWatch(
+            close.term(), close.keeper, "b", drops, () -> CompletableFuture.completedFuture(NEWEST))
+        .start();
   }
 }
