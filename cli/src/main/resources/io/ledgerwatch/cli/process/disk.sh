@@ -10,7 +10,12 @@ mount_disk() {
 }
 
 is_released() {
-  umount "$folder" 2>/dev/null || true
+  # A mount namespace that was made meanwhile, as for a service or a container, has a copy of the
+  # mount. Linux detaches those when their mount point is removed.
+  if umount "$folder" 2>/dev/null; then
+    rm -rf "$folder"
+    mkdir "$folder"
+  fi
   [ -z "$(losetup --associated "$image")" ]
 }
 

@@ -113,6 +113,21 @@ class ActionsTest {
   }
 
   @Test
+  void powerIsLostThoughAnotherProgramHasACopyOfTheMount() throws IOException {
+    needs(Disks.lack());
+    start("action='power-loss'", IDLE);
+    Process service =
+        new ProcessBuilder("unshare", "--mount", "sh", "-c", "echo; exec cat").start();
+    try {
+      assertThat(service.getInputStream().read()).isEqualTo('\n');
+      advance(9000);
+      assertThat(said).isEmpty();
+    } finally {
+      service.destroy();
+    }
+  }
+
+  @Test
   void aRestoreGoesBackFiveSeconds() throws IOException {
     start("action='restore'", IDLE);
     advance(3999);
