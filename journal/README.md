@@ -124,6 +124,7 @@ Unless an entry says otherwise, these were made with the audit that [one audit](
 One entry for each: who found it, how it showed, its cause, the fix and its test. The README lists [those that are still open](../README.md#known-issues).
 
 - [A run ended before its kept log was copied](archive-not-awaited.md)
+- [`bad_at` was a version that was right](bad-at-before-the-commit.md)
 - [`balances` could not read PostgreSQL or MariaDB](balances-with-no-past.md)
 - [A loss was placed at a version that was never lost](bounds-before-the-loss.md)
 - [`campaign` ran nothing on a plan of eight hours](campaign-long-plan.md)
@@ -136,18 +137,26 @@ One entry for each: who found it, how it showed, its cause, the fix and its test
 - [A worker that could not hear kept a sound run from closing](deaf-worker.md)
 - [The launcher's deeds](deeds.md)
 - [An ordered follower was accused of deleting rows](deleted-rows-on-an-ordered-follower.md)
+- [The server's digest was believed](digest-of-the-server.md)
 - [`doctor` called a sound standby broken](doctor-holds-up-a-standby.md)
+- [An earlier run's receipt came late, and the store was blamed](earlier-receipt-comes-late.md)
 - [A credit too high by 2^61 - 1 passed the commit check](error-of-the-prime.md)
 - [The guards for etcd 3.5 and 3.6, held against the source](etcd-guards-against-source.md)
 - [etcd: a low `--max-txn-ops` made a sound run inconclusive](etcd-small-transactions.md)
 - [etcd: a token with no login was never sent](etcd-token-alone.md)
+- [An exact loss can still be a few transfers short](exact-loss-short-of-doubts.md)
+- [A fault that struck after the last audit counted](fault-after-the-last-audit.md)
 - [A fleet passed, and listed a fault that never ran](fault-that-never-ran.md)
 - [Figures that claimed too much](figures-past-the-bad-commit.md)
+- [An atomic follower that reloaded its rows was accused](follower-reloads-its-rows.md)
+- [A follower failed for the accounts of an earlier run](follower-with-a-larger-bank.md)
 - [`clean` deleted other people's rows under a marked prefix](foreign-rows-under-a-marked-prefix.md)
 - [A worker on a full disk deleted its replies](full-disk-deleted-replies.md)
 - [Full disks made the reference store throw its commits away](full-disk-empties-commit-log.md)
 - [`clean` and `doctor` dropped other people's data on MariaDB](galera-clean-drops-others.md)
 - [A colon in the run's folder stopped a throwaway Galera cluster](galera-colon-in-folder.md)
+- [The break at a Galera node's crash hid commits](galera-commits-in-a-break.md)
+- [A Galera node that goes on in GTID domain 0](galera-domain-zero.md)
 - [An edit that its own node did not log as rows was blamed on the others](galera-edit-in-other-format.md)
 - [An edit on one Galera node passed if it was undone](galera-local-edit-undone.md)
 - [A deleted binlog passed as a state transfer](galera-lost-binlog.md)
@@ -155,50 +164,69 @@ One entry for each: who found it, how it showed, its cause, the fix and its test
 - [A server's defaults for sessions stopped a sound run](galera-session-defaults.md)
 - [Another database's row stopped the audit](galera-tenant-rows.md)
 - [Upkeep of the run's tables on MariaDB](galera-upkeep.md)
+- [An `aborted-commit` on a restored Galera node gets only bounds](galera-voted-out-bounds.md)
+- [A false `wrong-read` on Galera](galera-wrong-read-in-upkeep.md)
 - [An atomic follower that groups commits was accused](grouped-commits-on-a-follower.md)
 - [A sound read was called wrong when the store applied differences](guessed-leg.md)
+- [Half a fleet outlasted its run, and drew the next night in](half-a-fleet-outlasts-its-run.md)
+- [With no row history and own positions, a heartbeat was named](heartbeat-named-without-row-history.md)
+- [A lost heartbeat hid behind ones that nobody heard of](heartbeats-hide-behind-unheard-ones.md)
 - [`history` was short, and did not say so](history-silently-short.md)
 - [A host that stood still went on with a run that had ended](host-that-outlasts-its-run.md)
 - [With no row history, a commit that replaced a damaged row was named](innocent-commit-over-damage.md)
 - [An interrupt left a user's member paused](interrupt-left-faults.md)
+- [A kill was taken for a state that lasts](kill-taken-for-a-lasting-state.md)
 - [A killed campaign's run went on](killed-campaign.md)
 - [Hosts that started two minutes apart ended the run](late-hosts.md)
 - [A later commit was proven first](later-commit-proven-first.md)
+- [The launcher's memory on Galera](launcher-memory-on-galera.md)
+- [A lie that is told to a paused worker is reported only when it wakes](lie-to-a-paused-worker.md)
+- [The limits that can end in a pass](limits-that-can-pass.md)
 - [A Persian locale stopped a run](locale-digits.md)
-- [A log node may crash when it returns to a log that was begun anew](log-begun-anew.md)
+- [A log node crashed when it returned to a log that was begun anew](log-begun-anew.md)
 - [A pause far longer than `max_pause` passed](long-pause-passed.md)
+- [A loss among unanswered transfers was called exact](loss-among-unanswered-transfers.md)
+- [A loss was counted again from one member](loss-counted-again-from-one-member.md)
 - [A lost amount stopped at 2^63 - 1, and was called exact](lost-amount-too-large.md)
 - [The amount of a loss could wrap round](lost-amount-wrapped.md)
-- [A member with damaged receipts passes](member-receipts-damaged-at-rest.md)
+- [A dropped commit has no version where replies give none](lost-commit-with-own-positions.md)
+- [Hiding a secret broke the plan and the report in the evidence](masking-breaks-evidence.md)
+- [A member with damaged receipts passed](member-receipts-damaged-at-rest.md)
 - [Rows that came again in a merged batch were called misplaced](merged-redelivery.md)
 - [MongoDB 6.0 hid what `applyOps` wrote](mongodb-apply-ops.md)
 - [Rows that a MongoDB `$out` or rename brought were never checked](mongodb-collection-replaced.md)
-- [`MongoHistoryIT` fails on a starved machine](mongodb-history-test-when-starved.md)
-- [A restart of MongoDB 6.0 leaves commits checked by snapshot only](mongodb-restart-of-six.md)
+- [`MongoHistoryIT` and `EtcdHistoryIT` failed on a starved machine](mongodb-history-test-when-starved.md)
+- [A restart of MongoDB 6.0 left commits checked by snapshot only](mongodb-restart-of-six.md)
 - [MongoDB's history missed damage that the next commit overwrote](mongodb-shared-read.md)
+- [A wiped MongoDB set never formed again](mongodb-wiped-set-never-formed.md)
 - [Time in which no transfer committed counted as load](no-commit-counted-as-load.md)
 - [With no locale, a folder with an accent could not be used](no-locale.md)
+- [A restore of etcd gave two missing commits for one loss](one-lost-transfer-two-entries.md)
 - [`--out link/../night` wrote over an earlier run's report](out-through-a-link.md)
 - [Ledgerwatch's own follower believed a scan of another version](own-follower-scan-position.md)
 - [A partition that never happened was reported as applied](partition-on-full-disk.md)
 - [A throwaway PostgreSQL did not start in a folder with an accent](postgresql-accented-folder.md)
 - [Another user's ordinary work stopped the run](postgresql-busy-tenant.md)
 - [An error was taken for an abort of the commits before it](postgresql-error-after-commit.md)
-- [The commits just after a promotion get only a snapshot](postgresql-gap-after-promotion.md)
+- [The commits around a promotion got only a snapshot](postgresql-gap-after-promotion.md)
 - [A cancelled guard left a killed run's slot for ever](postgresql-guard-cancelled.md)
+- [A commit that is lost before it is decoded has only bounds](postgresql-loss-not-decoded.md)
 - [The run's own new slot excused lost history](postgresql-own-new-slot.md)
-- [A prepared transaction held the run up after a promotion, and nothing said so](postgresql-prepared-over-promotion.md)
+- [A prepared transaction held the run up after a promotion](postgresql-prepared-over-promotion.md)
 - [A publication that was altered and put back gave a false finding](postgresql-publication-put-back.md)
-- [After `pg_resetwal`, a later commit is called the first](postgresql-reset-brings-rows-back.md)
-- [Two table rewrites can make money and take it back unseen](postgresql-rewrite-round-the-history.md)
+- [After `pg_resetwal`, a later commit was called the first](postgresql-reset-brings-rows-back.md)
+- [Two table rewrites could make money and take it back unseen](postgresql-rewrite-round-the-history.md)
 - [A table rewrite looked like a wrong read](postgresql-rewrite-under-snapshot.md)
 - [A run and `clean` deleted other people's rows on PostgreSQL](postgresql-rows-of-others.md)
 - [A restart soon after a kill left the run's slot for ever](postgresql-slot-after-restart.md)
 - [A loss of thousands of transfers was counted as 0, and blamed on sound standbys](postgresql-slot-ahead-of-server.md)
 - [A tenant's slot on a standby was fed the run's rows](postgresql-slot-on-standby.md)
 - [Commits that waited for a standby took every connection](postgresql-stalled-commits.md)
+- [A reader's successor was overtaken, and the feed ended](postgresql-successor-overtaken.md)
+- [A loss of power failed beside another mount namespace](power-loss-beside-a-mount-namespace.md)
 - [A receipt in the wrong row passed](receipt-in-the-wrong-row.md)
 - [An earlier run's receipts stood for this run's](receipts-of-an-earlier-run.md)
+- [A refused rejoin erased a host's violation](rejoin-erases-a-violation.md)
 - [A first host that crashed never undid its fault, and ran old commands again](rejoin-forgot-its-commands.md)
 - [A host that restarted at once was told that a run was under way](rejoin-while-the-reaper-works.md)
 - [Replies of a remote adapter that were out of range were believed](remote-replies-out-of-range.md)
@@ -210,12 +238,26 @@ One entry for each: who found it, how it showed, its cause, the fix and its test
 - [A loss began with a settled transfer, and a later commit was proven first](settled-commit-lost-first.md)
 - [`shrink` said "not reproduced" of plans that it never ran](shrink-of-refused-plans.md)
 - [A borrower's skipped commit can be overwritten before it is looked for](skip-overwritten-on-a-borrower.md)
+- [A leader behind a slow link lists pauses that did not happen](slow-leader.md)
+- [A slow replay on an ordered follower was a wrong read](slow-replay-accused.md)
+- [Damage at rest is reported late when scans are slow](slow-scans-report-late.md)
+- [A storage node behind a slow link never got another commit](slow-storage-node.md)
 - [A slow node was worse than a dead one](slow-taken-for-silent.md)
 - [A small history budget stopped a run for good](small-history-budget-deadlock.md)
 - [A split brain was called a missing marker on every copy](split-behind-shared-markers.md)
+- [With no row history, a split brain was blamed on the side that stayed](split-without-row-history.md)
 - [A wrong read of a whole second can be missed](starved-readers.md)
-- [A stream id can come twice when the log and a worker go back together](stream-id-twice.md)
+- [A stream id came twice when the log and a worker went back together](stream-id-twice.md)
+- [Closures and dead slots grow with each stream](streams-leave-remains.md)
 - [A subscriber left out updates, and the run passed](subscriber-drops-updates.md)
+- [A switchover that came too soon made a sound run inconclusive](switchover-too-soon.md)
+- [A store drops its tail with no crash, while a worker is wiped](tail-dropped-beside-a-wipe.md)
 - [Any local user could write to a throwaway etcd](throwaway-etcd-open.md)
+- [Time with no leader was in no pause](time-with-no-leader.md)
+- [An etcd token was not among the known secrets](token-file-not-hidden.md)
+- [A fleet's messages could be changed on their way](unsigned-fleet-traffic.md)
+- [A fleet passed after an outage longer than `max_pause`](whole-fleet-outage.md)
 - [A window that was read across a restore placed a loss too late](window-read-across-a-restore.md)
+- [A worker that was wiped near a store's election ended a sound run as `replies-lost`](wipe-near-an-election.md)
+- [A wrong listing stood as a wrong commit](wrong-listing-never-asked-again.md)
 - [A follower with borrowed history could hold any wrong receipt](wrong-receipts-on-a-borrower.md)
