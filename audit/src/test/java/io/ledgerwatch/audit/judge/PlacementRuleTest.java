@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Check;
+import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PlacementRuleTest {
   private static final Judge JUDGE =
@@ -80,6 +82,21 @@ class PlacementRuleTest {
   private static Exhibit placed(long stream, Shown... copies) {
     Transfer logged = new Transfer(stream, 0, 3, 4, 5, Outcome.COMMITTED, 0, false);
     return new Exhibit.Placement(TransferId.of(logged), logged, List.of(copies));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an earlier run's receipt on a follower is believed against the members",
+      withExceptions = AssertionError.class)
+  void aReceiptWithNoRecordThatOnlyAFollowerHasBlamesNoMember() {
+    Bank bank = JUDGE.setting().bank();
+    Judge withFollower = new Judge(new Setting(bank, List.of("a", "b", "c"), true, true));
+    String receipt = new Intents(bank).draw(1, 0).text();
+    Change slot = new Change(9, Streams.slotKey(1, 0, 256), null, receipt);
+    Shown follower = new Shown("c", false, 10, List.of(new Exhibit.Write(9, 9, slot)), List.of());
+    List<Shown> copies = List.of(lacking("a", "100"), lacking("b", "100"), follower);
+    assertThat(withFollower.anomalies(new Exhibit.Placement(new TransferId(1, 0), null, copies)))
+        .allSatisfy(one -> assertThat(one.copies()).containsExactly("c"));
   }
 
   @Test

@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A host saw 20 s of load at second 100 of its clock, and crashed. The plan allows 40 s. */
 class OutageTest {
@@ -38,6 +39,14 @@ class OutageTest {
   @Test
   void timeInWhichEveryHostWasDownIsAPause() {
     assertThat(launch(150, 20, 21, 22, 23, 24, 25, 26)).singleElement().asString().contains("50");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an outage is judged only after 4 s of load, which the run may no longer have",
+      withExceptions = AssertionError.class)
+  void soItIsJustBeforeTheEndOfLoad() {
+    assertThat(launch(150, 20, 21, 22)).hasSize(1);
   }
 
   @Test
