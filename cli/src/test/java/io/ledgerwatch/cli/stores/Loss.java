@@ -9,6 +9,9 @@ import tools.jackson.databind.JsonNode;
 
 /** Holds a finding of lost history against what a store's own tools showed before and after. */
 final class Loss {
+  /** At most so many commit between the last look of the store's own tool and its death. */
+  private static final int UNSEEN = 64;
+
   private Loss() {}
 
   /**
@@ -28,6 +31,7 @@ final class Loss {
     assertThat(violation.at("/lost/transfers").asInt())
         .isPositive()
         .isGreaterThanOrEqualTo(lost.size() - transfers.get("unanswered").asInt())
+        .isLessThanOrEqualTo(lost.size() + UNSEEN)
         .isEqualTo(transfers.get("committed").asInt() - after.size());
   }
 }

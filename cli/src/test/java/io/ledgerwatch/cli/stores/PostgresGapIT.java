@@ -73,6 +73,17 @@ class PostgresGapIT {
     }
   }
 
+  @Test
+  void aResetWalThatLeavesWholeCommitsIsCountedExactly() throws Exception {
+    try (Run run = run(1)) {
+      run.awaitLoad();
+      checkpointWholeCommits();
+      goOn(run);
+      JsonNode violation = expectTheResetAsTheServersShowIt(run, Optional.empty());
+      assertThat(violation.at("/lost/exact").asBoolean()).isTrue();
+    }
+  }
+
   /** A checkpoint under load writes each table at another moment. Here they are far apart. */
   @Test
   void aResetWalThatLeavesReceiptsWithoutTheirLegsIsPlacedAtTheFirstOfThose() throws Exception {

@@ -26,4 +26,12 @@ class RunClockTest {
     assertThat(resumed.sawCommits(1, false).paused(18_000, 0, WHY).pauses()).hasSize(2);
     assertThat(resumed.sawCommits(0, true).paused(18_000, 0, WHY).pauses()).hasSize(2);
   }
+
+  @Test
+  void anOlderRivalThatIsStillOpeningDoesNotUndoTheStartOfLoad() {
+    RunClock started = RunClock.ZERO.waited(5000, 0, true).started(Instant.EPOCH);
+    RunClock rival = RunClock.ZERO.waited(6000, 0, true);
+    assertThat(started.later(rival)).isEqualTo(started);
+    assertThat(rival.later(started)).isEqualTo(started);
+  }
 }

@@ -10,9 +10,14 @@ import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.EpochRange;
 import io.ledgerwatch.audit.Streams;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ForgottenIdTest {
   @Test
@@ -43,5 +48,24 @@ class ForgottenIdTest {
 
     assertThat(asked).hasSize(2);
     assertThat(writer.stream()).isGreaterThan(asked.get(0));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the random skip of epochs can end on an id of which the store has no slot",
+      withExceptions = AssertionError.class)
+  void noIdComesTwiceHoweverOftenTheLogAndAWorkerGoBackTogether() {
+    Rig rig = new Rig();
+    Map<String, Map<Long, byte[]>> backups = new HashMap<>();
+    rig.disks.forEach((node, disk) -> backups.put(node, disk.backup()));
+    Set<Long> ids = new HashSet<>();
+    for (int time = 0; time < 200; time++) {
+      backups.forEach(rig::restore);
+      rig.log = rig.startWorker(Rig.WORKER);
+      rig.run(1);
+      long stream = rig.open().stream();
+      assertThat(ids).doesNotContain(stream);
+      ids.add(stream);
+    }
   }
 }
