@@ -27,12 +27,16 @@ final class Departures {
   /** The same by the copy's own positions, since two checks may find one write. */
   private final Set<Place> found = ConcurrentHashMap.newKeySet();
 
+  /** The lender's changes that the copy's own history lacks. */
+  private final Set<Place> leftOut = ConcurrentHashMap.newKeySet();
+
   boolean isEmpty() {
-    return skipped.isEmpty() && writes.isEmpty();
+    return skipped.isEmpty() && !hasWrites();
   }
 
+  /** Whether the copy made a wrong write, or left one out. */
   boolean hasWrites() {
-    return !writes.isEmpty();
+    return !writes.isEmpty() || !leftOut.isEmpty();
   }
 
   /** The copy lacks this transfer's receipt. */
@@ -56,6 +60,13 @@ final class Departures {
     one.add(position, key, own.before().get(i), own.after().get(i));
     if (found.size() < MAX_WRITES && found.add(new Place(own.versions().get(i), key))) {
       writes.putIfAbsent(new Place(position, key), one);
+    }
+  }
+
+  /** The copy never made this change of the lender's. */
+  void leftOut(Changes lent, int i) {
+    if (leftOut.size() < MAX_SKIPPED) {
+      leftOut.add(new Place(lent.versions().get(i), lent.keys().get(i)));
     }
   }
 
@@ -89,7 +100,8 @@ final class Departures {
   private boolean isKept(Changes lent, int i) {
     long key = lent.keys().get(i);
     long position = lent.versions().get(i);
-    if (writes.containsKey(new Place(position, key))) {
+    Place place = new Place(position, key);
+    if (writes.containsKey(place) || leftOut.contains(place)) {
       return false;
     }
     if (Keys.table(key) == Keys.ACCOUNTS) {

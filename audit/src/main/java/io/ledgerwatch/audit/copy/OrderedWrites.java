@@ -19,17 +19,28 @@ import java.util.stream.IntStream;
  * between the second and the third must be a value that the lender had between the first and the
  * fourth, unless it is sent again. A merged replay need not bring an old heartbeat, so any older
  * value of the lender's may be written, if it is replaced before the fourth. A deletion is not
- * judged.
+ * judged. The lender's writes must also come; see {@link MissingWrites}.
  */
-record OrderedWrites(Copy own, Copy lender, StorePast past, Departures departures) {
+record OrderedWrites(Copy.Plain own, Copy lender, StorePast past, Departures departures) {
   private static final int RUN = 4;
   private static final int MAX_RUN = 40;
 
   /** A heartbeat's position on the copy, and on the lender. */
-  private record Pair(long own, long lent) {}
+  record Pair(long own, long lent) {}
 
-  /** What the copy wrote from a run's second heartbeat on, and the lender from its first. */
-  private record Stretch(List<Pair> run, LaterChanges made, LaterChanges due) {}
+  /** What the copy and the lender wrote from a run's first heartbeat to its last. */
+  record Stretch(List<Pair> run, LaterChanges made, LaterChanges due) {
+    Pair last() {
+      return run.get(run.size() - 1);
+    }
+
+    /** The indexes of the copy's writes after the second heartbeat. */
+    IntStream later() {
+      Changes written = made.changes();
+      return IntStream.range(0, written.size())
+          .filter(i -> written.versions().get(i) > run.get(1).own());
+    }
+  }
 
   /** The copy's position from which to go on, and the lender's from which more may be found. */
   record Reach(long own, long openFrom) {}
@@ -48,7 +59,9 @@ record OrderedWrites(Copy own, Copy lender, StorePast past, Departures departure
               }
               int next = Math.max(0, run.size() - RUN + 1);
               Reach reach = new Reach(run.get(next).own() - 1, run.get(next).lent());
-              return next == 0 ? completedFuture(reach) : compare(run).thenApply(done -> reach);
+              return next == 0
+                  ? completedFuture(reach)
+                  : compare(run, ahead).thenApply(done -> reach);
             });
   }
 
@@ -79,13 +92,21 @@ record OrderedWrites(Copy own, Copy lender, StorePast past, Departures departure
     return run;
   }
 
-  private CompletableFuture<Void> compare(List<Pair> run) {
+  private CompletableFuture<Void> compare(List<Pair> run, List<SeenHeartbeat> ahead) {
     Pair last = run.get(run.size() - 1);
-    return own.changes(OwnWrites.ROWS, run.get(1).own(), last.own())
+    return own.changes(OwnWrites.ROWS, run.get(0).own(), last.own())
         .thenCombine(
             lender.changes(OwnWrites.ROWS, run.get(0).lent(), last.lent()),
             (written, lent) -> new Stretch(run, new LaterChanges(written), new LaterChanges(lent)))
-        .thenCompose(stretch -> untimely(stretch).thenAccept(rows -> judge(stretch, rows)));
+        .thenCompose(
+            stretch ->
+                untimely(stretch)
+                    .thenAccept(rows -> judge(stretch, rows))
+                    .thenCompose(done -> new MissingWrites(own, lender, stretch, ahead).find())
+                    .thenAccept(
+                        missing ->
+                            IntStream.of(missing)
+                                .forEach(i -> departures.leftOut(stretch.due.changes(), i))));
   }
 
   /** The writes of values that the lender did not have at any time in the stretch. */
@@ -93,7 +114,8 @@ record OrderedWrites(Copy own, Copy lender, StorePast past, Departures departure
     Changes written = stretch.made.changes();
     long through = stretch.run.get(stretch.run.size() - 2).own();
     int[] unlisted =
-        IntStream.range(0, written.size())
+        stretch
+            .later()
             .filter(i -> written.versions().get(i) <= through && !written.after().isAbsent(i))
             .filter(i -> !written.after().same(i, written.before(), i))
             .filter(i -> !stretch.due.had(written.keys().get(i), written.after(), i))
@@ -124,7 +146,7 @@ record OrderedWrites(Copy own, Copy lender, StorePast past, Departures departure
   private void judge(Stretch stretch, int[] untimely) {
     Changes written = stretch.made.changes();
     List<Pair> run = stretch.run;
-    boolean replays = untimely.length > 0 && repeatsAReceipt(written);
+    boolean replays = untimely.length > 0 && repeatsAReceipt(stretch);
     for (int i : untimely) {
       long at = written.versions().get(i);
       long key = written.keys().get(i);
@@ -144,8 +166,10 @@ record OrderedWrites(Copy own, Copy lender, StorePast past, Departures departure
   }
 
   /** A replay from further back than the recent past writes over slots that were used again. */
-  private static boolean repeatsAReceipt(Changes written) {
-    return IntStream.range(0, written.size())
+  private static boolean repeatsAReceipt(Stretch stretch) {
+    Changes written = stretch.made.changes();
+    return stretch
+        .later()
         .filter(i -> Text.isSlot(written.keys().get(i)))
         .anyMatch(
             i -> {

@@ -90,6 +90,63 @@ class OrderedWritesTest {
   }
 
   @Test
+  void aWriteThatNeverCameIsFoundThoughALaterOneHealsIt() {
+    for (int seed = 0; seed < 8; seed++) {
+      start(seed);
+      int rank = seed % 2 == 0 ? 0 : 40;
+      long key = new Intents(Source.BANK).accountOfRank(rank);
+      model.source.loaded = false;
+      model.clock.pass(300 + 40 * seed);
+      sink =
+          (row, value) -> {
+            if (row != key) {
+              model.write(row, value);
+            }
+          };
+      model.source.write(Map.of(key, "5001"));
+      long dropped = model.source.newest();
+      model.clock.pass(1000);
+      if (seed < 4) {
+        model.clock.ask(() -> store.newest(Model.COPY));
+      }
+      sink = model::write;
+      model.source.write(Map.of(key, "5002"));
+      model.source.loaded = true;
+      assertThat(found()).as("seed %d", seed).containsExactly(dropped + " " + key + " 5001");
+    }
+  }
+
+  @Test
+  void aMergedBatchNeedNotWriteARowThatEndsAsItBegan() {
+    start(3);
+    sink =
+        (key, value) -> {
+          if (!Objects.equals(model.rows.get(key), value)) {
+            model.write(key, value);
+          }
+        };
+    model.source.loaded = false;
+    String was = model.source.rows.get(QUIET);
+    model.clock.every(
+        7,
+        () -> {
+          model.source.write(Map.of(QUIET, "5001"));
+          model.source.write(Map.of(QUIET, was));
+        });
+    assertThat(found()).isEmpty();
+  }
+
+  @Test
+  void aRowMayComeUntilTheSecondHeartbeatAfterItIsDue() {
+    start(4);
+    sink =
+        (key, value) ->
+            model.clock.after(key == Source.HEARTBEAT ? 0 : 380, () -> model.write(key, value));
+    audit(2000);
+    assertThat(found()).isEmpty();
+  }
+
+  @Test
   void anOldBalanceThatIsNotPutRightInTimeIsWrong() {
     start(2);
     model.source.loaded = false;
