@@ -251,6 +251,7 @@ public final class AuditorNode {
     Facts mine = keeper.facts();
     return new LeaderUpdate(
         new LeadClaim(hearsWorkingLeader(), heard.claim().term(), heard.claim().rank()),
+        heard.falters(),
         LeaderUpdate.lackedBy(told.digest(), mine, true),
         question.brief(),
         mine.digest(),
@@ -261,8 +262,14 @@ public final class AuditorNode {
         heard.patienceNanos());
   }
 
-  /** A stand-in has other work, so an auditor relieves it, unless that would delay a verdict. */
+  /**
+   * A prompt node relieves a leader that falters. A stand-in has other work, so an auditor relieves
+   * it, unless that would delay a verdict.
+   */
   private boolean relieves(String leading, LeaderUpdate beat) {
+    if (beat.falters() && heartbeats.isPrompt()) {
+      return true;
+    }
     return roster.standIns().contains(leading)
         && roster.auditors().contains(network.self())
         && beat.facts().phase().compareTo(Phase.CLOSING) < 0;
@@ -391,6 +398,7 @@ public final class AuditorNode {
         audience ->
             new LeaderUpdate(
                 claim,
+                heartbeats.falters(),
                 LeaderUpdate.lackedBy(audience.digest(), facts, roster.isLarge()),
                 audience.brief(),
                 facts.digest(),

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * What a leader sends a few times a second: to every auditor, or in a large run to the candidates,
  * from which the other auditors fetch it.
  *
+ * @param falters whether it is so far from the store that it reaches it only now and then
  * @param facts the leader's, less the large parts that this auditor has
  * @param brief whether the answer leaves out what can wait. In a large run no update has that
  * @param digest of all the leader's facts
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 record LeaderUpdate(
     LeadClaim claim,
+    boolean falters,
     Facts facts,
     boolean brief,
     Facts.Digest digest,

@@ -22,17 +22,27 @@ final class HeardWorkers {
   private final Map<String, Heard> nodes = new HashMap<>();
   private long committed;
   private boolean acknowledged;
+  private long acknowledgedAt;
 
   HeardWorkers(Loop loop, LongSupplier patienceNanos) {
     this.loop = loop;
     this.patienceNanos = patienceNanos;
+    acknowledgedAt = loop.nanoTime() - SILENCE_NANOS;
   }
 
   void hear(String node, Load.Status status) {
     Heard before = nodes.put(node, new Heard(status, loop.nanoTime()));
     // A lower count is from a new life of the node, or has come late through another auditor.
     committed += before == null ? 0 : Math.max(0, status.committed() - before.status().committed());
-    acknowledged |= before != null && status.acknowledged() > before.status().acknowledged();
+    if (before != null && status.acknowledged() > before.status().acknowledged()) {
+      acknowledged = true;
+      acknowledgedAt = loop.nanoTime();
+    }
+  }
+
+  /** Whether some node has just told of a transfer that the store acknowledged. */
+  boolean areCommitting() {
+    return loop.nanoTime() - acknowledgedAt < SILENCE_NANOS;
   }
 
   /** Whether the store has acknowledged a transfer to some node since the last call. */

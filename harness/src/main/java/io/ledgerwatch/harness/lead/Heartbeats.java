@@ -39,6 +39,14 @@ public final class Heartbeats {
   private static final int REMEMBERED = 256;
   private static final long REACH_NANOS = Duration.ofMillis(2500).toNanos();
 
+  /** With writes that take this long, the store is in reach only now and then. */
+  private static final long SLOW_NANOS = REACH_NANOS / 2;
+
+  private static final long PROMPT_NANOS = REACH_NANOS / 4;
+
+  /** A node that faltered as leader may be prompt only for having less to do. */
+  private static final long DISTRUST_NANOS = Duration.ofSeconds(60).toNanos();
+
   /** Two in flight can only refuse each other, so a second waits this long for the first. */
   private static final long OVERLAP_NANOS = Duration.ofMillis(600).toNanos();
 
@@ -63,6 +71,9 @@ public final class Heartbeats {
   private int inFlight;
   private long reachedAt;
   private boolean reached;
+  private long tookNanos;
+  private boolean faltering;
+  private long falteredAt;
 
   public Heartbeats(Loop loop, Store store, FactKeeper keeper, int rank, RandomGenerator random) {
     this.loop = loop;
@@ -71,6 +82,7 @@ public final class Heartbeats {
     this.rank = rank;
     this.random = random;
     probedAt = loop.nanoTime();
+    falteredAt = probedAt - DISTRUST_NANOS;
   }
 
   public boolean reachesStore() {
@@ -80,6 +92,16 @@ public final class Heartbeats {
   /** The same, allowing for so much time in which this node was too busy to try. */
   public boolean reachesStore(long busyNanos) {
     return reached && loop.nanoTime() - reachedAt < REACH_NANOS + busyNanos;
+  }
+
+  /** Whether the store has been out of reach, and every write since has been slow. */
+  public boolean falters() {
+    return faltering;
+  }
+
+  /** Whether this node should do better than a leader that falters, for all that it has seen. */
+  public boolean isPrompt() {
+    return tookNanos < PROMPT_NANOS && loop.nanoTime() - falteredAt >= DISTRUST_NANOS;
   }
 
   /**
@@ -212,6 +234,19 @@ public final class Heartbeats {
     keeper.learn(Facts.of(Heartbeat.NONE, new SearchExtent(Map.of(), sources)));
   }
 
+  /** Takes the latest write that has committed. */
+  private void noteReach(long key, long startedAt) {
+    tookNanos = loop.nanoTime() - startedAt;
+    boolean again = faltering;
+    faltering = tookNanos > SLOW_NANOS && (faltering || !reachesStore());
+    if (again && faltering && key == Heartbeat.KEY) {
+      falteredAt = loop.nanoTime();
+    }
+    // An answer that lay in a socket while this process was paused proves nothing now.
+    reachedAt = startedAt;
+    reached = true;
+  }
+
   /** Calls back with the version in the reply if it committed, which is 0 if that gives none. */
   private void write(long key, Function<LatestRows, byte[]> compose, Consumer<OptionalLong> done) {
     if (inFlight == MAX_IN_FLIGHT) {
@@ -239,10 +274,8 @@ public final class Heartbeats {
               failure == null
                   && (answer.status(0) == Commits.Status.COMMITTED
                       || answer.status(0) == Commits.Status.COMMITTED_BY);
-          if (committed) {
-            // An answer that lay in a socket while this process was paused proves nothing now.
-            reachedAt = reached ? Math.max(reachedAt, startedAt) : startedAt;
-            reached = true;
+          if (committed && (!reached || startedAt >= reachedAt)) {
+            noteReach(key, startedAt);
           }
           done.accept(committed ? OptionalLong.of(answer.version(0)) : OptionalLong.empty());
         });

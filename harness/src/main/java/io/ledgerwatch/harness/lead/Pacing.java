@@ -118,7 +118,8 @@ final class Pacing {
           ReasonCode.HISTORY_BUDGET,
           "The store's budget for history is nearly used" + heldBy(audit) + pin.trouble());
     }
-    if (!heartbeats.reachesStore()) {
+    // Workers get no orders from a leader whose heartbeats are late, and run on under their lease.
+    if (!heartbeats.reachesStore() && !workers.areCommitting()) {
       return new Reason(ReasonCode.STORE_UNAVAILABLE, "The store commits nothing." + pin.trouble());
     }
     if (workers.able() == 0 && (!isNew() || pausedAlready)) {

@@ -1,18 +1,34 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.api.Commits;
+import io.ledgerwatch.api.ForwardingStore;
+import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.api.LatestRows;
+import io.ledgerwatch.api.Store;
+import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState;
+import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.sim.Broken.Invariant;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
+/** A heartbeat takes about 2 s, so the store is in reach at one moment and not at the next. */
 class SlowLeaderSimulationTest {
   @Test
-  @ExpectedToFail(
-      value = "a leader behind a slow link keeps the lead, and lists pauses that did not happen",
-      withExceptions = AssertionError.class)
   void aSlowLeaderBlamesNoPauseOnTheStore() {
     Schedules.requireAllHold(3, SlowLeader::new);
+  }
+
+  @Test
+  void aSlowLeaderGivesWayToAPromptNode() {
+    Schedules.requireAllHold(4, seed -> new SlowAnswers(seed, false));
+  }
+
+  @Test
+  void timeInWhichTransfersCommitIsNoPauseThoughEveryCandidateIsSlow() {
+    Schedules.requireAllHold(4, seed -> new SlowAnswers(seed, true));
   }
 
   private static final class SlowLeader extends RunSchedule {
@@ -34,6 +50,52 @@ class SlowLeaderSimulationTest {
           Invariant.NO_FALSE_ALARM,
           "the store was well",
           report);
+    }
+  }
+
+  private static final class SlowAnswers extends RunSchedule {
+    private final boolean all;
+    private String slowed;
+
+    SlowAnswers(long seed, boolean all) {
+      super(seed, false, SlowLinks::nodes);
+      this.all = all;
+      troubled = false;
+    }
+
+    @Override
+    void plan() {
+      underLoad(1, 200, () -> slowed = leader().orElseThrow());
+    }
+
+    /** Delays the store's answers about markers, which workers never ask for. */
+    @Override
+    Store connect(SimNode node) {
+      return new ForwardingStore(super.connect(node)) {
+        @Override
+        public CompletableFuture<LatestRows> readLatest(long[] keys) {
+          return late(keys[0], super.readLatest(keys));
+        }
+
+        @Override
+        public CompletableFuture<Commits> commit(Transactions batch) {
+          return late(batch.keys().get(0), super.commit(batch));
+        }
+
+        private <T> CompletableFuture<T> late(long key, CompletableFuture<T> answer) {
+          boolean slow = slowed != null && (all || node.self().equals(slowed));
+          return slow && Keys.table(key) == Keys.MARKERS
+              ? Futures.after(node, Duration.ofSeconds(1)).thenCompose(done -> answer)
+              : answer;
+        }
+      };
+    }
+
+    @Override
+    void judge(RunState report) {
+      requirePass(report);
+      require(report.pauses().isEmpty(), Invariant.SETTLES, "paused: " + report.pauses(), report);
+      require(all || !report.leader().equals(slowed), Invariant.SETTLES, "it still leads", report);
     }
   }
 }
