@@ -228,11 +228,24 @@ public final class Copies {
         kind -> !kind.atomic(),
         "rows may arrive one at a time or again, so commits were not checked to be atomic. Each"
             + " receipt was looked for in its slot, and each row had to hold a value that the store"
-            + " had. A skipped commit that was overwritten within three heartbeats can have been missed.");
+            + " had.");
+    boolean exact = lender(store).filter(member -> exactPositions(store, member)).isPresent();
+    Predicate<CopyKind> followed =
+        kind -> hasOwnWrites(kind) && kind.ordered() && kind.oldReads() && exact;
+    note.accept(
+        followed,
+        "each of the store's writes was looked for in its history. A skipped one can have been"
+            + " missed if it was overwritten before the copy showed three more heartbeats, or took"
+            + " back the row's change of a moment before. A row that was absent, or was behind"
+            + " while rows came again, can have been missed if it healed between two snapshots.");
+    note.accept(
+        kind -> hasOwnWrites(kind) && !followed.test(kind),
+        "an old or missing row can have been missed if it healed between two snapshots, and a"
+            + " skipped commit if it was overwritten before it was looked for.");
     note.accept(
         kind -> !kind.atomic() && !hasOwnWrites(kind),
         "rows were read only in snapshots. A wrong row that healed between two of them can have"
-            + " been missed.");
+            + " been missed, as can a skipped commit that was overwritten before it was looked for.");
     note.accept(
         kind -> !kind.atomic() && !kind.ordered(),
         "rows are not known to arrive in order, so a missing or old row cannot be told from a late"

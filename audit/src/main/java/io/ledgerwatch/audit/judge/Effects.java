@@ -19,6 +19,7 @@ final class Effects {
             ? ofALoss(cause, effect)
             : inAGap(setting, cause, effect)
                 || ofWrongSlots(setting, cause, effect)
+                || ofALeftOutWrite(setting, cause, effect)
                 || (reaches(cause, effect) && ofAnUnlistedCopy(setting, cause, effect)));
   }
 
@@ -79,6 +80,23 @@ final class Effects {
         && effect.is(Kind.WRONG_READ)
         && !(effect.exhibit() instanceof Exhibit.Listing)
         && cause.copies().equals(effect.copies());
+  }
+
+  /**
+   * A borrowed history goes on from a write that was left out of it. If that one took back the
+   * row's change before it, the earlier commit seems undone.
+   */
+  private static boolean ofALeftOutWrite(Setting setting, Event cause, Event effect) {
+    long undone = effect.anomaly().badAt();
+    long good = cause.anomaly().goodThrough();
+    return (cause.is(Kind.MISSING_LEG) || cause.is(Kind.MISSING_COMMIT))
+        && effect.is(Kind.UNDONE_COMMIT)
+        && setting.listsCommits()
+        && ofOneUnlistedCopy(setting, cause, effect)
+        && cause.involves(effect)
+        && effect.exhibit() instanceof Exhibit.Row row
+        && row.observations().stream()
+            .noneMatch(seen -> seen.position() > undone && seen.position() <= good);
   }
 
   /**

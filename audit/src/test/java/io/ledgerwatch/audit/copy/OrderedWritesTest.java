@@ -117,6 +117,18 @@ class OrderedWritesTest {
   }
 
   @Test
+  void theReportPromisesNoBoundInHeartbeatsWhereOrderIsNotChecked() {
+    CopyKind anyOrder = new CopyKind(CopyKind.History.OWN, true, false, true, false);
+    Model derived = new Model(1, 512, MIRROR);
+    derived.primary = new CopyKind(CopyKind.History.NONE, true, true, false);
+    for (Model unchecked : List.of(new Model(1, 512, anyOrder), derived)) {
+      assertThat(String.join(" ", Copies.notChecked(unchecked)))
+          .contains("healed between two snapshots")
+          .doesNotContain("heartbeats");
+    }
+  }
+
+  @Test
   void aMergedBatchNeedNotWriteARowThatEndsAsItBegan() {
     start(3);
     sink =

@@ -1,0 +1,62 @@
+package io.ledgerwatch.audit.judge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.Check;
+import io.ledgerwatch.audit.Finding;
+import io.ledgerwatch.audit.Streams;
+import io.ledgerwatch.audit.judge.Exhibit.Change;
+import io.ledgerwatch.audit.judge.Exhibit.Observation;
+import io.ledgerwatch.audit.judge.Exhibit.Source;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A borrower lacks the write at 60 that took account 3 from 95 back to 100. */
+class LeftOutWriteTest {
+  private static final Judge JUDGE =
+      new Judge(
+          new Setting(
+              new Bank(1, 8, 800, 0, 5), List.of("a", "sink"), false, true, List.of("sink")));
+
+  /** The row's listed changes are one at 50, and one that finds it as it was before that. */
+  private static Finding firstWithTheNextChangeAt(long position) {
+    long slot = Streams.slotKey(Streams.id(0, 0), 0, 8);
+    Exhibit step =
+        new Exhibit.Step(
+            "sink",
+            Exhibit.Grain.POSITION,
+            60,
+            60,
+            List.of(3L, 4L, slot),
+            List.of(new Change(60, 4, "100", "95"), new Change(60, slot, null, "0 4 3 5")),
+            List.of(new Exhibit.Peer("a", new Change(60, 3, "95", "100"))),
+            List.of());
+    Exhibit row =
+        new Exhibit.Row(
+            "sink",
+            3,
+            List.of(
+                new Observation(Source.BEFORE, "sink", 50, true, "100"),
+                new Observation(Source.AFTER, "sink", 50, true, "95"),
+                new Observation(Source.BEFORE, "sink", position, true, "100"),
+                new Observation(Source.AFTER, "sink", position, true, "102")));
+    List<Filing> filings =
+        Stream.of(step, row)
+            .map(one -> new Filing(one, Check.COMMITS, Instant.EPOCH, Instant.EPOCH, List.of()))
+            .toList();
+    return Grouping.entries(JUDGE, filings, SearchExtent.NONE).get(0).finding();
+  }
+
+  @Test
+  void theCommitBeforeItOnlySeemsUndone() {
+    assertThat(firstWithTheNextChangeAt(70).kind()).isEqualTo("missing-leg");
+  }
+
+  @Test
+  void aRowThatWentBackEarlierIsTheCause() {
+    assertThat(firstWithTheNextChangeAt(55).kind()).isEqualTo("undone-commit");
+  }
+}
