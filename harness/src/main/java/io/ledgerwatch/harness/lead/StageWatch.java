@@ -27,7 +27,9 @@ final class StageWatch {
   /** The time in which to reach the target, as a multiple of it. */
   private static final double SETTLING = 3;
 
-  private static final double LEAST_SHARE = 0.5;
+  /** With the next, it keeps the deepest cut well above a third of what the stage has carried. */
+  private static final double LEAST_SHARE = 0.56;
+
   private static final double LEAST_OF_PEAK = 0.7;
 
   /** The seconds of excused lag to work off in each second. */
