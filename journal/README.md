@@ -202,7 +202,9 @@ One entry for each: who found it, how it showed, its cause, the fix and its test
 - [Time in which no transfer committed counted as load](no-commit-counted-as-load.md)
 - [With no locale, a folder with an accent could not be used](no-locale.md)
 - [A restore of etcd gave two missing commits for one loss](one-lost-transfer-two-entries.md)
+- [An ordered follower dropped a leg, and a later write hid it](ordered-follower-drops-a-leg.md)
 - [`--out link/../night` wrote over an earlier run's report](out-through-a-link.md)
+- [Under overload the rate dipped below a third of what the audit could carry](overload-cut-too-deep.md)
 - [Ledgerwatch's own follower believed a scan of another version](own-follower-scan-position.md)
 - [A partition that never happened was reported as applied](partition-on-full-disk.md)
 - [A throwaway PostgreSQL did not start in a folder with an accent](postgresql-accented-folder.md)
@@ -238,7 +240,7 @@ One entry for each: who found it, how it showed, its cause, the fix and its test
 - [A loss began with a settled transfer, and a later commit was proven first](settled-commit-lost-first.md)
 - [`shrink` said "not reproduced" of plans that it never ran](shrink-of-refused-plans.md)
 - [A borrower's skipped commit can be overwritten before it is looked for](skip-overwritten-on-a-borrower.md)
-- [A leader behind a slow link lists pauses that did not happen](slow-leader.md)
+- [A leader behind a slow link listed pauses that did not happen](slow-leader.md)
 - [A slow replay on an ordered follower was a wrong read](slow-replay-accused.md)
 - [Damage at rest is reported late when scans are slow](slow-scans-report-late.md)
 - [A storage node behind a slow link never got another commit](slow-storage-node.md)

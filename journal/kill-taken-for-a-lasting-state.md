@@ -17,6 +17,8 @@ A kill ends only the pauses that came before it, and a pause is resumed when its
 The first fix still took a kill's exit status for the end of a pause. On a starved machine `OwnEtcdIT`, whose kill does nothing, met a pause that was late, and left etcd stopped.
 Now `resume` follows such a kill, and is allowed to fail.
 
+A model tester of the fixes then showed that the old kill still held up the `restart` of a later fault. A fault from which the member is back now holds up nothing.
+
 ## Tests
 
 `InjectorTest.aMemberThatItsSupervisorBringsBackIsKilledAgainAndItsPauseIsEnded` and `aPauseIsResumedThoughAKillShouldHaveEndedIt`.

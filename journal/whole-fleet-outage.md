@@ -11,6 +11,8 @@ A run's time is handed from leader to leader as lengths, so it stands still whil
 A host keeps how much load it last knew of, and when by its own clock. Once it is back and has seen 4 s of load, it compares. If there was next to no load meanwhile, the rest was one pause,
 and it tells the auditors if that was too long. No two machines' clocks are compared.
 
+The first version took all time without load for one pause. A model tester of the fixes had a host come back after two short pauses, which it added up. Now it takes the time that no leader counted, and the longest pause that one did.
+
 Comparing the run's elapsed time with the host's was rejected: a host that was away for hours would add up every short change of leader.
 
 It misses an outage in the last 4 s of load, and one that no host which was up until then survives. The report's list of pauses does not have the time in which nobody led; the reason does.

@@ -33,6 +33,9 @@ final class WatchedMember implements Victim {
   private final Runnable requireGoingOn;
   private final List<Episode> inForce = new ArrayList<>();
 
+  /** Those that the plan has not ended, though the member is back. */
+  private final List<Episode> lapsed = new ArrayList<>();
+
   /** What the member answered just before the fault that is about to be applied. */
   private Optional<String> lifeBefore = Optional.empty();
 
@@ -56,7 +59,8 @@ final class WatchedMember implements Victim {
     if (episode.action().stops()
         && inForce.stream().anyMatch(other -> other.action().stops())
         && store.life(name).isPresent()) {
-      inForce.removeIf(other -> other.action().stops());
+      inForce.stream().filter(other -> other.action().stops()).forEach(lapsed::add);
+      inForce.removeAll(lapsed);
       commands.revived();
     }
     if (showsAsSilence(episode)) {
@@ -88,7 +92,8 @@ final class WatchedMember implements Victim {
   @Override
   public void release(List<Episode> remaining) throws IOException {
     inForce.retainAll(remaining);
-    commands.release(remaining);
+    lapsed.retainAll(remaining);
+    commands.release(remaining.stream().filter(episode -> !lapsed.contains(episode)).toList());
   }
 
   @Override
@@ -118,7 +123,8 @@ final class WatchedMember implements Victim {
           }
           return store.leader().filter(leader -> !leader.equals(name)).isPresent();
         };
-    if (!within(moved)) {
+    // With no order taken, a change of leader has another cause.
+    if (!within(moved) || !order.taken) {
       throw order.refusal.orElseGet(() -> unseen(episode, "no other member took the writes"));
     }
   }
@@ -128,6 +134,7 @@ final class WatchedMember implements Victim {
     private Optional<IOException> refusal = Optional.empty();
     private long endedAt;
     private int given;
+    private boolean taken;
 
     Order(Episode episode) {
       this.episode = episode;
@@ -137,6 +144,7 @@ final class WatchedMember implements Victim {
       try {
         commands.apply(episode);
         refusal = Optional.empty();
+        taken = true;
       } catch (IOException e) {
         refusal = Optional.of(e);
       }

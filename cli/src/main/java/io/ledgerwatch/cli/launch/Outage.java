@@ -5,6 +5,7 @@ import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.report.Words;
+import io.ledgerwatch.wire.Json;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -32,33 +33,42 @@ final class Outage {
   private long firstMillis = -1;
   private long latestMillis;
 
-  private record Seen(long loadMillis, long epochMillis) {}
+  private record Seen(long loadMillis, long elapsedMillis, long epochMillis) {}
 
   Outage(RunFolder folder, Duration maxPause) {
     this.folder = folder;
     this.maxPause = maxPause;
     before =
         RunFolder.read(folder.loadSeen())
-            .map(text -> text.split(" ", 2))
-            .map(words -> new Seen(Long.parseLong(words[0]), Long.parseLong(words[1])))
+            .map(text -> Json.MAPPER.readValue(text, Seen.class))
             .orElse(null);
     latestMillis = before == null ? -1 : before.loadMillis;
   }
 
   /** Takes what a poll said at this time of the host's clock. It may wait for the disk. */
-  Optional<Reason> saw(RunState.Phase phase, long loadMillis, Instant now) {
-    if (phase != RunState.Phase.LOAD || loadMillis <= latestMillis) {
+  Optional<Reason> saw(RunState state, Instant now) {
+    long loadMillis = state.loadMillis();
+    if (state.phase() != RunState.Phase.LOAD || loadMillis <= latestMillis) {
       return Optional.empty();
     }
     latestMillis = loadMillis;
     firstMillis = firstMillis < 0 ? loadMillis : firstMillis;
     Seen last = before;
     if (last == null) {
-      keep(loadMillis, now);
+      keep(new Seen(loadMillis, state.elapsedMillis(), now.toEpochMilli()));
     } else if (loadMillis >= firstMillis + SETTLED_MILLIS) {
       before = null;
       long load = loadMillis - last.loadMillis;
-      long pause = now.toEpochMilli() - last.epochMillis - load;
+      long uncounted =
+          now.toEpochMilli() - last.epochMillis - (state.elapsedMillis() - last.elapsedMillis);
+      // Any one of the pauses that the leaders counted meanwhile may adjoin it.
+      long pause =
+          uncounted
+              + state.pauses().stream()
+                  .filter(one -> one.atMillis() + one.millis() > last.elapsedMillis)
+                  .mapToLong(RunState.Pause::millis)
+                  .max()
+                  .orElse(0);
       if (load <= WENT_ON_MILLIS && pause > maxPause.toMillis()) {
         return Optional.of(
             new Reason(
@@ -70,9 +80,9 @@ final class Outage {
     return Optional.empty();
   }
 
-  private void keep(long loadMillis, Instant now) {
+  private void keep(Seen seen) {
     try {
-      RunFolder.replaceDurably(folder.loadSeen(), loadMillis + " " + now.toEpochMilli());
+      RunFolder.replaceDurably(folder.loadSeen(), Json.MAPPER.writeValueAsString(seen));
     } catch (IOException e) {
       LOG.debug("The next poll writes it", e);
     }

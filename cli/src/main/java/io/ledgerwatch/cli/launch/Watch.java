@@ -340,9 +340,7 @@ final class Watch {
         () -> {
           Survivors.keep(deployment.folder(), latest.saved());
           if (site.host() != null) {
-            outage
-                .saw(polled.phase(), polled.loadMillis(), heardAt)
-                .ifPresent(reason -> observer.learn(Facts.obstacle(reason)));
+            outage.saw(polled, heardAt).ifPresent(reason -> observer.learn(Facts.obstacle(reason)));
           }
         };
     if (state().map(RunState::phase).orElse(null) != polled.phase()

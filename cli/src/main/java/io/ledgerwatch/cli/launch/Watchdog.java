@@ -30,6 +30,7 @@ final class Watchdog {
   private long workingAtNanos;
   private long movedAtNanos;
   private long loadMillis = -1;
+  private long committed;
   private List<Object> position = List.of();
 
   /** The last answer in which the run's clock had moved. Only a leader moves it. */
@@ -56,7 +57,14 @@ final class Watchdog {
   }
 
   void saw(RunState state, long nowNanos) {
-    boolean stands = state.phase() == RunState.Phase.LOAD && state.loadMillis() <= loadMillis;
+    // A new leader counts some seconds with no commit as load, so only a commit ends a stall.
+    boolean barren =
+        loadMillis >= 0
+            && nowNanos - workingAtNanos > recent.toNanos()
+            && state.counts().committed() == committed;
+    committed = state.counts().committed();
+    boolean stands =
+        state.phase() == RunState.Phase.LOAD && (barren || state.loadMillis() <= loadMillis);
     if (state.reachesStore() && !stands) {
       loadMillis = state.loadStartedAt() == null ? -1 : state.loadMillis();
       workingAtNanos = nowNanos;

@@ -520,6 +520,48 @@ class InjectorTest {
   }
 
   @Test
+  void aKillThatItsSupervisorHasEndedHoldsUpNoRestart() throws IOException {
+    try (Injector injector =
+        start(
+            """
+            faults = [
+              {at='1s', action='kill', target='member-1'},
+              {at='2s', action='wipe', target='member-1', for='1s'}]
+            store = {kind = 'etcd', endpoints = ['a:1'], commands = {kill = 'STOP', wipe = 'STOP', restart = 'START'}}
+            """)) {
+      advance(injector, 1000);
+      Files.delete(dir.resolve("member-1.silent"));
+      advance(injector, 2000);
+      advance(injector, 3000);
+      assertThat(dir.resolve("member-1.silent")).doesNotExist();
+    }
+  }
+
+  @Test
+  void aChangeOfLeaderIsNoFailoverIfEveryOrderFailed() throws IOException {
+    leader = "member-1";
+    try (Injector injector =
+        start(
+            """
+            faults = [{at='1s', action='failover'}]
+            store = {kind = 'etcd', endpoints = ['a:1', 'b:2'], commands = {failover = 'STOP; exit 255'}}
+            """)) {
+      await()
+          .pollInSameThread()
+          .atMost(Duration.ofMinutes(1))
+          .until(
+              () -> {
+                injector.advance(1000, "", true);
+                return Files.exists(dir.resolve("member-1.silent"));
+              });
+      leader = "member-2";
+      injector.settle();
+    }
+    assertThat(reported).isEmpty();
+    assertThat(failed).singleElement().asString().contains("status 255");
+  }
+
+  @Test
   void aFaultThatStrikesAfterTheLastAuditIsUndoneAndDoesNotCount() throws IOException {
     try (Injector injector =
         start(

@@ -3,7 +3,8 @@ package io.ledgerwatch.cli.launch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Reason;
-import io.ledgerwatch.audit.RunState.Phase;
+import io.ledgerwatch.audit.ReasonCode;
+import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.cli.node.RunFolder;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,6 +22,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class OutageTest {
   @TempDir Path dir;
 
+  private List<RunState.Pause> pauses = List.of();
+
   @BeforeEach
   void crash() throws IOException {
     Files.createDirectories(new RunFolder(dir).state());
@@ -31,9 +34,24 @@ class OutageTest {
   private List<String> launch(int second, int... loads) {
     Outage outage = new Outage(new RunFolder(dir), Duration.ofSeconds(40));
     return IntStream.range(0, loads.length)
-        .mapToObj(i -> outage.saw(Phase.LOAD, 1000L * loads[i], Instant.ofEpochSecond(second + i)))
+        .mapToObj(i -> outage.saw(state(1000L * loads[i]), Instant.ofEpochSecond(second + i)))
         .flatMap(reason -> reason.map(Reason::text).stream())
         .toList();
+  }
+
+  private RunState state(long loadMillis) {
+    long paused = pauses.stream().mapToLong(RunState.Pause::millis).sum();
+    return States.loading(loadMillis + paused, loadMillis, 0, pauses);
+  }
+
+  @Test
+  void shortPausesThatTheLeadersCountedAreNotAddedUp() {
+    Reason why = new Reason(ReasonCode.STORE_UNAVAILABLE, "");
+    pauses =
+        List.of(
+            new RunState.Pause(21_000, 28_000, why, false),
+            new RunState.Pause(52_000, 28_000, why, false));
+    assertThat(launch(162, 26, 27, 28, 29, 30, 31)).isEmpty();
   }
 
   @Test

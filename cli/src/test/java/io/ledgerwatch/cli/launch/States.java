@@ -16,6 +16,21 @@ final class States {
   }
 
   static RunState of(RunState.Phase phase, boolean reachesStore, long elapsedMillis) {
+    return of(phase, reachesStore, elapsedMillis, 0, 0, List.of());
+  }
+
+  static RunState loading(
+      long elapsedMillis, long loadMillis, long committed, List<RunState.Pause> pauses) {
+    return of(RunState.Phase.LOAD, true, elapsedMillis, loadMillis, committed, pauses);
+  }
+
+  private static RunState of(
+      RunState.Phase phase,
+      boolean reachesStore,
+      long elapsedMillis,
+      long loadMillis,
+      long committed,
+      List<RunState.Pause> pauses) {
     Instant started = phase == RunState.Phase.OPENING ? null : Instant.EPOCH;
     return new RunState(
         "auditor-1",
@@ -23,15 +38,15 @@ final class States {
         phase,
         started,
         elapsedMillis,
-        0,
-        Counts.ZERO,
+        loadMillis,
+        new Counts(committed, 0, 0, 0),
         0,
         Map.of("primary", 1500L, "follower", 1400L),
         Map.of(),
         1200,
         ReadCounts.ZERO,
         List.of(),
-        List.of(),
+        pauses,
         List.of(),
         null,
         null);

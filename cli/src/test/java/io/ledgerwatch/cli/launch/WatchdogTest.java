@@ -7,6 +7,7 @@ import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.cli.plan.PlanFile;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -21,6 +22,15 @@ class WatchdogTest {
 
   private Optional<ReasonCode> at(long second) {
     return watchdog.exhausted(TimeUnit.SECONDS.toNanos(second)).map(Reason::code);
+  }
+
+  @Test
+  void loadWithNoCommitDoesNotEndAStall() {
+    watchdog.saw(States.loading(1000, 1000, 50, List.of()), TimeUnit.SECONDS.toNanos(10));
+    watchdog.saw(States.loading(2000, 2000, 50, List.of()), TimeUnit.SECONDS.toNanos(16));
+    assertThat(at(19)).isPresent();
+    watchdog.saw(States.loading(3000, 3000, 51, List.of()), TimeUnit.SECONDS.toNanos(19));
+    assertThat(at(19)).isEmpty();
   }
 
   @Test
