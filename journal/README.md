@@ -145,6 +145,7 @@ One entry for each: who found it, how it showed, its cause, the fix and its test
 - [etcd: a low `--max-txn-ops` made a sound run inconclusive](etcd-small-transactions.md)
 - [etcd: a token with no login was never sent](etcd-token-alone.md)
 - [An exact loss can still be a few transfers short](exact-loss-short-of-doubts.md)
+- [A failover whose command only failed was listed as applied](failed-failover-counts.md)
 - [A fault that struck after the last audit counted](fault-after-the-last-audit.md)
 - [A fleet passed, and listed a fault that never ran](fault-that-never-ran.md)
 - [Figures that claimed too much](figures-past-the-bad-commit.md)
@@ -177,6 +178,7 @@ One entry for each: who found it, how it showed, its cause, the fix and its test
 - [An interrupt left a user's member paused](interrupt-left-faults.md)
 - [A kill was taken for a state that lasts](kill-taken-for-a-lasting-state.md)
 - [A killed campaign's run went on](killed-campaign.md)
+- [A stall that began with a killed harness passed](killed-harness-in-no-pause.md)
 - [Hosts that started two minutes apart ended the run](late-hosts.md)
 - [A later commit was proven first](later-commit-proven-first.md)
 - [The launcher's memory on Galera](launcher-memory-on-galera.md)
@@ -258,6 +260,7 @@ One entry for each: who found it, how it showed, its cause, the fix and its test
 - [Time with no leader was in no pause](time-with-no-leader.md)
 - [An etcd token was not among the known secrets](token-file-not-hidden.md)
 - [A fleet's messages could be changed on their way](unsigned-fleet-traffic.md)
+- [`verified_through` goes past a damaged receipt](verified-past-a-damaged-slot.md)
 - [A fleet passed after an outage longer than `max_pause`](whole-fleet-outage.md)
 - [A window that was read across a restore placed a loss too late](window-read-across-a-restore.md)
 - [A worker that was wiped near a store's election ended a sound run as `replies-lost`](wipe-near-an-election.md)

@@ -8,6 +8,7 @@ The second run failed with a `missing-commit` on the primary.
 **Fix.** A receipt that is as drawn, of a stream that neither the store's history nor the log has, is an earlier run's (`StorePast`). Excusing every epoch outside the run's range was rejected:
 half of all earlier runs lie inside it, and junk rows would pass.
 
-**Left.** On an ordered or atomic follower such a receipt is out of order, and so is wrong. But the members are still the ones blamed; `PlacementRuleTest.aReceiptWithNoRecordThatOnlyAFollowerHasBlamesNoMember` is expected to fail.
+**Left.** If the earlier run had another seed, its receipt is not as drawn, and the follower gets an `invented-commit`; a model tester of the fixes showed that.
+On an ordered or atomic follower such a receipt is out of order, and so is wrong. But the members are still the ones blamed; `PlacementRuleTest.aReceiptWithNoRecordThatOnlyAFollowerHasBlamesNoMember` is expected to fail.
 
 **Test.** `InventionsTest.aReceiptOfAStreamThatNeitherTheStoreNorTheLogHasIsAnEarlierRuns`.

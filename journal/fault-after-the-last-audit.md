@@ -12,6 +12,8 @@ A launcher whose fault is overdue raises the pulse of its deeds. The close takes
 Whatever takes effect after the verdict all the same is undone, is not listed, and does not count, and no command is begun then.
 That alone would have been sound, but a slow switchover near the end would have made a sound run inconclusive.
 
+It first waited for recurrences too. A model tester of the fixes queued so many that the close gave up, so now it waits only for a fault that has never struck.
+
 ## Tests
 
 `ClosingTest.theLastHeartbeatComesAfterAFaultThatIsSlowToStrike` and `InjectorTest.aFaultThatStrikesAfterTheLastAuditIsUndoneAndDoesNotCount`.

@@ -20,6 +20,7 @@ import io.ledgerwatch.sql.Sql;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -212,6 +213,22 @@ class UpkeepTest extends OnASharedServer {
       } finally {
         server.execute("ROLLBACK PREPARED 'xa-1'");
       }
+    }
+  }
+
+  @Test
+  void aGrantOnColumnsThatStaysOpenHoldsUpNoHistory() throws Exception {
+    try (Run run = new Run("granted");
+        Connection other = server.cluster.asSuperuser(0);
+        Statement statement = other.createStatement()) {
+      long start = run.bank.newest("primary");
+      other.setAutoCommit(false);
+      statement.execute("GRANT SELECT (id, balance) ON granted.account TO PUBLIC");
+      run.bank.insist(1, "5");
+      assertThat(soon().until(() -> run.bank.changes("primary", start), Objects::nonNull))
+          .extracting(Change::key)
+          .containsExactly(1L);
+      other.rollback();
     }
   }
 

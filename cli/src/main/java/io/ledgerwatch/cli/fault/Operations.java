@@ -48,7 +48,9 @@ final class Operations implements AutoCloseable {
   /** By episode, when its work was handed to the nodes' threads. */
   private final Map<Integer, Long> handedAt = new HashMap<>();
 
-  private final Set<Integer> beginning = new HashSet<>();
+  /** By episode, the plan's fault that it is about to apply. */
+  private final Map<Integer, Integer> beginning = new HashMap<>();
+
   private int failovers;
   private boolean audited;
 
@@ -105,7 +107,7 @@ final class Operations implements AutoCloseable {
   OptionalLong heldUp(Episode episode) {
     Map<String, Deed> deeds = book.of(episode.number());
     List<String> own = episode.nodes().stream().filter(victims.names()::contains).toList();
-    if (beginning.contains(episode.number()) && !deeds.keySet().containsAll(own)) {
+    if (beginning.containsKey(episode.number()) && !deeds.keySet().containsAll(own)) {
       return OptionalLong.empty();
     }
     long handed = handedAt.getOrDefault(episode.number(), Long.MAX_VALUE);
@@ -135,7 +137,7 @@ final class Operations implements AutoCloseable {
         nodes.stream().collect(Collectors.toMap(node -> node, node -> episode.deed(node, at)));
     Copy copy = copies.remove(episode.number());
     handedAt.put(episode.number(), at);
-    beginning.add(episode.number());
+    beginning.put(episode.number(), episode.index());
     failovers += episode.action() == Action.FAILOVER ? 1 : 0;
     CompletableFuture<Void> looked = victims.lookBefore(episode, nodes);
     start(
@@ -173,9 +175,11 @@ final class Operations implements AutoCloseable {
     return pending.isEmpty();
   }
 
-  /** Whether a fault that was handed to its nodes before this time has yet to take effect. */
+  /** Whether a fault that was handed to its nodes before this time has never taken effect. */
   boolean applyingSince(long millis) {
-    return beginning.stream().anyMatch(number -> handedAt.getOrDefault(number, 0L) < millis);
+    return beginning.entrySet().stream()
+        .filter(one -> !book.known().applied().contains(one.getValue()))
+        .anyMatch(one -> handedAt.getOrDefault(one.getKey(), 0L) < millis);
   }
 
   /** What takes effect from now on is undone as usual, but has tested nothing. */

@@ -562,6 +562,25 @@ class InjectorTest {
   }
 
   @Test
+  void theCloseWaitsForNoRecurrenceOfAFaultThatHasStruck() throws IOException {
+    try (Injector injector =
+        start(
+            """
+            faults = [{at='1s', action='upkeep', target='log-1', every='1s'}]
+            [store.commands]
+            upkeep = 'cd $LEDGERWATCH_RUN; while [ -e hold ]; do sleep 0.05; done'
+            """)) {
+      advance(injector, 1000);
+      Files.createFile(dir.resolve("hold"));
+      injector.advance(3000, "", true);
+      injector.advance(5000, "", false);
+      boolean applying = injector.applying();
+      Files.delete(dir.resolve("hold"));
+      assertThat(applying).isFalse();
+    }
+  }
+
+  @Test
   void aFaultThatStrikesAfterTheLastAuditIsUndoneAndDoesNotCount() throws IOException {
     try (Injector injector =
         start(

@@ -40,7 +40,7 @@ final class Rewrites implements AutoCloseable {
         bool_or(relfilenode <> c.oid AND age(a.xmin) <= (
           SELECT age(catalog_xmin) FROM pg_replication_slots
           WHERE slot_name = ? AND wal_status IS DISTINCT FROM 'lost')),
-        bool_or(CASE WHEN a.xmax <> '0' THEN pg_xact_status(
+        bool_or(CASE WHEN a.xmax <> '0' AND c.xmax <> '0' THEN pg_xact_status(
           (now + ((a.xmax::text::bigint - now) << 32 >> 32))::text::xid8) <> 'aborted' END)
       FROM pg_class c JOIN pg_attribute a ON attrelid = c.oid,
         (SELECT pg_snapshot_xmax(pg_current_snapshot())::text::bigint) AS ids (now)
@@ -53,7 +53,7 @@ final class Rewrites implements AutoCloseable {
    * @param written every commit that has altered them starts below this
    * @param writers the transactions that last altered them
    * @param recent whether the slot may still hold one of those
-   * @param open whether one is altering them now
+   * @param open whether one is altering them now, and their table too, as a rewrite does
    */
   private record Columns(
       String branch, long flushed, long written, String writers, boolean recent, boolean open) {}
