@@ -70,6 +70,7 @@ final class Close implements LedgerKeeper, FactKeeper.Shelf {
   boolean beating = true;
   long verified = 100;
   long lagWindows;
+  MissingReplies missing;
   RollCall witnesses;
   Prover prover;
 
@@ -104,7 +105,7 @@ final class Close implements LedgerKeeper, FactKeeper.Shelf {
     term = new ClosableLoop(node);
     listener = any -> {};
     workers = new HeardWorkers(term, () -> 0);
-    MissingReplies missing =
+    missing =
         new MissingReplies(
             term, this::state, List.of("a", "b"), 1, 3, this, keeper, next -> listener = next);
     log = new LogWatch(term, this, keeper, missing);

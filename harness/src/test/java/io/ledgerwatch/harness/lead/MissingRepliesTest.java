@@ -1,17 +1,24 @@
 package io.ledgerwatch.harness.lead;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.mockito.Mockito.mock;
 
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.ReasonCode;
+import io.ledgerwatch.audit.Tally;
+import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
+import io.ledgerwatch.audit.join.Join;
 import io.ledgerwatch.audit.judge.Exhibit;
+import io.ledgerwatch.harness.facts.Facts;
+import io.ledgerwatch.harness.facts.Progress;
 import io.ledgerwatch.harness.facts.Proof;
 import io.ledgerwatch.harness.facts.Witnesses;
 import io.ledgerwatch.harness.log.format.Closure;
+import io.ledgerwatch.harness.log.format.Cursor;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -266,6 +273,79 @@ class MissingRepliesTest {
     close.run(0.2);
     close.lagWindows = 0;
     assertThat(close.finish(3).isPresent()).isEqualTo(allAnswer);
+  }
+
+  @Test
+  void aPartOfTheLogDoesNotTellWhatWasSentAfterAnElection() {
+    close.whole = false;
+    elect("elected");
+    close.whole = true;
+    assertNotExcused(List.of(Close.settled(99, Outcome.ABORTED)));
+  }
+
+  @Test
+  void norDoesAStatusThatWasAskedForBeforeIt() {
+    close.run(2);
+    long askedAt = close.term().nanoTime();
+    close.polling = false;
+    elect("elected");
+    close.missing.take(close.status().join(), askedAt, 0);
+    close.polling = true;
+    assertNotExcused(List.of(Close.settled(99, Outcome.ABORTED)));
+  }
+
+  @Test
+  void aStoreThatHasNoTokenMayHaveHadAnElectionAtAnyTime() {
+    elect("");
+    assertNotExcused(List.of(Close.settled(99, Outcome.ABORTED)));
+  }
+
+  @Test
+  void aStreamWithNothingOpenIsNotKnownToHaveSentOnlyLater() {
+    elect("elected");
+    assertNotExcused(List.of());
+  }
+
+  @Test
+  void afterALossAnExcuseHoldsForAllButAbortsThatAreNotVerified() {
+    Closure aborted = sealed(Outcome.ABORTED).excuse();
+    assertThat(isUnvouched(sealed(Outcome.COMMITTED), Facts.NONE)).isTrue();
+    assertThat(isUnvouched(sealed(Outcome.COMMITTED).excuse(), Facts.NONE)).isFalse();
+    assertThat(isUnvouched(aborted, Facts.NONE)).isTrue();
+    assertThat(isUnvouched(aborted.retire(mock(Cursor.class)), Facts.NONE)).isFalse();
+    assertThat(isUnvouched(aborted, verifiedBelow(99))).isTrue();
+    assertThat(isUnvouched(aborted, verifiedBelow(100))).isFalse();
+  }
+
+  private static Closure sealed(Outcome outcome) {
+    return Closure.of(Close.STREAM, 1000, List.of(Close.settled(99, outcome)));
+  }
+
+  private static Facts verifiedBelow(long sequence) {
+    Join.Floor floor = new Join.Floor(sequence, new long[0]);
+    Join.State join = new Join.State(Map.of(Close.STREAM, floor), Map.of(), 0, 0);
+    return Facts.of(new Progress(new Heartbeat(1, 0, 0), 1, Map.of("a", 1L), Tally.ZERO, join));
+  }
+
+  private boolean isUnvouched(Closure closure, Facts facts) {
+    close.unheard = List.of(closure);
+    return !MissingReplies.unvouched(close.status().join(), facts).isEmpty();
+  }
+
+  /** A member's token changes while the log has 99 intents, and the audit stays before that. */
+  private void elect(String token) {
+    close.run(2);
+    close.lagWindows = 1_000;
+    close.ends = Map.of(Close.STREAM, 99L);
+    close.tails.put("b", token);
+    close.run(0.6);
+  }
+
+  private void assertNotExcused(List<Transfer> open) {
+    close.ends = Map.of(Close.STREAM, 100L);
+    close.unheard = List.of(Closure.of(Close.STREAM, 1000, open));
+    close.run(1);
+    assertThat(close.unheard).noneMatch(Closure::excused);
   }
 
   private void assertLost() {
