@@ -15,6 +15,9 @@ import java.util.Optional;
  * @param command starts another
  */
 public record SpareReaper(long pid, List<String> command) {
+  /** Among the first words of the reaper's command line. */
+  public static final String NAME = "ledgerwatch-reaper";
+
   public void write(RunFolder folder) throws IOException {
     RunFolder.replace(file(folder), Json.MAPPER.writeValueAsString(this));
   }
@@ -23,13 +26,17 @@ public record SpareReaper(long pid, List<String> command) {
   static void startIfNeeded(RunFolder folder) throws IOException {
     Optional<SpareReaper> reaper =
         RunFolder.read(file(folder)).map(json -> Json.MAPPER.readValue(json, SpareReaper.class));
-    // A zombie counts as alive, but has no command line.
     if (reaper.isPresent()
-        && ProcessHandle.of(reaper.get().pid).flatMap(one -> one.info().commandLine()).isEmpty()
+        && !reaper.get().runs()
         && Files.exists(folder.running())
         && Files.deleteIfExists(file(folder))) {
       new ProcessBuilder(reaper.get().command).inheritIO().start();
     }
+  }
+
+  /** A zombie counts as alive, and another process may have its id by now. */
+  private boolean runs() {
+    return ProcessHandle.of(pid).flatMap(one -> one.info().commandLine()).orElse("").contains(NAME);
   }
 
   private static Path file(RunFolder folder) {

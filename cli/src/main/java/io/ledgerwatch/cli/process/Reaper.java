@@ -53,9 +53,12 @@ public final class Reaper implements AutoCloseable {
       throw new UsageException("a run is under way in " + folder.root());
     }
     reap(folder);
-    List<String> main = Jvm.command(Reaper.class.getName(), List.of("-Xmx32m", "-XX:+UseSerialGC"));
+    List<String> main =
+        Jvm.command(
+            Reaper.class.getName(),
+            List.of("-D" + SpareReaper.NAME, "-Xmx32m", "-XX:+UseSerialGC"));
     main.add(folder.root().toString());
-    List<String> command = new ArrayList<>(List.of("/bin/sh", "-c", WAIT, "ledgerwatch-reaper"));
+    List<String> command = new ArrayList<>(List.of("/bin/sh", "-c", WAIT, SpareReaper.NAME));
     command.addAll(main);
     shell =
         new ProcessBuilder(command)
@@ -149,8 +152,10 @@ public final class Reaper implements AutoCloseable {
     List<ProcessHandle> ours =
         all.stream()
             .flatMap(each -> ProcessHandle.of(each.pid()).stream())
-            .filter(process -> runsIn(folder, process) && !process.equals(ProcessHandle.current()))
+            .filter(process -> runsIn(folder, process))
             .flatMap(process -> Stream.concat(process.descendants(), Stream.of(process)))
+            // A spare reaper is the child of a node.
+            .filter(process -> process.pid() != ProcessHandle.current().pid())
             .toList();
     ours.forEach(ProcessHandle::destroyForcibly);
     Shell.await(
