@@ -10,10 +10,18 @@ A restarted auditor does not know how long nobody led. The launcher saw the whol
 
 Once load has stood for over 3 s, only a change in the count of commits ends the stall for the launcher's `Watchdog`.
 
+Another model tester broke that: replies that had waited in a stopped worker's sockets, or a commit that the log settled late, looked like new commits and split the stall in two.
+So the launcher now follows each time without a leader as an `Outage`. It lasts until the log counts more commits than it had committed and open transfers once the harness was back,
+which late word alone cannot bring about. All pauses until then are one.
+
+Doing so for every pause was rejected. The proof takes about a second of load, so pauses with short bursts of real load between them would add up.
+
 ## What is left
 
-The report's list of pauses still lacks the time in which a killed harness was down. And a commit from before the stall that the log settles late looks like a new one.
+The report's list of pauses still lacks the time in which a killed harness was down, and may show one stall as two. An attempt had each auditor keep on disk when it last heard a leader.
+That put the nodes' start into the run's clock, and faults that fell due meanwhile were skipped, so it was dropped.
 
 ## Test
 
-`WatchdogTest.loadWithNoCommitDoesNotEndAStall`.
+`WatchdogTest.loadWithNoCommitDoesNotEndAStall` and `OutageTest.onlyTheCommitOfANewTransferPartsAnOutageFromTheNextPause`.
+`LongPauseSimulationTest.timeInWhichEveryNodeWasDeadIsListed` shows what is left.

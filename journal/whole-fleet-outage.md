@@ -15,7 +15,11 @@ The first version took all time without load for one pause. A model tester of th
 
 Comparing the run's elapsed time with the host's was rejected: a host that was away for hours would add up every short change of leader.
 
-It misses an outage in the last 4 s of load, and one that no host which was up until then survives. The report's list of pauses does not have the time in which nobody led; the reason does.
+An outage in the last 4 s of load still passed. It is now judged when the close begins, too. The auditors may have proven the run by then, so the reason is kept among the launcher's deeds, which bar a pass on every host and in `collect`.
+
+It was also feared that none of the last hosts to go down might come back. But load needs two log nodes of a group, and so does a pass, with their disks. One host is in both pairs, and it has its note.
+
+The report's list of pauses does not have the time in which nobody led; the reason does.
 
 ## Test
 

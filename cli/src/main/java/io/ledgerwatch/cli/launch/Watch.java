@@ -62,7 +62,7 @@ final class Watch {
   private final BugPlanter planter;
   private final EvidenceWriter evidence;
   private final Watchdog watchdog;
-  private final Outage outage;
+  private final Outages outages;
   private final ViolationHook hook;
   private final StoreCrashes crashes;
   private final boolean keepStore;
@@ -127,7 +127,13 @@ final class Watch {
             site.pollPeriod(),
             state().map(RunState::loadStartedAt).isPresent(),
             awake.nanoTime());
-    outage = new Outage(deployment.folder(), plan.pass().maxPause());
+    outages =
+        new Outages(
+            deployment.folder(),
+            plan.pass().maxPause(),
+            Watchdog.recent(site.pollPeriod()),
+            Instant.now(),
+            awakeMillis());
     polls = new Pace(site.pollPeriod());
   }
 
@@ -281,6 +287,17 @@ final class Watch {
     reporter.cause(reason);
   }
 
+  /** The auditors may prove the run before they hear of it, so it is kept among the deeds too. */
+  private void pausedTooLong(Reason reason) {
+    observer.learn(Facts.obstacle(reason));
+    book.keep(Deeds.of(reason));
+    reporter.cause(reason);
+  }
+
+  private long awakeMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(awake.nanoTime());
+  }
+
   private Optional<Reason> step(Injector injector, Hearing hearing) {
     if (poll == null && polls.due()) {
       poll = exchange.poll();
@@ -335,12 +352,14 @@ final class Watch {
     long now = System.nanoTime();
     RunState polled = latest.state();
     watchdog.saw(polled, awake.nanoTime());
+    outages.saw(polled, awakeMillis()).ifPresent(this::pausedTooLong);
+    boolean countsFromHere = site.host() != null && outages.loadGoesOn();
     Instant heardAt = Instant.now();
     Runnable save =
         () -> {
           Survivors.keep(deployment.folder(), latest.saved());
-          if (site.host() != null) {
-            outage.saw(polled, heardAt).ifPresent(reason -> observer.learn(Facts.obstacle(reason)));
+          if (countsFromHere) {
+            outages.keep(polled, heardAt);
           }
         };
     if (state().map(RunState::phase).orElse(null) != polled.phase()

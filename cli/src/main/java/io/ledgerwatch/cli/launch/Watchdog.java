@@ -46,7 +46,7 @@ final class Watchdog {
    */
   Watchdog(Plan plan, Duration pollPeriod, boolean loadBegan, long nowNanos) {
     Duration maxPause = plan.pass().maxPause();
-    recent = GRACE.plus(pollPeriod.multipliedBy(2));
+    recent = recent(pollPeriod);
     silenceUnderLoad = maxPause.plus(recent);
     silenceLimit = maxPause.plus(plan.fleet() == null || loadBegan ? START_UP : FLEET_START_UP);
     long slowestFill = plan.bank().accounts() / plan.store().traits().speed().slowestFill();
@@ -54,6 +54,11 @@ final class Watchdog {
         maxPause.plus(FLEET_START_UP).plus(plan.harness().auditDelay()).plusSeconds(slowestFill);
     workingAtNanos = nowNanos;
     movedAtNanos = nowNanos;
+  }
+
+  /** How long a host that asks so often may go without news of a working leader. */
+  static Duration recent(Duration pollPeriod) {
+    return GRACE.plus(pollPeriod.multipliedBy(2));
   }
 
   void saw(RunState state, long nowNanos) {

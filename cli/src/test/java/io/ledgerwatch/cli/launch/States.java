@@ -16,20 +16,26 @@ final class States {
   }
 
   static RunState of(RunState.Phase phase, boolean reachesStore, long elapsedMillis) {
-    return of(phase, reachesStore, elapsedMillis, 0, 0, List.of());
+    return of(phase, reachesStore, elapsedMillis, 0, Counts.ZERO, List.of());
   }
 
   static RunState loading(
       long elapsedMillis, long loadMillis, long committed, List<RunState.Pause> pauses) {
-    return of(RunState.Phase.LOAD, true, elapsedMillis, loadMillis, committed, pauses);
+    return of(
+        RunState.Phase.LOAD,
+        true,
+        elapsedMillis,
+        loadMillis,
+        new Counts(committed, 0, 0, 0),
+        pauses);
   }
 
-  private static RunState of(
+  static RunState of(
       RunState.Phase phase,
       boolean reachesStore,
       long elapsedMillis,
       long loadMillis,
-      long committed,
+      Counts counts,
       List<RunState.Pause> pauses) {
     Instant started = phase == RunState.Phase.OPENING ? null : Instant.EPOCH;
     return new RunState(
@@ -39,7 +45,7 @@ final class States {
         started,
         elapsedMillis,
         loadMillis,
-        new Counts(committed, 0, 0, 0),
+        counts,
         0,
         Map.of("primary", 1500L, "follower", 1400L),
         Map.of(),

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LongPauseSimulationTest {
   @Test
@@ -51,6 +52,43 @@ class LongPauseSimulationTest {
   @Test
   void timeWithNoLeaderIsAPauseAsFarAsTheWorkersStoodStill() {
     Schedules.requireAllHold(2, seed -> new Frozen(seed, seed % 2 == 0));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an auditor that restarts does not know for how long nobody led",
+      withExceptions = AssertionError.class)
+  void timeInWhichEveryNodeWasDeadIsListed() {
+    Schedules.requireAllHold(1, Dead::new);
+  }
+
+  /** Every node is dead for 15 s. */
+  private static final class Dead extends RunSchedule {
+    private static final long MILLIS = 15_000;
+
+    Dead(long seed) {
+      super(seed, false);
+      troubled = false;
+    }
+
+    @Override
+    void plan() {
+      underLoad(1000, 1500, () -> Specs.nodes(spec).forEach(this::restart));
+    }
+
+    private void restart(String node) {
+      world.node(node).kill();
+      world.after(MILLIS * World.MILLISECOND, () -> boot(node));
+    }
+
+    @Override
+    void judge(RunState report) {
+      require(
+          report.pauses().stream().anyMatch(pause -> pause.millis() >= MILLIS),
+          Invariant.PASS_EARNED,
+          "it is in no pause",
+          report);
+    }
   }
 
   /** Every node stands still for 6 s, and the workers perhaps for 4 s more. */
