@@ -11,6 +11,8 @@ That left a run that is killed while the server is down, or while the guard is g
 nothing of ours after a restart, so someone must connect. The launcher's reaper now starts a process that waits up to an hour for each server, and keeps a guard
 going until the slot is gone. It does not release the prefix: a fleet's other hosts, or a later run, may be using the slot, and the guard can tell.
 
+A run that was interrupted, or ended, while a server was down only warned, as a launcher that ends by itself dismisses its reaper. It now starts that same process if a release has failed.
+
 If the reaper dies too, as with its machine, nothing of the run is left to act. Only the server's `max_slot_wal_keep_size` bounds that slot, until `clean`.
 
-Tests: `UpkeepTest.aRunThatIsAwayHasOnlyATemporarySlotAndLosesNothingIfItReturns` and `aRunThatGoesWhileItsGuardIsGoneLeavesNoSlot`.
+Tests: `UpkeepTest.aRunThatIsAwayHasOnlyATemporarySlotAndLosesNothingIfItReturns` and `aRunThatGoesWhileItsGuardIsGoneLeavesNoSlot`; `PostgresGapIT.aRunThatEndsWhileItsServerIsDownLeavesNoSlot`.

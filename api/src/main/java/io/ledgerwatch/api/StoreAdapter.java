@@ -88,9 +88,10 @@ public interface StoreAdapter {
   default void release(StoreSettings settings) {}
 
   /**
-   * Called on a store or follower after the launcher that claimed it was killed, to end what would
-   * harm it if it stayed, such as a slot. Other hosts may go on with the run, and a later run may
-   * have begun. While it throws a {@link StoreException}, it is called again, for up to an hour.
+   * Called on a store or follower after the launcher that claimed it was killed or failed to
+   * release one, to end what would harm it if it stayed, such as a slot. Other hosts may go on with
+   * the run, and a later run may have begun. While it throws a {@link StoreException}, it is called
+   * again, for up to an hour.
    */
   default void abandon(StoreSettings settings) {}
 

@@ -24,6 +24,7 @@ import io.ledgerwatch.cli.plan.Topology;
 import io.ledgerwatch.cli.plan.UsageException;
 import io.ledgerwatch.cli.process.Jvm;
 import io.ledgerwatch.cli.process.NodeProcess;
+import io.ledgerwatch.cli.process.Reaper;
 import io.ledgerwatch.cli.process.Supervisor;
 import io.ledgerwatch.cli.store.Abandoned;
 import io.ledgerwatch.cli.store.Adapters;
@@ -315,8 +316,10 @@ public final class Deployment implements AutoCloseable {
       }
     } finally {
       if (releasing && endMark()) {
-        store.release();
-        Followers.releaseAll(plan.store(), followers);
+        boolean released = store.release();
+        if (!Followers.releaseAll(plan.store(), followers) || !released) {
+          Reaper.startAbandoning(folder);
+        }
       }
     }
   }

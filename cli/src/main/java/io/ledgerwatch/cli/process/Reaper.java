@@ -26,6 +26,7 @@ import org.apache.commons.io.FileUtils;
  */
 public final class Reaper implements AutoCloseable {
   private static final String WAIT = "trap '' HUP INT TERM; read -r line; exec \"$@\"";
+  private static final String DETACHED = "trap '' HUP INT; exec \"$@\"";
 
   /** Ends the faults that the plan's commands applied. By name, as it uses this package. */
   private static final String LEFTOVERS = "io.ledgerwatch.cli.fault.Leftovers";
@@ -78,16 +79,22 @@ public final class Reaper implements AutoCloseable {
       }
     } finally {
       Disks.sweep(folder);
-      if (Files.exists(folder.toAbandon())) {
-        // It may wait long for a server, and must not hold the launcher's terminal or pipes open.
-        helper(ABANDONED, folder)
-            .redirectErrorStream(true)
-            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-            .start();
-      }
+      startAbandoning(folder);
       if (Underway.any(folder)) {
         helper(LEFTOVERS, folder).inheritIO().start().onExit().join();
       }
+    }
+  }
+
+  /**
+   * Has the adapters end what would harm the user's servers, if any asks for that. It may wait long
+   * for a server, so it neither holds the launcher's terminal or pipes open, nor ends with them.
+   */
+  public static void startAbandoning(RunFolder folder) throws IOException {
+    if (Files.exists(folder.toAbandon())) {
+      ProcessBuilder waiter = helper(ABANDONED, folder);
+      waiter.command().addAll(0, List.of("/bin/sh", "-c", DETACHED, "ledgerwatch-reaper"));
+      waiter.redirectErrorStream(true).redirectOutput(ProcessBuilder.Redirect.DISCARD).start();
     }
   }
 

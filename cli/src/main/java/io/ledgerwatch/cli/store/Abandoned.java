@@ -14,7 +14,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Has the adapters of a killed launcher end what would harm the user's servers if it stayed. */
+/**
+ * Has the adapters of a launcher that was killed, or could not release a store, end what would harm
+ * the user's servers if it stayed.
+ */
 public final class Abandoned {
   /** How long a server may be away. */
   private static final Duration PATIENCE = Duration.ofHours(1);

@@ -146,13 +146,15 @@ public final class ExternalStore implements RunStore, MemberProbe {
   }
 
   @Override
-  public void release() {
+  public boolean release() {
     try {
       if (throwaway == null) {
         adapter.release(settings);
       }
+      return true;
     } catch (IllegalArgumentException | StoreException e) {
       LOG.warn("The prefix is still held; `ledgerwatch clean PLAN` frees it: {}", e.getMessage());
+      return false;
     }
   }
 

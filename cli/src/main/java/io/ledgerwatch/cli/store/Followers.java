@@ -70,8 +70,9 @@ public final class Followers {
         () -> Adapters.of(store, follower).releaseFollower(follower.settings()));
   }
 
-  /** A failure here has no bearing on the run's verdict. */
-  public static void releaseAll(Plan.Store store, List<Follower> followers) {
+  /** False if any failed, which has no bearing on the run's verdict. */
+  public static boolean releaseAll(Plan.Store store, List<Follower> followers) {
+    boolean all = true;
     for (Follower follower : followers) {
       try {
         release(store, follower);
@@ -79,7 +80,9 @@ public final class Followers {
         LOG.warn(
             "A follower may keep what the run made; `ledgerwatch clean PLAN` removes it: {}",
             e.getMessage());
+        all = false;
       }
     }
+    return all;
   }
 }

@@ -70,8 +70,10 @@ public interface RunStore extends AutoCloseable {
     return Adapters.asking("store", () -> adapter().claim(settings(), needs));
   }
 
-  /** Lets a later run have the prefix. A failure here has no bearing on this run's verdict. */
-  default void release() {}
+  /** Lets a later run have the prefix. False if it failed, which has no bearing on the verdict. */
+  default boolean release() {
+    return true;
+  }
 
   StoreControl control(Network network, Supervisor supervisor);
 

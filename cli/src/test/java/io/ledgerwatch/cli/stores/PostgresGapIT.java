@@ -24,6 +24,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** A server that the user runs loses the history that the audit was reading. */
@@ -214,6 +216,23 @@ class PostgresGapIT {
                               + (one.get("actual").asLong() - one.get("expected").asLong())))
           .containsExactly("7 5", "9 -5");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"TERM", "KILL"})
+  void aRunThatEndsWhileItsServerIsDownLeavesNoSlot(String signal) throws Exception {
+    String slots = "SELECT count(*) FROM pg_replication_slots WHERE NOT temporary";
+    try (Run run = run(1)) {
+      run.awaitLoad();
+      tool("pg_ctl", "stop", "-mimmediate", "-D", "0");
+      run.signalLauncher(signal);
+    }
+    assertThat(folder.start(List.of("ls", "0/pg_replslot")).expect(0)).contains("ledgerwatch_");
+    start(0);
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .pollInterval(Duration.ofSeconds(1))
+        .until(() -> sql(0, slots).equals("0"));
   }
 
   /** Writers are held off, so that it has whole commits. Gives its place in the WAL. */
