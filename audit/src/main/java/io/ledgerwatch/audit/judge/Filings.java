@@ -23,6 +23,7 @@ public final class Filings {
           // A step that no member shows is placed after all that is known to precede it.
           .thenComparingLong(
               filing -> filing.exhibit() instanceof Exhibit.Step step ? -step.position() : 0)
+          .thenComparingLong(filing -> settledAt(filing.exhibit()))
           .thenComparingLong(
               filing -> filing.exhibit() instanceof Exhibit.Loss loss ? -loss.after() : 0)
           .thenComparing(Filing::namedAt)
@@ -69,6 +70,16 @@ public final class Filings {
                     shown.heartbeatAt() > 0
                         && shown.receipts().stream()
                             .anyMatch(write -> write.slot().own() > shown.heartbeatAt()));
+  }
+
+  /** A loss may turn out to begin earlier, with a transfer whose place no reply gave. */
+  private static long settledAt(Exhibit exhibit) {
+    return exhibit instanceof Exhibit.Loss loss
+            && loss.first() != null
+            && loss.first().settled()
+            && loss.position() > 0
+        ? loss.position()
+        : Long.MAX_VALUE;
   }
 
   /** The fuller exhibit, with the times at which the same was first known. */

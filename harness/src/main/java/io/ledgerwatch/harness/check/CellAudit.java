@@ -152,8 +152,8 @@ final class CellAudit {
     return suspects.getOrDefault(window, List.of());
   }
 
-  long settledAt(TransferId id) {
-    return settledAt.getOrDefault(id, 0L);
+  Map<TransferId, Long> settledAt() {
+    return settledAt;
   }
 
   Join.@Nullable State savedAt(long window) {

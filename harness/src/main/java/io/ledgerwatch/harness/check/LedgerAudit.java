@@ -109,9 +109,11 @@ public final class LedgerAudit {
     return cells.stream().flatMap(cell -> cell.overdue().stream()).toList();
   }
 
-  /** Where a copy showed a transfer that was settled with no reply; 0 if that is not known. */
-  public long settledAt(TransferId id) {
-    return cellOf(id).settledAt(id);
+  /** Where a copy showed the transfers that were settled with no reply, as far as that is known. */
+  public Map<TransferId, Long> settledAt() {
+    Map<TransferId, Long> all = new HashMap<>();
+    cells.forEach(cell -> all.putAll(cell.settledAt()));
+    return all;
   }
 
   /**

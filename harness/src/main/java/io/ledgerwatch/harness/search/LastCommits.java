@@ -26,8 +26,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
 /**
- * Finds lost transfers that are in no window, because they came after the last heartbeat before a
- * crash. A copy's history may still list them, just before the break that the crash left in it.
+ * Places lost transfers that no reply has placed. A copy's history may still list them: just before
+ * the break that a crash left in it, or because that copy did not go back.
  */
 record LastCommits(Loop loop, Auditors auditors, Ledger ledger) {
   private static final Duration LIMIT = Duration.ofSeconds(2);
@@ -53,21 +53,44 @@ record LastCommits(Loop loop, Auditors auditors, Ledger ledger) {
    */
   private CompletableFuture<Optional<Placed>> first(
       String copy, long after, long through, Predicate<TransferId> isLost) {
-    return find(copy, after, through, isLost)
+    return find(copy, after, through, isLost).thenCompose(this::firstCommitted);
+  }
+
+  /**
+   * The earliest lost transfer that the ledger check has seen settled, or that a copy with the
+   * members' positions still lists in a stretch.
+   *
+   * @param through where the stretch ends on each copy
+   */
+  CompletableFuture<Optional<Placed>> firstListed(
+      Map<TransferId, Long> settled,
+      long after,
+      Map<String, Long> through,
+      Predicate<TransferId> isLost) {
+    return Futures.all(
+            through.entrySet().stream()
+                .filter(copy -> auditors.layout().isNumbered(copy.getKey()))
+                .map(c -> read(c.getKey(), KeyRange.table(Keys.RECEIPTS), after, c.getValue()))
+                .toList())
         .thenCompose(
-            positions ->
-                ledger
-                    .transfers(TransferId.byStream(positions.keySet()))
-                    .thenApplyAsync(
-                        records ->
-                            records.stream()
-                                .filter(one -> one.outcome() == Outcome.COMMITTED)
-                                .map(
-                                    one ->
-                                        new Placed(
-                                            one, positions.getOrDefault(TransferId.of(one), 0L)))
-                                .min(EARLIEST),
-                        loop));
+            captures -> {
+              Map<TransferId, Long> all = new HashMap<>(settled);
+              all.keySet().removeIf(isLost.negate());
+              captures.forEach(one -> one.ifPresent(read -> all.putAll(positions(read, isLost))));
+              return firstCommitted(all);
+            });
+  }
+
+  private CompletableFuture<Optional<Placed>> firstCommitted(Map<TransferId, Long> positions) {
+    return ledger
+        .transfers(TransferId.byStream(positions.keySet()))
+        .thenApplyAsync(
+            records ->
+                records.stream()
+                    .filter(one -> one.outcome() == Outcome.COMMITTED)
+                    .map(one -> new Placed(one, positions.getOrDefault(TransferId.of(one), 0L)))
+                    .min(EARLIEST),
+            loop);
   }
 
   private CompletableFuture<Map<TransferId, Long>> find(

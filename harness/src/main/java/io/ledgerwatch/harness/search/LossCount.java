@@ -13,6 +13,7 @@ import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.join.RecentReceipts;
+import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.audit.offchain.Unverified;
 import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.check.Audit;
@@ -78,7 +79,37 @@ final class LossCount {
 
   /** Empty if nothing is lost. */
   CompletableFuture<Optional<Found>> first(List<Look> looks) {
-    return find().thenCompose(found -> placed(found, looks)).thenCompose(this::bounded);
+    return find()
+        .thenCompose(found -> placed(found, looks))
+        .thenCompose(found -> orSettledEarlier(found, looks))
+        .thenCompose(this::bounded);
+  }
+
+  /** A settlement has a position only if reads say when a row was written, as MongoDB's do not. */
+  private CompletableFuture<Optional<Found>> orSettledEarlier(
+      Optional<Found> found, List<Look> looks) {
+    if (found.isEmpty() || !hasUnplaced(found.get().totals().first())) {
+      return CompletableFuture.completedFuture(found);
+    }
+    long named = found.get().position() == 0 ? Long.MAX_VALUE : found.get().position();
+    Map<String, Long> through = new LinkedHashMap<>();
+    looks.forEach(look -> through.put(look.copy(), Math.min(named, look.own())));
+    Exhibit.Fork fork = due.known().fork();
+    long after = fork == null ? audit.progress().position() : fork.builtOn().floor();
+    return new LastCommits(loop, auditors, ledger)
+        .firstListed(audit.ledger().settledAt(), after, through, this::isLost)
+        .thenApply(
+            first ->
+                first
+                    .filter(one -> one.position() < named)
+                    .map(one -> new Found(one.transfer(), one.position(), found.get().totals()))
+                    .or(() -> found));
+  }
+
+  /** Where replies give positions, one that was settled with none may have come first. */
+  private boolean hasUnplaced(Collection<Transfer> lost) {
+    return auditors.layout().repliesHavePositions()
+        && lost.stream().anyMatch(one -> one.settled() && one.version() == 0);
   }
 
   /**
@@ -198,10 +229,7 @@ final class LossCount {
               told.size() > loss.transfers()
                   ? new Ledger.Loss(told.size(), amount, told, loss.highest(), false)
                   : loss;
-          // Where replies give positions, one that was settled with none may have come first.
-          boolean inOrder =
-              !byReplies
-                  || lost.values().stream().noneMatch(one -> one.settled() && one.version() == 0);
+          boolean inOrder = !hasUnplaced(told);
           return lost.values().stream()
               .min(
                   Comparator.comparingLong(

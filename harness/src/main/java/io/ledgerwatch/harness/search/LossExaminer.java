@@ -383,7 +383,7 @@ final class LossExaminer {
     long position =
         LongStream.of(
                 dispute.told().version(),
-                audit.ledger().settledAt(TransferId.of(dispute.told())),
+                audit.ledger().settledAt().getOrDefault(TransferId.of(dispute.told()), 0L),
                 dispute.settled().version())
             .filter(one -> one > 0)
             .findFirst()

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 
 /**
@@ -50,10 +51,19 @@ final class Schedules {
 
   /** For each seed, the first of its own thousand schedules that draws all of some modes. */
   static LongFunction<Schedule> withModes(LongFunction<RunSchedule> schedules, Mode... modes) {
+    return where(schedules, one -> one.modes.containsAll(List.of(modes)));
+  }
+
+  static LongFunction<Schedule> withNoMode(LongFunction<RunSchedule> schedules) {
+    return where(schedules, one -> one.modes.isEmpty());
+  }
+
+  private static LongFunction<Schedule> where(
+      LongFunction<RunSchedule> schedules, Predicate<RunSchedule> fits) {
     return seed ->
         LongStream.range(1000 * seed, 1000 * (seed + 1))
             .mapToObj(schedules)
-            .filter(one -> one.modes.containsAll(List.of(modes)))
+            .filter(fits)
             .findFirst()
             .orElseThrow();
   }

@@ -57,6 +57,9 @@ public final class Cluster {
   /** The commits whose clients are told that the outcome is unknown. */
   public Predicate<Commit> unanswered = commit -> false;
 
+  /** Whether a read says when each row was written. */
+  public boolean datesRows = true;
+
   private final List<Commit> dropped = new ArrayList<>();
   private Predicate<Commit> drops = commit -> false;
   private long version;
@@ -180,7 +183,7 @@ public final class Cluster {
       read = Math.max(Math.min(read, openedAt()), read - world.random().nextInt(20));
     }
     long position = source.positionOf(read);
-    boolean labelled = !modes.contains(Mode.OWN_POSITIONS);
+    boolean labelled = datesRows && !modes.contains(Mode.OWN_POSITIONS);
     LatestRows rows = new LatestRows(keys.length);
     for (long key : keys) {
       rows.add(

@@ -1,0 +1,70 @@
+package io.ledgerwatch.harness.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ledgerwatch.audit.RunState;
+import io.ledgerwatch.harness.sim.Broken.Invariant;
+import io.ledgerwatch.harness.sim.store.Commit;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The first commits after a backup get no reply, in a store whose reads do not date their rows. */
+class SettledLossSimulationTest {
+  @Test
+  void theFirstIsNamedIfTheAuditHadReadIt() {
+    assertThat(
+            Schedules.requireAllHold(
+                6, Schedules.withNoMode(seed -> new Restore(seed, Duration.ZERO, null))))
+        .containsKey("named");
+  }
+
+  @Test
+  void theFirstIsNamedIfOnlyAFollowerListsIt() {
+    assertThat(
+            Schedules.requireAllHold(
+                6,
+                Schedules.withNoMode(seed -> new Restore(seed, Duration.ofSeconds(6), "follower"))))
+        .containsKey("named");
+  }
+
+  private static final class Restore extends RunSchedule {
+    private final String staying;
+    private List<Commit> lost = List.of();
+
+    Restore(long seed, Duration auditDelay, String staying) {
+      super(seed, false, spec -> Specs.delayed(spec, auditDelay));
+      this.staying = staying;
+      troubled = false;
+      cluster.datesRows = false;
+      truth.distrustStore();
+    }
+
+    @Override
+    void plan() {
+      underLoad(300, 2000, this::backUp);
+    }
+
+    private void backUp() {
+      long last = cluster.version();
+      cluster.unanswered = commit -> commit.isTransfer() && commit.version() <= last + 20;
+      world.after(
+          3000 * World.MILLISECOND,
+          () -> {
+            cluster.unanswered = commit -> false;
+            lost = cluster.goBackTo(last, staying);
+          });
+    }
+
+    @Override
+    void judge(RunState report) {
+      Long first = lost.stream().filter(Commit::isTransfer).findFirst().orElseThrow().version();
+      require(
+          report.findings().size() == 1 && first.equals(report.findings().get(0).firstBadCommit()),
+          Invariant.RIGHT_FINDING,
+          "lost from " + first,
+          report);
+      world.mark("named");
+    }
+  }
+}
