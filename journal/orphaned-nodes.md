@@ -27,7 +27,7 @@ files are how `nodes.json` learns the pid of a node that was restarted from outs
 JVM nodes also watch the launcher's pid, for when the reaper is killed along with it. A paused node or a
 real store's member does not, and so outlived that, as this page once admitted. Now the first node to see both gone starts
 the reaper again (`SpareReaper`; `RunIT.noPausedNodeOutlivesALauncherThatIsKilledWithItsReaper`). If every running JVM of the run is killed
-with them, `clean PLAN --out DIR` ends the rest.
+with them, `clean PLAN --out DIR` ends the rest (`RunIT.norIfEveryNodeIsPaused`, expected to fail).
 
 ## Traps
 

@@ -32,11 +32,15 @@ public record Program(Process process, Path stdout, Path stderr) implements Auto
     Path stderr = Files.createTempFile(dir, "err", ".txt");
     ProcessBuilder builder = new ProcessBuilder(command).directory(dir.toFile());
     builder.environment().remove("LEDGERWATCH_TOKEN");
-    // Ports are used again, so `clean` would take another test's run for one on its own store.
-    builder.environment().put("XDG_STATE_HOME", dir.resolve("user-state").toString());
+    builder.environment().putAll(ownState(dir));
     builder.environment().putAll(environment);
     builder.redirectOutput(stdout.toFile()).redirectError(stderr.toFile());
     return new Program(builder.start(), stdout, stderr);
+  }
+
+  /** Ports are used again, so `clean` would take another test's run for one on its own store. */
+  public static Map<String, String> ownState(Path dir) {
+    return Map.of("XDG_STATE_HOME", dir.resolve("user-state").toString());
   }
 
   public static Program run(Path dir, String words) throws IOException, InterruptedException {

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 class RunIT {
@@ -126,19 +127,45 @@ class RunIT {
     Path run = dir.resolve("run");
     try (Program launcher = Program.start(dir, SMALL + " --set duration=5m")) {
       Program.awaitLoad(run);
-      String pause = "kill -s STOP " + Program.node(run, "log-1").get("pid");
-      assertThat(new ProcessBuilder("sh", "-c", pause).start().waitFor()).isZero();
-      ProcessHandle reaper =
-          launcher
-              .process()
-              .children()
-              .filter(child -> child.info().commandLine().orElse("").contains("ledgerwatch-reaper"))
-              .findFirst()
-              .orElseThrow();
-      reaper.destroyForcibly();
-      reaper.onExit().join();
+      pause(Program.node(run, "log-1").get("pid").asLong());
+      killReaper(launcher);
     }
     await().atMost(Program.PATIENCE).until(() -> Program.processesOf(run).isEmpty());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "no process of the run is left that could act",
+      withExceptions = AssertionError.class)
+  void norIfEveryNodeIsPaused() throws Exception {
+    Path run = dir.resolve("run");
+    try (Program launcher = Program.start(dir, SMALL + " --set duration=5m")) {
+      Program.awaitLoad(run);
+      killReaper(launcher);
+      for (ProcessHandle node : Program.processesOf(run)) {
+        pause(node.pid());
+      }
+    }
+    Thread.sleep(3000);
+    List<ProcessHandle> left = Program.processesOf(run);
+    left.forEach(ProcessHandle::destroyForcibly);
+    assertThat(left).isEmpty();
+  }
+
+  private static void pause(long pid) throws Exception {
+    assertThat(new ProcessBuilder("sh", "-c", "kill -s STOP " + pid).start().waitFor()).isZero();
+  }
+
+  private static void killReaper(Program launcher) {
+    ProcessHandle reaper =
+        launcher
+            .process()
+            .children()
+            .filter(child -> child.info().commandLine().orElse("").contains("ledgerwatch-reaper"))
+            .findFirst()
+            .orElseThrow();
+    reaper.destroyForcibly();
+    reaper.onExit().join();
   }
 
   @Test

@@ -53,7 +53,9 @@ public final class CleanCommand implements Callable<Integer> {
     // A removal that is cut short may leave the prefix held, so a signal waits for it.
     try (Signal signal = new Signal()) {
       // The faults come first, as the store may answer nothing while they last.
-      boolean whole = true;
+      List<RunFolder> deleted = Leftovers.takeDeleted(store);
+      deleted.forEach(CleanCommand::warnOf);
+      boolean whole = deleted.isEmpty();
       for (RunFolder run : runs) {
         whole &= endFaults(run, store);
       }
@@ -62,6 +64,14 @@ public final class CleanCommand implements Callable<Integer> {
       }
       return whole ? 0 : ExitStatus.INCONCLUSIVE;
     }
+  }
+
+  private static void warnOf(RunFolder deleted) {
+    System.out.println(
+        Words.printable(
+            "The run in %s may have left a fault in force, and its record is gone."
+                    .formatted(deleted.root())
+                + " Check each member, and run that plan's undo commands yourself."));
   }
 
   private static boolean endFaults(RunFolder run, Plan.Store store) throws IOException {

@@ -26,6 +26,7 @@ public final class DeedBook implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(DeedBook.class);
 
   private final RunFolder folder;
+  private final Plan.Store store;
   private final DeedFile file;
   private final FaultHistory history;
   private final List<Deeds> unwritten = new ArrayList<>();
@@ -34,6 +35,7 @@ public final class DeedBook implements Closeable {
   /** Waits for whoever else is ending this folder's faults. */
   public DeedBook(RunFolder folder, Plan plan) throws IOException {
     this.folder = folder;
+    store = plan.store();
     file = new DeedFile(folder);
     history = new FaultHistory(plan);
     file.found().forEach(record -> history.add(record.deeds()));
@@ -112,7 +114,7 @@ public final class DeedBook implements Closeable {
   void intend(Deed deed) throws IOException {
     Deeds record = Deeds.of(List.of(deed));
     if (deed.undo() == Deed.Undo.OWED) {
-      OwingRuns.add(folder);
+      OwingRuns.add(folder, store);
     }
     try {
       synchronized (this) {

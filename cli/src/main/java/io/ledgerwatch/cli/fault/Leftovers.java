@@ -14,7 +14,6 @@ import io.ledgerwatch.report.view.ReportFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,13 +41,26 @@ public final class Leftovers {
 
   /** The folders of this user's runs that may have left a fault in force on the same store. */
   public static List<RunFolder> on(Plan.Store store) {
-    OwingRuns.all().stream()
-        .filter(folder -> Files.notExists(folder.plan()))
-        .forEach(OwingRuns::remove);
     return OwingRuns.all().stream()
-        .filter(folder -> Files.isReadable(folder.plan()))
-        .filter(folder -> isSame(store, PlanFile.read(folder.plan()).plan().store()))
+        .filter(note -> Files.isReadable(note.folder().plan()))
+        .filter(
+            note ->
+                store.endpoints().isEmpty()
+                    ? store.equals(PlanFile.read(note.folder().plan()).plan().store())
+                    : note.isOn(store))
+        .map(OwingRuns.Note::folder)
         .toList();
+  }
+
+  /** The same, of those whose folders have been deleted. Each is given only once. */
+  public static List<RunFolder> takeDeleted(Plan.Store store) {
+    List<OwingRuns.Note> gone =
+        OwingRuns.all().stream()
+            .filter(note -> note.isOn(store) || note.endpoints().isEmpty())
+            .filter(note -> Files.notExists(note.folder().plan()))
+            .toList();
+    gone.forEach(note -> OwingRuns.remove(note.folder()));
+    return gone.stream().filter(note -> note.isOn(store)).map(OwingRuns.Note::folder).toList();
   }
 
   /**
@@ -129,12 +141,5 @@ public final class Leftovers {
         || RunFolder.read(folder.plan())
             .orElse("")
             .startsWith("# On host " + fleet.hosts().get(0) + "\n");
-  }
-
-  private static boolean isSame(Plan.Store one, Plan.Store other) {
-    return one.prefix().equals(other.prefix())
-        && (one.endpoints().isEmpty()
-            ? one.equals(other)
-            : !Collections.disjoint(one.endpoints(), other.endpoints()));
   }
 }

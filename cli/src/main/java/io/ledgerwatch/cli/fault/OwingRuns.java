@@ -3,10 +3,13 @@ package io.ledgerwatch.cli.fault;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.ledgerwatch.cli.node.RunFolder;
+import io.ledgerwatch.cli.plan.Plan;
+import io.ledgerwatch.wire.Json;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -21,12 +24,24 @@ final class OwingRuns {
 
   private OwingRuns() {}
 
+  /** It names the store, since the folder may be deleted. */
+  record Note(String root, String prefix, List<String> endpoints) {
+    RunFolder folder() {
+      return new RunFolder(Path.of(root));
+    }
+
+    boolean isOn(Plan.Store store) {
+      return prefix.equals(store.prefix()) && !Collections.disjoint(endpoints, store.endpoints());
+    }
+  }
+
   /** A user with no home can still name the folder to `clean`. */
-  static synchronized void add(RunFolder folder) {
+  static synchronized void add(RunFolder folder, Plan.Store store) {
     try {
       if (!Files.exists(entry(folder))) {
         Files.createDirectories(dir());
-        RunFolder.replaceDurably(entry(folder), folder.root().toString());
+        Note note = new Note(folder.root().toString(), store.prefix(), store.endpoints());
+        RunFolder.replaceDurably(entry(folder), Json.MAPPER.writeValueAsString(note));
       }
     } catch (IOException e) {
       LOG.debug("Only `clean --out` will find this run", e);
@@ -37,16 +52,17 @@ final class OwingRuns {
     entry(folder).toFile().delete();
   }
 
-  static List<RunFolder> all() {
-    File[] entries = dir().toFile().listFiles((any, name) -> !name.startsWith("."));
+  static List<Note> all() {
+    File[] entries = dir().toFile().listFiles((any, name) -> name.matches("[^.]+\\.json"));
     return Stream.of(Objects.requireNonNullElse(entries, new File[0]))
         .flatMap(entry -> RunFolder.read(entry.toPath()).stream())
-        .map(root -> new RunFolder(Path.of(root)))
+        .map(text -> Json.MAPPER.readValue(text, Note.class))
         .toList();
   }
 
   private static Path entry(RunFolder folder) {
-    return dir().resolve(UUID.nameUUIDFromBytes(folder.root().toString().getBytes(UTF_8)) + "");
+    return dir()
+        .resolve(UUID.nameUUIDFromBytes(folder.root().toString().getBytes(UTF_8)) + ".json");
   }
 
   private static Path dir() {

@@ -9,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermission;
@@ -16,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 
@@ -77,6 +79,8 @@ public final class Reaper implements AutoCloseable {
       if (Shell.await(() -> tryLock(lock), System.nanoTime() + TimeUnit.SECONDS.toNanos(1))) {
         reap(folder);
       }
+    } catch (NoSuchFileException folderDeleted) {
+      endThoseOfADeletedFolder(folder);
     } finally {
       Disks.sweep(folder);
       startAbandoning(folder);
@@ -149,8 +153,10 @@ public final class Reaper implements AutoCloseable {
   public void close() throws IOException {
     try (lock) {
       reap(folder);
-      shell.destroyForcibly();
+    } catch (NoSuchFileException folderDeleted) {
+      endThoseOfADeletedFolder(folder);
     }
+    shell.destroyForcibly();
   }
 
   private static void reap(RunFolder folder) throws IOException {
@@ -168,7 +174,7 @@ public final class Reaper implements AutoCloseable {
     Shell.await(
         () -> ours.stream().noneMatch(process -> runsIn(folder, process)),
         System.nanoTime() + TimeUnit.SECONDS.toNanos(10));
-    endOrphans(folder);
+    endOrphans(folder, mark -> true);
     Secrets.maskLogs(folder);
     FileUtils.deleteQuietly(ClusterKeys.under(folder.data()).folder().toFile());
     for (Registered each : all) {
@@ -179,24 +185,30 @@ public final class Reaper implements AutoCloseable {
     Disks.detachAll(folder);
   }
 
+  /** A new run may have made the folder again, and its marks exist. */
+  private static void endThoseOfADeletedFolder(RunFolder folder) throws IOException {
+    endOrphans(folder, Files::notExists);
+  }
+
   /** Ends what a node forked and left behind. One may fork as it dies, so this looks again. */
-  private static void endOrphans(RunFolder folder) throws IOException {
-    Path pids = folder.pids().toRealPath();
+  private static void endOrphans(RunFolder folder, Predicate<Path> which) throws IOException {
+    Path pids = folder.pids().toFile().getCanonicalFile().toPath();
+    Predicate<Path> marks = mark -> pids.equals(mark.getParent()) && which.test(mark);
     Shell.await(
         () -> {
           List<ProcessHandle> orphans =
-              ProcessHandle.allProcesses().filter(process -> holdsMark(process, pids)).toList();
+              ProcessHandle.allProcesses().filter(process -> holdsMark(process, marks)).toList();
           orphans.forEach(ProcessHandle::destroyForcibly);
           return orphans.isEmpty();
         },
         System.nanoTime() + TimeUnit.SECONDS.toNanos(10));
   }
 
-  private static boolean holdsMark(ProcessHandle process, Path pids) {
+  private static boolean holdsMark(ProcessHandle process, Predicate<Path> marks) {
     Path link = Path.of("/proc/" + process.pid() + "/fd/" + MARK);
     try {
       // A stranger that copies the folder has the file open only to read it.
-      return pids.equals(Files.readSymbolicLink(link).getParent())
+      return marks.test(Files.readSymbolicLink(link))
           && Files.getPosixFilePermissions(link, LinkOption.NOFOLLOW_LINKS)
               .contains(PosixFilePermission.OWNER_WRITE);
     } catch (IOException noneOrAnotherUsers) {

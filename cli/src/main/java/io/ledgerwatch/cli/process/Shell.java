@@ -18,9 +18,12 @@ import java.util.OptionalInt;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** What Java cannot do to a process by itself. Arguments of a script stay text. */
 public final class Shell {
+  private static final Logger LOG = LoggerFactory.getLogger(Shell.class);
   private static final int QUOTED_BYTES = 2000;
 
   private Shell() {}
@@ -39,12 +42,10 @@ public final class Shell {
       Duration limit,
       BooleanSupplier cutShort) {
     long logged = log.toFile().length();
-    ProcessBuilder builder =
-        builder(script, arguments).redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()));
+    ProcessBuilder builder = builder(script, arguments);
     builder.environment().putAll(variables);
+    Runnable mask = logTo(log, builder);
     try {
-      Secrets secrets = Secrets.of(RunFolder.ofLog(log));
-      Runnable mask = secrets.masking(log);
       OptionalInt status =
           statusOf(
               builder.start(),
@@ -53,7 +54,7 @@ public final class Shell {
                 mask.run();
                 return cutShort.getAsBoolean();
               });
-      secrets.mask(log, 0);
+      mask.run();
       if (status.orElse(-1) == 0) {
         return Optional.empty();
       }
@@ -67,6 +68,19 @@ public final class Shell {
               + (said.isEmpty() ? "" : " (\"%.200s\")".formatted(said.get(0))));
     } catch (IOException e) {
       return Optional.of("could not be started (" + e.getMessage() + ")");
+    }
+  }
+
+  /** Gives a task that masks the new output. An undo must run though its log cannot be written. */
+  private static Runnable logTo(Path log, ProcessBuilder builder) {
+    try {
+      Runnable mask = Secrets.of(RunFolder.ofLog(log)).masking(log);
+      builder.redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()));
+      return mask;
+    } catch (IOException e) {
+      LOG.warn("A command's output is not kept, as {} cannot be written", log);
+      builder.redirectOutput(ProcessBuilder.Redirect.DISCARD);
+      return () -> {};
     }
   }
 

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -33,5 +34,19 @@ class ReaperTest {
     assertThat(process.waitFor()).isEqualTo(KILLED);
     // This waits for the reaper, which must not be at work when the folder is deleted.
     assertThat(Reaper.reapUnlessInUse(new RunFolder(dir))).isTrue();
+  }
+
+  @Test
+  void aNodeIsEndedThoughItsFolderHasBeenDeleted() throws Exception {
+    RunFolder folder = new RunFolder(dir);
+    String script = "exec 9>\"$0/member-1.$$\"; echo; exec sleep 60";
+    Process node =
+        new ProcessBuilder("sh", "-c", script, Files.createDirectories(folder.pids()).toString())
+            .start();
+    assertThat(node.getInputStream().read()).isEqualTo('\n');
+    PathUtils.deleteDirectory(folder.state());
+
+    Reaper.main(new String[] {dir.toString()});
+    assertThat(node.waitFor()).isEqualTo(KILLED);
   }
 }

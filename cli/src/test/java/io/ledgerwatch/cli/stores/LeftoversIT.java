@@ -12,6 +12,7 @@ import io.ledgerwatch.cli.OpenEnded;
 import io.ledgerwatch.report.Report;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -85,6 +86,21 @@ class LeftoversIT {
     assertThat(Report.read(dir.resolve("all")).reasons())
         .extracting(Reason::code)
         .containsExactly(ReasonCode.UNFINISHED);
+  }
+
+  @Test
+  void cleanSaysOnceThatADeletedRunMayHaveLeftAFault() throws Exception {
+    plan("touch held", "false");
+    try (var launcher = start(dir, "run plan.toml --out run")) {
+      awaitFile("held");
+      launcher.process().destroy();
+      assertThat(launcher.status()).isEqualTo(3);
+    }
+    PathUtils.deleteDirectory(dir.resolve("run"));
+    var first = run(dir, "clean plan.toml");
+    assertThat(first.status()).isEqualTo(3);
+    assertThat(first.output()).contains("may have left a fault in force");
+    assertThat(run(dir, "clean plan.toml").status()).isZero();
   }
 
   private void plan(String hold, String undo) throws Exception {

@@ -29,6 +29,7 @@ final class Program implements AutoCloseable {
             .directory(dir.toFile())
             .redirectErrorStream(true)
             .redirectOutput(output.toFile());
+    builder.environment().putAll(io.ledgerwatch.cli.Program.ownState(dir));
     builder.environment().putAll(environment);
     process = builder.start();
   }
