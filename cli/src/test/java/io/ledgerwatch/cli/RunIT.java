@@ -176,10 +176,13 @@ class RunIT {
       launcher.process().destroy();
       assertThat(launcher.status()).isEqualTo(3);
     }
-    assertThat(Report.read(run).reasons())
-        .extracting(Reason::code)
-        .contains(ReasonCode.INTERRUPTED);
     assertThat(Program.processesOf(run)).isEmpty();
+    assertThat(Program.run(dir, "collect run --out all").status()).isEqualTo(3);
+    for (Path folder : List.of(run, dir.resolve("all"))) {
+      assertThat(Report.read(folder).reasons())
+          .extracting(Reason::code)
+          .contains(ReasonCode.INTERRUPTED);
+    }
   }
 
   @Test

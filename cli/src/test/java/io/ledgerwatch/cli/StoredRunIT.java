@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -68,5 +69,16 @@ class StoredRunIT {
     assertThat(again.verifiedThrough()).isEqualTo(before.verifiedThrough());
     assertThat(again.notChecked()).isEqualTo(before.notChecked());
     assertThat(again.transfers().verified()).isEqualTo(before.transfers().verified());
+  }
+
+  @Test
+  void collectsARunWhoseJarsAreNotHere() throws Exception {
+    Path fetched = Files.createDirectory(dir.resolve("fetched"));
+    unpack("0.2.0", fetched);
+    Path plan = fetched.resolve("failed/state/plan.toml");
+    Files.writeString(plan, "store.jars = ['elsewhere.jar']\n" + Files.readString(plan));
+
+    Program program = Program.run(fetched, "collect failed --out again");
+    assertThat(program.status()).as(program.errors()).isEqualTo(1);
   }
 }

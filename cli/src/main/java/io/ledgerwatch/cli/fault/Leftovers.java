@@ -46,7 +46,7 @@ public final class Leftovers {
         .filter(
             note ->
                 store.endpoints().isEmpty()
-                    ? store.equals(PlanFile.read(note.folder().plan()).plan().store())
+                    ? store.equals(PlanFile.read(note.folder().plan()).pastPlan().store())
                     : note.isOn(store))
         .map(OwingRuns.Note::folder)
         .toList();
@@ -73,7 +73,7 @@ public final class Leftovers {
     if (!DeedFile.exists(folder)) {
       return List.of();
     }
-    Plan plan = PlanFile.read(folder.plan()).plan();
+    Plan plan = PlanFile.read(folder.plan()).pastPlan();
     Map<String, String> scripts = new HashMap<>(plan.store().commands());
     scripts.putAll(mended);
     try (DeedBook book = new DeedBook(folder, plan)) {

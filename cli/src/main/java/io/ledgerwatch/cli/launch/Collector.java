@@ -79,7 +79,7 @@ public final class Collector {
     state.ifPresent(reporter::state);
     Optional<Lookups> lookups =
         Optional.of(plan.store())
-            .filter(store -> !store.endpoints().isEmpty())
+            .filter(store -> !store.endpoints().isEmpty() && store.missingJar().isEmpty())
             .map(store -> new Lookups(Adapters.of(store), store.settings()));
     lookups.ifPresent(store -> reporter.labels(at -> store.adapter().label(store.settings(), at)));
     EvidenceWriter evidence = new EvidenceWriter(out, plan, reporter, lookups);
@@ -110,6 +110,8 @@ public final class Collector {
       objections.addAll(verdict.orElse(null) == Verdict.PASS ? dues.unproven() : List.of());
     }
     if (verdict.isEmpty()) {
+      // No proof has discharged what made these launchers give up.
+      reports.stream().filter(Report::ended).map(Report::reasons).forEach(objections::addAll);
       objections.add(
           new Reason(ReasonCode.UNFINISHED, "None of these folders holds the end of the run."));
     } else if (!finished) {
@@ -152,7 +154,7 @@ public final class Collector {
         throw new UsageException(folder.root() + " holds a run of another plan");
       }
     }
-    return PlanFile.read(folders.get(0).plan()).plan();
+    return PlanFile.read(folders.get(0).plan()).pastPlan();
   }
 
   /** Several nodes may record one strike. It was visible from the earliest. */

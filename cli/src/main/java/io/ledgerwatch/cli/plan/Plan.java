@@ -8,9 +8,12 @@ import io.ledgerwatch.hosted.HostedAdapter;
 import io.ledgerwatch.hosted.HostedStore;
 import io.ledgerwatch.hosted.Switch;
 import io.ledgerwatch.wire.Tls;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -114,6 +117,10 @@ public record Plan(
 
     public StoreKind traits() {
       return StoreKind.named(kind);
+    }
+
+    public Optional<String> missingJar() {
+      return jars.stream().filter(jar -> !Files.isRegularFile(Path.of(jar))).findFirst();
     }
 
     /** Whether the run starts a throwaway cluster for it. */

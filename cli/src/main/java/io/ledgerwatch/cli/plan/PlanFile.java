@@ -81,6 +81,23 @@ public final class PlanFile {
    * @throws UsageException with the place, the key and the cause of the first mistake
    */
   public Plan plan() {
+    PlanTable root = root();
+    Plan plan = PlanReader.read(root);
+    plan.store()
+        .missingJar()
+        .ifPresent(
+            jar -> {
+              throw root.table("store").error("jars", jar + ": no such file");
+            });
+    return plan;
+  }
+
+  /** The same for a run that has been made, whose jars need not be here now. */
+  public Plan pastPlan() {
+    return PlanReader.read(root());
+  }
+
+  private PlanTable root() {
     JsonNode tree;
     try {
       tree = TOML.readTree(text);
@@ -88,7 +105,7 @@ public final class PlanFile {
       throw notToml(e);
     }
     settings.forEach(setting -> setting.applyTo(tree));
-    return PlanReader.read(new PlanTable(this, JsonPointer.empty(), tree));
+    return new PlanTable(this, JsonPointer.empty(), tree);
   }
 
   /** A TOML value, or else the text as it stands. */

@@ -3,7 +3,6 @@ package io.ledgerwatch.cli.plan;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.Style;
 import io.ledgerwatch.api.kit.Options;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,11 +40,6 @@ final class StoreReader {
           "settings", "are for a throwaway cluster; Ledgerwatch never reconfigures yours");
     }
     List<Path> jars = table.texts("jars").stream().map(table::resolve).toList();
-    for (Path jar : jars) {
-      if (!Files.isRegularFile(jar)) {
-        throw table.error("jars", jar + ": no such file");
-      }
-    }
     return new Plan.Store(
         kind,
         shards,
