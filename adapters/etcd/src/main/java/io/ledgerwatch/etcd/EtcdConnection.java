@@ -51,7 +51,7 @@ import java.util.logging.Level;
 import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
 
-/** The connection to one member. It sends each request at most once. */
+/** The connection to one member. A request is sent again only if etcd did not admit it. */
 final class EtcdConnection implements AutoCloseable {
   static final Duration QUICK = Duration.ofSeconds(2);
   static final Duration SLOW = Duration.ofSeconds(10);
@@ -152,9 +152,15 @@ final class EtcdConnection implements AutoCloseable {
   }
 
   <Q, R> R call(MethodDescriptor<Q, R> method, Q request, Duration limit) {
-    return await(
-        ClientCalls.futureUnaryCall(channel().newCall(method, CallOptions.DEFAULT), request),
-        limit);
+    ListenableFuture<R> reply = send(channel(), method, request);
+    try {
+      return await(reply, limit);
+    } catch (StoreException e) {
+      if (!needsNewToken(reply)) {
+        throw e;
+      }
+      return await(send(channel(), method, request), limit);
+    }
   }
 
   /**
@@ -163,12 +169,17 @@ final class EtcdConnection implements AutoCloseable {
    */
   <Q, R> void callEach(MethodDescriptor<Q, R> method, List<Q> requests, ObjIntConsumer<R> replies) {
     Channel open = channel();
-    List<ListenableFuture<R>> calls =
-        requests.stream()
-            .map(one -> ClientCalls.futureUnaryCall(open.newCall(method, CallOptions.DEFAULT), one))
-            .toList();
+    List<ListenableFuture<R>> calls = new ArrayList<>();
+    requests.forEach(one -> calls.add(send(open, method, one)));
     StoreException failure = null;
     try {
+      await(Futures.successfulAsList(calls), QUICK);
+      for (int i = 0; i < calls.size(); i++) {
+        if (needsNewToken(calls.get(i))) {
+          forget(open);
+          calls.set(i, send(channel(), method, requests.get(i)));
+        }
+      }
       await(Futures.successfulAsList(calls), QUICK);
     } catch (StoreException late) {
       failure = late;
@@ -285,6 +296,30 @@ final class EtcdConnection implements AutoCloseable {
   @Override
   public String toString() {
     return "etcd at " + endpoint;
+  }
+
+  private static <Q, R> ListenableFuture<R> send(
+      Channel on, MethodDescriptor<Q, R> method, Q request) {
+    return ClientCalls.futureUnaryCall(on.newCall(method, CallOptions.DEFAULT), request);
+  }
+
+  /** etcd checks a token before it proposes the request, so this one has had no effect. */
+  private boolean needsNewToken(Future<?> reply) {
+    if (login.isEmpty() || !reply.isDone() || reply.isCancelled()) {
+      return false;
+    }
+    try {
+      Futures.getDone(reply);
+      return false;
+    } catch (ExecutionException e) {
+      return Status.fromThrowable(e.getCause()).getCode() == Status.Code.UNAUTHENTICATED;
+    }
+  }
+
+  private void forget(Channel expired) {
+    if (expired.equals(loggedIn)) {
+      loggedIn = null;
+    }
   }
 
   private <R> R await(Future<R> reply, Duration limit) {

@@ -2,6 +2,9 @@ package io.ledgerwatch.etcd;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
+import io.etcd.jetcd.api.AuthGrpc;
+import io.etcd.jetcd.api.AuthenticateRequest;
+import io.etcd.jetcd.api.AuthenticateResponse;
 import io.etcd.jetcd.api.CompactionRequest;
 import io.etcd.jetcd.api.CompactionResponse;
 import io.etcd.jetcd.api.KVGrpc;
@@ -14,7 +17,11 @@ import io.etcd.jetcd.api.StatusRequest;
 import io.etcd.jetcd.api.StatusResponse;
 import io.etcd.jetcd.api.TxnRequest;
 import io.etcd.jetcd.api.TxnResponse;
+import io.grpc.Metadata;
 import io.grpc.Server;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
 import io.grpc.Status;
 import io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.StreamObserver;
@@ -44,6 +51,9 @@ final class FakeEtcd implements AutoCloseable {
   volatile boolean tellsStatus = true;
   volatile boolean noSpace;
 
+  /** A request that carries another token is refused. */
+  volatile String token = "";
+
   private final Server server;
 
   FakeEtcd() throws IOException {
@@ -51,6 +61,8 @@ final class FakeEtcd implements AutoCloseable {
         NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
             .addService(new Rows())
             .addService(new Maintenance())
+            .addService(new Logins())
+            .intercept(new Tokens())
             .build()
             .start();
   }
@@ -67,6 +79,27 @@ final class FakeEtcd implements AutoCloseable {
   private static <R> void answer(StreamObserver<R> out, R reply) {
     out.onNext(reply);
     out.onCompleted();
+  }
+
+  private final class Logins extends AuthGrpc.AuthImplBase {
+    @Override
+    public void authenticate(
+        AuthenticateRequest request, StreamObserver<AuthenticateResponse> out) {
+      answer(out, AuthenticateResponse.newBuilder().setToken(token).build());
+    }
+  }
+
+  private final class Tokens implements ServerInterceptor {
+    @Override
+    public <Q, R> ServerCall.Listener<Q> interceptCall(
+        ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+      String sent = headers.get(Metadata.Key.of("token", Metadata.ASCII_STRING_MARSHALLER));
+      if (sent == null || sent.equals(token)) {
+        return next.startCall(call, headers);
+      }
+      call.close(Status.UNAUTHENTICATED, new Metadata());
+      return new ServerCall.Listener<>() {};
+    }
   }
 
   private final class Rows extends KVGrpc.KVImplBase {
