@@ -17,6 +17,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -28,6 +30,9 @@ final class AdapterClient implements AutoCloseable {
 
   /** For the calls that set a run up or clear it away. */
   static final Duration PATIENCE = Duration.ofMinutes(2);
+
+  /** A program that answers no call for this long, not even {@code hello}, is started again. */
+  private static final Duration HANG = Duration.ofSeconds(20);
 
   private static final int MAX_MESSAGE = 500;
 
@@ -49,6 +54,10 @@ final class AdapterClient implements AutoCloseable {
   private final String token;
   private final HttpClient client;
   private final AtomicLong ids = new AtomicLong();
+  private final AtomicLong answers = new AtomicLong();
+  private final AtomicInteger longCalls = new AtomicInteger();
+  private final AtomicBoolean probing = new AtomicBoolean();
+  private final Duration hang;
 
   /** The adapter answered 404, which for an optional call is no failure. */
   static final class NotOffered extends RuntimeException {
@@ -68,6 +77,11 @@ final class AdapterClient implements AutoCloseable {
   }
 
   AdapterClient(RemoteOptions options, String token) {
+    this(options, token, HANG);
+  }
+
+  AdapterClient(RemoteOptions options, String token, Duration hang) {
+    this.hang = hang;
     this.options = options;
     this.token = token;
     String command = options.command();
@@ -100,6 +114,8 @@ final class AdapterClient implements AutoCloseable {
       String name, Message request, Duration limit, Function<Message, T> reader) {
     long id = ids.incrementAndGet();
     byte[] body = request.with("id", id).bytes();
+    int lengthy = limit.compareTo(timeout()) > 0 ? 1 : 0;
+    longCalls.addAndGet(lengthy);
     return CompletableFuture.supplyAsync(
         () -> {
           try {
@@ -108,9 +124,37 @@ final class AdapterClient implements AutoCloseable {
             throw explained(name, limit, Objects.requireNonNullElse(e.getCause(), e));
           } catch (InterruptedException | TimeoutException | RuntimeException e) {
             throw explained(name, limit, e);
+          } finally {
+            longCalls.addAndGet(-lengthy);
           }
         },
         THREADS);
+  }
+
+  /**
+   * Ends a program that hangs, so that the next call starts another. A silent store does not keep
+   * it from answering {@code hello}, but a long call may, and is left its time.
+   */
+  void endIfHung(Message hello) {
+    if (program == null || longCalls.get() > 0 || !probing.compareAndSet(false, true)) {
+      return;
+    }
+    AdapterProcess ours = program;
+    CompletableFuture<URI> asked = ours.address();
+    long before = answers.get();
+    var unused =
+        call("hello", hello, hang, reply -> reply)
+            .whenComplete(
+                (reply, failure) -> {
+                  if (timedOut(failure) && answers.get() == before && longCalls.get() == 0) {
+                    ours.end(asked);
+                  }
+                  probing.set(false);
+                });
+  }
+
+  static boolean timedOut(@Nullable Throwable failure) {
+    return failure != null && StoreException.of(failure).getCause() instanceof TimeoutException;
   }
 
   @Override
@@ -162,6 +206,7 @@ final class AdapterClient implements AutoCloseable {
                 }));
     // The client's own timeout ends with the headers, so it would wait for ever for half a body.
     wanted.whenComplete((message, failure) -> sent.cancel(true));
+    var unused = sent.thenRun(answers::incrementAndGet);
     return sent.thenApply(
         response ->
             switch (response.statusCode()) {

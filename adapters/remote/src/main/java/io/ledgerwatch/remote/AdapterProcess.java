@@ -48,6 +48,14 @@ final class AdapterProcess implements AutoCloseable {
     return address;
   }
 
+  /** Ends the program, unless another has taken the place of the one that had this address. */
+  @SuppressWarnings("ReferenceEquality") // Each start has a future of its own.
+  synchronized void end(CompletableFuture<URI> hung) {
+    if (process != null && address == hung) {
+      kill(process);
+    }
+  }
+
   @Override
   public synchronized void close() {
     closed = true;

@@ -20,7 +20,13 @@ record Calls(AdapterClient link, Message store) {
 
   /** A call during a run. */
   <T> CompletableFuture<T> call(String name, Message request, Function<Message, T> reader) {
-    return link.call(name, request.with("store", store), link.timeout(), reader);
+    return link.call(name, request.with("store", store), link.timeout(), reader)
+        .whenComplete(
+            (reply, failure) -> {
+              if (AdapterClient.timedOut(failure)) {
+                link.endIfHung(new Message().with("store", store));
+              }
+            });
   }
 
   /** A call whose reply is empty. */
