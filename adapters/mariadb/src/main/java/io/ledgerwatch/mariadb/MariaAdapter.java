@@ -93,7 +93,9 @@ public final class MariaAdapter implements StoreAdapter {
   /** Any MariaDB server will do: only its rows are read. */
   @Override
   public Store openFollower(StoreSettings settings) {
-    return new Downstream(new MariaStore(settings, CopyKind.History.NONE), false);
+    return new Downstream(
+        new MariaStore(settings, CopyKind.History.NONE),
+        MariaOptions.of(settings.options()).atomic());
   }
 
   /** One that does not answer now is waited for by the run. */

@@ -29,13 +29,20 @@ import org.jspecify.annotations.Nullable;
 
 /** One replication connection. Its thread hands commits over to the feed's reader. */
 final class BinlogFeed extends BinaryLogClient.AbstractLifecycleListener implements Feed {
-  private static final Logger CLIENT_LOG = Logger.getLogger("com.github.shyiko.mysql.binlog");
+  /**
+   * The client logs under the name of its subclass. A level lasts only while its logger is held.
+   */
+  private static final List<Logger> CLIENT_LOGS =
+      List.of(
+          Logger.getLogger(BinaryLogClient.class.getPackageName()),
+          Logger.getLogger(BinlogFeed.class.getPackageName()));
+
   private static final int HEARTBEAT_MILLIS = 1000;
   private static final int SILENCE_MILLIS = 5000;
   private static final int WAIT_MILLIS = 100;
 
   static {
-    CLIENT_LOG.setLevel(Level.SEVERE);
+    CLIENT_LOGS.forEach(log -> log.setLevel(Level.SEVERE));
   }
 
   private final MariaServer server;

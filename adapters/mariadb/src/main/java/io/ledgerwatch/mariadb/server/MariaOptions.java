@@ -11,6 +11,7 @@ import java.util.Map;
  * @param oneString whether a transaction is sent as one string of statements
  * @param syncWait whether a worker's statements wait for what other nodes have committed
  * @param freshReads whether the cluster is held to showing every acknowledged commit
+ * @param atomic whether a follower gets each commit whole
  */
 public record MariaOptions(
     Options all,
@@ -19,7 +20,8 @@ public record MariaOptions(
     boolean oneString,
     boolean syncWait,
     boolean freshReads,
-    int inFlight) {
+    int inFlight,
+    boolean atomic) {
 
   public static MariaOptions of(Map<String, String> values) {
     Options all =
@@ -31,7 +33,8 @@ public record MariaOptions(
             "one_string",
             "sync_wait",
             "fresh_reads",
-            "in_flight");
+            "in_flight",
+            "atomic");
     boolean syncWait = all.choice("sync_wait", "true", "false").equals("true");
     return new MariaOptions(
         all,
@@ -42,7 +45,8 @@ public record MariaOptions(
         all.flag("one_string"),
         syncWait,
         all.text("fresh_reads").isPresent() ? all.flag("fresh_reads") : syncWait,
-        (int) all.number("in_flight", 12, 1, 1024));
+        (int) all.number("in_flight", 12, 1, 1024),
+        all.flag("atomic"));
   }
 
   /** Whether a node may have more transactions open than {@link #inFlight}, if they help. */
