@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** The last verified heartbeat, and the windows after it. */
 public final class Windows {
@@ -87,18 +88,53 @@ public final class Windows {
    * A heartbeat's position on the members, or that of the last one before it that they have shown.
    */
   public long position(Window window) {
-    List<String> preferred = layout.copies().stream().filter(layout::hasMembersPositions).toList();
-    return all.headMap(window.ordinal(), true).descendingMap().values().stream()
-        .flatMap(one -> preferred.stream().map(one.positions::get).filter(Objects::nonNull))
-        .findFirst()
-        .orElse(0L);
+    return lastPlaced(window).map(Map.Entry::getValue).orElse(0L);
   }
 
   /** Whether {@link #position} can change no more, as the members have reached the heartbeat. */
   public boolean isPlaced(Window window) {
-    return after(window.ordinal() - 1).stream()
-        .flatMap(one -> one.positions.keySet().stream())
-        .anyMatch(layout::hasMembersPositions);
+    return lastPlaced(last()).filter(one -> one.getKey().ordinal() >= window.ordinal()).isPresent();
+  }
+
+  /**
+   * The last window up to one that has a position, with that position. Members that had the first
+   * one's numbers when it was last read, as Galera's do, carry them on while most still agree.
+   */
+  private Optional<Map.Entry<Window, Long>> lastPlaced(Window end) {
+    List<String> preferred = layout.copies().stream().filter(layout::hasMembersPositions).toList();
+    Window later = end;
+    List<String> agreeing = List.of();
+    for (Window window : all.headMap(end.ordinal(), true).descendingMap().values()) {
+      Long shown =
+          preferred.stream()
+              .map(window.positions::get)
+              .filter(Objects::nonNull)
+              .findFirst()
+              .orElse(null);
+      if (shown != null) {
+        boolean carried = agreeing.stream().map(window.positions::get).anyMatch(shown::equals);
+        return Optional.of(
+            carried ? Map.entry(later, later.own(agreeing.get(0))) : Map.entry(window, shown));
+      }
+      if (agreeing.isEmpty()) {
+        later = window;
+        agreeing = majorityAt(window);
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** The members that give a heartbeat the same position, if they are most. */
+  private List<String> majorityAt(Window window) {
+    List<String> members = layout.members();
+    return members.stream()
+        .filter(window.positions::containsKey)
+        .collect(Collectors.groupingBy(window::own))
+        .values()
+        .stream()
+        .filter(same -> 2 * same.size() > members.size())
+        .findAny()
+        .orElse(List.of());
   }
 
   /**

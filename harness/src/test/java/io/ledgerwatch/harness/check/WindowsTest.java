@@ -10,13 +10,16 @@ import io.ledgerwatch.audit.capture.Layout;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.capture.PieceTally;
 import io.ledgerwatch.audit.join.Join;
+import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.harness.facts.Progress;
 import io.ledgerwatch.harness.sim.World;
 import io.ledgerwatch.harness.sim.store.Cluster;
+import io.ledgerwatch.harness.sim.store.Mode;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WindowsTest {
   @Test
@@ -33,6 +36,56 @@ class WindowsTest {
     assertThat(windows.lastPassed("follower", 1)).isSameAs(windows.verified());
     read(window, "primary");
     assertThat(windows.lastPassed("follower", 1)).isSameAs(window);
+  }
+
+  @Test
+  void membersThatHadTheFirstOnesNumbersCarryThemOnWhileItIsAway() {
+    Windows windows = verifiedAt(100, 100);
+    Window window = shownAt(windows, 150, 150, 150);
+
+    assertThat(windows.position(window)).isEqualTo(150);
+    assertThat(windows.isPlaced(window)).isTrue();
+  }
+
+  @Test
+  void numbersThatMostDoNotShareOrThatTheFirstNeverHadAreNotTaken() {
+    Windows split = verifiedAt(100, 100);
+    assertThat(split.position(shownAt(split, 150, 151, 152))).isEqualTo(100);
+
+    Windows shifted = verifiedAt(90, 100);
+    assertThat(shifted.isPlaced(shownAt(shifted, 150, 150, 150))).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "while the only member with the first one's numbers is away, bounds stand still",
+      withExceptions = AssertionError.class)
+  void aWrongRowIsNotPlacedWhereTheFirstMemberLeft() {
+    Windows windows = verifiedAt(90, 100);
+    shownAt(windows, 150, 150, 150);
+
+    assertThat(windows.scale("replica-1").observe(Exhibit.Source.READ, 150, "7").position())
+        .isGreaterThan(91);
+  }
+
+  private static Windows verifiedAt(long first, long others) {
+    World world = new World(1);
+    Bank bank = new Bank(1, 100, 10_000, 0.9, 5);
+    Cluster cluster = new Cluster(world, bank, Set.of(Mode.OWN_POSITIONS));
+    Map<String, Long> positions =
+        Map.of("primary", first, "replica-1", others, "replica-2", others, "follower", others);
+    return new Windows(
+        new Layout(cluster.connect(world.start("a")), bank),
+        new Progress(Heartbeat.NONE, first, positions, Tally.ZERO, Join.State.opening(0)),
+        0);
+  }
+
+  /** Adds a window that all members but the first have shown. */
+  private static Window shownAt(Windows windows, long second, long third, long fourth) {
+    Window window = new Window(new Heartbeat(1, 7, 0), 0, 1, true);
+    window.positions.putAll(Map.of("replica-1", second, "replica-2", third, "follower", fourth));
+    windows.add(window);
+    return window;
   }
 
   private static void read(Window window, String copy) {
