@@ -15,7 +15,21 @@ With `sql_log_bin = 0` as well, the two commits are in no log. That is still ope
 | `ROWS_CHANGED` of each table | It needs `userstat`, which is off by default, and it also counts rows that were rolled back, as refused transfers are. |
 | InnoDB's transaction id in the row | No statement shows it. |
 
-So with the tables as they are, no observer could know. Other tables could keep a trace, and this was not built: a hidden column `ON UPDATE CURRENT_TIMESTAMP`, with a second that repeats the balance, to tell an undone write from damage.
-The next replicated transfer overwrites both, so the binlog's earlier values must be searched too. Every pipeline that reads the binlog would get the two columns.
+So with the tables as they are, no observer could know.
+
+**An attempt that failed.** A model developer gave the tables two invisible columns: a write time that the server maintains, and the harness's own copy of it. The next logged change of a row then showed
+that an unlogged write had come between. It was dropped, and its code is gone:
+
+- A model tester got a false alarm from it, with a table that was swapped in while a node's clock was skewed.
+- It broke on a swap to a table without the columns.
+- It was blind in a table's first second, and under `SET timestamp`.
+
+**Ways with no clock** were then reasoned through, and none was built or run:
+
+| trace | why not |
+|---|---|
+| a counter that a trigger raises | It needs the `TRIGGER` privilege, which the manual's grants lack. A table that is swapped in loses the trigger, or restarts the count, which would accuse a sound cluster. |
+| a counter that the workers raise | An outside write leaves it alone. |
+| system versioning by transaction id | The ids are each node's own, and every transfer would leave three more rows. |
 
 Tests: `GaleraNeighboursIT.anEditOutsideTheClusterThatIsUndoneIsNotPassedOver`, `LoggedStatementTest`. The open case is `anEditThatIsInNoBinlogIsNotPassedOver`.
