@@ -66,7 +66,11 @@ public record Finding(
   /**
    * The acknowledged transfers that are gone, and the money that they moved.
    *
-   * @param exact false if the log could only give lower bounds
+   * @param exact false if the figures are only lower bounds
    */
-  public record Lost(long transfers, long amount, boolean exact) {}
+  public record Lost(long transfers, long amount, boolean exact) {
+    public Lost inexact() {
+      return new Lost(transfers, amount, false);
+    }
+  }
 }

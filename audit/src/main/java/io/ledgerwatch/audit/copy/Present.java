@@ -13,6 +13,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One snapshot of a copy as it is now, not rolled to any heartbeat.
@@ -23,6 +25,18 @@ import java.util.concurrent.CompletableFuture;
 public record Present(Heartbeat heartbeat, Map<Long, Long> reached, List<Rows> accounts) {
   public static CompletableFuture<Present> read(Store store, String copy, boolean withAccounts) {
     List<Rows> accounts = new ArrayList<>();
+    return read(store, copy, withAccounts ? accounts::add : null, accounts);
+  }
+
+  /** Shows each page of accounts to a reader, and holds on to them only if asked to. */
+  public static CompletableFuture<Present> scan(
+      Store store, String copy, Consumer<Rows> reader, boolean hold) {
+    List<Rows> accounts = new ArrayList<>();
+    return read(store, copy, hold ? reader.andThen(accounts::add) : reader, accounts);
+  }
+
+  private static CompletableFuture<Present> read(
+      Store store, String copy, @Nullable Consumer<Rows> reader, List<Rows> accounts) {
     return new CurrentSnapshots(store, copy)
         .look(
             (snapshot, shown) ->
@@ -30,8 +44,8 @@ public record Present(Heartbeat heartbeat, Map<Long, Long> reached, List<Rows> a
                     .from(snapshot)
                     .thenCompose(
                         slots ->
-                            (withAccounts
-                                    ? snapshot.scan(KeyRange.table(Keys.ACCOUNTS), accounts::add)
+                            (reader != null
+                                    ? snapshot.scan(KeyRange.table(Keys.ACCOUNTS), reader)
                                     : CompletableFuture.<Void>completedFuture(null))
                                 .thenCompose(done -> WantedRows.HEARTBEAT.from(snapshot))
                                 .thenApply(

@@ -96,6 +96,9 @@ public record Evidence(
       if (tree.path("coverage") instanceof ObjectNode coverage && !coverage.has("accounted")) {
         addExtentOfTheLog(tree, coverage);
       }
+      if (tree.path("coverage") instanceof ObjectNode coverage && !coverage.has("weighed")) {
+        coverage.putNull("weighed");
+      }
       if (tree.path("setting") instanceof ObjectNode setting && !setting.has("slots")) {
         setting.put("slots", 0);
       }

@@ -346,8 +346,7 @@ public sealed interface Exhibit {
 
     /** The same, with its figures as lower bounds. */
     public Loss inexact() {
-      Finding.Lost atLeast = new Finding.Lost(lost.transfers(), lost.amount(), false);
-      return new Loss(fork, first, position, after, through, atLeast, slots);
+      return new Loss(fork, first, position, after, through, lost.inexact(), slots);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.ledgerwatch.audit.judge;
 
+import io.ledgerwatch.audit.Kind;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -7,6 +8,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How far the search has looked after a check failed. It only grows.
@@ -15,14 +17,25 @@ import java.util.TreeSet;
  *     examined
  * @param readForWriting the copies from which transfers may have read their balances
  * @param accounted the position through which the history was held against all that the log has
+ * @param weighed for each copy, the size in transfers of the largest loss after which its balances
+ *     were held against its receipts. A member's balances speak for the followers. Null if an older
+ *     release stored it, whose conclusions stand
  */
 public record SearchExtent(
-    Map<String, Long> examined, List<String> readForWriting, Long accounted) {
+    Map<String, Long> examined,
+    List<String> readForWriting,
+    Long accounted,
+    @Nullable Map<String, Long> weighed) {
   public static final SearchExtent NONE = new SearchExtent(Map.of(), List.of(), 0L);
 
   /** Older releases stored one extent for the copies and the log. */
   public SearchExtent {
     accounted = Objects.requireNonNullElse(accounted, Long.MAX_VALUE);
+  }
+
+  /** With no balances read after a loss. */
+  public SearchExtent(Map<String, Long> examined, List<String> readForWriting, Long accounted) {
+    this(examined, readForWriting, accounted, Map.of());
   }
 
   /** With nothing held against the log. */
@@ -32,17 +45,50 @@ public record SearchExtent(
 
   /** Every check has been made on these copies through a position. */
   public static SearchExtent through(Collection<String> copies, long position) {
-    Map<String, Long> examined = new TreeMap<>();
-    copies.forEach(copy -> examined.put(copy, position));
-    return new SearchExtent(examined, List.of(), position);
+    return new SearchExtent(each(copies, position), List.of(), position);
+  }
+
+  /** The balances that a loss of so many transfers left on these copies have been read. */
+  public static SearchExtent weighing(Collection<String> copies, long lost) {
+    return new SearchExtent(Map.of(), List.of(), 0L, each(copies, lost));
+  }
+
+  private static Map<String, Long> each(Collection<String> copies, long extent) {
+    Map<String, Long> each = new TreeMap<>();
+    copies.forEach(copy -> each.put(copy, extent));
+    return each;
   }
 
   public SearchExtent merge(SearchExtent other) {
-    Map<String, Long> both = new TreeMap<>(examined);
-    other.examined.forEach((copy, position) -> both.merge(copy, position, Math::max));
     Set<String> sources = new TreeSet<>(readForWriting);
     sources.addAll(other.readForWriting);
-    return new SearchExtent(both, List.copyOf(sources), Math.max(accounted, other.accounted));
+    return new SearchExtent(
+        further(examined, other.examined),
+        List.copyOf(sources),
+        Math.max(accounted, other.accounted),
+        weighed == null || other.weighed == null ? null : further(weighed, other.weighed));
+  }
+
+  private static Map<String, Long> further(Map<String, Long> some, Map<String, Long> others) {
+    Map<String, Long> both = new TreeMap<>(some);
+    others.forEach((copy, extent) -> both.merge(copy, extent, Math::max));
+    return both;
+  }
+
+  /**
+   * The copies that went back, and whose balances have not been read since. A store that went back
+   * to before the opening has none to speak of.
+   */
+  public List<String> unweighed(Setting setting, Exhibit.Loss loss) {
+    Map<String, Long> done = weighed;
+    if (done == null || (loss.fork() != null && loss.fork().builtOn().floor() == 0)) {
+      return List.of();
+    }
+    return LossRule.anomalies(setting, loss).stream()
+        .filter(anomaly -> anomaly.kind() == Kind.LOST_HISTORY)
+        .flatMap(anomaly -> anomaly.copies().stream())
+        .filter(copy -> done.getOrDefault(copy, -1L) < loss.lost().transfers())
+        .toList();
   }
 
   /** The position through which no check on these copies is left to be made. */

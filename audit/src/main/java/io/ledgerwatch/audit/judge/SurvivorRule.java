@@ -91,7 +91,6 @@ final class SurvivorRule {
             .filter(one -> one.version() < loss.badAt())
             .min(Comparator.comparingLong(Transfer::version).thenComparing(Transfer::id))
             .orElse(null);
-    Finding.Lost lost = Objects.requireNonNull(loss.lost());
     return new Anomaly(
         Kind.LOST_HISTORY,
         loss.copies(),
@@ -102,7 +101,7 @@ final class SurvivorRule {
         first == null ? loss.badAt() : first.version(),
         first == null ? loss.transfers() : List.of(first),
         seen.accounts(),
-        new Finding.Lost(lost.transfers(), lost.amount(), false),
+        Objects.requireNonNull(loss.lost()).inexact(),
         REMARK);
   }
 }

@@ -54,7 +54,8 @@ final class Writeup {
                 || cause.showsASwap(setting));
     Long commit = named ? anomaly.commit() : null;
     long reach = coverage.reach(setting.copies());
-    // Slots show only that commits are there, and not that they are right.
+    // Slots show only that commits are there, and not that they are right, or have kept their legs.
+    boolean mayBeTorn = mayBeTorn(entry, cause);
     long knownRight =
         !named
             ? LongStream.concat(
@@ -63,7 +64,7 @@ final class Writeup {
                     damagedAfter.stream())
                 .min()
                 .orElse(0)
-            : bySlots ? coverage.reach(copies) : Long.MAX_VALUE;
+            : mayBeTorn ? 0 : bySlots ? coverage.reach(copies) : Long.MAX_VALUE;
     String remark =
         named
             ? (anomaly.remark() + " " + ReadRule.longest(group)).strip()
@@ -83,11 +84,12 @@ final class Writeup {
             .replaceAll("[^A-Za-z0-9-]", "-"),
         anomaly.kind().label(),
         filing.check(),
-        summary(setting, anomaly, copies, (remark + " " + presumed(entry)).strip()),
+        summary(setting, anomaly, copies, mayBeTorn, (remark + " " + presumed(entry)).strip()),
         copies,
         commit,
         commit != null
             && anomaly.blame() == Anomaly.Blame.OWN
+            && !mayBeTorn
             && reach >= anomaly.badAt()
             && setting.listsCommits(),
         // A reply with no version may have come at any time.
@@ -114,14 +116,27 @@ final class Writeup {
                 .map(Filing::namedAt)),
         unexamined,
         group.stream()
-            .flatMap(event -> event.anomalies().stream())
-            .map(Anomaly::lost)
+            .flatMap(
+                event -> event.anomalies().stream().map(one -> lost(one, mayBeTorn(entry, event))))
             .filter(Objects::nonNull)
             .max(
                 Comparator.comparingLong(Finding.Lost::transfers)
                     .thenComparing(Finding.Lost::exact))
             .orElse(null),
         RemainsRule.label(cause.filings()));
+  }
+
+  private static boolean mayBeTorn(Group entry, Event event) {
+    return event.filings().stream()
+        .anyMatch(
+            one ->
+                one.exhibit() instanceof Exhibit.Loss loss
+                    && !entry.coverage.unweighed(entry.setting, loss).isEmpty());
+  }
+
+  private static Finding.@Nullable Lost lost(Anomaly anomaly, boolean mayBeTorn) {
+    Finding.Lost lost = anomaly.lost();
+    return lost != null && mayBeTorn ? lost.inexact() : lost;
   }
 
   private static String presumed(Group entry) {
@@ -138,7 +153,7 @@ final class Writeup {
   }
 
   private static String summary(
-      Setting setting, Anomaly anomaly, List<String> copies, String remark) {
+      Setting setting, Anomaly anomaly, List<String> copies, boolean mayBeTorn, String remark) {
     List<String> sentences = new ArrayList<>();
     sentences.add(
         "On %s, %s, %s."
@@ -150,7 +165,7 @@ final class Writeup {
                     anomaly.goodThrough(),
                     Objects.requireNonNullElse(anomaly.commit(), anomaly.badAt())),
                 anomaly.kind().meaning()));
-    Finding.Lost lost = anomaly.lost();
+    Finding.Lost lost = lost(anomaly, mayBeTorn);
     if (lost != null
         && anomaly.kind() == Kind.LOST_HISTORY
         && lost.transfers() == 0
@@ -167,6 +182,10 @@ final class Writeup {
               lost.amount()));
     }
     sentences.add(remark);
+    if (mayBeTorn) {
+      sentences.add(
+          "Not all the balances that survived were checked, so more may be lost, and earlier.");
+    }
     if (!copies.isEmpty() && copies.stream().allMatch(setting::isStreamFed)) {
       sentences.add(
           "Ledgerwatch builds the follower from the store's change stream, so this is about the stream as delivered.");

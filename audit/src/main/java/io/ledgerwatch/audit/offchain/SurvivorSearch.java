@@ -9,7 +9,6 @@ import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.capture.Capture;
-import io.ledgerwatch.audit.capture.Tallier;
 import io.ledgerwatch.audit.capture.Weights;
 import io.ledgerwatch.audit.copy.Present;
 import io.ledgerwatch.audit.join.Join;
@@ -26,14 +25,20 @@ import java.util.stream.Stream;
  * Holds the balances that survived a loss against the receipts that did. A store whose tables went
  * back to different moments keeps receipts without their legs.
  *
+ * @param weight that of the copy's balances
  * @param undone the verified transfers that the copy's slots lack
  */
 public record SurvivorSearch(
-    Bank bank, Join.State verified, Unverified log, Present copy, List<Transfer> undone) {
+    Bank bank,
+    Join.State verified,
+    Unverified log,
+    Present copy,
+    long weight,
+    UndoneTransfers undone) {
   private static final int MAX_BALANCES = 32;
 
   public boolean isWhole() {
-    return weight() == expectedWeight();
+    return weight == expectedWeight();
   }
 
   /**
@@ -46,34 +51,34 @@ public record SurvivorSearch(
   public Exhibit.Survivor exhibit(
       String name, Optional<Capture> rows, List<RecentReceipts.Place> past, long lostAt) {
     List<Exhibit.Balance> wrong =
-        new RemainsSearch(bank, log, copy).wrongBalances(rows, moves(), Integer.MAX_VALUE);
+        new RemainsSearch(bank, log, copy)
+            .wrongBalances(
+                rows.filter(any -> undone.areListed()),
+                Stream.concat(kept(), undone.reversals()),
+                Integer.MAX_VALUE);
     return new Exhibit.Survivor(
         name,
         expectedWeight(),
-        weight(),
+        weight,
         wrong.stream().limit(MAX_BALANCES).toList(),
         firstWithoutALeg(wrong, past, lostAt).orElse(null));
   }
 
-  private long weight() {
-    Tallier tallier = new Tallier(bank);
-    copy.accounts().forEach(tallier::add);
-    return tallier.result().weight();
-  }
-
-  private long expectedWeight() {
-    long hashKey = Hash.key(bank.seed());
-    return moves()
-        .mapToLong(move -> Weights.move(0, hashKey, move))
-        .reduce(verified.weight(), Weights::plus);
+  /** The same, where the copy's accounts are too many to hold. */
+  public Exhibit.Survivor exhibit(String name) {
+    return new Exhibit.Survivor(name, expectedWeight(), weight, List.of(), null);
   }
 
   /** From the verified snapshot to what the slots hold. */
-  private Stream<Receipt> moves() {
-    return Stream.concat(
-        log.keptBy(copy).map(Transfer::receipt),
-        undone.stream()
-            .map(one -> new Receipt(one.sequence(), one.to(), one.from(), one.amount())));
+  private long expectedWeight() {
+    long hashKey = Hash.key(bank.seed());
+    return kept()
+        .mapToLong(move -> Weights.move(0, hashKey, move))
+        .reduce(Weights.plus(verified.weight(), undone.weight()), Weights::plus);
+  }
+
+  private Stream<Receipt> kept() {
+    return log.keptBy(copy).map(Transfer::receipt);
   }
 
   /**

@@ -70,6 +70,13 @@ record CopySource(
             audit.scope(), withAccounts ? SLOW : QUICK, Present.read(store, copy, withAccounts));
   }
 
+  /** The same with every account tallied, in a bank of any size. They are held if they fit. */
+  CompletableFuture<Optional<Present>> present(String copy, Tallier accounts) {
+    return auditors
+        .patience()
+        .within(audit.scope(), SLOW, Present.scan(store, copy, accounts::add, fitsInMemory()));
+  }
+
   CompletableFuture<Optional<Unverified>> log(Progress verified) {
     return auditors
         .patience()

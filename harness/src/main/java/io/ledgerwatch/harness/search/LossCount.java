@@ -77,12 +77,23 @@ final class LossCount {
     counted = ledger.lost(reached, due.decided());
   }
 
-  /** Empty if nothing is lost. */
-  CompletableFuture<Optional<Found>> first(List<Look> looks) {
+  /** Empty if nothing is lost. {@code filed} is what an earlier look found. */
+  CompletableFuture<Optional<Found>> first(List<Look> looks, Optional<Exhibit.Loss> filed) {
     return find()
         .thenCompose(found -> placed(found, looks))
         .thenCompose(found -> orSettledEarlier(found, looks))
-        .thenCompose(this::bounded);
+        .thenCompose(this::bounded)
+        .thenApply(found -> found.map(one -> asFiled(one, filed)));
+  }
+
+  /** Of two that are equally early, the one stays for which the copies have been examined. */
+  private Found asFiled(Found found, Optional<Exhibit.Loss> filed) {
+    return filed
+        .filter(loss -> loss.position() == found.position)
+        .map(Exhibit.Loss::first)
+        .filter(first -> isLost(TransferId.of(first)))
+        .map(first -> new Found(first, found.position, found.totals))
+        .orElse(found);
   }
 
   /** A settlement has a position only if reads say when a row was written, as MongoDB's do not. */

@@ -206,14 +206,14 @@ final class LossExaminer {
                 due);
     LossCount count = counts.apply(fork == null ? 1 : (members.size() + 1) / 2);
     return count
-        .first(looks)
+        .first(looks, keeper.facts().loss())
         .thenCompose(
             found ->
                 found.isPresent() || fork == null
                     ? CompletableFuture.completedFuture(found)
                     : counts
                         .apply(members.size())
-                        .first(looks)
+                        .first(looks, keeper.facts().loss())
                         .thenApply(some -> some.filter(one -> mayFollow(one, fork))))
         .thenCompose(
             found -> {

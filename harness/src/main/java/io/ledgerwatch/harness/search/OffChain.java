@@ -84,6 +84,10 @@ final class OffChain {
     return hasLookedAtSides() && survivors.idle() && !branches.awaitsAMember();
   }
 
+  long headway() {
+    return survivors.headway();
+  }
+
   private boolean hasLookedAtSides() {
     return !maySplit() || !branchLooks.isOwed(branches::isComplete);
   }

@@ -156,9 +156,9 @@ public final class Searches {
     return losses.isComplete() && offChain.knowsSides();
   }
 
-  /** How many searches have ended; it grows while they make headway. */
+  /** Grows while the searches make headway. */
   public long finished() {
-    return finished;
+    return finished + offChain.headway();
   }
 
   /**

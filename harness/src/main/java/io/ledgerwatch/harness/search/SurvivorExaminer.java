@@ -3,39 +3,35 @@ package io.ledgerwatch.harness.search;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ledgerwatch.audit.Check;
-import io.ledgerwatch.audit.Kind;
-import io.ledgerwatch.audit.Outcome;
+import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Transfer;
-import io.ledgerwatch.audit.TransferId;
+import io.ledgerwatch.audit.capture.Tallier;
 import io.ledgerwatch.audit.copy.Present;
 import io.ledgerwatch.audit.join.Join;
 import io.ledgerwatch.audit.join.RecentReceipts;
-import io.ledgerwatch.audit.judge.Anomaly;
+import io.ledgerwatch.audit.judge.Exhibit;
+import io.ledgerwatch.audit.judge.SearchExtent;
 import io.ledgerwatch.audit.offchain.SurvivorSearch;
+import io.ledgerwatch.audit.offchain.UndoneTransfers;
 import io.ledgerwatch.audit.offchain.Unverified;
 import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.check.Window;
 import io.ledgerwatch.harness.facts.FactKeeper;
+import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.Progress;
 import io.ledgerwatch.wire.Loop;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.LongStream;
 
 /**
  * Once a loss has been counted exactly, reads the balances of each member that had it. The count
  * goes by receipts, and holds only if their legs survived too.
  */
 final class SurvivorExaminer {
-  /** The log is asked for no more records than these. */
-  private static final int MAX_RECORDS = 1_000_000;
-
   private static final List<String> STEPS =
       List.of(
           "Read the slots and the balances that survived a loss, in one snapshot.",
@@ -46,7 +42,7 @@ final class SurvivorExaminer {
   private final FactKeeper keeper;
   private final Looks looks;
   private final Set<String> wrongOnce = new HashSet<>();
-  private final Set<String> examined = new HashSet<>();
+  private long recordsRead;
 
   SurvivorExaminer(CopySource source) {
     this.source = source;
@@ -59,137 +55,147 @@ final class SurvivorExaminer {
     return !looks.isOwed(() -> loss().map(this::owed).orElse(List.of()).isEmpty());
   }
 
+  /** Grows while a long look makes headway. */
+  long headway() {
+    return recordsRead;
+  }
+
   void advance() {
     if (!idle()) {
-      Anomaly loss = loss().orElseThrow();
+      Exhibit.Loss loss = loss().orElseThrow();
       looks.start(
           true, () -> Futures.all(owed(loss).stream().map(copy -> look(copy, loss)).toList()));
     }
   }
 
-  /** A store that went back to before the opening has no balances to speak of. */
-  private Optional<Anomaly> loss() {
-    return keeper.facts().loss().stream()
-        .filter(loss -> loss.lost().exact() && source.fitsInMemory())
-        .filter(loss -> loss.fork() == null || loss.fork().builtOn().floor() > 0)
-        .flatMap(loss -> keeper.judge().anomalies(loss).stream())
-        .filter(loss -> loss.kind() == Kind.LOST_HISTORY)
-        .findFirst();
+  private Optional<Exhibit.Loss> loss() {
+    return keeper.facts().loss().filter(loss -> loss.lost().exact());
   }
 
-  private List<String> owed(Anomaly loss) {
-    return source.auditors().layout().members().stream()
-        .filter(copy -> loss.copies().contains(copy) && !examined.contains(copy))
-        .filter(copy -> !keeper.judge().setting().isStreamFed(copy))
+  private List<String> owed(Exhibit.Loss loss) {
+    return keeper.facts().coverage().unweighed(keeper.judge().setting(), loss).stream()
+        .filter(this::isMember)
         .toList();
   }
 
-  private CompletableFuture<Void> look(String copy, Anomaly loss) {
+  private boolean isMember(String copy) {
+    return source.auditors().layout().members().contains(copy)
+        && !keeper.judge().setting().isStreamFed(copy);
+  }
+
+  private CompletableFuture<Void> look(String copy, Exhibit.Loss loss) {
     Window verified = source.audit().windows().verified();
     Progress progress = source.audit().progress();
-    long lost = Objects.requireNonNull(loss.lost()).transfers();
+    Tallier accounts = new Tallier(source.bank());
     return source
-        .present(copy, true)
+        .present(copy, accounts)
+        .thenApply(now -> unlessBare(now, copy, loss))
         .thenCompose(
             now ->
                 now.isEmpty()
                     ? completedFuture(null)
                     : source
                         .log(progress)
-                        .thenCompose(
+                        .thenComposeAsync(
                             log ->
                                 log.filter(one -> one.canTell(now.get()))
-                                    .map(one -> search(progress.join(), one, now.get(), lost, 0))
-                                    .orElse(completedFuture(Optional.empty())))
+                                    .map(
+                                        one ->
+                                            search(
+                                                progress.join(),
+                                                one,
+                                                now.get(),
+                                                accounts.result().weight(),
+                                                loss))
+                                    .orElse(completedFuture(Optional.empty())),
+                            source.slowWork())
                         .thenComposeAsync(
                             search ->
                                 search
-                                    .map(one -> judge(copy, one, verified, loss.badAt()))
+                                    .map(one -> judge(copy, one, verified, loss))
                                     .orElse(completedFuture(null)),
                             loop));
   }
 
-  /**
-   * Reads the verified transfers that a copy lacks, until it has all that were counted. Where a
-   * retired stream ends is not known, so each try asks for {@code more} of those.
-   */
+  /** A copy with no receipt left has none without its legs, however far back the log reaches. */
+  private Optional<Present> unlessBare(Optional<Present> now, String copy, Exhibit.Loss loss) {
+    if (now.isPresent() && now.get().reached().values().stream().allMatch(slot -> slot == 0)) {
+      weighed(copy, loss);
+      return Optional.empty();
+    }
+    return now;
+  }
+
+  /** Empty unless the log gives all the transfers that were counted as lost. */
   private CompletableFuture<Optional<SurvivorSearch>> search(
-      Join.State verified, Unverified log, Present copy, long lost, long more) {
-    Map<Long, long[]> wanted = new HashMap<>();
-    verified
-        .streams()
-        .forEach(
-            (stream, floor) ->
-                wanted.put(
-                    stream,
-                    lacked(
-                        copy, stream, floor.sequence() + (long) Long.SIZE * floor.shown().length)));
-    for (long stream : verified.retired().keySet()) {
-      wanted.put(stream, lacked(copy, stream, reached(copy, stream).max().orElseThrow() + more));
-    }
-    wanted.values().removeIf(some -> some.length == 0);
-    if (wanted.values().stream().mapToLong(some -> some.length).sum() > MAX_RECORDS) {
-      return completedFuture(Optional.empty());
-    }
-    return source
-        .ledger()
-        .transfers(wanted)
-        .thenComposeAsync(
-            records -> {
-              List<Transfer> undone =
-                  records.stream()
-                      .filter(one -> one.outcome() == Outcome.COMMITTED)
-                      .filter(one -> log.isVerified(TransferId.of(one)))
-                      .toList();
-              if (undone.size() + log.lackedBy(copy) >= lost) {
-                return completedFuture(
-                    Optional.of(new SurvivorSearch(source.bank(), verified, log, copy, undone)));
-              }
-              return verified.retired().isEmpty()
-                  ? completedFuture(Optional.empty())
-                  : search(verified, log, copy, lost, 4 * more + source.slots());
-            },
-            source.slowWork());
+      Join.State verified, Unverified log, Present copy, long weight, Exhibit.Loss loss) {
+    UndoneTransfers undone = new UndoneTransfers(source.bank(), verified, copy, source.slots());
+    return read(undone, log)
+        .thenApply(
+            done ->
+                Optional.of(new SurvivorSearch(source.bank(), verified, log, copy, weight, undone))
+                    .filter(any -> undone.count() + log.lackedBy(copy) >= loss.lost().transfers()));
   }
 
-  private LongStream reached(Present copy, long stream) {
-    return LongStream.range(0, source.slots())
-        .map(slot -> copy.reached(new TransferId(stream, slot), source.slots()));
+  private CompletableFuture<Void> read(UndoneTransfers undone, Unverified log) {
+    Map<Long, long[]> page = undone.nextPage();
+    return page.isEmpty()
+        ? completedFuture(null)
+        : source
+            .ledger()
+            .transfers(page)
+            .thenApplyAsync(this::counted, loop)
+            .thenComposeAsync(
+                records -> {
+                  undone.add(records, log::isVerified);
+                  return read(undone, log);
+                },
+                source.slowWork());
   }
 
-  private long[] lacked(Present copy, long stream, long end) {
-    return LongStream.range(reached(copy, stream).min().orElseThrow(), end)
-        .filter(one -> copy.reached(new TransferId(stream, one), source.slots()) <= one)
-        .limit(MAX_RECORDS + 1L)
-        .toArray();
+  private List<Transfer> counted(List<Transfer> records) {
+    recordsRead += records.size();
+    return records;
   }
 
   private CompletableFuture<Void> judge(
-      String copy, SurvivorSearch search, Window verified, long lostAt) {
+      String copy, SurvivorSearch search, Window verified, Exhibit.Loss loss) {
     return CompletableFuture.supplyAsync(search::isWhole, source.slowWork())
         .thenComposeAsync(
             whole -> {
               if (whole) {
-                examined.add(copy);
+                weighed(copy, loss);
               }
               return whole || wrongOnce.add(copy)
                   ? completedFuture(null)
-                  : file(copy, search, verified, lostAt);
+                  : file(copy, search, verified, loss);
             },
             loop);
   }
 
   private CompletableFuture<Void> file(
-      String copy, SurvivorSearch search, Window verified, long lostAt) {
+      String copy, SurvivorSearch search, Window verified, Exhibit.Loss loss) {
     List<RecentReceipts.Place> past = source.audit().ledger().past().latest();
-    return source
-        .rows(verified)
-        .thenApplyAsync(rows -> search.exhibit(copy, rows, past, lostAt), source.slowWork())
-        .thenAcceptAsync(
-            exhibit -> {
-              keeper.file(List.of(exhibit), Check.LEDGER, keeper.now(), STEPS);
-              examined.add(copy);
-            },
-            loop);
+    long lostAt = keeper.judge().anomalies(loss).get(0).badAt();
+    CompletableFuture<Exhibit.Survivor> found =
+        source.fitsInMemory()
+            ? source
+                .rows(verified)
+                .thenApplyAsync(rows -> search.exhibit(copy, rows, past, lostAt), source.slowWork())
+            : CompletableFuture.supplyAsync(() -> search.exhibit(copy), source.slowWork());
+    return found.thenAcceptAsync(
+        exhibit -> {
+          keeper.file(List.of(exhibit), Check.LEDGER, keeper.now(), STEPS);
+          weighed(copy, loss);
+        },
+        loop);
+  }
+
+  private void weighed(String member, Exhibit.Loss loss) {
+    List<String> copies =
+        keeper.judge().setting().copies().stream()
+            .filter(copy -> copy.equals(member) || !isMember(copy))
+            .toList();
+    keeper.learn(Facts.of(Heartbeat.NONE, SearchExtent.weighing(copies, loss.lost().transfers())));
   }
 }

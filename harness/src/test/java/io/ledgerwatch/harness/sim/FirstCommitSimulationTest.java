@@ -2,6 +2,11 @@ package io.ledgerwatch.harness.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ledgerwatch.api.ForwardingStore;
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.Rows;
+import io.ledgerwatch.api.Store;
+import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.harness.RunSpec;
@@ -13,6 +18,8 @@ import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.Plant;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.junit.jupiter.api.Test;
 
@@ -31,6 +38,11 @@ class FirstCommitSimulationTest {
   @Test
   void aRestoreThatKeepsReceiptsWithoutTheirLegsIsNotProvenToBeginLater() {
     assertThat(Schedules.requireAllHold(16, TornRestore::new)).containsKey("a torn one named");
+  }
+
+  @Test
+  void aLossWhoseSurvivingBalancesCannotBeReadIsNeitherExactNorProvenFirst() {
+    assertThat(Schedules.requireAllHold(4, UnreadTornRestore::new)).containsKey("unread");
   }
 
   @Test
@@ -181,8 +193,8 @@ class FirstCommitSimulationTest {
   }
 
   /** The backup has the accounts of one moment, and all else of a later one. */
-  private static final class TornRestore extends RunSchedule {
-    private List<Long> torn = List.of();
+  private static class TornRestore extends RunSchedule {
+    List<Long> torn = List.of();
 
     TornRestore(long seed) {
       super(seed, false);
@@ -224,6 +236,41 @@ class FirstCommitSimulationTest {
           "torn: " + torn,
           report);
       world.mark(torn.contains(loss.firstBadCommit()) ? "a torn one named" : "bounded");
+    }
+  }
+
+  /** After the restore, no copy answers a scan of its accounts. */
+  private static final class UnreadTornRestore extends TornRestore {
+    UnreadTornRestore(long seed) {
+      super(seed);
+      modes.remove(Mode.NO_OLD_READS);
+    }
+
+    @Override
+    Store connect(SimNode node) {
+      return new ForwardingStore(super.connect(node)) {
+        @Override
+        public CompletableFuture<Void> scan(
+            String copy, long version, KeyRange range, Consumer<Rows> pages) {
+          return !torn.isEmpty() && range.contains(0)
+              ? CompletableFuture.failedFuture(
+                  new StoreException(StoreException.Kind.UNAVAILABLE, "no scans"))
+              : super.scan(copy, version, range, pages);
+        }
+      };
+    }
+
+    @Override
+    void judge(RunState report) {
+      if (!torn.isEmpty()) {
+        Finding loss = report.findings().get(0);
+        require(
+            !loss.firstProven() && !loss.lost().exact() && loss.goodThrough() < torn.get(0),
+            Invariant.RIGHT_FINDING,
+            "torn: " + torn,
+            report);
+        world.mark("unread");
+      }
     }
   }
 
