@@ -19,7 +19,7 @@ final class SlotEffects {
   /** Rewrites a list of anomalies with their filings. Its order makes no difference. */
   static void apply(Setting setting, List<Map.Entry<Anomaly, Filing>> all) {
     List<Map.Entry<Anomaly, Filing>> given = List.copyOf(all);
-    all.removeIf(entry -> given.stream().anyMatch(cause -> unsettles(setting, cause, entry)));
+    all.removeIf(entry -> given.stream().anyMatch(cause -> unsettles(setting, cause, entry) || showsOldReceipts(setting, cause, entry)));
     for (Map.Entry<Anomaly, Filing> entry : given) {
       if (entry.getValue().exhibit() instanceof Exhibit.Loss loss
           && loss.fork() == null
@@ -41,6 +41,20 @@ final class SlotEffects {
         && cause.getKey().kind() == Kind.MISSING_COMMIT
         && cause.getKey().copies().contains(row.copy())
         && cause.getKey().badAt() <= effect.getKey().badAt();
+  }
+
+  /** With no row history, a slot that is written over junk seems to have taken all its past. */
+  private static boolean showsOldReceipts(
+      Setting setting, Map.Entry<Anomaly, Filing> cause, Map.Entry<Anomaly, Filing> effect) {
+    return !setting.listsCommits()
+        && cause.getValue().exhibit() instanceof Exhibit.Step step
+        && cause.getKey().kind() == Kind.MALFORMED_ROW
+        && step.keys().stream().anyMatch(Text::isSlot)
+        && cause.getKey().badAt() <= effect.getKey().badAt()
+        && effect.getKey().kind() == Kind.MISSING_COMMIT
+        && effect.getValue().exhibit() instanceof Exhibit.Placement placement
+        && placement.copies().stream()
+            .allMatch(shown -> shown.receipts().isEmpty() || shown.copy().equals(step.copy()));
   }
 
   /** Whether a commit applied both legs of the first transfer that the slots lack. */

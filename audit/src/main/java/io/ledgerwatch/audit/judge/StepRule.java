@@ -184,11 +184,19 @@ final class StepRule {
             .anyMatch(
                 other ->
                     Objects.equals(other.after(), net.left())
-                        && Text.balance(other.after()) - Text.balance(other.before())
-                            == net.receipted);
+                        && movesAsReceipted(other, net));
   }
 
-  private static Finding.Account account(Step step, Net net, List<Peer> peers) {
+  private static boolean movesAsReceipted(Change other, Net net) {
+    return Text.balance(other.after()) - Text.balance(other.before()) == net.receipted;
+  }
+
+  private static Finding.Account account(Step step, Net net, List<Peer> shown) {
+    // Worked out from reads, a sound copy's change may be that of a whole window.
+    List<Peer> peers =
+        shown.stream()
+            .filter(peer -> step.grain() != Grain.READS || movesAsReceipted(peer.change(), net))
+            .toList();
     Map<String, @Nullable String> actual = new LinkedHashMap<>();
     List<Change> known =
         net.changes.isEmpty() ? peers.stream().map(Peer::change).toList() : net.changes;

@@ -184,7 +184,7 @@ final class Writeup {
     sentences.add(remark);
     if (mayBeTorn) {
       sentences.add(
-          "Not all the balances that survived were checked, so more may be lost, and earlier.");
+          "Not all the balances that survived have been checked, so more may be lost, and earlier.");
     }
     if (!copies.isEmpty() && copies.stream().allMatch(setting::isStreamFed)) {
       sentences.add(

@@ -1,5 +1,6 @@
 package io.ledgerwatch.audit.search;
 
+import java.util.Optional;
 import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Receipt;
@@ -122,11 +123,34 @@ public final class WindowSearch {
         .toList();
   }
 
-  public List<Exhibit> exhibits(List<Transfer> records) {
+  /** The copy that gives the members' positions. */
+  public Optional<Side> members() {
+    return sides.stream().filter(Side::labels).min(Comparator.comparing(one -> !one.only.isEmpty()));
+  }
+
+  /**
+   * The slots that place the wrong steps of copies with positions of their own, if the members'
+   * history cannot: worked out from reads, it has a sound commit at the end of its window.
+   */
+  public List<Long> slotsToPlace() {
+    return steps.stream()
+        .filter(step -> !step.side.labels && members().filter(one -> one.grain == Grain.READS).isPresent())
+        .flatMap(
+            step ->
+                Stream.of(step.changes.stream(), earlier(step).limit(1), later(step))
+                    .flatMap(some -> some.filter(i -> step.side.history.id(i) != null).limit(MAX_KEYS))
+                    .map(step.side.history::key))
+        .distinct()
+        .toList();
+  }
+
+  /** {@code slots} has the members' changes to {@link #slotsToPlace}, each at its own position. */
+  public List<Exhibit> exhibits(List<Transfer> records, CapturedHistory slots) {
+    CapturedHistory exact = members().filter(one -> one.grain != Grain.READS).map(Side::history).orElse(slots);
     Map<TransferId, Transfer> logged = new HashMap<>();
     records.forEach(record -> logged.put(TransferId.of(record), record));
     List<Exhibit> exhibits = new ArrayList<>(SkippedBookkeeping.in(sides, MAX_STEPS));
-    steps.forEach(step -> exhibits.add(exhibit(step, logged)));
+    steps.forEach(step -> exhibits.add(exhibit(step, logged, exact)));
     transfers.forEach(id -> exhibits.add(exhibit(id, logged.get(id))));
     return exhibits;
   }
@@ -230,7 +254,7 @@ public final class WindowSearch {
     return step.changes.stream().map(step.side.history::id).filter(Objects::nonNull).toList();
   }
 
-  private Exhibit.Step exhibit(Step step, Map<TransferId, Transfer> logged) {
+  private Exhibit.Step exhibit(Step step, Map<TransferId, Transfer> logged, CapturedHistory members) {
     Side side = step.side;
     List<TransferId> ids = ids(step);
     List<Peer> peers = new ArrayList<>();
@@ -249,11 +273,11 @@ public final class WindowSearch {
     }
     // A borrowed history puts a write of the copy's own at the next heartbeat.
     boolean placeless = side.borrowed && ids.isEmpty() && isHeartbeat(side, step.own);
-    long position = placeless ? 0 : position(step, ids);
+    long position = placeless ? 0 : position(step, ids, members);
     return new Exhibit.Step(
         side.copy,
         placeless ? Grain.WINDOW : side.grain,
-        position == 0 ? preceding(step, placeless) : position,
+        position == 0 ? preceding(step, placeless, members) : position,
         position == 0 ? step.own : position,
         step.keys,
         step.changes.stream().map(side.history::change).toList(),
@@ -267,15 +291,10 @@ public final class WindowSearch {
   }
 
   /** The members' position of the last transfer before a step that they show too. */
-  private long preceding(Step step, boolean placeless) {
-    CapturedHistory history = step.side.history;
-    return IntStream.range(0, placeless ? 0 : history.size())
-        .filter(i -> history.own(i) < step.own && history.id(i) != null)
-        .boxed()
-        .sorted(Comparator.comparingLong(history::own).reversed())
-        .map(
-            i ->
-                position(step.side, history.own(i), List.of(Objects.requireNonNull(history.id(i)))))
+  private long preceding(Step step, boolean placeless, CapturedHistory members) {
+    return earlier(step)
+        .filter(any -> !placeless)
+        .map(i -> position(step.side, i, members))
         .filter(position -> position > after)
         .findFirst()
         .map(position -> position + 1)
@@ -283,7 +302,7 @@ public final class WindowSearch {
   }
 
   /** A commit with no receipt, such as an edit from outside, is known by the rows that it wrote. */
-  private long position(Step step, List<TransferId> ids) {
+  private long position(Step step, List<TransferId> ids, CapturedHistory members) {
     // Of the commits that a copy has merged into one step, the first that wrote a wrong row.
     // One that it applies for the second time was sound where the members have it.
     CapturedHistory history = step.side.history;
@@ -294,7 +313,7 @@ public final class WindowSearch {
             .map(history::id)
             .filter(Objects::nonNull)
             .filter(id -> history.writes(id).size() == 1)
-            .mapToLong(id -> position(step.side, step.own, List.of(id)))
+            .mapToLong(id -> position(step.side, step.own, List.of(id), members))
             .filter(position -> position > 0)
             .min()
             .orElseGet(
@@ -304,9 +323,9 @@ public final class WindowSearch {
                         step.own,
                         ids.stream()
                             .flatMap(id -> besides(step.side, step.own, id).stream())
-                            .toList()));
+                            .toList(), members));
     if (byReceipts != 0) {
-      return step.side.labels ? byReceipts : Math.min(byReceipts, firstOvertaken(step));
+      return step.side.labels ? byReceipts : Math.min(byReceipts, firstOvertaken(step, members));
     }
     return steps.stream()
         .filter(other -> other.side.labels && written(other).equals(written(step)))
@@ -316,7 +335,25 @@ public final class WindowSearch {
   }
 
   /** The members' first position among the transfers of a step's wrong rows that come after it. */
-  private long firstOvertaken(Step step) {
+  private static long firstOvertaken(Step step, CapturedHistory members) {
+    return later(step)
+        .mapToLong(i -> position(step.side, i, members))
+        .filter(position -> position > 0)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  /** The receipts before a step, the last first. */
+  private static Stream<Integer> earlier(Step step) {
+    CapturedHistory history = step.side.history;
+    return IntStream.range(0, history.size())
+        .filter(i -> history.own(i) < step.own && history.id(i) != null)
+        .boxed()
+        .sorted(Comparator.comparingLong(history::own).reversed());
+  }
+
+  /** The receipts after a step that name its wrong rows, and are written once. */
+  private static Stream<Integer> later(Step step) {
     CapturedHistory history = step.side.history;
     return IntStream.range(0, history.size())
         .filter(i -> history.own(i) > step.own && names(history.receipt(i), step.keys))
@@ -324,12 +361,7 @@ public final class WindowSearch {
             i ->
                 history.id(i) != null
                     && history.writes(Objects.requireNonNull(history.id(i))).size() == 1)
-        .mapToLong(
-            i ->
-                position(step.side, history.own(i), List.of(Objects.requireNonNull(history.id(i)))))
-        .filter(position -> position > 0)
-        .min()
-        .orElse(Long.MAX_VALUE);
+        .boxed();
   }
 
   private static Set<Change> written(Step step) {
@@ -397,24 +429,27 @@ public final class WindowSearch {
    * The members' position of a copy's step: that of the latest of its transfers. 0 if it has none.
    */
   private long position(Side side, long own, List<TransferId> ids) {
-    Side members =
-        sides.stream()
-            .filter(Side::labels)
-            .min(Comparator.comparing(one -> !one.only.isEmpty()))
-            .orElse(null);
-    if (side.labels || members == null) {
-      return side.labels ? own : 0;
-    }
+    return members().map(members -> position(side, own, ids, members.history)).orElse(0L);
+  }
 
+  private static long position(Side side, int receipt, CapturedHistory members) {
+    TransferId id = Objects.requireNonNull(side.history.id(receipt));
+    return position(side, side.history.own(receipt), List.of(id), members);
+  }
+
+  private static long position(Side side, long own, List<TransferId> ids, CapturedHistory members) {
+    if (side.labels) {
+      return own;
+    }
     long position = 0;
     for (TransferId id : ids) {
       int nth = side.history.writes(id).stream().map(side.history::own).toList().indexOf(own);
-      List<Integer> writes = members.history.writes(id);
+      List<Integer> writes = members.writes(id);
       if (!writes.isEmpty()) {
         position =
             Math.max(
                 position,
-                members.history.own(writes.get(Math.min(Math.max(nth, 0), writes.size() - 1))));
+                members.own(writes.get(Math.min(Math.max(nth, 0), writes.size() - 1))));
       }
     }
     return position;

@@ -1,5 +1,7 @@
 package io.ledgerwatch.harness.search;
 
+import io.ledgerwatch.audit.search.CapturedHistory;
+import io.ledgerwatch.audit.search.WindowSearch;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.capture.Layout;
@@ -26,6 +28,21 @@ import java.util.stream.Stream;
  */
 record ReceiptPositions(Loop loop, Auditors auditors, ToLongFunction<String> start, Window end) {
   private static final Duration LIMIT = Duration.ofSeconds(5);
+
+  /** What the members answer in time of the slots that place a search's steps. On any thread. */
+  CompletableFuture<CapturedHistory> ofSteps(WindowSearch search) {
+    List<Long> slots = search.slotsToPlace();
+    CompletableFuture<Map<Long, Capture>> answers =
+        slots.isEmpty()
+            ? CompletableFuture.completedFuture(Map.of())
+            : CompletableFuture.completedFuture(search.members().orElseThrow().copy())
+                .thenComposeAsync(
+                    copy -> auditors.patience().some(loop, LIMIT, slots, slot -> slotHistory(copy, slot)), loop);
+    return answers.thenApply(
+        all ->
+            new CapturedHistory(
+                new Capture(List.of(), all.values().stream().flatMap(one -> one.changes().stream()).toList())));
+  }
 
   CompletableFuture<List<Exhibit>> refine(List<Exhibit> exhibits) {
     return Placements.each(exhibits, this::refine);
@@ -55,9 +72,12 @@ record ReceiptPositions(Loop loop, Auditors auditors, ToLongFunction<String> sta
   }
 
   private CompletableFuture<Capture> slotHistory(Shown shown) {
-    KeyRange slot = KeyRange.single(shown.receipts().get(0).slot().key());
+    return slotHistory(shown.copy(), shown.receipts().get(0).slot().key());
+  }
+
+  private CompletableFuture<Capture> slotHistory(String copy, long slot) {
     return auditors.read(
-        Piece.history(shown.copy(), slot, start.applyAsLong(shown.copy()), end.own(shown.copy())));
+        Piece.history(copy, KeyRange.single(slot), start.applyAsLong(copy), end.own(copy)));
   }
 
   /** A copy with positions of its own takes those of a member, if one shows the transfer. */

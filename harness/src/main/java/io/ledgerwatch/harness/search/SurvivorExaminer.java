@@ -1,5 +1,6 @@
 package io.ledgerwatch.harness.search;
 
+import java.util.concurrent.ConcurrentHashMap;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ledgerwatch.audit.Check;
@@ -44,6 +45,9 @@ final class SurvivorExaminer {
   private final Set<String> wrongOnce = new HashSet<>();
   private long recordsRead;
 
+  /** In one round of looks, members whose slots are the same share a reading of the log. */
+  private final Map<Map<Long, Long>, CompletableFuture<UndoneTransfers>> readings = new ConcurrentHashMap<>();
+
   SurvivorExaminer(CopySource source) {
     this.source = source;
     loop = source.audit().scope();
@@ -64,7 +68,7 @@ final class SurvivorExaminer {
     if (!idle()) {
       Exhibit.Loss loss = loss().orElseThrow();
       looks.start(
-          true, () -> Futures.all(owed(loss).stream().map(copy -> look(copy, loss)).toList()));
+          true, () -> { readings.clear(); return Futures.all(owed(loss).stream().map(copy -> look(copy, loss)).toList()); });
     }
   }
 
@@ -129,18 +133,17 @@ final class SurvivorExaminer {
   /** Empty unless the log gives all the transfers that were counted as lost. */
   private CompletableFuture<Optional<SurvivorSearch>> search(
       Join.State verified, Unverified log, Present copy, long weight, Exhibit.Loss loss) {
-    UndoneTransfers undone = new UndoneTransfers(source.bank(), verified, copy, source.slots());
-    return read(undone, log)
+    return readings.computeIfAbsent(copy.reached(), slots -> read(new UndoneTransfers(source.bank(), verified, copy, source.slots()), log))
         .thenApply(
-            done ->
+            undone ->
                 Optional.of(new SurvivorSearch(source.bank(), verified, log, copy, weight, undone))
                     .filter(any -> undone.count() + log.lackedBy(copy) >= loss.lost().transfers()));
   }
 
-  private CompletableFuture<Void> read(UndoneTransfers undone, Unverified log) {
+  private CompletableFuture<UndoneTransfers> read(UndoneTransfers undone, Unverified log) {
     Map<Long, long[]> page = undone.nextPage();
     return page.isEmpty()
-        ? completedFuture(null)
+        ? completedFuture(undone)
         : source
             .ledger()
             .transfers(page)

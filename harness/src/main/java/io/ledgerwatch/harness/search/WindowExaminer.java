@@ -243,10 +243,11 @@ final class WindowExaminer {
     List<Side> sides = found.sides;
     WindowSearch search = found.search;
     ToLongFunction<String> served = copy -> from(start, sides, copy);
+    ReceiptPositions positions = new ReceiptPositions(loop, auditors, served, end);
     return ledger
         .transfers(TransferId.byStream(search.involved()))
-        .thenApplyAsync(search::exhibits, slowWork)
-        .thenComposeAsync(new ReceiptPositions(loop, auditors, served, end)::refine, loop)
+        .thenCombineAsync(positions.ofSteps(search), search::exhibits, slowWork)
+        .thenComposeAsync(positions::refine, loop)
         .thenComposeAsync(
             new EarlierReceipts(loop, auditors, judge, audit.windows(), start)::add, loop)
         .thenComposeAsync(new HeldRows(loop, auditors, slowWork, search, served)::add, loop)

@@ -67,10 +67,11 @@ class NarrowingTest {
       WindowSearch whole = search(copies, Versions.ALL, suspects);
 
       assertThat(Long.bitCount(versions.chosen())).as("%s", wrong).isLessThanOrEqualTo(5);
-      assertThat(few.exhibits(List.of()))
+      CapturedHistory noSlots = new CapturedHistory(new Capture(List.of(), List.of()));
+      assertThat(few.exhibits(List.of(), noSlots))
           .as("%s at %d, %d", wrong, one, other)
           .isNotEmpty()
-          .isEqualTo(whole.exhibits(List.of()));
+          .isEqualTo(whole.exhibits(List.of(), noSlots));
       for (TransferId id : whole.involved()) {
         assertThat(few.preceding(id, "b")).isEqualTo(whole.preceding(id, "b"));
       }
