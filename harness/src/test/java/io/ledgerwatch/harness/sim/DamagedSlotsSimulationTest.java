@@ -19,6 +19,11 @@ class DamagedSlotsSimulationTest {
         .containsKeys(Stream.of(Harm.values()).map(Harm::name).toArray(String[]::new));
   }
 
+  @Test
+  void withNoRowHistoryJunkInASlotBringsNoOldReceiptUpAgainstTheOthers() {
+    Schedules.requireStillHold(Damage::new, 9600077);
+  }
+
   private enum Harm {
     AMOUNTS,
     REMOVAL,

@@ -71,6 +71,7 @@ class FirstCommitSimulationTest {
   @Test
   void aCopyThatWasSeenToLackTheLossStaysBlamedWhenItGoesAway() {
     assertThat(Schedules.requireAllHold(4, RestoreAndAbsence::new)).containsKey("went away");
+    Schedules.requireStillHold(RestoreAndAbsence::new, 9600050, 9600056);
   }
 
   @Test

@@ -35,6 +35,16 @@ class RunSimulationTest {
   }
 
   @Test
+  void withOwnPositionsAndNoRowHistoryTheWindowsHeartbeatIsNotNamed() {
+    Schedules.requireStillHold(BugSchedule::new, 9600001, 9600009, 9600013, 9600306, 9600590, 9600890, 9600993);
+  }
+
+  @Test
+  void aCopyThatIsReadAfterARestoreIsNotBlamedForTheLostHeartbeat() {
+    Schedules.requireStillHold(LossSchedule::new, 9600645);
+  }
+
+  @Test
   void aStoreThatGoesBackFailsWithWhatItLost() {
     assertThat(Schedules.requireAllHold(80, LossSchedule::new))
         .containsKeys(

@@ -27,9 +27,14 @@ final class Schedules {
   static Map<String, Integer> requireAllHold(int count, LongFunction<Schedule> schedules) {
     long first = Long.getLong("sim.first", 1);
     long played = Integer.getInteger("sim.count", count) * Long.getLong("sim.times", 1);
+    return requireAllHold(LongStream.range(first, first + played).toArray(), schedules);
+  }
+
+  private static Map<String, Integer> requireAllHold(long[] seeds, LongFunction<Schedule> schedules) {
+    int played = seeds.length;
     Map<String, Integer> markers = new ConcurrentSkipListMap<>();
     List<Failure> failures =
-        LongStream.range(first, first + played)
+        LongStream.of(seeds)
             .parallel()
             .mapToObj(seed -> play(seed, schedules, markers))
             .flatMap(Optional::stream)
@@ -47,6 +52,11 @@ final class Schedules {
     }
     System.out.println("Of " + played + " schedules, those with each marker: " + markers);
     return markers;
+  }
+
+  /** Plays seeds that once failed, whichever others are asked for. */
+  static void requireStillHold(LongFunction<Schedule> schedules, long... seeds) {
+    requireAllHold(seeds, schedules);
   }
 
   /** For each seed, the first of its own thousand schedules that draws all of some modes. */
