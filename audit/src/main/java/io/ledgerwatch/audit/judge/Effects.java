@@ -45,11 +45,15 @@ final class Effects {
         && (effect.is(Kind.WRONG_READ)
             ? !(effect.exhibit() instanceof Exhibit.Reads)
             : effect.is(Kind.MISSING_COMMIT)
-                && (!effect.anomaly().isPlaced() || effect.copies().size() > 1 || lacksNoTransfer(effect))
+                && (!effect.anomaly().isPlaced()
+                    || effect.copies().size() > 1
+                    || lacksNoTransfer(effect))
                 && !effect.exhibit().showsALoss());
   }
 
-  /** A loss is placed at its first transfer, and may have taken fences and heartbeats before that. */
+  /**
+   * A loss is placed at its first transfer, and may have taken fences and heartbeats before that.
+   */
   private static boolean lacksNoTransfer(Event missing) {
     return missing.exhibit() instanceof Exhibit.Step step && step.changes().isEmpty();
   }

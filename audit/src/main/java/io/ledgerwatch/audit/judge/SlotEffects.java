@@ -19,7 +19,13 @@ final class SlotEffects {
   /** Rewrites a list of anomalies with their filings. Its order makes no difference. */
   static void apply(Setting setting, List<Map.Entry<Anomaly, Filing>> all) {
     List<Map.Entry<Anomaly, Filing>> given = List.copyOf(all);
-    all.removeIf(entry -> given.stream().anyMatch(cause -> unsettles(setting, cause, entry) || showsOldReceipts(setting, cause, entry)));
+    all.removeIf(
+        entry ->
+            given.stream()
+                .anyMatch(
+                    cause ->
+                        unsettles(setting, cause, entry)
+                            || showsOldReceipts(setting, cause, entry)));
     for (Map.Entry<Anomaly, Filing> entry : given) {
       if (entry.getValue().exhibit() instanceof Exhibit.Loss loss
           && loss.fork() == null

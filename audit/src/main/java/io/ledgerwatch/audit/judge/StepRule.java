@@ -182,9 +182,7 @@ final class StepRule {
         && peers.stream()
             .map(Peer::change)
             .anyMatch(
-                other ->
-                    Objects.equals(other.after(), net.left())
-                        && movesAsReceipted(other, net));
+                other -> Objects.equals(other.after(), net.left()) && movesAsReceipted(other, net));
   }
 
   private static boolean movesAsReceipted(Change other, Net net) {

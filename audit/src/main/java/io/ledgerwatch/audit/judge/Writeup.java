@@ -3,6 +3,7 @@ package io.ledgerwatch.audit.judge;
 import io.ledgerwatch.audit.Explanation;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Kind;
+import io.ledgerwatch.audit.Outcome;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -72,10 +73,11 @@ final class Writeup {
                 ? "The transfer may have read a balance that was already wrong on %s, so it is not named as the cause."
                     .formatted(Explanation.names(unexamined))
                 : "The copies differed before that commit, so it is not named as the cause.";
-    // A commit that the first member was never asked about is known only to follow a heartbeat.
+    // A commit that the first member has not shown is known only to follow a heartbeat.
     boolean unbounded =
         !anomaly.isPlaced()
-            && unexamined.contains(setting.copies().get(0))
+            && (unexamined.contains(setting.copies().get(0))
+                || isUnseenOn(setting.copies().get(0), entry))
             && (cause.exhibit() instanceof Exhibit.Step
                 || cause.exhibit() instanceof Exhibit.Placement);
     Filing filing = cause.filings().get(0);
@@ -124,6 +126,14 @@ final class Writeup {
                     .thenComparing(Finding.Lost::exact))
             .orElse(null),
         RemainsRule.label(cause.filings()));
+  }
+
+  /** Whether a copy must have the cause's commit, and its history did not say where. */
+  private static boolean isUnseenOn(String copy, Group entry) {
+    Anomaly anomaly = entry.cause().anomaly();
+    return (!anomaly.examined().contains(copy) || entry.cause().exhibit() instanceof Exhibit.Step)
+        && (entry.blamed().contains(copy)
+            || anomaly.transfers().stream().anyMatch(one -> one.outcome() == Outcome.COMMITTED));
   }
 
   private static boolean mayBeTorn(Group entry, Event event) {

@@ -1,6 +1,5 @@
 package io.ledgerwatch.audit.search;
 
-import java.util.Optional;
 import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Receipt;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -125,7 +125,9 @@ public final class WindowSearch {
 
   /** The copy that gives the members' positions. */
   public Optional<Side> members() {
-    return sides.stream().filter(Side::labels).min(Comparator.comparing(one -> !one.only.isEmpty()));
+    return sides.stream()
+        .filter(Side::labels)
+        .min(Comparator.comparing(one -> !one.only.isEmpty()));
   }
 
   /**
@@ -134,11 +136,14 @@ public final class WindowSearch {
    */
   public List<Long> slotsToPlace() {
     return steps.stream()
-        .filter(step -> !step.side.labels && members().filter(one -> one.grain == Grain.READS).isPresent())
+        .filter(
+            step ->
+                !step.side.labels && members().filter(one -> one.grain == Grain.READS).isPresent())
         .flatMap(
             step ->
                 Stream.of(step.changes.stream(), earlier(step).limit(1), later(step))
-                    .flatMap(some -> some.filter(i -> step.side.history.id(i) != null).limit(MAX_KEYS))
+                    .flatMap(
+                        some -> some.filter(i -> step.side.history.id(i) != null).limit(MAX_KEYS))
                     .map(step.side.history::key))
         .distinct()
         .toList();
@@ -146,7 +151,8 @@ public final class WindowSearch {
 
   /** {@code slots} has the members' changes to {@link #slotsToPlace}, each at its own position. */
   public List<Exhibit> exhibits(List<Transfer> records, CapturedHistory slots) {
-    CapturedHistory exact = members().filter(one -> one.grain != Grain.READS).map(Side::history).orElse(slots);
+    CapturedHistory exact =
+        members().filter(one -> one.grain != Grain.READS).map(Side::history).orElse(slots);
     Map<TransferId, Transfer> logged = new HashMap<>();
     records.forEach(record -> logged.put(TransferId.of(record), record));
     List<Exhibit> exhibits = new ArrayList<>(SkippedBookkeeping.in(sides, MAX_STEPS));
@@ -254,7 +260,8 @@ public final class WindowSearch {
     return step.changes.stream().map(step.side.history::id).filter(Objects::nonNull).toList();
   }
 
-  private Exhibit.Step exhibit(Step step, Map<TransferId, Transfer> logged, CapturedHistory members) {
+  private Exhibit.Step exhibit(
+      Step step, Map<TransferId, Transfer> logged, CapturedHistory members) {
     Side side = step.side;
     List<TransferId> ids = ids(step);
     List<Peer> peers = new ArrayList<>();
@@ -323,7 +330,8 @@ public final class WindowSearch {
                         step.own,
                         ids.stream()
                             .flatMap(id -> besides(step.side, step.own, id).stream())
-                            .toList(), members));
+                            .toList(),
+                        members));
     if (byReceipts != 0) {
       return step.side.labels ? byReceipts : Math.min(byReceipts, firstOvertaken(step, members));
     }
@@ -448,8 +456,7 @@ public final class WindowSearch {
       if (!writes.isEmpty()) {
         position =
             Math.max(
-                position,
-                members.own(writes.get(Math.min(Math.max(nth, 0), writes.size() - 1))));
+                position, members.own(writes.get(Math.min(Math.max(nth, 0), writes.size() - 1))));
       }
     }
     return position;

@@ -1,7 +1,5 @@
 package io.ledgerwatch.harness.search;
 
-import io.ledgerwatch.audit.search.CapturedHistory;
-import io.ledgerwatch.audit.search.WindowSearch;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.capture.Layout;
@@ -10,7 +8,9 @@ import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.audit.judge.Exhibit.Placement;
 import io.ledgerwatch.audit.judge.Exhibit.Shown;
 import io.ledgerwatch.audit.judge.Exhibit.Write;
+import io.ledgerwatch.audit.search.CapturedHistory;
 import io.ledgerwatch.audit.search.RowSearch;
+import io.ledgerwatch.audit.search.WindowSearch;
 import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.check.Window;
 import io.ledgerwatch.wire.Loop;
@@ -37,11 +37,17 @@ record ReceiptPositions(Loop loop, Auditors auditors, ToLongFunction<String> sta
             ? CompletableFuture.completedFuture(Map.of())
             : CompletableFuture.completedFuture(search.members().orElseThrow().copy())
                 .thenComposeAsync(
-                    copy -> auditors.patience().some(loop, LIMIT, slots, slot -> slotHistory(copy, slot)), loop);
+                    copy ->
+                        auditors
+                            .patience()
+                            .some(loop, LIMIT, slots, slot -> slotHistory(copy, slot)),
+                    loop);
     return answers.thenApply(
         all ->
             new CapturedHistory(
-                new Capture(List.of(), all.values().stream().flatMap(one -> one.changes().stream()).toList())));
+                new Capture(
+                    List.of(),
+                    all.values().stream().flatMap(one -> one.changes().stream()).toList())));
   }
 
   CompletableFuture<List<Exhibit>> refine(List<Exhibit> exhibits) {

@@ -1,6 +1,5 @@
 package io.ledgerwatch.harness.search;
 
-import java.util.concurrent.ConcurrentHashMap;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ledgerwatch.audit.Check;
@@ -27,6 +26,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Once a loss has been counted exactly, reads the balances of each member that had it. The count
@@ -46,7 +46,8 @@ final class SurvivorExaminer {
   private long recordsRead;
 
   /** In one round of looks, members whose slots are the same share a reading of the log. */
-  private final Map<Map<Long, Long>, CompletableFuture<UndoneTransfers>> readings = new ConcurrentHashMap<>();
+  private final Map<Map<Long, Long>, CompletableFuture<UndoneTransfers>> readings =
+      new ConcurrentHashMap<>();
 
   SurvivorExaminer(CopySource source) {
     this.source = source;
@@ -68,7 +69,11 @@ final class SurvivorExaminer {
     if (!idle()) {
       Exhibit.Loss loss = loss().orElseThrow();
       looks.start(
-          true, () -> { readings.clear(); return Futures.all(owed(loss).stream().map(copy -> look(copy, loss)).toList()); });
+          true,
+          () -> {
+            readings.clear();
+            return Futures.all(owed(loss).stream().map(copy -> look(copy, loss)).toList());
+          });
     }
   }
 
@@ -133,7 +138,10 @@ final class SurvivorExaminer {
   /** Empty unless the log gives all the transfers that were counted as lost. */
   private CompletableFuture<Optional<SurvivorSearch>> search(
       Join.State verified, Unverified log, Present copy, long weight, Exhibit.Loss loss) {
-    return readings.computeIfAbsent(copy.reached(), slots -> read(new UndoneTransfers(source.bank(), verified, copy, source.slots()), log))
+    return readings
+        .computeIfAbsent(
+            copy.reached(),
+            slots -> read(new UndoneTransfers(source.bank(), verified, copy, source.slots()), log))
         .thenApply(
             undone ->
                 Optional.of(new SurvivorSearch(source.bank(), verified, log, copy, weight, undone))

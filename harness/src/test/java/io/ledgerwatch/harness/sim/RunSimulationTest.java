@@ -36,7 +36,8 @@ class RunSimulationTest {
 
   @Test
   void withOwnPositionsAndNoRowHistoryTheWindowsHeartbeatIsNotNamed() {
-    Schedules.requireStillHold(BugSchedule::new, 9600001, 9600009, 9600013, 9600306, 9600590, 9600890, 9600993);
+    Schedules.requireStillHold(
+        BugSchedule::new, 9600001, 9600009, 9600013, 9600306, 9600590, 9600890, 9600993);
   }
 
   @Test

@@ -30,7 +30,8 @@ final class Schedules {
     return requireAllHold(LongStream.range(first, first + played).toArray(), schedules);
   }
 
-  private static Map<String, Integer> requireAllHold(long[] seeds, LongFunction<Schedule> schedules) {
+  private static Map<String, Integer> requireAllHold(
+      long[] seeds, LongFunction<Schedule> schedules) {
     int played = seeds.length;
     Map<String, Integer> markers = new ConcurrentSkipListMap<>();
     List<Failure> failures =
