@@ -81,7 +81,18 @@ enum Relation {
     @Override
     boolean holds(Group group, Event later) {
       Event cause = group.cause();
+      // A late leg that shares a position with the next torn commit looks like that one's.
+      boolean tornAgain =
+          cause.is(Kind.MISSING_LEG)
+              && later.is(Kind.MISPLACED_LEG)
+              && cause.copies().equals(later.copies())
+              && later.exhibit() instanceof Exhibit.Step step
+              && step.changes().stream()
+                  .map(Exhibit.Change::key)
+                  .filter(later.wrongAccounts()::contains)
+                  .allMatch(key -> group.any(earlier -> earlier.wrongAccounts().contains(key)));
       return repeats(cause, later)
+          || tornAgain
           || (later.is(Kind.MISPLACED_COMMIT)
               && cause.showsASwap(group.setting)
               && cause.copies().equals(later.copies()));

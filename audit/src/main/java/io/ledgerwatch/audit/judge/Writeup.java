@@ -74,12 +74,7 @@ final class Writeup {
                     .formatted(Explanation.names(unexamined))
                 : "The copies differed before that commit, so it is not named as the cause.";
     // A commit that the first member has not shown is known only to follow a heartbeat.
-    boolean unbounded =
-        !anomaly.isPlaced()
-            && (unexamined.contains(setting.copies().get(0))
-                || isUnseenOn(setting.copies().get(0), entry))
-            && (cause.exhibit() instanceof Exhibit.Step
-                || cause.exhibit() instanceof Exhibit.Placement);
+    boolean unbounded = !anomaly.isPlaced() && isUnseenOn(setting.copies().get(0), entry);
     Filing filing = cause.filings().get(0);
     return new Finding(
         (anomaly.kind().label() + "-" + anomaly.badAt() + "-" + String.join("-", copies))
@@ -128,12 +123,24 @@ final class Writeup {
         RemainsRule.label(cause.filings()));
   }
 
-  /** Whether a copy must have the cause's commit, and its history did not say where. */
+  /** Whether a copy may have the cause's commit, and its history did not say where. */
   private static boolean isUnseenOn(String copy, Group entry) {
-    Anomaly anomaly = entry.cause().anomaly();
-    return (!anomaly.examined().contains(copy) || entry.cause().exhibit() instanceof Exhibit.Step)
-        && (entry.blamed().contains(copy)
-            || anomaly.transfers().stream().anyMatch(one -> one.outcome() == Outcome.COMMITTED));
+    boolean unexamined = entry.unexamined().contains(copy);
+    boolean hasIt =
+        entry.blamed().contains(copy)
+            || entry.cause().anomaly().transfers().stream()
+                .anyMatch(one -> one.outcome() == Outcome.COMMITTED);
+    List<Exhibit> exhibits = entry.cause().filings().stream().map(Filing::exhibit).toList();
+    boolean spoke =
+        exhibits.stream()
+            .anyMatch(
+                one ->
+                    one instanceof Exhibit.Placement placement
+                        && placement.copies().stream()
+                            .anyMatch(shown -> shown.copy().equals(copy)));
+    return (unexamined || (hasIt && !spoke))
+        && exhibits.stream()
+            .anyMatch(one -> one instanceof Exhibit.Step || one instanceof Exhibit.Placement);
   }
 
   private static boolean mayBeTorn(Group entry, Event event) {

@@ -41,6 +41,11 @@ class RunSimulationTest {
   }
 
   @Test
+  void aLateLegBesideTheNextTornCommitIsNoSecondEntry() {
+    Schedules.requireStillHold(BugSchedule::new, 9600668, 9601773);
+  }
+
+  @Test
   void aCopyThatIsReadAfterARestoreIsNotBlamedForTheLostHeartbeat() {
     Schedules.requireStillHold(LossSchedule::new, 9600645);
   }
