@@ -211,10 +211,10 @@ class VerdictsTest {
     Exhibit.Fork fork = new Exhibit.Fork(beat(400, 4), beat(30, 3));
     Exhibit.Loss wide =
         new Exhibit.Loss(fork, null, 0, 30, 500, new Finding.Lost(0, 0, false), List.of());
-    assertThat(merged(filed(wide)).state(false).findings())
+    assertThat(merged(weighed(0), filed(wide)).state(false).findings())
         .extracting(Finding::goodThrough)
         .containsExactly(0L);
-    assertThat(merged(PROGRESS, filed(wide), filed(wide.after(200))).state(false).findings())
+    assertThat(merged(PROGRESS, weighed(0), filed(wide), filed(wide.after(200))).state(false).findings())
         .extracting(Finding::goodThrough)
         .containsExactly(90L);
   }
@@ -236,6 +236,7 @@ class VerdictsTest {
             Facts.filed(
                 List.of(new Filing(loss, Check.LEDGER, Instant.EPOCH, Instant.EPOCH, List.of()))),
             Facts.obstacle(reason(ReasonCode.LOAD_LOST)),
+            weighed(2),
             term(1, beat(0, 0), beat(4, 4)),
             term(2, beat(3, 3), beat(5, 5)));
 
@@ -399,6 +400,10 @@ class VerdictsTest {
           .isEqualTo(Json.MAPPER.writeValueAsString(sender));
     }
     return receiver;
+  }
+
+  private static Facts weighed(long lost) {
+    return Facts.of(Heartbeat.NONE, SearchExtent.weighing(NOTHING.setting().copies(), lost));
   }
 
   private static Facts filed(Exhibit exhibit) {
