@@ -6,6 +6,6 @@
 
 **Fix.** Such a command now runs with its output discarded. The note names the store, so `clean` says that a fault may be left there, and exits 3.
 
-**Left.** After SIGKILL the folder holds the only record of the faults. If it is deleted before the reaper has read it, nobody ends them.
+**Left.** After SIGKILL the folder holds the only record of the faults. If it is deleted before the reaper has read it, nobody ends them (`LeftoversIT.aKilledLaunchersFaultIsEndedThoughItsFolderIsGone`).
 
 **Tests.** `ShellTest`, and `LeftoversIT.cleanSaysOnceThatADeletedRunMayHaveLeftAFault`.

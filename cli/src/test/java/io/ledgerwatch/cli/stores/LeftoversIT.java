@@ -1,6 +1,7 @@
 package io.ledgerwatch.cli.stores;
 
 import static io.ledgerwatch.cli.Program.PATIENCE;
+import static io.ledgerwatch.cli.Program.processesOf;
 import static io.ledgerwatch.cli.Program.run;
 import static io.ledgerwatch.cli.Program.start;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** However a run on a user's cluster ends, its faults end too. This one is a file, {@code held}. */
 class LeftoversIT {
@@ -101,6 +103,22 @@ class LeftoversIT {
     assertThat(first.status()).isEqualTo(3);
     assertThat(first.output()).contains("may have left a fault in force");
     assertThat(run(dir, "clean plan.toml").status()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the run's folder has the only record of its faults",
+      withExceptions = AssertionError.class)
+  void aKilledLaunchersFaultIsEndedThoughItsFolderIsGone() throws Exception {
+    plan("touch held; mv run elsewhere; kill -9 $PPID", "rm held");
+    try (var launcher = start(dir, "run plan.toml --out run")) {
+      awaitFile("held");
+      launcher.status();
+    }
+    Thread.sleep(5000);
+    processesOf(dir.resolve("run")).forEach(ProcessHandle::destroyForcibly);
+    run(dir, "clean plan.toml");
+    assertThat(dir.resolve("held")).doesNotExist();
   }
 
   private void plan(String hold, String undo) throws Exception {
