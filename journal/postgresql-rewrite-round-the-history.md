@@ -16,9 +16,10 @@ rewrite all of them. What differs joins the history at the rewrite's commit. The
 of two that hide each other the second is always compared.
 
 What the first did to a row that nobody had written since the pin is in no record, so that row gets bounds, which end at the second rewrite. If it changed
-rows of both kinds, the report has an entry for each kind. Without the plug-in, a run in which a column is altered is inconclusive.
+rows of both kinds, the report at first had a second entry, as the history listed the undoing of the idle rows and not their change. A rewrite that is
+found by the busy rows now teaches nothing about the idle ones. Without the plug-in, a run in which a column is altered is inconclusive.
 
 The other ways are closed: a table that is taken out of the publication breaks [its seal](postgresql-publication-put-back.md), a published
 table cannot be made unlogged, a lost replica identity stops the feed, and rows that come back after `TRUNCATE` are inserts with no delete before them.
 
-Test: `UpkeepTest.whatRewritesChangeIsInTheHistoryAndSoundOnesAddNothing`.
+Tests: `RewrittenTableTest`, `UpkeepTest.whatRewritesChangeIsInTheHistoryAndSoundOnesAddNothing`.

@@ -9,7 +9,8 @@ import java.util.TreeSet;
 /**
  * Follows one table through a stretch of WAL, to tell what its rewrites changed. A rewrite logs
  * every new row and no old one. So the old rows are those that the stretch has shown before: the
- * ones that were written in it, and all of them once it has had a rewrite.
+ * ones that were written in it, and all of them once it has had a rewrite that changed none of
+ * those.
  */
 final class RewrittenTable {
   private Map<Long, byte[]> known = new HashMap<>();
@@ -56,8 +57,12 @@ final class RewrittenTable {
       rewritten.keySet().stream().filter(key -> !known.containsKey(key)).forEach(changed::add);
     }
     changed.forEach(key -> into.add(0, key, known.get(key), rewritten.get(key)));
+    knownWhole |= changed.isEmpty();
+    if (!knownWhole) {
+      // It is found by these rows. Of the others, only the taking back could be listed.
+      rewritten.keySet().retainAll(known.keySet());
+    }
     known = rewritten;
     rewritten = new HashMap<>();
-    knownWhole = true;
   }
 }
