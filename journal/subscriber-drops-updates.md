@@ -9,7 +9,14 @@ The server publishes it late, so a pass waits for a reading 2.5 s after the last
 At first a rise only barred the pass. It is now a `missing-leg`, between the last position that a level count vouched for and the members' newest. The count covers a whole subscription,
 so with other tables in it a rise is still only a doubt. To have the adapter refuse reads once the count rose was rejected: it would hide lasting damage.
 
-No commit is named, and before release 18 the run can pass. The commit is in the server's log and in its WAL. A role that may only `SELECT` reads neither, and if the run may read the WAL,
-the subscriber has a history and the commit is named. `n_tup_upd` was considered for earlier releases: the local updates that cause the miss raise it too, so it shows nothing.
+No commit is named. The commit is in the server's log and in its WAL. A role that may only `SELECT` reads neither, and if the run may read the WAL,
+the subscriber has a history and the commit is named.
 
-Tests: `DropWatchTest`, and `CutOffStoreTest` for a node in a partition, which could still read the count.
+Release 15 missed 4 updates in such a run, which passed. `n_tup_upd` cannot count those, as the local updates that cause them raise it too: it was 160,571 for 7,502 transfers.
+It does show that there are local updates, so before release 18 they are now a doubt, and the run is inconclusive even if nothing was missed. That is kept to tables with a further column and a further index.
+With no index, none was missed among 213,000 local updates.
+
+Open: an update that is left out in another way, as by a trigger, is not counted. Reading the subscriber's raw WAL was tried and dropped. It needs `REPLICATION` there,
+and a model tester showed that WAL which a checkpoint removed while no auditor led was skipped.
+
+Tests: `MissedUpdatesTest`, of which one is expected to fail, `DropWatchTest`, and `CutOffStoreTest` for a node in a partition, which could still read the count.

@@ -1,6 +1,7 @@
 package io.ledgerwatch.api;
 
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** A follower's own count of the changes that it was sent and has left out, with no error. */
@@ -11,8 +12,13 @@ public interface Drops {
   /** It may count from any time before the run, and may start again from 0. */
   CompletableFuture<Long> count();
 
-  /** False if the count can also rise for rows that are not the run's. */
+  /** False if the count can also rise though no change of the run's was left out. */
   default CompletableFuture<Boolean> countsOnlyTheRun() {
     return CompletableFuture.completedFuture(true);
+  }
+
+  /** Where not {@link #countsOnlyTheRun}: what a rise shows, as words after the follower's name. */
+  default CompletableFuture<Optional<String>> doubt() {
+    return CompletableFuture.completedFuture(Optional.empty());
   }
 }

@@ -34,6 +34,24 @@ final class ApplyErrors {
         SELECT srsubid FROM pg_subscription_rel JOIN pg_class ON oid = srrelid
         WHERE relnamespace = to_regnamespace(?) AND relname IN ('account', 'receipt', 'marker'))""";
 
+  /**
+   * The updates of accounts beyond two for each receipt, on a subscriber that has a further column
+   * and index. Its apply worker can miss a row to which a local update is giving a new index entry.
+   */
+  private static final String LOCAL_UPDATES =
+      """
+      SELECT greatest(0, max(pg_stat_get_tuples_updated(a.oid)
+        - 2 * (pg_stat_get_tuples_inserted(r.oid) + pg_stat_get_tuples_updated(r.oid))))
+      FROM pg_class a JOIN pg_class r USING (relnamespace)
+      WHERE relnamespace = to_regnamespace(?) AND a.relname = 'account' AND r.relname = 'receipt'
+        AND r.relkind = 'r' AND a.oid IN (SELECT srrelid FROM pg_subscription_rel)
+        AND a.relnatts > 2 AND (SELECT count(*) FROM pg_index WHERE indrelid = a.oid) > 1""";
+
+  private static final String UNCOUNTED =
+      "has had accounts updated by a local session, which can make its subscription leave updates"
+          + " out, and PostgreSQL does not count those before release 18. Let the run read its"
+          + " history.";
+
   private static final String OTHER_TABLES =
       """
       WITH fed AS (
@@ -81,14 +99,24 @@ final class ApplyErrors {
     return new Drops() {
       @Override
       public CompletableFuture<Long> count() {
-        return questions.call(() -> number(MISSED));
+        return questions.call(() -> number(countsMisses() ? MISSED : LOCAL_UPDATES));
       }
 
       @Override
       public CompletableFuture<Boolean> countsOnlyTheRun() {
-        return questions.call(() -> number(OTHER_TABLES) == 0);
+        return questions.call(() -> countsMisses() && number(OTHER_TABLES) == 0);
+      }
+
+      @Override
+      public CompletableFuture<Optional<String>> doubt() {
+        return questions.call(() -> countsMisses() ? Optional.empty() : Optional.of(UNCOUNTED));
       }
     };
+  }
+
+  private boolean countsMisses() {
+    return server.call(
+        PostgresServer.QUICK, on -> on.getMetaData().getDatabaseMajorVersion() >= 18);
   }
 
   private long number(String ofTheSchema) {

@@ -196,6 +196,11 @@ final class CutOffStore extends ForwardingStore {
     }
 
     @Override
+    public CompletableFuture<Optional<String>> doubt() {
+      return call(inner::doubt);
+    }
+
+    @Override
     public CompletableFuture<Boolean> countsOnlyTheRun() {
       return call(inner::countsOnlyTheRun);
     }

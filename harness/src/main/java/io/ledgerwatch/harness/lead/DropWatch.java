@@ -108,19 +108,27 @@ record DropWatch(
                           "Asked " + copy + " twice a second how many changes it had left out."));
                 });
           } else {
-            keeper.ruleOutPass(reason(count - before.lowest()));
+            doubt(count - before.lowest());
           }
         });
   }
 
-  private Reason reason(long dropped) {
-    return new Reason(
-        ReasonCode.UNEXPLAINED,
+  private void doubt(long rise) {
+    String usual =
         "By its own count, "
             + copy
             + " has left out "
-            + dropped
-            + " of the changes that it was sent, which need not be this run's. Its log may name them.");
+            + rise
+            + " of the changes that it was sent, which need not be this run's. Its log may name them.";
+    loop.when(
+        drops.doubt(),
+        (own, failure) -> {
+          // After a failure the next reading asks again, and none has vouched for a pass.
+          if (failure == null) {
+            String text = own.map(words -> copy + " " + words).orElse(usual);
+            keeper.ruleOutPass(new Reason(ReasonCode.UNEXPLAINED, text));
+          }
+        });
   }
 
   private void learn(Seen seen) {

@@ -8,6 +8,7 @@ import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.judge.Grouping;
 import io.ledgerwatch.audit.judge.SearchExtent;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -18,6 +19,7 @@ class DropWatchTest {
   private long count = 7;
   private boolean answers = true;
   private boolean shared;
+  private Optional<String> doubt = Optional.empty();
 
   @Test
   void aCountFromBeforeTheRunOrOneThatStartsAgainBarsNothing() {
@@ -86,6 +88,19 @@ class DropWatchTest {
     assertThat(findings()).isEmpty();
   }
 
+  @Test
+  void anAdapterMayWordTheDoubt() {
+    shared = true;
+    doubt = Optional.of("has other writers.");
+    watch();
+    close.run(1);
+    count++;
+    assertThat(close.finish(5)).isEmpty();
+    assertThat(close.keeper.facts().obstacles())
+        .extracting(reason -> reason.text())
+        .containsExactly("b has other writers.");
+  }
+
   private List<Finding> findings() {
     return Grouping.entries(close.keeper.judge(), close.keeper.facts().filings(), SearchExtent.NONE)
         .stream()
@@ -104,6 +119,11 @@ class DropWatchTest {
           @Override
           public CompletableFuture<Boolean> countsOnlyTheRun() {
             return CompletableFuture.completedFuture(!shared);
+          }
+
+          @Override
+          public CompletableFuture<Optional<String>> doubt() {
+            return CompletableFuture.completedFuture(doubt);
           }
         };
     new DropWatch(
