@@ -49,25 +49,13 @@ class PromotionTest extends OnASharedServer {
                     bank.store().pins().get().pin("audit", 1, Duration.ofMinutes(1)).join();
                     return bank.store().state(copy).join();
                   },
-                  now -> now.historyBegan() != CopyState.NOT_RECORDED);
+                  now -> now.history().contains(" before "));
       bank.insist(1, "6");
 
       assertThat(after(bank, copy, start)).containsExactly("1", "2", "5", "3", "6");
       try (Bank later = new Bank(ADAPTER.open(settings))) {
         assertThat(after(later, copy, state.historyStart())).containsExactly("5", "3", "6");
       }
-
-      // Once the server may remove that WAL, its going is no loss.
-      try (Connection admin = server.cluster.asSuperuser(leader)) {
-        Sql.execute(admin, "ALTER SYSTEM SET wal_keep_size = 0");
-        Sql.execute(admin, "SELECT pg_reload_conf(), pg_switch_wal(); CHECKPOINT");
-      }
-      CopyState later =
-          soon()
-              .until(
-                  () -> bank.store().state(copy).join(),
-                  now -> now.historyStart() == state.historyBegan());
-      assertThat(later.history()).isNotEqualTo(state.history());
     }
   }
 

@@ -186,12 +186,12 @@ class PostgresGapIT {
   void moneyMovedInTheGapAfterAPromotionIsNamedByItsAccounts() throws Exception {
     tool("pg_basebackup", "-NRcfast", "-d", link(0), "-D", "1");
     start(1);
+    // With no free slot, the gap lasts until the money has moved.
+    sql(
+        1,
+        "SELECT pg_create_physical_replication_slot('taken' || n) FROM generate_series(1, 10) n");
     try (Run run = run(2)) {
       run.awaitLoad();
-      // With no free slot, the gap lasts until the money has moved.
-      sql(
-          1,
-          "SELECT pg_create_physical_replication_slot('taken' || n) FROM generate_series(1, 10) n");
       tool("pg_ctl", "stop", "-mfast", "-D", "0");
       sql(1, "SELECT pg_promote()");
       sql(

@@ -25,8 +25,9 @@ import org.junit.jupiter.params.provider.ValueSource;
  * of each server is as before, and the tenant's replication has never failed.
  */
 class SharedPostgresIT {
+  /** But for the one with which a standby keeps WAL for a promotion. */
   private static final String OUR_SLOTS =
-      "SELECT count(*) FROM pg_replication_slots WHERE slot_name LIKE 'ledgerwatch%'";
+      "SELECT count(*) FROM pg_replication_slots WHERE slot_name LIKE 'ledgerwatch%' AND NOT (temporary AND slot_type = 'physical')";
 
   /** The manual's figure, for two worker nodes and three auditors. */
   private static final int ON_STANDBY = 2 + 3 * 8 + 13;

@@ -66,9 +66,8 @@ public final class PostgresServer implements AutoCloseable {
     properties.setProperty("connectTimeout", Long.toString(QUICK.toSeconds()));
     properties.setProperty("socketTimeout", Long.toString(QUICK.toSeconds()));
     TlsSockets.configure(options.all(), properties);
-    String name = "PostgreSQL at " + endpoint;
-    reads = new Connections(name, () -> connect("read committed", " -c statement_timeout=0"));
-    writes = new Connections(name, () -> connect(options.isolation(), ""));
+    reads = connections("read committed", " -c statement_timeout=0");
+    writes = connections(options.isolation(), "");
   }
 
   /** The plan's endpoints, in order. Nothing is connected yet. */
@@ -105,6 +104,11 @@ public final class PostgresServer implements AutoCloseable {
   /** The connections that have the plan's isolation level. */
   public Connections writes() {
     return writes;
+  }
+
+  /** Connections of the caller's own, each of which the server ends after two idle minutes. */
+  public Connections expiring() {
+    return connections("read committed", " -c statement_timeout=0 -c idle_session_timeout=2min");
   }
 
   public <T extends @Nullable Object> T call(Duration silence, Connections.Work<T> work) {
@@ -147,10 +151,9 @@ public final class PostgresServer implements AutoCloseable {
     writes.close();
   }
 
-  private Connection connect(String isolation, String more) throws SQLException {
-    return connect(
-        new Properties(),
-        " -c default_transaction_isolation=" + isolation.replace(" ", "\\ ") + more);
+  private Connections connections(String isolation, String more) {
+    String session = " -c default_transaction_isolation=" + isolation.replace(" ", "\\ ") + more;
+    return new Connections("PostgreSQL at " + endpoint, () -> connect(new Properties(), session));
   }
 
   private Connection connect(Properties own, String session) throws SQLException {

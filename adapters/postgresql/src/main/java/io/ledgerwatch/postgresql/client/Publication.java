@@ -17,6 +17,10 @@ public record Publication(String name) {
           + "prrelid || '/' || r.xmin, ' ' ORDER BY prrelid) FROM pg_publication_rel r"
           + " WHERE prpubid = p.oid))";
 
+  private static final String FILES =
+      "(SELECT string_agg(' #' || relfilenode, '') FROM pg_publication_rel"
+          + " JOIN pg_class c ON c.oid = prrelid WHERE prpubid = p.oid)";
+
   private static final String COMMENT = "coalesce(obj_description(p.oid, 'pg_publication'), '')";
   private static final String ITSELF = " FROM pg_publication p WHERE pubname = ?";
 
@@ -54,14 +58,18 @@ public record Publication(String name) {
 
   /** Makes it, or gives it the tables that have been made again, and seals it. */
   public void publish(Connection connection, SchemaNames layout) throws SQLException {
+    boolean again = exists(connection);
     Sql.execute(
         connection,
-        (exists(connection)
-                ? "ALTER PUBLICATION %s SET TABLE %s"
-                : "CREATE PUBLICATION %s FOR TABLE %s")
+        (again ? "ALTER PUBLICATION %s SET TABLE %s" : "CREATE PUBLICATION %s FOR TABLE %s")
             .formatted(name, layout.tablesAlone()));
-    String seal = Sql.text(connection, "SELECT " + SEAL + ITSELF, name).orElseThrow();
-    comment(connection, seal, note(connection));
+    String seal = "SELECT " + SEAL + (again ? "" : " || " + FILES) + ITSELF;
+    comment(connection, Sql.text(connection, seal, name).orElseThrow(), note(connection));
+  }
+
+  /** Whether one of its tables had this file when it was made. No table returns to an old file. */
+  public boolean beganWith(Connection connection, long file) throws SQLException {
+    return (line(connection, 1, "").orElse("") + " ").contains(" #" + file + " ");
   }
 
   public void drop(Connection connection) throws SQLException {

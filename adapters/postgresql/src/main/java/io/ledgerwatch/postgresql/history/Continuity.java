@@ -38,14 +38,17 @@ public final class Continuity {
           // Asked first: a slot is named before it is made, so its start never gets an older name.
           long start = slot.start(connection).orElse(0L);
           String note = slot.note(connection);
-          // Nothing holds the WAL before a promoted server's slot, so it may go as a history does.
           Optional<Long> promotion = slot.promotion(connection);
           String kind = start == 0 ? " after " : promotion.isPresent() ? " before " : " ";
           String history = timeline + kind + Slot.identity(note);
           long served = promotion.orElse(start);
+          // A promoted server goes on with the old primary's WAL, so whatever it lacks is lost.
+          long began =
+              Slot.wasPromoted(note, timeline)
+                  ? 0
+                  : Slot.began(note, timeline).map(lsn -> lsn - 1).orElse(CopyState.NOT_RECORDED);
           return new CopyState(own.life(), own.tail(), history, Math.max(0, served - 1))
-              .begunAt(
-                  Slot.began(note, timeline).map(lsn -> lsn - 1).orElse(CopyState.NOT_RECORDED));
+              .begunAt(began);
         });
   }
 }

@@ -7,6 +7,7 @@ import io.ledgerwatch.postgresql.client.Lsn;
 import io.ledgerwatch.postgresql.client.PostgresServer;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -147,15 +148,17 @@ final class PromotionFeed implements Feed {
   }
 
   private boolean slotHasTheRest() {
-    return server
-        .call(PostgresServer.USUAL, Slot.of(server.layout())::start)
-        .filter(start -> start <= complete + 1)
-        .isPresent();
+    return slotStart().filter(start -> start <= complete + 1).isPresent();
   }
 
+  private Optional<Long> slotStart() {
+    return server.call(PostgresServer.USUAL, Slot.of(server.layout())::start);
+  }
+
+  /** Until there is a slot, nobody can say where the loss ends. */
   private StoreException unread(String why) {
     return new StoreException(
-        StoreException.Kind.COLLECTED,
+        slotStart().isPresent() ? StoreException.Kind.COLLECTED : StoreException.Kind.UNAVAILABLE,
         "no replication slot on the promoted server has the commits above %s, and %s"
             .formatted(Lsn.text(complete), why));
   }

@@ -6,6 +6,7 @@ import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.Values;
 import io.ledgerwatch.sql.SqlTable;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -14,8 +15,9 @@ import java.util.Set;
 /**
  * Turns WAL records into the row changes that {@code pgoutput} would give. It knows only inserts,
  * updates and deletes of short rows with no NULL, in transactions with no savepoint. Anything else
- * that touches the run's tables and commits is {@link NotPlain}: it is never guessed at or left
- * out. The layouts are those of {@code heapam_xlog.h}, {@code htup_details.h} and {@code xact.h}.
+ * that touches the rows or the files of the run's tables and commits is {@link NotPlain}: it is
+ * never guessed at or left out. The layouts are those of {@code heapam_xlog.h}, {@code
+ * htup_details.h} and {@code xact.h}.
  */
 @SuppressWarnings("ByteBufferBackingArray") // Each buffer wraps a whole array.
 final class RawCommits {
@@ -37,8 +39,6 @@ final class RawCommits {
   private static final int UPDATE = 0x20;
   private static final int HOT_UPDATE = 0x40;
   private static final int MULTI_INSERT = 0x50;
-  private static final int CATALOG_ROW = 0x70;
-  private static final int CATALOG_FILE_AT = 24;
   private static final int RUNNING = 0x10;
   private static final int NEXT_XID_AT = 12;
   private static final int OLDEST_RUNNING_AT = 16;
@@ -51,7 +51,6 @@ final class RawCommits {
   private static final int HAS_INVALIDATIONS = 1 << 3;
   private static final int HAS_STATISTICS = 1 << 8;
   private static final int INVALIDATION_BYTES = 16;
-  private static final int OF_A_RELATION = -2;
 
   // Where a change has its flags, which of them say that it has whole rows, and its size.
   private static final int INSERT_FLAGS_AT = 2;
@@ -63,12 +62,13 @@ final class RawCommits {
   private static final int UPDATE_ROW_FLAGS = 0x7C;
   private static final int UPDATE_BYTES = 14;
 
-  // A row: the count of its columns 2, flags 2, the size of its full header 1, padding 1, columns.
+  // A row: the count of its columns 2, flags 2, the size of its full header 1, a bit for each
+  // column that is not NULL if any is, padding, columns.
   private static final int COLUMN_COUNT = 0x7FF;
-  private static final int HAS_NULL_OR_EXTERNAL = 0x05;
-  private static final int PLAIN_HEADER = 24;
-  private static final int ID_AT = 6;
-  private static final int VALUE_AT = ID_AT + Long.BYTES;
+  private static final int HAS_NULL = 0x01;
+  private static final int HEADER_SIZE_AT = 4;
+  private static final int NOT_NULL_AT = 5;
+  private static final int HEADER_NOT_LOGGED = 18;
 
   private final RawTables tables;
   private final Horizon horizon;
@@ -81,9 +81,6 @@ final class RawCommits {
 
   /** Open transactions that have done something else to the tables. */
   private final Set<Integer> odd = new HashSet<>();
-
-  /** Open transactions that have changed the catalog, and not only as a vacuum or ANALYZE does. */
-  private final Set<Integer> defining = new HashSet<>();
 
   /** Whether the WAL has shown that the tables were as they are now before the first commit. */
   private boolean tablesKnown;
@@ -119,16 +116,11 @@ final class RawCommits {
       }
     } else if (manager == XACT && kind == PREPARE) {
       horizon.prepared(xid);
-    } else if (manager == HEAP2 && kind == CATALOG_ROW) {
-      parts.find(record);
-      if (!tables.statistics().contains(record.getInt(parts.mainAt + CATALOG_FILE_AT))) {
-        defining.add(record.getInt(parts.mainAt)); // The top transaction.
-      }
     } else if (manager == XACT && kind <= ABORT_PREPARED) {
       end(lsn, record, kind, xid, into);
     } else if (manager == HEAP || (manager == HEAP2 && kind == MULTI_INSERT)) {
       parts.find(record);
-      SqlTable table = tables.of(parts);
+      SqlTable table = tables.of(parts.tablespace, parts.database, parts.file);
       if (table != null && (manager == HEAP2 || !change(record, kind, xid, table))) {
         odd.add(xid);
       }
@@ -138,7 +130,7 @@ final class RawCommits {
   private void end(long lsn, ByteBuffer record, int kind, int xid, Changes into) throws NotPlain {
     boolean twoPhase = kind >= COMMIT_PREPARED;
     boolean plain = true;
-    boolean alters = false;
+    boolean rewrites = false;
     int database = tables.database();
     if ((record.get(WalRecords.INFO_AT) & HAS_INFO) != 0) {
       parts.find(record);
@@ -153,18 +145,17 @@ final class RawCommits {
         boolean wrote = open.remove(child) != null;
         plain &= !odd.remove(child) && !wrote;
       }
-      alters = (twoPhase || defining.contains(xid)) && altersTables(record, has);
+      rewrites = dropsAFile(record, has);
       xid = twoPhase ? record.getInt() : xid;
     }
     Changes changes = open.remove(xid);
     plain &= !odd.remove(xid);
-    alters &= defining.remove(xid);
     boolean whole = horizon.ends(xid, twoPhase);
     if (kind != COMMIT && kind != COMMIT_PREPARED) {
       return;
     }
-    if (alters && (lsn > after || !tables.show(xid))) {
-      throw new NotPlain("a change to the run's tables themselves");
+    if (rewrites) {
+      throw new NotPlain("a commit that rewrites, truncates or drops one of the run's tables");
     }
     if (lsn <= after) {
       return;
@@ -184,18 +175,14 @@ final class RawCommits {
   }
 
   /** Reads on to where a prepared transaction has its id. */
-  private boolean altersTables(ByteBuffer record, int has) {
-    skip(record, (has & HAS_FILES) == 0 ? 0 : 3 * Integer.BYTES * record.getInt());
-    skip(record, (has & HAS_STATISTICS) == 0 ? 0 : statisticBytes * record.getInt());
-    boolean alters = false;
-    for (int left = (has & HAS_INVALIDATIONS) == 0 ? 0 : record.getInt(); left > 0; left--) {
-      int at = record.position();
-      alters |=
-          record.get(at) == OF_A_RELATION
-              && tables.include(record.getInt(at + 4), record.getInt(at + 8));
-      skip(record, INVALIDATION_BYTES);
+  private boolean dropsAFile(ByteBuffer record, int has) {
+    boolean ofATable = false;
+    for (int left = (has & HAS_FILES) == 0 ? 0 : record.getInt(); left > 0; left--) {
+      ofATable |= tables.of(record.getInt(), record.getInt(), record.getInt()) != null;
     }
-    return alters;
+    skip(record, (has & HAS_STATISTICS) == 0 ? 0 : statisticBytes * record.getInt());
+    skip(record, (has & HAS_INVALIDATIONS) == 0 ? 0 : INVALIDATION_BYTES * record.getInt());
+    return ofATable;
   }
 
   /** False if it is a change that is not plain. Locks, and the like, change no row. */
@@ -215,42 +202,76 @@ final class RawCommits {
         return true;
       }
     }
-    Changes changes = open.computeIfAbsent(xid, any -> new Changes(4));
     int now = kind == DELETE ? 0 : parts.blockAt;
-    if (old < 0
-        || !value(record, old, record.limit(), table, changes.before())
-        || !value(record, now, parts.blockEnd, table, changes.after())) {
+    if (old < 0) {
       return false;
     }
-    long id = record.getLong((old == 0 ? now : old) + ID_AT);
+    int oldEnd = valueEnd(record, old, record.limit(), table);
+    int nowEnd = valueEnd(record, now, parts.blockEnd, table);
+    if (oldEnd < 0 || nowEnd < 0) {
+      return false;
+    }
+    byte[] bytes = record.array();
+    if (old != 0
+        && now != 0
+        && columns(record, now) > 2
+        && Arrays.equals(bytes, idAt(record, old), oldEnd, bytes, idAt(record, now), nowEnd)) {
+      return true; // It is taken for an update of the user's own columns.
+    }
+    Changes changes = open.computeIfAbsent(xid, any -> new Changes(4));
+    long id = record.getLong(idAt(record, old == 0 ? now : old));
     changes.keys().add(table.key(id));
-    return now == 0 || record.getLong(now + ID_AT) == id;
+    value(record, old, oldEnd, table, changes.before());
+    value(record, now, nowEnd, table, changes.after());
+    return now == 0 || record.getLong(idAt(record, now)) == id;
   }
 
-  /** Adds the value of the row between two places, or of no row if the first is 0. */
-  private static boolean value(ByteBuffer record, int row, int end, SqlTable table, Values into) {
+  /** Where the value of the row between two places ends: -1 if it is not plain, 0 for no row. */
+  private int valueEnd(ByteBuffer record, int row, int end, SqlTable table) {
     if (row == 0) {
-      into.addAbsent();
-      return true;
+      return 0;
     }
-    int at = row + VALUE_AT;
+    int at = idAt(record, row) + Long.BYTES;
+    int columns = columns(record, row);
     if (at >= end
-        || (record.getChar(row) & COLUMN_COUNT) != 2
-        || (record.getChar(row + 2) & HAS_NULL_OR_EXTERNAL) != 0
-        || record.get(row + 4) != PLAIN_HEADER) {
-      return false;
+        || (tables.furtherColumns() ? columns < 2 : columns != 2)
+        || ((record.getChar(row + 2) & HAS_NULL) != 0
+            && (record.get(row + NOT_NULL_AT) & 0b11) != 0b11)) {
+      return -1;
     }
     if (table == SqlTable.ACCOUNT) {
-      into.add(Long.toString(record.getLong(at)).getBytes(US_ASCII));
-      return true;
+      return at + Long.BYTES <= end ? at + Long.BYTES : -1;
     }
     // Short text has one byte before it: its whole length, doubled, plus one.
-    boolean plain = Byte.toUnsignedInt(record.get(at)) == 2 * (end - at) + 1;
-    for (int i = at + 1; plain && i < end; i++) {
+    int header = Byte.toUnsignedInt(record.get(at));
+    int textEnd = at + header / 2;
+    boolean plain = header % 2 == 1 && textEnd > at && textEnd <= end;
+    for (int i = at + 1; plain && i < textEnd; i++) {
       plain = record.get(i) > 0; // Only ASCII is the same in every encoding.
     }
-    into.add(record.array(), at + 1, end - at - 1);
-    return plain;
+    return plain ? textEnd : -1;
+  }
+
+  /** Adds the value of a row, or of no row if its place is 0. */
+  private static void value(ByteBuffer record, int row, int end, SqlTable table, Values into) {
+    if (row == 0) {
+      into.addAbsent();
+      return;
+    }
+    int at = idAt(record, row) + Long.BYTES;
+    if (table == SqlTable.ACCOUNT) {
+      into.add(Long.toString(record.getLong(at)).getBytes(US_ASCII));
+    } else {
+      into.add(record.array(), at + 1, end - at - 1);
+    }
+  }
+
+  private static int columns(ByteBuffer record, int row) {
+    return record.getChar(row) & COLUMN_COUNT;
+  }
+
+  private static int idAt(ByteBuffer record, int row) {
+    return row + Byte.toUnsignedInt(record.get(row + HEADER_SIZE_AT)) - HEADER_NOT_LOGGED;
   }
 
   private static void skip(ByteBuffer record, int bytes) {

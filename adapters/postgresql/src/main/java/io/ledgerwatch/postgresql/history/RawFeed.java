@@ -56,7 +56,8 @@ final class RawFeed implements Feed {
                   START,
                   server.layout().runName());
           // Asked second, so that any later change to the tables is in the WAL that is read.
-          Optional<RawTables> tables = RawTables.on(connection, server.layout());
+          Optional<RawTables> tables =
+              RawTables.on(connection, server.layout()).flatMap(RawTables::onlyBare);
           Optional<RawWal.Format> format = RawWal.Format.on(connection);
           if (tables.isEmpty() || format.isEmpty() || starts.isEmpty()) {
             return Optional.empty();

@@ -1,6 +1,7 @@
 package io.ledgerwatch.postgresql.history;
 
 import io.ledgerwatch.postgresql.client.FoundTable;
+import io.ledgerwatch.postgresql.client.Publication;
 import io.ledgerwatch.postgresql.client.SchemaNames;
 import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlTable;
@@ -14,44 +15,37 @@ import org.jspecify.annotations.Nullable;
 /**
  * The run's tables, by the numbers that the WAL has for them.
  *
- * @param statistics the files of the catalog that {@code ANALYZE} writes
+ * @param furtherColumns whether a row may have columns after the two that Ledgerwatch makes
  */
-record RawTables(List<Table> tables, List<Integer> statistics) {
-  private static final String STATISTICS =
-      """
-      SELECT relfilenode FROM pg_class WHERE oid IN (SELECT unnest(ARRAY[oid, reltoastrelid])
-        FROM pg_class WHERE oid = 'pg_statistic'::regclass)""";
-
-  /** A table with just the columns that Ledgerwatch makes. */
+record RawTables(List<Table> tables, boolean furtherColumns) {
+  /** A table that begins with the columns that Ledgerwatch makes. */
   private static final String PLAIN =
       """
-      SELECT c.oid, coalesce(nullif(c.reltablespace, 0), d.dattablespace), d.oid, c.relfilenode,
-        c.xmin::text::bigint, age(c.xmin) >= (SELECT age(xmin) FROM pg_publication WHERE pubname = ?),
-        pg_snapshot_xmin(pg_current_snapshot())::text::bigint
+      SELECT c.relnatts, coalesce(nullif(c.reltablespace, 0), d.dattablespace), d.oid, c.relfilenode,
+        c.xmin::text::bigint, age(c.xmin) >= (SELECT age(xmin) FROM pg_publication WHERE pubname = ?)
       FROM pg_class c, pg_database d
       WHERE c.oid = to_regclass(?) AND d.datname = current_database()
-        AND c.relkind = 'r' AND c.relpersistence = 'p' AND c.relreplident = 'f' AND c.relnatts = 2
+        AND c.relkind = 'r' AND c.relpersistence = 'p' AND c.relreplident = 'f'
         AND c.relam = (SELECT oid FROM pg_am WHERE amname = 'heap')
         AND ? = (SELECT string_agg(attname || ' ' || atttypid::regtype, ', ' ORDER BY attnum)
-          FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0)""";
+          FROM pg_attribute WHERE attrelid = c.oid AND attnum IN (1, 2))""";
 
   /**
    * @param since the transaction that made it, or last altered it
-   * @param unaltered whether that was before the run
-   * @param oldestRunning the oldest transaction that was running when it was looked up
+   * @param unaltered whether it has had this file since before the run
    */
   record Table(
       SqlTable kind,
-      int id,
+      int columns,
       int tablespace,
       int database,
       int file,
       int since,
-      boolean unaltered,
-      int oldestRunning) {}
+      boolean unaltered) {}
 
   /** Empty unless all are plain. */
   static Optional<RawTables> on(Connection connection, SchemaNames layout) throws SQLException {
+    Publication publication = Publication.of(layout);
     List<Table> tables = new ArrayList<>();
     for (SqlTable kind : SqlTable.values()) {
       tables.addAll(
@@ -60,31 +54,30 @@ record RawTables(List<Table> tables, List<Integer> statistics) {
               row ->
                   new Table(
                       kind,
-                      (int) row.getLong(1),
+                      row.getInt(1),
                       (int) row.getLong(2),
                       (int) row.getLong(3),
                       (int) row.getLong(4),
                       (int) row.getLong(5),
-                      row.getBoolean(6),
-                      (int) row.getLong(7)),
+                      row.getBoolean(6) || publication.beganWith(connection, row.getLong(4))),
               PLAIN,
               layout.runName(),
               layout.name(kind),
               FoundTable.columns(kind)));
     }
-    return Optional.of(
-            new RawTables(tables, Sql.list(connection, row -> (int) row.getLong(1), STATISTICS)))
+    return Optional.of(new RawTables(tables, true))
         .filter(all -> tables.size() == SqlTable.values().length);
   }
 
-  /** Whether all have been as they are since the run began. */
-  boolean areUnaltered() {
-    return tables.stream().allMatch(Table::unaltered);
+  /** For a reader that can leave further columns to the server, which knows them by name. */
+  Optional<RawTables> onlyBare() {
+    return Optional.of(new RawTables(tables, false))
+        .filter(any -> tables.stream().allMatch(table -> table.columns == 2));
   }
 
-  /** Whether a transaction had ended when they were looked up, so that they show what it did. */
-  boolean show(int xid) {
-    return tables.stream().allMatch(table -> table.oldestRunning - xid > 0);
+  /** Whether all have had their files since the run began. */
+  boolean areUnaltered() {
+    return tables.stream().allMatch(Table::unaltered);
   }
 
   int database() {
@@ -96,24 +89,13 @@ record RawTables(List<Table> tables, List<Integer> statistics) {
     return tables.stream().allMatch(table -> xid - table.since > 0);
   }
 
-  /** The table whose file a record changes. */
-  @Nullable SqlTable of(RecordParts parts) {
+  /** The table that has a file. */
+  @Nullable SqlTable of(int tablespace, int database, int file) {
     for (Table table : tables) {
-      if (table.file == parts.file
-          && table.database == parts.database
-          && table.tablespace == parts.tablespace) {
+      if (table.file == file && table.database == database && table.tablespace == tablespace) {
         return table.kind;
       }
     }
     return null;
-  }
-
-  /** Whether news of a change to a relation concerns one of these. An id of 0 stands for all. */
-  boolean include(int database, int relation) {
-    return tables.stream()
-        .anyMatch(
-            table ->
-                (database == 0 || database == table.database)
-                    && (relation == 0 || relation == table.id));
   }
 }

@@ -35,15 +35,7 @@ public record Slot(String name) {
   /** Temporary slots that are named after it: the readers' copies, and one that is being made. */
   private static final String TEMPORARY =
       " FROM pg_replication_slots WHERE temporary AND starts_with(slot_name, ? || '_')"
-          + " AND wal_status IS DISTINCT FROM 'lost'";
-
-  /** A checkpoint removes the segments before its own, but for {@code wal_keep_size}. */
-  private static final String PROMOTION =
-      """
-      SELECT fork::text FROM coalesce(pg_last_wal_replay_lsn(), '0/0') AS fork,
-        pg_size_bytes(current_setting('wal_segment_size')) AS segment, pg_control_checkpoint()
-      WHERE ? OR div(redo_lsn - '0/0', segment) <= div(fork - '0/0', segment)
-        OR pg_current_wal_lsn() - fork < pg_size_bytes(current_setting('wal_keep_size'))""";
+          + " AND slot_type = 'logical' AND wal_status IS DISTINCT FROM 'lost'";
 
   public static Slot of(SchemaNames layout) {
     return new Slot(layout.runName());
@@ -67,19 +59,17 @@ public record Slot(String name) {
 
   /**
    * Where the server was promoted, while the audit may need commits from before the slot's start:
-   * it has had no slot since, or its first one has not moved and that WAL is still kept. 0 if it
-   * has restarted, and forgotten.
+   * it has had no slot since, or its first one has not moved. 0 if it has restarted, and forgotten.
    */
   Optional<Long> promotion(Connection connection) throws SQLException {
     Optional<Long> start = start(connection);
     String note = note(connection);
-    Optional<Long> began = began(note, Position.on(connection).timeline());
-    if (began.isEmpty()
-        ? !note.contains(BEGAN)
-        : !note.endsWith(PROMOTED) || !began.equals(start)) {
+    long timeline = Position.on(connection).timeline();
+    Optional<Long> began = began(note, timeline);
+    if (!wasPromoted(note, timeline) || (began.isPresent() && !began.equals(start))) {
       return Optional.empty();
     }
-    return Sql.text(connection, PROMOTION, start.isEmpty())
+    return Sql.text(connection, "SELECT coalesce(pg_last_wal_replay_lsn(), '0/0')::text")
         .map(Lsn::parse)
         .filter(at -> at < start.orElse(Long.MAX_VALUE));
   }
@@ -232,14 +222,18 @@ public record Slot(String name) {
 
   /**
    * The {@link #start} of the first slot that the run had on a timeline. A later slot does not move
-   * it: only a promotion replaces a server's history, and what lies before any other new slot is
-   * lost.
+   * it: what lies before that is lost.
    */
   static Optional<Long> began(String note, long timeline) {
     return Stream.of(note.split(beganOn(timeline), 2))
         .skip(1)
         .findFirst()
         .map(rest -> Lsn.parse(rest.replace(PROMOTED, "")));
+  }
+
+  /** Whether the run had its slot on another timeline before this one. */
+  static boolean wasPromoted(String note, long timeline) {
+    return began(note, timeline).isEmpty() ? note.contains(BEGAN) : note.endsWith(PROMOTED);
   }
 
   private static String beganOn(long timeline) {

@@ -37,7 +37,9 @@ public final class SlotPins implements Pins, AutoCloseable {
   private final Pool moves = new Pool("move-slot", 1, Duration.ofSeconds(1));
   private final Pool sweeps = new Pool("stray-slots", 1, BETWEEN_SWEEPS);
   private final Pool keeping = new Pool("keep-slot", 2, BETWEEN_SWEEPS);
+  private final Pool holding = new Pool("hold-wal", 1, BETWEEN_SWEEPS);
   private final Optional<StraySlots> strays;
+  private final WalHolds holds;
   private final Map<String, Pin> pins = new HashMap<>();
   private long sweptAt = System.nanoTime() - BETWEEN_SWEEPS.toNanos();
   private long movedAt = System.nanoTime() - BETWEEN_MOVES.toNanos();
@@ -47,6 +49,7 @@ public final class SlotPins implements Pins, AutoCloseable {
   /** {@code owned} is for a throwaway cluster, which tends the slots on its standbys itself. */
   public SlotPins(Members members, long budgetBytes, boolean owned) {
     strays = owned ? Optional.empty() : Optional.of(new StraySlots(members));
+    holds = new WalHolds(members);
     this.members = members;
     this.budgetBytes = budgetBytes;
   }
@@ -58,6 +61,7 @@ public final class SlotPins implements Pins, AutoCloseable {
     if (strays.isPresent() && sweepIsDue()) {
       var unusedSweep = sweeps.run(strays.get()::sweep);
       var unusedKeep = keeping.run(this::keep);
+      var unusedHold = holding.run(holds::renew);
     }
     return questions.call(
         () -> {
@@ -84,6 +88,8 @@ public final class SlotPins implements Pins, AutoCloseable {
     moves.close();
     sweeps.close();
     keeping.close();
+    holding.close();
+    holds.close();
   }
 
   /** Others may drop the slot, or end its guard, at any time. */
