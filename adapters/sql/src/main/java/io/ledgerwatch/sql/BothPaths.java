@@ -67,8 +67,10 @@ record BothPaths(Dialect dialect) {
               values(connection, value + name + " WHERE id + 0 = " + id)));
     }
     rows.removeIf(row -> Objects.equals(row.indexed(), row.stored()));
-    // If no single row shows it again, the two sums are the evidence.
-    return rows.isEmpty() ? List.of(new Mismatch(table.key(-1), indexed, stored)) : rows;
+    // If no single row shows it again, the two sums are the evidence, if they are of one moment.
+    return rows.isEmpty() && dialect.hasSnapshots(connection, table)
+        ? List.of(new Mismatch(table.key(-1), indexed, stored))
+        : rows;
   }
 
   /** The count of a query's rows and the sum of their hashes, which no order changes. */

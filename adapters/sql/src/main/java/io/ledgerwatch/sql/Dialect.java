@@ -39,6 +39,11 @@ public interface Dialect {
   /** Starts a read-only transaction and takes its snapshot at once, by SQL statements. */
   void beginSnapshot(Connection connection) throws SQLException;
 
+  /** Whether all statements in such a transaction see the same rows of a table. */
+  default boolean hasSnapshots(Connection connection, SqlTable table) throws SQLException {
+    return true;
+  }
+
   /**
    * Whether a read failed because its table or schema is not there. If so, the connection and its
    * snapshot must be left fit for further reads.

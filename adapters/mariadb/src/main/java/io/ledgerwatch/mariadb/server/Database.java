@@ -77,6 +77,14 @@ public record Database(String name) implements Dialect {
     throw new SQLException("the run's tables are being replaced");
   }
 
+  /** A follower may keep its tables in Aria or MyISAM. */
+  @Override
+  public boolean hasSnapshots(Connection connection, SqlTable table) throws SQLException {
+    String engine =
+        "SELECT engine FROM information_schema.tables WHERE table_schema = ? AND table_name = ?";
+    return Sql.text(connection, engine, name, table.label()).equals(Optional.of("InnoDB"));
+  }
+
   @Override
   public boolean lacksTable(Connection connection, SQLException failure) {
     return failure.getErrorCode() == NO_DATABASE || failure.getErrorCode() == NO_TABLE;
