@@ -45,6 +45,7 @@ final class MariaStore implements Store {
   private static final String AS_IT_IS = ", wsrep_sync_wait = 0, wsrep_dirty_reads = OFF";
 
   private final Map<String, Copy> copies = new LinkedHashMap<>();
+  private final Database database;
   private final MariaWriter writer;
   private final Reads reads;
   private final boolean freshReads;
@@ -55,7 +56,7 @@ final class MariaStore implements Store {
 
   MariaStore(StoreSettings settings, CopyKind.History history) {
     List<MariaServer> servers = MariaServer.all(settings);
-    Database database = Database.of(settings);
+    database = Database.of(settings);
     writer = new MariaWriter(servers, database, settings.style());
     reads = new Reads(database);
     freshReads = servers.get(0).options().freshReads();
@@ -136,10 +137,11 @@ final class MariaStore implements Store {
   public CompletableFuture<Mishaps> mishaps(String name, long after) {
     Copy copy = copy(name);
     Connections.Work<Mishaps> ask =
-        on -> new Mishaps(copy.votedOut.halt(on), copy.binlog.localCommit(on, after));
-    return kind.history() == CopyKind.History.NONE
-        ? CompletableFuture.completedFuture(Mishaps.NONE)
-        : copy.history.call(() -> copy.connections.call(ask));
+        on ->
+            kind.history() == CopyKind.History.NONE
+                ? HaltedReplica.mishaps(on, database)
+                : new Mishaps(copy.votedOut.halt(on), copy.binlog.localCommit(on, after));
+    return copy.history.call(() -> copy.connections.call(ask));
   }
 
   @Override

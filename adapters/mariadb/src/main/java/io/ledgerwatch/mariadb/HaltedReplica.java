@@ -1,0 +1,44 @@
+package io.ledgerwatch.mariadb;
+
+import io.ledgerwatch.api.Mishaps;
+import io.ledgerwatch.mariadb.server.Database;
+import io.ledgerwatch.sql.Sql;
+import io.ledgerwatch.sql.SqlTable;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.stream.Stream;
+
+/**
+ * An asynchronous replica that has stopped because a row of the run's is not there. Another error
+ * says nothing, as that replication need not be what feeds the run's tables.
+ */
+final class HaltedReplica {
+  private static final int NO_SUCH_ROW = 1032;
+  private static final int DENIED = 1227;
+
+  private HaltedReplica() {}
+
+  /** None, too, if the login lacks {@code SLAVE MONITOR}. */
+  static Mishaps mishaps(Connection connection, Database database) throws SQLException {
+    try {
+      Sql.RowReader<Boolean> lacksARow =
+          row ->
+              "No".equals(row.getString("Slave_SQL_Running"))
+                  && row.getInt("Last_SQL_Errno") == NO_SUCH_ROW
+                  && namesATable(row.getString("Last_SQL_Error"), database);
+      return Sql.list(connection, lacksARow, "SHOW ALL SLAVES STATUS").contains(true)
+          ? new Mishaps("its replication has stopped at a row that it lacks", null)
+          : Mishaps.NONE;
+    } catch (SQLException e) {
+      if (e.getErrorCode() != DENIED) {
+        throw e;
+      }
+      return Mishaps.NONE;
+    }
+  }
+
+  private static boolean namesATable(String error, Database database) {
+    return Stream.of(SqlTable.values())
+        .anyMatch(table -> error.contains(" " + database.name() + "." + table.label() + ";"));
+  }
+}
