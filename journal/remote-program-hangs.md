@@ -8,3 +8,5 @@
 Timeouts alone would not do, since a paused store gives those too. A program is left alone while a call with a longer limit, such as `fill`, is open.
 
 **Test.** `HungProgramTest`.
+
+**Still open**, with no attempt and no test. A program that hangs just before its node ends never sees its input close, and outlives the run. A model tester of the followers showed it with `SIGSTOP`.

@@ -214,7 +214,10 @@ class VerdictsTest {
     assertThat(merged(weighed(0), filed(wide)).state(false).findings())
         .extracting(Finding::goodThrough)
         .containsExactly(0L);
-    assertThat(merged(PROGRESS, weighed(0), filed(wide), filed(wide.after(200))).state(false).findings())
+    assertThat(
+            merged(PROGRESS, weighed(0), filed(wide), filed(wide.after(200)))
+                .state(false)
+                .findings())
         .extracting(Finding::goodThrough)
         .containsExactly(90L);
   }
