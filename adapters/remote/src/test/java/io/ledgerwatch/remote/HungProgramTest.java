@@ -39,8 +39,8 @@ class HungProgramTest {
   @Test
   void aProgramThatAnswersNothingIsStartedAgain() {
     try (AdapterClient link = link(Duration.ofMillis(300))) {
-      Object first = link.started();
-      callUntil(link, () -> !first.equals(link.started()));
+      Object first = life(link);
+      callUntil(link, () -> !first.equals(life(link)));
     }
   }
 
@@ -56,10 +56,15 @@ class HungProgramTest {
           }
         });
     try (AdapterClient link = link(Duration.ofMinutes(1))) {
-      Object first = link.started();
+      Object first = life(link);
       callUntil(link, () -> hellos.get() >= 4);
-      assertThat(first).isSameAs(link.started());
+      assertThat(first).isSameAs(life(link));
     }
+  }
+
+  /** Another object for each start of the program. */
+  private static Object life(AdapterClient link) {
+    return link.started();
   }
 
   private AdapterClient link(Duration hang) {
