@@ -24,6 +24,7 @@ public final class Filings {
           .thenComparingLong(
               filing -> filing.exhibit() instanceof Exhibit.Step step ? -step.position() : 0)
           .thenComparingLong(filing -> settledAt(filing.exhibit()))
+          .thenComparingLong(filing -> placedAt(filing.exhibit()))
           .thenComparingLong(
               filing -> filing.exhibit() instanceof Exhibit.Loss loss ? -loss.after() : 0)
           .thenComparing(Filing::namedAt)
@@ -70,6 +71,18 @@ public final class Filings {
                     shown.heartbeatAt() > 0
                         && shown.receipts().stream()
                             .anyMatch(write -> write.slot().own() > shown.heartbeatAt()));
+  }
+
+  /** Reads put a transfer at the end of its window, until its slot has been asked for alone. */
+  private static long placedAt(Exhibit exhibit) {
+    return exhibit instanceof Exhibit.Placement placement
+        ? placement.copies().stream()
+            .flatMap(shown -> shown.receipts().stream())
+            .filter(write -> write.position() == write.commit())
+            .mapToLong(Exhibit.Write::position)
+            .min()
+            .orElse(Long.MAX_VALUE)
+        : 0;
   }
 
   /** A loss may turn out to begin earlier, with a transfer whose place no reply gave. */

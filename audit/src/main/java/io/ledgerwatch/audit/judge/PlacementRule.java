@@ -53,9 +53,7 @@ final class PlacementRule {
           objection = Kind.REPEATED_COMMIT;
         }
         if (objection != null) {
-          String remark =
-              isPlaced(write) ? "" : "That version is %s's own.".formatted(shown.copy());
-          blame(objection, shown, write.position(), write.commit(), remark);
+          blame(objection, shown, write.position(), write.commit(), whose(write, shown));
         }
       }
     }
@@ -71,9 +69,7 @@ final class PlacementRule {
         setting.listsCommits() || transfer.version() == 0 || transfer.version() >= place.position();
     for (Shown shown : exhibit.copies()) {
       if (due && shown.receipts().isEmpty()) {
-        String remark =
-            isPlaced(place) ? "" : "That version is %s's own.".formatted(right.getKey().copy());
-        blame(Kind.MISSING_COMMIT, shown, place.position(), place.commit(), remark);
+        blame(Kind.MISSING_COMMIT, shown, place.position(), place.commit(), whose(place, right.getKey()));
       }
     }
     sound.forEach(
@@ -81,7 +77,7 @@ final class PlacementRule {
           boolean byNumber = shown.numbered() && right.getKey().numbered();
           if (!byNumber && isLate(shown, write) != isLate(right.getKey(), place)) {
             Write first = isPlaced(write) && write.position() < place.position() ? write : place;
-            String remark = "The other copies have it on the other side of a heartbeat.";
+            String remark = ("The other copies have it on the other side of a heartbeat. " + whose(first, right.getKey())).strip();
             blame(Kind.MISPLACED_COMMIT, shown, first.position(), first.commit(), remark);
           }
         });
@@ -147,6 +143,10 @@ final class PlacementRule {
   /** Whether a member shows that commit too, so that its version is the members'. */
   private static boolean isPlaced(Write write) {
     return write.position() == write.commit();
+  }
+
+  private static String whose(Write write, Shown shown) {
+    return isPlaced(write) ? "" : "That version is %s's own.".formatted(shown.copy());
   }
 
   private boolean votes(Shown shown) {

@@ -108,6 +108,7 @@ final class Checks {
             && first.weight() == join.weight()
             && window.snapshots.values().stream().allMatch(one -> one.total().equals(first));
     if (!holds) {
+      window.unbalanced = true;
       keeper.suspect(Check.LEDGER, windows.position(window));
     }
     return holds;

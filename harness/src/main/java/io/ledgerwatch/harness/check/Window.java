@@ -32,6 +32,9 @@ public final class Window {
   /** Whether every copy must take that snapshot, so that they can be compared and verified here. */
   boolean common;
 
+  /** Whether the snapshots here agree, and are not what the log's transfers should have left. */
+  boolean unbalanced;
+
   /** Whether a snapshot here takes in the slots and markers too. */
   boolean scansSlots;
 

@@ -173,7 +173,7 @@ public final class Windows {
   }
 
   /**
-   * A gap of a copy in or after which some history failed a check, before a snapshot had shown that
+   * A gap of a copy in or after which some history or the balances failed a check, before a snapshot had shown that
    * the copy came out of the gap sound. The cause may lie in the gap.
    */
   public Optional<Window> gapBeforeAFailure(String copy) {
@@ -208,6 +208,7 @@ public final class Windows {
   /** An earlier leader may have filed what a copy shows that this one has yet to read. */
   private boolean mayFail(Window window) {
     return window.failure != null
+        || after(window.ordinal() - 1).stream().anyMatch(later -> later.unbalanced)
         || layout.copies().stream().anyMatch(copy -> over(window, copy).isEmpty());
   }
 

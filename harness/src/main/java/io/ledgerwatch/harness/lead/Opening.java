@@ -76,7 +76,8 @@ final class Opening {
 
   private @Nullable Runnable afterHeartbeat;
   private long steps;
-  private boolean searching;
+  private int searches;
+  private boolean contradicted;
   private String trouble = "the store has not committed anything";
 
   Opening(
@@ -103,8 +104,9 @@ final class Opening {
     scope.close();
   }
 
+  /** Whether a wrong snapshot is being searched, or another copy may yet give one. */
   boolean searching() {
-    return searching;
+    return searches > 0 || (contradicted && !waitingFor.isEmpty());
   }
 
   /** A number that grows whenever the opening makes headway. */
@@ -223,6 +225,7 @@ final class Opening {
 
   private void audit(Heartbeat heartbeat, Map<String, Long> positions) {
     long position = Objects.requireNonNull(positions.get(auditors.layout().members().get(0)));
+    Set<String> sound = new LinkedHashSet<>();
     this.<TalliedRead>onEveryCopy(
         (copy, done) ->
             reader(copy)
@@ -231,53 +234,62 @@ final class Opening {
                         copy,
                         KeyRange.table(Keys.ACCOUNTS),
                         Objects.requireNonNull(positions.get(copy))),
-                    done),
-        snapshots ->
-            scope.when(
-                expected,
-                (right, failure) -> {
-                  List<TalliedRead> wrong =
-                      snapshots.values().stream()
-                          .filter(one -> !one.total().equals(right))
-                          .toList();
-                  if (snapshots.values().stream().anyMatch(TalliedRead::isGap)) {
-                    startAudit();
-                  } else if (wrong.isEmpty()) {
-                    Join.State join = Join.State.opening(right.weight());
-                    Progress opened =
-                        new Progress(heartbeat, position, positions, right.rows(), join);
-                    keeper.learn(Facts.of(HistoryCoverage.openedAt(opened)));
-                    keeper.learn(Facts.of(opened));
-                  } else {
-                    search(wrong, position);
-                  }
-                }));
+                    snapshot ->
+                        scope.when(
+                            expected,
+                            (right, failure) -> {
+                              judge(copy, snapshot, position, sound);
+                              done.accept(snapshot);
+                            })),
+        snapshots -> {
+          if (sound.size() == snapshots.size()) {
+            PieceTally right = expected.join();
+            Join.State join = Join.State.opening(right.weight());
+            Progress opened = new Progress(heartbeat, position, positions, right.rows(), join);
+            keeper.learn(Facts.of(HistoryCoverage.openedAt(opened)));
+            keeper.learn(Facts.of(opened));
+          } else if (!contradicted) {
+            startAudit();
+          }
+        });
   }
 
-  private void search(List<TalliedRead> wrong, long position) {
+  /** A snapshot is judged as it comes. The others may never come, or only to the next leader. */
+  private void judge(String copy, TalliedRead snapshot, long position, Set<String> sound) {
+    if (snapshot.isGap()) {
+      return;
+    }
+    if (snapshot.total().equals(expected.join())) {
+      sound.add(copy);
+    } else {
+      search(copy, snapshot, position);
+    }
+    if (contradicted) {
+      sound.forEach(one -> examined(one, position));
+    }
+  }
+
+  private void search(String copy, TalliedRead wrong, long position) {
     Instant failedAt = keeper.now();
     keeper.suspect(Check.TOTAL, position);
-    searching = true;
+    contradicted = true;
+    searches++;
     scope.when(
-        Futures.all(
-            wrong.stream()
-                .map(
-                    reading ->
-                        OpeningExaminer.examine(
-                            scope, auditors, keeper.judge(), reading.pieces(), position, MAX_ROWS))
-                .toList()),
+        OpeningExaminer.examine(scope, auditors, keeper.judge(), wrong.pieces(), position, MAX_ROWS),
         (rows, failure) -> {
           Futures.crashOn(failure);
-          searching = false;
+          searches--;
           keeper.file(
-              rows.stream().flatMap(List::stream).toList(),
+              rows,
               Check.TOTAL,
               failedAt,
               List.of("Held the captured rows against the opening balances."));
-          Map<String, Long> examined = new TreeMap<>();
-          store.copies().forEach(copy -> examined.put(copy, position));
-          keeper.learn(Facts.of(Heartbeat.NONE, new SearchExtent(examined, List.of())));
+          examined(copy, position);
         });
+  }
+
+  private void examined(String copy, long position) {
+    keeper.learn(Facts.of(Heartbeat.NONE, new SearchExtent(Map.of(copy, position), List.of())));
   }
 
   private <T> void onEveryCopy(BiConsumer<String, Consumer<T>> ask, Consumer<Map<String, T>> next) {

@@ -1,5 +1,6 @@
 package io.ledgerwatch.harness.search;
 
+import java.util.function.Function;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.capture.Layout;
@@ -25,8 +26,10 @@ import java.util.stream.Stream;
 /**
  * A history that is worked out from reads has a sound commit at the end of its window. Before such
  * a commit is named, its slot is asked for alone, which gives its true position.
+ *
+ * @param unanswered is run if a copy does not answer, so that the search can be made again
  */
-record ReceiptPositions(Loop loop, Auditors auditors, ToLongFunction<String> start, Window end) {
+record ReceiptPositions(Loop loop, Auditors auditors, ToLongFunction<String> start, Window end, Runnable unanswered) {
   private static final Duration LIMIT = Duration.ofSeconds(5);
 
   /** What the members answer in time of the slots that place a search's steps. On any thread. */
@@ -38,9 +41,7 @@ record ReceiptPositions(Loop loop, Auditors auditors, ToLongFunction<String> sta
             : CompletableFuture.completedFuture(search.members().orElseThrow().copy())
                 .thenComposeAsync(
                     copy ->
-                        auditors
-                            .patience()
-                            .some(loop, LIMIT, slots, slot -> slotHistory(copy, slot)),
+                        ask(slots, slot -> slotHistory(copy, slot)),
                     loop);
     return answers.thenApply(
         all ->
@@ -62,15 +63,26 @@ record ReceiptPositions(Loop loop, Auditors auditors, ToLongFunction<String> sta
             .filter(shown -> layout.hasMembersPositions(shown.copy()) || !isPlaced(shown))
             .filter(shown -> !shown.receipts().isEmpty() && end.readOn().contains(shown.copy()))
             .toList();
-    return auditors
-        .patience()
-        .some(loop, LIMIT, inexact, this::slotHistory)
+    return ask(inexact, this::slotHistory)
         .thenApply(
             answers ->
                 new Placement(
                     placement.id(),
                     placement.logged(),
                     placement.copies().stream().map(shown -> refine(shown, answers)).toList()));
+  }
+
+  private <K> CompletableFuture<Map<K, Capture>> ask(List<K> keys, Function<K, CompletableFuture<Capture>> question) {
+    return auditors
+        .patience()
+        .some(loop, LIMIT, keys, question)
+        .thenApply(
+            answers -> {
+              if (answers.size() < keys.size()) {
+                unanswered.run();
+              }
+              return answers;
+            });
   }
 
   private static boolean isPlaced(Shown shown) {

@@ -1,5 +1,6 @@
 package io.ledgerwatch.harness.search;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Check;
@@ -243,7 +244,8 @@ final class WindowExaminer {
     List<Side> sides = found.sides;
     WindowSearch search = found.search;
     ToLongFunction<String> served = copy -> from(start, sides, copy);
-    ReceiptPositions positions = new ReceiptPositions(loop, auditors, served, end);
+    AtomicBoolean placed = new AtomicBoolean(true);
+    ReceiptPositions positions = new ReceiptPositions(loop, auditors, served, end, () -> placed.set(false));
     return ledger
         .transfers(TransferId.byStream(search.involved()))
         .thenCombineAsync(positions.ofSteps(search), search::exhibits, slowWork)
@@ -259,7 +261,7 @@ final class WindowExaminer {
                       .filter(exhibit -> !judge.anomalies(exhibit).isEmpty())
                       .toList();
               return askAgain(start, end, sides, found.versions, faulty)
-                  .thenApply(again -> file(start, end, sides, failure, faulty, again));
+                  .thenApply(again -> file(start, end, sides, failure, faulty, again) && placed.get());
             },
             loop);
   }

@@ -1,5 +1,6 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.sim.store.Mode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -21,6 +22,11 @@ class GapSimulationTest {
   void aLeaderThatReadsBelowItsSuccessorsPinBarsNoPass() {
     assertThat(Schedules.requireAllHold(8, StaleLeaderSchedule::new))
         .containsKey("asked for what was collected");
+  }
+
+  @Test
+  void aFollowerIsNotClearedByEquallingTheMembersWrongSnapshots() {
+    assertThat(Schedules.requireAllHold(3, Schedules.withModes(CommonGapSchedule::new, Mode.DOWNSTREAM))).containsKey("none cleared");
   }
 
   @Test
