@@ -8,4 +8,8 @@ The finding named the heartbeat that ended the window, and showed the other copi
 **Fix.** The first member is asked for the transfer's slot alone, which gives its true position. If it does not answer, the commit goes by the copy's own number.
 Another copy's balance is shown only if it moved by what the receipts say.
 
+Seed 9600125 of the absent copies showed the same for a transfer's exhibit, when the first member was down as its slot was asked for. That search is now made again, and the earlier position wins.
+
+**Open.** If the first member goes for good between its history and that question, an aborted or invented commit is still put at the end of its window. It is not proven first.
+
 **Tests.** `RunSimulationTest.withOwnPositionsAndNoRowHistoryTheWindowsHeartbeatIsNotNamed`, `UnplacedStepTest`.

@@ -79,7 +79,7 @@ public final class Patience {
     long trip = trips.values().stream().mapToLong(nanos -> nanos).max().orElse(0);
     Late last = late.get(limit);
     long needed = last == null || now - last.at > MEMORY_NANOS ? 0 : 2 * last.tookNanos;
-    return Duration.ofNanos(
-        Math.max(limit.toNanos() + TRIPS * trip, Math.min(needed, MOST_STRETCH * limit.toNanos())));
+    long usual = limit.toNanos() + TRIPS * trip;
+    return Duration.ofNanos(Math.max(usual, Math.min(needed, MOST_STRETCH * usual)));
   }
 }

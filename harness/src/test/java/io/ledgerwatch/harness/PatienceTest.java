@@ -31,6 +31,14 @@ class PatienceTest {
     assertThat(waitsFor(3)).isFalse();
   }
 
+  @Test
+  void onASlowNetworkAnAnswerOfManyRoundTripsIsWaitedForNextTime() {
+    patience.roundTrip("primary", Duration.ofMillis(500).toNanos());
+    assertThat(waitsFor(10)).isFalse();
+    assertThat(waitsFor(10)).isTrue();
+    assertThat(waitsFor(13)).isFalse();
+  }
+
   private boolean waitsFor(int seconds) {
     CompletableFuture<Optional<String>> answer =
         patience.within(

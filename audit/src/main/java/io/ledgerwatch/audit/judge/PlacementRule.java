@@ -69,7 +69,12 @@ final class PlacementRule {
         setting.listsCommits() || transfer.version() == 0 || transfer.version() >= place.position();
     for (Shown shown : exhibit.copies()) {
       if (due && shown.receipts().isEmpty()) {
-        blame(Kind.MISSING_COMMIT, shown, place.position(), place.commit(), whose(place, right.getKey()));
+        blame(
+            Kind.MISSING_COMMIT,
+            shown,
+            place.position(),
+            place.commit(),
+            whose(place, right.getKey()));
       }
     }
     sound.forEach(
@@ -77,7 +82,10 @@ final class PlacementRule {
           boolean byNumber = shown.numbered() && right.getKey().numbered();
           if (!byNumber && isLate(shown, write) != isLate(right.getKey(), place)) {
             Write first = isPlaced(write) && write.position() < place.position() ? write : place;
-            String remark = ("The other copies have it on the other side of a heartbeat. " + whose(first, right.getKey())).strip();
+            String remark =
+                ("The other copies have it on the other side of a heartbeat. "
+                        + whose(first, right.getKey()))
+                    .strip();
             blame(Kind.MISPLACED_COMMIT, shown, first.position(), first.commit(), remark);
           }
         });

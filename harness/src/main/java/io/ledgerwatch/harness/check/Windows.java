@@ -173,8 +173,8 @@ public final class Windows {
   }
 
   /**
-   * A gap of a copy in or after which some history or the balances failed a check, before a snapshot had shown that
-   * the copy came out of the gap sound. The cause may lie in the gap.
+   * A gap of a copy in or after which some history or the balances failed a check, before a
+   * snapshot had shown that the copy came out of the gap sound. The cause may lie in the gap.
    */
   public Optional<Window> gapBeforeAFailure(String copy) {
     Window gap = null;

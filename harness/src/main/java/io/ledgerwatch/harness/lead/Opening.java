@@ -275,7 +275,8 @@ final class Opening {
     contradicted = true;
     searches++;
     scope.when(
-        OpeningExaminer.examine(scope, auditors, keeper.judge(), wrong.pieces(), position, MAX_ROWS),
+        OpeningExaminer.examine(
+            scope, auditors, keeper.judge(), wrong.pieces(), position, MAX_ROWS),
         (rows, failure) -> {
           Futures.crashOn(failure);
           searches--;

@@ -1,6 +1,5 @@
 package io.ledgerwatch.harness.search;
 
-import java.util.function.Function;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.capture.Layout;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
@@ -29,7 +29,8 @@ import java.util.stream.Stream;
  *
  * @param unanswered is run if a copy does not answer, so that the search can be made again
  */
-record ReceiptPositions(Loop loop, Auditors auditors, ToLongFunction<String> start, Window end, Runnable unanswered) {
+record ReceiptPositions(
+    Loop loop, Auditors auditors, ToLongFunction<String> start, Window end, Runnable unanswered) {
   private static final Duration LIMIT = Duration.ofSeconds(5);
 
   /** What the members answer in time of the slots that place a search's steps. On any thread. */
@@ -39,10 +40,7 @@ record ReceiptPositions(Loop loop, Auditors auditors, ToLongFunction<String> sta
         slots.isEmpty()
             ? CompletableFuture.completedFuture(Map.of())
             : CompletableFuture.completedFuture(search.members().orElseThrow().copy())
-                .thenComposeAsync(
-                    copy ->
-                        ask(slots, slot -> slotHistory(copy, slot)),
-                    loop);
+                .thenComposeAsync(copy -> ask(slots, slot -> slotHistory(copy, slot)), loop);
     return answers.thenApply(
         all ->
             new CapturedHistory(
@@ -72,7 +70,8 @@ record ReceiptPositions(Loop loop, Auditors auditors, ToLongFunction<String> sta
                     placement.copies().stream().map(shown -> refine(shown, answers)).toList()));
   }
 
-  private <K> CompletableFuture<Map<K, Capture>> ask(List<K> keys, Function<K, CompletableFuture<Capture>> question) {
+  private <K> CompletableFuture<Map<K, Capture>> ask(
+      List<K> keys, Function<K, CompletableFuture<Capture>> question) {
     return auditors
         .patience()
         .some(loop, LIMIT, keys, question)

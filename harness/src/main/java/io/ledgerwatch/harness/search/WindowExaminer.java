@@ -1,6 +1,5 @@
 package io.ledgerwatch.harness.search;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Check;
@@ -47,6 +46,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -245,7 +245,8 @@ final class WindowExaminer {
     WindowSearch search = found.search;
     ToLongFunction<String> served = copy -> from(start, sides, copy);
     AtomicBoolean placed = new AtomicBoolean(true);
-    ReceiptPositions positions = new ReceiptPositions(loop, auditors, served, end, () -> placed.set(false));
+    ReceiptPositions positions =
+        new ReceiptPositions(loop, auditors, served, end, () -> placed.set(false));
     return ledger
         .transfers(TransferId.byStream(search.involved()))
         .thenCombineAsync(positions.ofSteps(search), search::exhibits, slowWork)
@@ -261,7 +262,8 @@ final class WindowExaminer {
                       .filter(exhibit -> !judge.anomalies(exhibit).isEmpty())
                       .toList();
               return askAgain(start, end, sides, found.versions, faulty)
-                  .thenApply(again -> file(start, end, sides, failure, faulty, again) && placed.get());
+                  .thenApply(
+                      again -> file(start, end, sides, failure, faulty, again) && placed.get());
             },
             loop);
   }

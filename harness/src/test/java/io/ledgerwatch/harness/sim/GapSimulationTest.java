@@ -1,8 +1,8 @@
 package io.ledgerwatch.harness.sim;
 
-import io.ledgerwatch.harness.sim.store.Mode;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ledgerwatch.harness.sim.store.Mode;
 import org.junit.jupiter.api.Test;
 
 class GapSimulationTest {
@@ -26,7 +26,10 @@ class GapSimulationTest {
 
   @Test
   void aFollowerIsNotClearedByEquallingTheMembersWrongSnapshots() {
-    assertThat(Schedules.requireAllHold(3, Schedules.withModes(CommonGapSchedule::new, Mode.DOWNSTREAM))).containsKey("none cleared");
+    assertThat(
+            Schedules.requireAllHold(
+                3, Schedules.withModes(CommonGapSchedule::new, Mode.DOWNSTREAM)))
+        .containsKey("none cleared");
   }
 
   @Test

@@ -103,6 +103,7 @@ class RunSimulationTest {
   void aCopyIsExaminedOnItsReturnAndNotWaitedForForEver() {
     assertThat(Schedules.requireAllHold(60, AbsentCopySchedule::new))
         .containsKeys("copy examined on its return", "copy not examined");
+    Schedules.requireStillHold(AbsentCopySchedule::new, 9600125, 9600238);
   }
 
   @Test

@@ -31,7 +31,8 @@ class WrongOpeningSimulationTest {
       super(seed, false);
       troubled = false;
       reading = false;
-      refusal = seed / 1000 % 2 == 0 ? StoreException.Kind.COLLECTED : StoreException.Kind.UNAVAILABLE;
+      refusal =
+          seed / 1000 % 2 == 0 ? StoreException.Kind.COLLECTED : StoreException.Kind.UNAVAILABLE;
     }
 
     @Override
@@ -43,7 +44,8 @@ class WrongOpeningSimulationTest {
     Store connect(SimNode node) {
       return new ForwardingStore(super.connect(node)) {
         @Override
-        public CompletableFuture<Void> scan(String copy, long version, KeyRange range, Consumer<Rows> pages) {
+        public CompletableFuture<Void> scan(
+            String copy, long version, KeyRange range, Consumer<Rows> pages) {
           if (range.contains(0) && copy.equals("replica-2") && refusal != null) {
             StoreException refused = new StoreException(refusal, "no snapshot");
             refusal = refusal == StoreException.Kind.COLLECTED ? null : refusal;
@@ -69,7 +71,10 @@ class WrongOpeningSimulationTest {
     @Override
     void judge(RunState report) {
       require(
-          report.findings().stream().map(Finding::copies).toList().equals(List.of(List.of("replica-1"))),
+          report.findings().stream()
+              .map(Finding::copies)
+              .toList()
+              .equals(List.of(List.of("replica-1"))),
           Invariant.PASS_EARNED,
           "not one entry on replica-1",
           report);

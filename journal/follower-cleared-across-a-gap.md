@@ -1,0 +1,10 @@
+# A follower that was just as wrong was cleared
+
+Found by a model tester of the core. A credit was misrouted in a gap of every copy's history. The finding blamed the members, and said nothing of the follower.
+
+**Cause.** Its snapshot equalled the members', so it counted as examined. The check that failed, of the balances against the log, marked no window. Only members are read off the chain.
+
+**Fix.** That check marks its window, and no copy with a gap before it counts as examined. The follower is listed as not examined.
+The first try looked only at gaps since the copy's last snapshot, but that snapshot can itself lie after the gap.
+
+**Test.** `GapSimulationTest.aFollowerIsNotClearedByEquallingTheMembersWrongSnapshots`.
