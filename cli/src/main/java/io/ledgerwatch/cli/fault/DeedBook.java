@@ -110,11 +110,18 @@ public final class DeedBook implements Closeable {
     history.tellChanges(listener);
   }
 
+  /** Has `clean` ask this launcher, since a run that is suspended writes no heartbeat. */
+  public void holdPrefix() {
+    if (!store.endpoints().isEmpty()) {
+      OwingRuns.add(folder, store, false);
+    }
+  }
+
   /** Writes down what a command is about to do. If this throws, the command must not run. */
   void intend(Deed deed) throws IOException {
     Deeds record = Deeds.of(List.of(deed));
     if (deed.undo() == Deed.Undo.OWED) {
-      OwingRuns.add(folder, store);
+      OwingRuns.add(folder, store, true);
     }
     try {
       synchronized (this) {

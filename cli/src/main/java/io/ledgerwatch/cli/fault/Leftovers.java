@@ -60,7 +60,10 @@ public final class Leftovers {
             .filter(note -> Files.notExists(note.folder().plan()))
             .toList();
     gone.forEach(note -> OwingRuns.remove(note.folder()));
-    return gone.stream().filter(note -> note.isOn(store)).map(OwingRuns.Note::folder).toList();
+    return gone.stream()
+        .filter(note -> note.isOn(store) && note.faults())
+        .map(OwingRuns.Note::folder)
+        .toList();
   }
 
   /**

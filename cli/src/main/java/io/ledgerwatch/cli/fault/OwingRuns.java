@@ -7,6 +7,7 @@ import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.wire.Json;
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -18,14 +19,17 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** This user's run folders that may have a fault in force, so that `clean` finds them by a plan. */
+/**
+ * This user's runs that may hold a prefix or have a fault in force, so that `clean` finds them by a
+ * plan.
+ */
 final class OwingRuns {
   private static final Logger LOG = LoggerFactory.getLogger(OwingRuns.class);
 
   private OwingRuns() {}
 
   /** It names the store, since the folder may be deleted. */
-  record Note(String root, String prefix, List<String> endpoints) {
+  record Note(String root, String prefix, List<String> endpoints, boolean faults) {
     RunFolder folder() {
       return new RunFolder(Path.of(root));
     }
@@ -36,14 +40,16 @@ final class OwingRuns {
   }
 
   /** A user with no home can still name the folder to `clean`. */
-  static synchronized void add(RunFolder folder, Plan.Store store) {
+  static synchronized void add(RunFolder folder, Plan.Store store, boolean faults) {
+    String note =
+        Json.MAPPER.writeValueAsString(
+            new Note(folder.root().toString(), store.prefix(), store.endpoints(), faults));
     try {
-      if (!Files.exists(entry(folder))) {
+      if (!RunFolder.read(entry(folder)).equals(Optional.of(note))) {
         Files.createDirectories(dir());
-        Note note = new Note(folder.root().toString(), store.prefix(), store.endpoints());
-        RunFolder.replaceDurably(entry(folder), Json.MAPPER.writeValueAsString(note));
+        RunFolder.replaceDurably(entry(folder), note);
       }
-    } catch (IOException e) {
+    } catch (IOException | UncheckedIOException e) {
       LOG.debug("Only `clean --out` will find this run", e);
     }
   }

@@ -278,6 +278,7 @@ public final class Launcher {
     if (plan.fleet() == null) {
       if (deployment.store().needsClaim()) {
         claim.run();
+        Objects.requireNonNull(book).holdPrefix();
       }
       return true;
     }

@@ -1,6 +1,8 @@
 package io.ledgerwatch.cli.stores;
 
+import static io.ledgerwatch.cli.Program.ownState;
 import static io.ledgerwatch.cli.Program.PATIENCE;
+import static io.ledgerwatch.cli.Program.awaitLoad;
 import static io.ledgerwatch.cli.Program.processesOf;
 import static io.ledgerwatch.cli.Program.run;
 import static io.ledgerwatch.cli.Program.start;
@@ -13,6 +15,8 @@ import io.ledgerwatch.cli.OpenEnded;
 import io.ledgerwatch.report.Report;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -119,6 +123,38 @@ class LeftoversIT {
     processesOf(dir.resolve("run")).forEach(ProcessHandle::destroyForcibly);
     run(dir, "clean plan.toml");
     assertThat(dir.resolve("held")).doesNotExist();
+  }
+
+  @Test
+  void cleanLeavesThePrefixToARunThatIsOnlySuspended() throws Exception {
+    assertThat(rowsAfterCleanBesideASuspendedRun(dir)).contains("in-use");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the run's own user has the note that leads to its launcher",
+      withExceptions = AssertionError.class)
+  void soDoesAnotherUsersClean() throws Exception {
+    assertThat(rowsAfterCleanBesideASuspendedRun(dir.resolve("other"))).contains("in-use");
+  }
+
+  private String rowsAfterCleanBesideASuspendedRun(Path home) throws Exception {
+    plan("true", "true");
+    try (var launcher = start(dir, "run plan.toml --out run --set faults=[]")) {
+      awaitLoad(dir.resolve("run"));
+      List<String> stop = new ArrayList<>(List.of("sh", "-c", "kill -s STOP $0 $@"));
+      stop.add(Long.toString(launcher.process().pid()));
+      processesOf(dir.resolve("run")).forEach(node -> stop.add(Long.toString(node.pid())));
+      assertThat(new ProcessBuilder(stop).start().waitFor()).isZero();
+
+      start(dir, "clean plan.toml", ownState(home)).status();
+      String rows = rows();
+
+      stop.set(2, "kill -s CONT $0 $@; kill $0");
+      assertThat(new ProcessBuilder(stop).start().waitFor()).isZero();
+      launcher.status();
+      return rows;
+    }
   }
 
   private void plan(String hold, String undo) throws Exception {

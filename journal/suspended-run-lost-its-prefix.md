@@ -1,0 +1,11 @@
+# `clean` freed the prefix of a suspended run
+
+**Found by** a model tester of the operator's tools. A run was stopped as by Ctrl-Z, `clean` freed its prefix, and a second run began. The first woke and wrote on, so a sound store failed with `invented-commit`.
+
+**Cause.** `clean` took a run with no heartbeats for dead. Only a fleet's nodes ask the store whether the prefix is still theirs.
+
+**Fix.** A run on one machine now keeps its note in the user's state folder for as long as it holds the prefix. `clean` finds the launcher's lock by that, and refuses.
+
+**Left.** A `clean` by another user, or on another machine, has no such note. Giving every run a fleet's mark and lease would close that. It was not built: on one machine nobody can outvote a mark that the store under test has damaged.
+
+**Test.** `LeftoversIT.cleanLeavesThePrefixToARunThatIsOnlySuspended`; `soDoesAnotherUsersClean` shows what is left.
