@@ -1,8 +1,8 @@
 package io.ledgerwatch.cli.stores;
 
-import static io.ledgerwatch.cli.Program.ownState;
 import static io.ledgerwatch.cli.Program.PATIENCE;
 import static io.ledgerwatch.cli.Program.awaitLoad;
+import static io.ledgerwatch.cli.Program.ownState;
 import static io.ledgerwatch.cli.Program.processesOf;
 import static io.ledgerwatch.cli.Program.run;
 import static io.ledgerwatch.cli.Program.start;

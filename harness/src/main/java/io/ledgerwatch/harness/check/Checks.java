@@ -79,6 +79,7 @@ final class Checks {
     Tally rows = reading.total().rows();
     Tally earlier = Objects.requireNonNull(start.snapshots.get(copy)).total().rows();
     window.snapshots.put(copy, reading);
+    judgePieces(window, copy);
     drift.put(copy, rows.sum() - bank.total());
     if (!history.isGap() && !earlier.plus(history.total().rows()).equals(rows)) {
       fail(window, copy, reading.total().conserves(bank) ? Check.CONTINUITY : Check.TOTAL);
@@ -94,6 +95,27 @@ final class Checks {
           && windows.between(windows.lastSnapshot(window, other), window, other).isGap()) {
         fail(window, other, differs || total.conserves(bank) ? Check.AGREEMENT : Check.TOTAL);
       }
+    }
+  }
+
+  /** A piece has no total, so it is held against a copy that serves that snapshot whole. */
+  void pieceOfSnapshot(Window window, TalliedRead piece) {
+    window.unjudgedPieces.add(piece);
+    window.snapshots.keySet().stream().findFirst().ifPresent(copy -> judgePieces(window, copy));
+  }
+
+  private void judgePieces(Window window, String whole) {
+    while (!window.unjudgedPieces.isEmpty()) {
+      TalliedRead piece = window.unjudgedPieces.remove();
+      parts.snapshot(
+          window,
+          whole,
+          piece.pieces().get(0).range(),
+          theirs -> {
+            if (!theirs.isGap() && !theirs.total().rows().equals(piece.total().rows())) {
+              keeper.suspect(Check.AGREEMENT, windows.position(window));
+            }
+          });
     }
   }
 

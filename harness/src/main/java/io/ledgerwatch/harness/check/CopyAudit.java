@@ -250,14 +250,28 @@ final class CopyAudit {
     } else {
       accountsRead = this::takeSnapshot;
     }
+    Piece accounts = Piece.snapshot(copy, KeyRange.table(Keys.ACCOUNTS), window.own(copy));
     reader.read(
-        Piece.snapshot(copy, KeyRange.table(Keys.ACCOUNTS), window.own(copy)),
+        accounts,
         reading -> {
           long took = loop.nanoTime() - startedAt;
           usualNanos = Math.min(snapshotNanos, took);
           snapshotNanos = took;
-          accountsRead.accept(reading);
+          if (reading.isGap() && reader.auditors().layout().split(accounts).size() > 1) {
+            PartSnapshot.gather(
+                reader, accounts, part -> accountsRead.accept(judged(window, part)));
+          } else {
+            accountsRead.accept(reading);
+          }
         });
+  }
+
+  private TalliedRead judged(Window window, PartSnapshot part) {
+    TalliedRead whole = part.whole();
+    if (whole.isGap()) {
+      part.served().forEach(piece -> checks.pieceOfSnapshot(window, piece));
+    }
+    return whole;
   }
 
   private void takeSnapshot(TalliedRead accounts) {

@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 
 /**
  * Reads what two copies both serve of a window with holes, so that they can be held against each
- * other there too. Both must give every commit the same position.
+ * other there too. For history, both must give every commit the same position.
  */
 final class PartAudit {
   private final Windows windows;
@@ -53,6 +53,19 @@ final class PartAudit {
                     moved.run();
                   }));
     }
+  }
+
+  /** Hands on some rows of a copy's snapshot. Until then the window is not sound. */
+  void snapshot(Window window, String copy, KeyRange range, Consumer<TalliedRead> compare) {
+    window.partsOwed++;
+    Objects.requireNonNull(readers.get(copy))
+        .read(
+            Piece.snapshot(copy, range, window.own(copy)),
+            rows -> {
+              compare.accept(rows);
+              window.partsOwed--;
+              moved.run();
+            });
   }
 
   private void read(String copy, Piece part, Consumer<TalliedRead> done) {

@@ -1,5 +1,7 @@
 package io.ledgerwatch.harness.check;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Heartbeat;
 import java.time.Instant;
@@ -54,6 +56,9 @@ public final class Window {
 
   /** Whether a check failed on its own history, and not only on what came after it. */
   boolean contradicted;
+
+  /** What copies served of a snapshot that they then called collected. */
+  final Queue<TalliedRead> unjudgedPieces = new ArrayDeque<>();
 
   /** How many comparisons of what two copies serve beside a hole are under way. */
   int partsOwed;

@@ -1,0 +1,88 @@
+package io.ledgerwatch.harness.sim;
+
+import io.ledgerwatch.harness.sim.store.Mode;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ledgerwatch.api.ForwardingStore;
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.api.Rows;
+import io.ledgerwatch.api.Store;
+import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.audit.RunState;
+import io.ledgerwatch.audit.Verdict;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A replica serves the first piece of one snapshot, and says that the rest is collected. */
+class PartSnapshotSimulationTest {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theRunPassesOnlyIfThatPieceIsRight(boolean wrong) {
+    assertThat(Schedules.requireAllHold(2, seed -> new HalfCollected(seed, wrong)))
+        .containsKeys("served", "collected");
+  }
+
+  private static final class HalfCollected extends RunSchedule {
+    private final boolean wrong;
+    private boolean armed;
+    private long struck = -1;
+
+    HalfCollected(long seed, boolean wrong) {
+      super(seed, false);
+      this.wrong = wrong;
+      troubled = false;
+      reading = false;
+      modes.remove(Mode.NO_HISTORY);
+      modes.remove(Mode.NO_OLD_READS);
+      modes.add(Mode.SHARDS);
+    }
+
+    @Override
+    void plan() {
+      underLoad(100, 200, () -> armed = true);
+    }
+
+    @Override
+    Store connect(SimNode node) {
+      return new ForwardingStore(super.connect(node)) {
+        @Override
+        public CompletableFuture<Void> scan(
+            String copy, long version, KeyRange range, Consumer<Rows> pages) {
+          boolean accounts = copy.equals("replica-1") && Keys.table(range.from()) == Keys.ACCOUNTS;
+          struck = armed && accounts && struck < 0 ? version : struck;
+          if (!accounts || version != struck) {
+            return super.scan(copy, version, range, pages);
+          }
+          world.mark(range.contains(0) ? "served" : "collected");
+          return range.contains(0)
+              ? super.scan(copy, version, range, page -> pages.accept(told(page)))
+              : CompletableFuture.failedFuture(
+                  new StoreException(StoreException.Kind.COLLECTED, "too old"));
+        }
+      };
+    }
+
+    private Rows told(Rows page) {
+      Rows rows = new Rows(page.version(), page.size());
+      for (int i = 0; i < page.size(); i++) {
+        long key = page.keys().get(i);
+        rows.add(key, wrong && key == 0 ? "987654321".getBytes(UTF_8) : page.values().get(i));
+      }
+      return rows;
+    }
+
+    @Override
+    void judge(RunState report) {
+      if (wrong) {
+        boolean passed = report.ending().verdict() == Verdict.PASS;
+        require(!passed, Broken.Invariant.PASS_EARNED, "a wrong row was read", report);
+      } else {
+        requirePass(report);
+      }
+    }
+  }
+}
