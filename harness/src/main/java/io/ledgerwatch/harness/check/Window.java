@@ -1,14 +1,14 @@
 package io.ledgerwatch.harness.check;
 
-import java.util.ArrayDeque;
-import java.util.Queue;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Heartbeat;
 import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
