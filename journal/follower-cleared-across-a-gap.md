@@ -8,3 +8,6 @@ Found by a model tester of the core. A credit was misrouted in a gap of every co
 The first try looked only at gaps since the copy's last snapshot, but that snapshot can itself lie after the gap.
 
 **Test.** `GapSimulationTest.aFollowerIsNotClearedByEquallingTheMembersWrongSnapshots`.
+
+**Open.** On loaded cores the tester's case often ends as `history-lost` with no finding: in four runs of four with this fix, and one of two before it.
+No check had failed when they closed, and the cause is not known. So only the simulation has shown the fix.
