@@ -16,9 +16,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.agrona.collections.Long2LongCounterMap;
 import org.jspecify.annotations.Nullable;
 
@@ -65,9 +68,59 @@ record Step(
               copy.rows(through, slots), (was, is) -> Differences.between(was, is, slots.isScan()))
           .thenCompose(
               turned ->
-                  unmerged(turned)
-                      .thenCompose(
-                          changes -> likeliest(after, through, turned, changes, suspects)));
+                  logged(turned)
+                      .thenCompose(logged -> read(after, through, turned, logged, suspects)));
+    }
+
+    /**
+     * A slot passes over aborts from long before the step, which the log may have let go. A
+     * transfer with no outcome is not in the step if the others explain its accounts too.
+     */
+    private CompletableFuture<Step> read(
+        long after,
+        long through,
+        Changes turned,
+        Map<TransferColumns.Id, Transfer> logged,
+        long[] suspects) {
+      List<TransferColumns.Id> open = open(turned, logged);
+      Changes changes = unmerged(turned, logged);
+      if (open.isEmpty()) {
+        return likeliest(after, through, turned, changes, suspects);
+      }
+      List<Receipt> drawn =
+          open.stream().map(id -> intents.draw(id.stream(), id.sequence())).toList();
+      if (mayCancel(drawn)) {
+        throw noOutcome(open);
+      }
+      LongStream accounts =
+          drawn.stream().flatMapToLong(one -> LongStream.of(one.from(), one.to()));
+      return complete(
+              after,
+              through,
+              turned,
+              changes,
+              LongStream.concat(LongStream.of(suspects), accounts).sorted().toArray())
+          .thenApply(
+              step -> {
+                if (!step.isSound()) {
+                  throw noOutcome(open);
+                }
+                return step;
+              });
+    }
+
+    /** Whether some of them go round in a circle, without which they must change a balance. */
+    private static boolean mayCancel(List<Receipt> transfers) {
+      List<Receipt> left = new ArrayList<>(transfers);
+      for (boolean shrank = true; shrank; ) {
+        Set<Long> credited = left.stream().map(Receipt::to).collect(Collectors.toSet());
+        shrank = left.removeIf(one -> !credited.contains(one.from()));
+      }
+      return !left.isEmpty();
+    }
+
+    private static RuntimeException noOutcome(List<TransferColumns.Id> open) {
+      return Waits.notYet("the log has no outcome of transfer " + open.get(0).name());
     }
 
     /**
@@ -96,27 +149,49 @@ record Step(
 
     /** Changes to slots, each with the receipts before it that the log says it passed over. */
     CompletableFuture<Changes> unmerged(Changes turned) {
-      List<Turn> turns = IntStream.range(0, turned.size()).mapToObj(i -> turn(turned, i)).toList();
-      List<TransferColumns.Id> between = new ArrayList<>();
-      turns.forEach(turn -> between.addAll(turn.between()));
-      return TransferColumns.logged(ledger, between, ring)
+      return logged(turned)
           .thenApply(
               logged -> {
-                Changes changes = new Changes(turned.size() * 3);
-                byte[] buffer = new byte[Receipt.MAX_LENGTH];
-                for (int i = 0; i < turned.size(); i++) {
-                  long at = turned.versions().get(i);
-                  long slot = turned.keys().get(i);
-                  byte[] value = turned.before().get(i);
-                  for (Receipt hidden : overwritten(turns.get(i), logged)) {
-                    byte[] next = Arrays.copyOf(buffer, hidden.write(buffer));
-                    changes.add(at, slot, value, next);
-                    value = next;
-                  }
-                  changes.add(at, slot, value, turned.after().get(i));
+                List<TransferColumns.Id> open = open(turned, logged);
+                if (!open.isEmpty()) {
+                  throw noOutcome(open);
                 }
-                return changes;
+                return unmerged(turned, logged);
               });
+    }
+
+    private Stream<TransferColumns.Id> between(Changes turned) {
+      return IntStream.range(0, turned.size())
+          .boxed()
+          .flatMap(i -> turn(turned, i).between().stream());
+    }
+
+    private CompletableFuture<Map<TransferColumns.Id, Transfer>> logged(Changes turned) {
+      return TransferColumns.logged(ledger, between(turned).toList(), ring);
+    }
+
+    private List<TransferColumns.Id> open(
+        Changes turned, Map<TransferColumns.Id, Transfer> logged) {
+      return between(turned)
+          .filter(id -> !logged.containsKey(id) || logged.get(id).outcome() == Outcome.UNKNOWN)
+          .toList();
+    }
+
+    private Changes unmerged(Changes turned, Map<TransferColumns.Id, Transfer> logged) {
+      Changes changes = new Changes(turned.size() * 3);
+      byte[] buffer = new byte[Receipt.MAX_LENGTH];
+      for (int i = 0; i < turned.size(); i++) {
+        long at = turned.versions().get(i);
+        long slot = turned.keys().get(i);
+        byte[] value = turned.before().get(i);
+        for (Receipt hidden : overwritten(turn(turned, i), logged)) {
+          byte[] next = Arrays.copyOf(buffer, hidden.write(buffer));
+          changes.add(at, slot, value, next);
+          value = next;
+        }
+        changes.add(at, slot, value, turned.after().get(i));
+      }
+      return changes;
     }
 
     /**
@@ -191,10 +266,7 @@ record Step(
       List<Receipt> receipts = new ArrayList<>();
       for (TransferColumns.Id id : turn.between()) {
         Transfer transfer = logged.get(id);
-        if (transfer == null || transfer.outcome() == Outcome.UNKNOWN) {
-          throw Waits.notYet("the log has no outcome of transfer " + id.name());
-        }
-        if (transfer.outcome() == Outcome.COMMITTED) {
+        if (transfer != null && transfer.outcome() == Outcome.COMMITTED) {
           receipts.add(transfer.receipt());
         }
       }

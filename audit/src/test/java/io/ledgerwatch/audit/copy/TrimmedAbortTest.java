@@ -7,13 +7,9 @@ import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Transfer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TrimmedAbortTest {
   @Test
-  @ExpectedToFail(
-      value = "with no row history, a window waits for an abort that was verified and trimmed",
-      withExceptions = AssertionError.class)
   void aWindowNeedsNoRecordFromBeforeIt() {
     Model model = new Model(0, 4, CopyKind.MEMBER.with(CopyKind.History.NONE));
     model.clock.pass(500);
@@ -25,5 +21,19 @@ class TrimmedAbortTest {
     model.clock.pass(500);
     assertThat(model.listed(model.uniform(), KeyRange.ALL, after, model.source.lastHeartbeat()))
         .isPresent();
+  }
+
+  @Test
+  void aWindowWaitsForTheRecordOfACommitInIt() {
+    Model model = new Model(0, 4, CopyKind.MEMBER.with(CopyKind.History.NONE));
+    model.clock.pass(500);
+    long after = model.source.lastHeartbeat();
+    model.clock.pass(50);
+    model.source.log.replaceAll(
+        (id, one) -> one.version() > after ? Transfer.unknown(one.stream(), one.receipt()) : one);
+    model.clock.pass(450);
+
+    assertThat(model.listed(model.uniform(), KeyRange.ALL, after, model.source.lastHeartbeat()))
+        .isEmpty();
   }
 }
