@@ -1,5 +1,9 @@
-# `verified_through` goes past a damaged receipt
+# `verified_through` went past a damaged receipt
 
 **Found by** a model tester of the fixes. A receipt was deleted at rest. The run failed rightly, with bounds, but `verified_through` for that copy lay 10 s beyond them.
 
-That figure goes by the windows that passed, and the [check of slots](member-receipts-damaged-at-rest.md) marks none as failed. Open: no fix was tried, and it has no test.
+**Cause.** That figure goes by the windows that passed. Not every snapshot reads the slots, and the [check of slots](member-receipts-damaged-at-rest.md) marks no window as failed.
+
+**Fix.** `RunState` takes the figure of a copy with a `damaged-row` back to that finding's `good_through`. Marking the window would not do, as the damage can be older than it.
+
+**Test.** `DamagedSlotsSimulationTest`.

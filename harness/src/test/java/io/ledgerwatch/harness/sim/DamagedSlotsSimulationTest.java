@@ -37,6 +37,7 @@ class DamagedSlotsSimulationTest {
 
     private final Harm harm;
     private boolean struck;
+    private long damagedAt;
 
     Damage(long seed) {
       super(seed, false);
@@ -46,7 +47,13 @@ class DamagedSlotsSimulationTest {
 
     @Override
     void plan() {
-      underLoad(1000, 6000, () -> struck = strike(cluster.copy(VICTIM)));
+      underLoad(
+          1000,
+          6000,
+          () -> {
+            struck = strike(cluster.copy(VICTIM));
+            damagedAt = cluster.copy("primary").newest();
+          });
     }
 
     private boolean strike(SimCopy copy) {
@@ -73,6 +80,11 @@ class DamagedSlotsSimulationTest {
           report.findings().stream().allMatch(one -> one.copies().equals(List.of(VICTIM))),
           Invariant.NO_FALSE_ALARM,
           "a sound copy is blamed",
+          report);
+      require(
+          report.verifiedThrough().getOrDefault(VICTIM, 0L) <= damagedAt,
+          Invariant.RIGHT_FINDING,
+          "verified past the damage at " + damagedAt,
           report);
     }
   }

@@ -156,7 +156,7 @@ public final class SimCopy {
     return positions.lastKey();
   }
 
-  long newest() {
+  public long newest() {
     return positionOf(version());
   }
 
@@ -199,8 +199,17 @@ public final class SimCopy {
     return changed;
   }
 
+  /** The keys of the slots that hold a transfer, in order. */
+  public List<Long> slotsWithReceipts() {
+    catchUp();
+    return rows.values().stream()
+        .filter(cell -> Keys.table(cell.key) == Keys.RECEIPTS && !cell.stored.endsWith(" 0"))
+        .map(cell -> cell.key)
+        .toList();
+  }
+
   /** Changes a stored row in place. */
-  void rot(long key, String value) {
+  public void rot(long key, String value) {
     catchUp();
     rows.get(key).stored = value;
   }
