@@ -14,6 +14,7 @@ import io.ledgerwatch.api.Keys;
 public final class Streams {
   public static final int MAX_WORKERS = (1 << 20) - 1;
   public static final int MAX_EPOCH = (1 << 20) - 1;
+  public static final int MIN_SLOTS = 64;
   public static final int MAX_SLOTS = 1 << 16;
 
   private Streams() {}

@@ -117,7 +117,7 @@ public record RunSpec(
     // In a large fleet a slot is busy for half a second, and half of the attempts abort.
     // A small run may have a small, hot bank, where a commit takes many attempts.
     long inFlight = rate == 0 ? 1 << 17 : Math.max(2 * rate, Math.min(8 * rate, 1 << 15));
-    long ring = Math.min(4096, Math.max(64, Long.highestOneBit(inFlight / workers)));
+    long ring = Math.min(4096, Math.max(Streams.MIN_SLOTS, Long.highestOneBit(inFlight / workers)));
     long kept = rate == 0 ? MOST_KEPT_SLOTS : Math.min(MOST_KEPT_SLOTS, KEPT_SLOTS_PER_RATE * rate);
     long longRing = Math.min(Streams.MAX_SLOTS, Long.highestOneBit(kept / workers));
     return (int) (keepsReceipts ? Math.max(ring, longRing) : ring);

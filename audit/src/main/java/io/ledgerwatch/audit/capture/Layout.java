@@ -63,9 +63,19 @@ public final class Layout {
     return Copies.historySource(store, copy);
   }
 
-  /** The copy to ask about that history. Each of those that share one can tell of it. */
-  public String historyHolder(String copy) {
-    return Copies.borrowers(store).contains(copy) ? source(copy) : copy;
+  /** The copies to ask about that history, in turn. Each of those that share one can tell of it. */
+  public List<String> historyHolders(String copy) {
+    if (hasOwnSlots(copy)) {
+      return List.of(copy);
+    }
+    return kind(source(copy)).history() == CopyKind.History.SHARED
+        ? Copies.lenders(store)
+        : List.of(source(copy));
+  }
+
+  /** Whether a copy can borrow another member's history while its source is away. */
+  public boolean hasOtherLenders(String copy) {
+    return !hasOwnSlots(copy) && Copies.lenders(store).size() > 1;
   }
 
   /** Whether a copy's positions are the ones that findings use. */

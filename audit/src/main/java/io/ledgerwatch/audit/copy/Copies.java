@@ -83,9 +83,13 @@ public final class Copies {
       boolean lists = store.kind(name).history() != History.NONE;
       standIns.put(name, derived(new Ungrouped(own, lists, order, steps(own, given)), name, given));
     }
+    List<Copy> members =
+        lenders(store).stream()
+            .map(name -> standIns.getOrDefault(name, new Copy.Plain(store, name)))
+            .toList();
+    boolean shared = store.kind(lenders(store).get(0)).history() == History.SHARED;
+    Copy lender = members.size() == 1 ? members.get(0) : new Lenders(members, shared, waits);
     for (String name : borrowers(store)) {
-      String source = historySource(store, name);
-      Copy lender = standIns.getOrDefault(source, new Copy.Plain(store, source));
       CurrentSnapshots present = new CurrentSnapshots(store, name);
       CopyKind kind = store.kind(name);
       boolean exact = exactPositions(store, name);
@@ -96,6 +100,7 @@ public final class Copies {
               ledger,
               lender,
               exact,
+              kind.ordered(),
               bank,
               slots,
               waits,
@@ -183,6 +188,25 @@ public final class Copies {
     return store.kind(historySource(store, copy)).history() != History.NONE;
   }
 
+  /** The members that can lend their history, in the order in which they are asked. */
+  public static List<String> lenders(Store store) {
+    CopyKind first = store.kind(lender(store).orElseThrow());
+    return names(store, first::equals).stream()
+        .filter(copy -> !(copy.equals("follower") && hasStreamFed(store)))
+        .limit(
+            store.promises().contains(Promise.SAME_POSITIONS) && first.history() != History.NONE
+                ? Long.MAX_VALUE
+                : 1)
+        .toList();
+  }
+
+  /** Whether Ledgerwatch builds a follower itself, from the store's change stream. */
+  public static boolean hasStreamFed(Store store) {
+    return store.changeStream().isPresent()
+        && store.copies().contains("follower")
+        && !store.kind("follower").downstream();
+  }
+
   /** The copies that are shown in a member's history, less what they are seen to lack. */
   public static List<String> borrowers(Store store) {
     return names(store, Copies::borrows);
@@ -251,6 +275,19 @@ public final class Copies {
         "rows are not known to arrive in order, so a missing or old row cannot be told from a late"
             + " one. It holds up the audit until it is right, and is no violation. If they do"
             + " arrive in order, say ordered = true.");
+    lender(store)
+        .filter(
+            first ->
+                lenders(store).size() == 1
+                    && names(store, kind -> !kind.downstream()).size()
+                        > (hasStreamFed(store) ? 2 : 1))
+        .ifPresent(
+            first ->
+                note.accept(
+                    Copies::borrows,
+                    "rows were not read while "
+                        + first
+                        + " was away. A wrong row that healed in such a time can have been missed."));
     return notes;
   }
 

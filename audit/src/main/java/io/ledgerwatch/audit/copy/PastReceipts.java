@@ -9,6 +9,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
@@ -73,6 +74,14 @@ final class PastReceipts {
     long stream = Streams.ofSlotKey(slot);
     return Streams.isSlotOf(slot, receipt.sequence(), slots)
         && (receipt.fences() || receipt.equals(intents.draw(stream, receipt.sequence())));
+  }
+
+  /** Whether a worker could have written it, with any seed, any bank and a ring of any size. */
+  static boolean fitsSomeRun(long slot, Receipt receipt) {
+    return Streams.epoch(Streams.ofSlotKey(slot)) > 0
+        && (receipt.fences() || receipt.from() != receipt.to())
+        && IntStream.iterate(Streams.MIN_SLOTS, ring -> ring <= Streams.MAX_SLOTS, ring -> 2 * ring)
+            .anyMatch(ring -> Streams.isSlotOf(slot, receipt.sequence(), ring));
   }
 
   boolean hasCommitOf(long stream) {

@@ -24,6 +24,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
@@ -49,6 +50,7 @@ final class StorePast {
   private final Waits waits;
   private final Bank bank;
   private final boolean exact;
+  private final boolean ordered;
   private final Supplier<Optional<Notebook.Mark>> handedOn;
   private final LongPredicate leftOver;
   private final PastReceipts receipts;
@@ -76,12 +78,16 @@ final class StorePast {
   private long lastHeartbeat;
   private long heartbeatBefore;
 
-  /** {@code exact} says whether the lender lists every value. If not, any balance may have been. */
+  /**
+   * {@code exact} says whether the lender lists every value. If not, any balance may have been.
+   * {@code ordered} says whether the follower gets its rows in order.
+   */
   StorePast(
       Store store,
       Ledger ledger,
       Copy lender,
       boolean exact,
+      boolean ordered,
       Bank bank,
       int slots,
       Waits waits,
@@ -92,6 +98,7 @@ final class StorePast {
     this.slots = slots;
     this.lender = lender;
     this.exact = exact;
+    this.ordered = ordered;
     this.bank = bank;
     this.waits = waits;
     this.handedOn = handedOn;
@@ -111,19 +118,16 @@ final class StorePast {
       return completedFuture(new int[0]);
     }
     return catchUp(after)
-        .thenApply(read -> unknown.get())
         .thenCompose(
-            rows ->
-                rows.length == 0 || !exact
-                    ? completedFuture(rows)
-                    : catchUpWithNow(after)
-                        .thenCompose(read -> noteEarlier(keys, values))
-                        .thenApply(noted -> unknown.get()));
+            read ->
+                exact && unknown.get().length > 0 ? catchUpWithNow(after) : completedFuture(null))
+        .thenCompose(read -> noteEarlier(keys, values))
+        .thenApply(noted -> unknown.get());
   }
 
   /**
-   * A queue may bring an earlier run's receipts at any time. With the same seed they are as drawn,
-   * but neither the store nor the log has their stream.
+   * A queue may bring an earlier run's receipts at any time. Neither the store nor the log has
+   * their stream. With the same seed they are as drawn; with another they only have the form.
    */
   private synchronized CompletableFuture<Void> noteEarlier(Longs keys, Values values) {
     List<TransferColumns.Id> strangers = new ArrayList<>();
@@ -131,21 +135,43 @@ final class StorePast {
       long key = keys.get(i);
       Receipt receipt = Text.isSlot(key) ? Receipt.read(values, i) : null;
       if (receipt != null
-          && receipts.isAsDrawn(key, receipt)
+          && (ordered ? receipts.isAsDrawn(key, receipt) : PastReceipts.fitsSomeRun(key, receipt))
           && !receipts.hasCommitOf(Streams.ofSlotKey(key))) {
         strangers.add(new TransferColumns.Id(key, receipt.sequence()));
       }
     }
     return TransferColumns.logged(ledger, strangers, slots)
-        .thenAccept(
-            logged ->
-                strangers.stream()
-                    .filter(id -> !logged.containsKey(id))
-                    .forEach(this::noteEarlier));
+        .thenCompose(
+            logged -> {
+              Set<Long> streams = new TreeSet<>();
+              strangers.forEach(id -> streams.add(id.stream()));
+              logged.keySet().forEach(id -> streams.remove(id.stream()));
+              CompletableFuture<Void> all = completedFuture(null);
+              for (long stream : streams) {
+                all = all.thenCompose(before -> noteIfNoSlots(stream));
+              }
+              return all;
+            });
   }
 
-  private synchronized void noteEarlier(TransferColumns.Id transfer) {
-    earlier.add(transfer.stream());
+  /**
+   * A stream's commits may lie in history that this auditor has not read, so the slots are asked.
+   */
+  private CompletableFuture<Void> noteIfNoSlots(long stream) {
+    return (exact ? completedFuture(cursor()) : lender.newest())
+        .thenCompose(position -> lender.rows(position, WantedRows.all(Streams.slotKeys(stream))))
+        .thenAccept(
+            rows -> {
+              if (rows.size() == 0) {
+                noteEarlier(stream);
+              }
+            });
+  }
+
+  private synchronized void noteEarlier(long stream) {
+    if (!receipts.hasCommitOf(stream)) {
+      earlier.add(stream);
+    }
   }
 
   /** Reads the lender's history as far as it goes. */

@@ -210,6 +210,45 @@ class InventionsTest {
   }
 
   @Test
+  void soIsOneOfAnotherSeedAndRingButNotOneThatNoWorkerWrites() {
+    long stream = Streams.id(1, 2026);
+    for (CopyKind kind : List.of(MIRROR, ROWS)) {
+      start(15, kind);
+      model.write(Streams.slotKey(stream, 100, 64), "100 4000 2 3");
+      assertThat(found()).isEmpty();
+      model.source.loaded = false;
+      audit(1500);
+      assertThat(found()).isEmpty();
+    }
+    for (String junk : List.of("7 1 2 3", "5 2 2 3", "five")) {
+      start(15, MIRROR);
+      model.write(Streams.slotKey(stream, 5, 512), junk);
+      assertThat(found()).singleElement().asString().endsWith(junk);
+    }
+  }
+
+  @Test
+  void aNewAuditorTakesNoIdleStreamOfThisRunForAnEarlierRuns() {
+    start(15, MIRROR);
+    model.source.loaded = false;
+    audit(2500);
+    long position = changeAuditor();
+    long stream = model.source.log.values().iterator().next().stream();
+    long slot = Streams.slotKey(stream, 99999, 512);
+    String right = model.rows.get(slot);
+    model.write(slot, "99999 1 2 3");
+    model.write(slot, right);
+    model.clock.pass(1500);
+
+    assertThat(
+            model
+                .listed(store, KeyRange.single(slot), position, model.source.lastHeartbeat())
+                .orElseThrow()
+                .size())
+        .isOne();
+  }
+
+  @Test
   void aReloadAndAReplayOfTheWholeRunAreLegalAlsoForANewAuditorAndAcrossAGap() {
     start(5, MIRROR);
     replayFromTheStart();

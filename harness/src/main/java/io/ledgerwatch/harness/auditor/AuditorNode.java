@@ -108,15 +108,11 @@ public final class AuditorNode {
     roster = Roster.of(spec);
     int rank = roster.candidates().indexOf(network.self());
     Store plain = given.store();
-    boolean streamFed =
-        plain.changeStream().isPresent()
-            && plain.copies().contains("follower")
-            && !plain.kind("follower").downstream();
     Setting setting =
         new Setting(
             spec.bank(),
             plain.copies(),
-            streamFed,
+            Copies.hasStreamFed(plain),
             Copies.exactPositions(plain, plain.copies().get(0)),
             Copies.borrowers(plain),
             spec.slots());

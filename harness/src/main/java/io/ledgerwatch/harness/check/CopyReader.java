@@ -41,6 +41,7 @@ import org.jspecify.annotations.Nullable;
 public final class CopyReader {
   private static final Duration RETRY = Duration.ofMillis(200);
   private static final Duration LOOK_AGAIN = Duration.ofMillis(30);
+  private static final Duration TOKEN_LIMIT = Duration.ofMillis(750);
 
   private final ClosableLoop scope;
   private final Auditors auditors;
@@ -267,8 +268,16 @@ public final class CopyReader {
     }
   }
 
-  /** A read belongs to a history only if the copy gave that token both before and after it. */
+  /** A read that another member may have lent needs no token of a source that is away. */
   private CompletableFuture<Boolean> wasOfKnownHistory(Piece read, @Nullable Heartbeat anchor) {
+    CompletableFuture<Boolean> known = keptItsToken(read, anchor);
+    return auditors.layout().hasOtherLenders(copy)
+        ? auditors.patience().within(scope, TOKEN_LIMIT, known).thenApply(was -> was.orElse(true))
+        : known;
+  }
+
+  /** A read belongs to a history only if the copy gave that token both before and after it. */
+  private CompletableFuture<Boolean> keptItsToken(Piece read, @Nullable Heartbeat anchor) {
     return holes
         .state()
         .thenCompose(

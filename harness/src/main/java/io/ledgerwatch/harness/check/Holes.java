@@ -29,20 +29,23 @@ final class Holes {
   private final Auditors auditors;
   private final FactKeeper keeper;
   private final String copy;
-  private final String holder;
+  private final List<String> holders;
   private final Set<Hole> known = new LinkedHashSet<>();
+
+  /** The one of them that last answered. */
+  private String holder;
 
   Holes(Auditors auditors, FactKeeper keeper, String copy) {
     this.auditors = auditors;
     this.keeper = keeper;
     this.copy = copy;
-    holder = auditors.layout().historyHolder(copy);
+    holders = auditors.layout().historyHolders(copy);
+    holder = holders.get(0);
   }
 
   /** The state of the history that serves the copy. */
   CompletableFuture<CopyState> state() {
-    return auditors
-        .state(holder)
+    return stateFrom(0)
         .thenApply(
             state -> {
               if (state.history().isEmpty() && !coverage().served().isEmpty()) {
@@ -50,6 +53,20 @@ final class Holes {
               }
               return state;
             });
+  }
+
+  private CompletableFuture<CopyState> stateFrom(int index) {
+    CompletableFuture<CopyState> state =
+        auditors
+            .state(holders.get(index))
+            .thenApply(
+                answer -> {
+                  holder = holders.get(index);
+                  return answer;
+                });
+    return index + 1 == holders.size()
+        ? state
+        : state.exceptionallyCompose(away -> stateFrom(index + 1));
   }
 
   List<Hole> in(Piece work) {
