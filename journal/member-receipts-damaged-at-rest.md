@@ -11,7 +11,6 @@ A receipt that is read or replaced must also be the one that its stream draws. I
 So under load there is one only where snapshots have room. The new test also showed an older fault: with no row history, a slot that had lost its receipt seemed to pass over old transfers,
 and the sound copies were blamed for lacking them. `Step` now lets the accounts decide.
 
-**Left.** After a gap in every copy's history there is no sum, and the next scans are held only against each other and the intents. A receipt that all copies lose in that gap, in a stream that has ended, is missed.
-The log could show it; that was not built.
+After a gap in every copy's history there is no sum, so [the log takes its place](receipt-lost-in-a-gap.md).
 
 **Test.** `DamagedSlotsSimulationTest`.

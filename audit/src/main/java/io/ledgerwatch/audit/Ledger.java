@@ -33,7 +33,8 @@ public interface Ledger {
    *     that is not named has only empty slots
    * @param due for each stream, a sequence number. Only transfers below it count, as later ones may
    *     have committed after the slots were read. All of a stream that is not named count if it is
-   *     retired, and none otherwise
+   *     retired, and none otherwise. With {@link Long#MAX_VALUE}, every slot of a retired stream is
+   *     judged by itself
    */
   CompletableFuture<Loss> lost(Map<Long, long[]> reached, Map<Long, Long> due);
 

@@ -2,9 +2,14 @@ package io.ledgerwatch.audit.capture;
 
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Rows;
+import io.ledgerwatch.audit.Receipt;
+import io.ledgerwatch.audit.Streams;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** A store's answer to one piece, page by page: rows for a snapshot, changes for history. */
 public record Capture(List<Rows> rows, List<Changes> changes) {
@@ -62,5 +67,20 @@ public record Capture(List<Rows> rows, List<Changes> changes) {
       }
     }
     return some;
+  }
+
+  /** For each stream, what each slot of its ring has {@link Receipt#reached}. */
+  public Map<Long, long[]> reached(int slots) {
+    Map<Long, long[]> reached = new HashMap<>();
+    Rows held = rowsIn(KeyRange.table(Keys.RECEIPTS));
+    for (int i = 0; i < held.size(); i++) {
+      long stream = Streams.ofSlotKey(held.keys().get(i));
+      long slot = held.keys().get(i) - Streams.slotKeys(stream).from();
+      if (slot < slots) {
+        reached.computeIfAbsent(stream, none -> new long[slots])[(int) slot] =
+            Receipt.reached(Receipt.read(held.values(), i));
+      }
+    }
+    return reached;
   }
 }

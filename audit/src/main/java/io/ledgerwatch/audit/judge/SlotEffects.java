@@ -18,6 +18,11 @@ final class SlotEffects {
 
   /** Rewrites a list of anomalies with their filings. Its order makes no difference. */
   static void apply(Setting setting, List<Map.Entry<Anomaly, Filing>> all) {
+    List<Exhibit> exhibits = all.stream().map(entry -> entry.getValue().exhibit()).toList();
+    all.removeIf(
+        entry ->
+            exhibits.stream()
+                .anyMatch(cause -> lostOnlyReceipts(cause, entry.getValue().exhibit())));
     List<Map.Entry<Anomaly, Filing>> given = List.copyOf(all);
     all.removeIf(
         entry ->
@@ -37,6 +42,15 @@ final class SlotEffects {
             .ifPresent(cause -> restate(all, entry, loss, cause));
       }
     }
+  }
+
+  /** Transfers that seem lost were in the balances when their receipts were seen to be gone. */
+  private static boolean lostOnlyReceipts(Exhibit cause, Exhibit effect) {
+    return cause instanceof Exhibit.Stored slot
+        && StoredRule.LOG.equals(slot.witness())
+        && effect instanceof Exhibit.Loss loss
+        && loss.fork() == null
+        && loss.position() <= slot.through();
   }
 
   /** The rows of a borrower that has skipped a commit cannot be rolled back by the lender's. */

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A slot or a marker holds what the last commit left in it, and a receipt is its intent. */
 public final class StoredRule {
+  /** The witness of a slot that every copy has lost, while their balances were the log's. */
+  public static final String LOG = "the intent log";
+
   private StoredRule() {}
 
   /** Whether a row is a slot, and holds neither a fence nor a transfer that its stream draws. */

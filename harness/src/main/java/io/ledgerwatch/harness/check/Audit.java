@@ -3,6 +3,7 @@ package io.ledgerwatch.harness.check;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Heartbeat;
+import io.ledgerwatch.audit.Ledger;
 import io.ledgerwatch.audit.Tally;
 import io.ledgerwatch.audit.capture.Layout;
 import io.ledgerwatch.audit.join.Join;
@@ -65,6 +66,7 @@ public final class Audit {
       Loop loop,
       RunSpec spec,
       Store store,
+      Ledger log,
       Auditors auditors,
       FactKeeper keeper,
       Progress from,
@@ -81,7 +83,6 @@ public final class Audit {
     reads = new ReadAudit(from.window(), copy -> layout.kind(copy).downstream());
     doubts = new DoubtAudit(scope, auditors, windows, keeper);
     paths = new PathAudit(scope, store, keeper, windows::latestPosition);
-    slots = new SlotAudit(scope, auditors, windows, keeper, this::isQuiet);
     PartAudit parts = new PartAudit(windows, this::advance);
     checks = new Checks(spec.bank(), layout, windows, reads, parts, keeper, loop::nanoTime);
     for (String copy : layout.copies()) {
@@ -96,6 +97,9 @@ public final class Audit {
     ledger =
         new LedgerAudit(
             scope, auditors, windows, keeper, from, spec.slots(), heartbeatsSent, this::advance);
+    LoggedSlots logged =
+        new LoggedSlots(scope, auditors, windows, keeper, log, ledger, heartbeatsSent);
+    slots = new SlotAudit(scope, auditors, windows, keeper, logged, this::isQuiet);
   }
 
   public void close() {
@@ -148,7 +152,9 @@ public final class Audit {
   /** Ends a window at an acknowledged heartbeat, and says whether it was a new one. */
   public boolean mark(Heartbeat heartbeat, int sent, boolean needsSnapshot) {
     long now = scope.nanoTime();
-    boolean due = snapshotPeriod.isOver(now - snapshotMarkedAt, copies.values());
+    boolean due =
+        (slots.wantsAScan(sent) && lastCommon <= checkedThrough())
+            || snapshotPeriod.isOver(now - snapshotMarkedAt, copies.values());
     return add(new Window(heartbeat, now, sent, needsSnapshot || due), needsSnapshot);
   }
 

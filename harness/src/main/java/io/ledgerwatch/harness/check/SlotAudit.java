@@ -33,21 +33,34 @@ final class SlotAudit {
   private final FactKeeper keeper;
   private final SlotSums sums;
   private final SlotExaminer examiner;
+  private final LoggedSlots logged;
   private final List<String> copies;
   private long scanMarkedAt;
+  private int scanSent;
   private long scanNanos;
   private boolean closing;
 
   /** {@code quiet} says whether no other check has failed, in any window. */
   SlotAudit(
-      Loop loop, Auditors auditors, Windows windows, FactKeeper keeper, BooleanSupplier quiet) {
+      Loop loop,
+      Auditors auditors,
+      Windows windows,
+      FactKeeper keeper,
+      LoggedSlots logged,
+      BooleanSupplier quiet) {
     Layout layout = auditors.layout();
     this.windows = windows;
     this.keeper = keeper;
+    this.logged = logged;
     sums = new SlotSums(layout);
     examiner = new SlotExaminer(loop, auditors, windows, keeper, quiet);
     copies = layout.copies().stream().filter(layout::hasOwnSlots).toList();
     scanMarkedAt = loop.nanoTime();
+  }
+
+  /** Whether the heartbeat with this number should end in a snapshot, whatever the period. */
+  boolean wantsAScan(int sent) {
+    return logged.wantsAScan(sent, scanSent);
   }
 
   /** Decides whether a new window's snapshots take in the slots. From the close on, all do. */
@@ -55,9 +68,12 @@ final class SlotAudit {
     closing |= closes;
     long rest = Math.max(LEAST_REST_NANOS, REST_FACTOR * scanNanos);
     boolean due = window.common && window.markedAt - scanMarkedAt >= rest;
-    if (closing || (due && snapshotNanos > 0 && snapshotNanos + scanNanos < ROOM_NANOS)) {
+    if (closing
+        || (window.common && wantsAScan(window.sent))
+        || (due && snapshotNanos > 0 && snapshotNanos + scanNanos < ROOM_NANOS)) {
       window.scansSlots = true;
       scanMarkedAt = window.markedAt;
+      scanSent = window.common ? window.sent : scanSent;
     }
   }
 
@@ -90,10 +106,18 @@ final class SlotAudit {
       }
       // Only a heartbeat that every copy has can be the start of all their histories.
       if (scans.size() == copies.size()) {
-        totals = sums.totals(scans, windows.position(window));
+        Optional<SlotTotals> scanned =
+            logged.clear(window, sums.totals(scans, due, windows.position(window)), closing);
+        if (scanned.isEmpty()) {
+          return scanned;
+        }
+        totals = scanned.get();
         start = window;
         scanNanos = window.scanNanos;
       }
+    }
+    if (closing && totals.unprovenSince() != null) {
+      return Optional.empty();
     }
     return Optional.of(
         start.equals(end) ? totals : sums.carried(totals, SlotSums.of(histories(start, end))));

@@ -54,11 +54,13 @@ record SlotSums(Layout layout) {
   }
 
   /** The totals of scans that have passed. */
-  SlotTotals totals(Map<String, SlotTally> scans, long position) {
+  SlotTotals totals(Map<String, SlotTally> scans, SlotTotals due, long position) {
+    boolean broke = due.reached() == null && due.unprovenSince() == null;
     return new SlotTotals(
         plus(0L, scans.values().stream().map(SlotTally::reached)),
         plus(0L, texts(scans, copy -> true)),
-        position);
+        position,
+        broke ? Long.valueOf(due.scannedAt()) : due.unprovenSince());
   }
 
   /** Some totals, plus histories that begin at their heartbeat. */
@@ -66,7 +68,8 @@ record SlotSums(Layout layout) {
     return new SlotTotals(
         plus(totals.reached(), histories.values().stream().map(SlotTally::reached)),
         plus(totals.text(), texts(histories, layout::listsCommits)),
-        totals.scannedAt());
+        totals.scannedAt(),
+        totals.unprovenSince());
   }
 
   private boolean isDue(String copy, SlotTally scan, SlotTotals due) {

@@ -7,13 +7,20 @@ import org.jspecify.annotations.Nullable;
  * io.ledgerwatch.audit.capture.SlotTally}. A figure is null if no history has carried it there from
  * the last scan.
  *
- * @param scannedAt the position at which every copy's were last seen to be right
+ * @param scannedAt the position at which every copy's were last seen to be right, or alike
+ * @param unprovenSince the last scan before a gap in every copy's history, until a later one has
+ *     been held against the log; otherwise null
  */
-public record SlotTotals(@Nullable Long reached, @Nullable Long text, long scannedAt) {
-  public static final SlotTotals UNKNOWN = new SlotTotals(null, null, 0);
+public record SlotTotals(
+    @Nullable Long reached, @Nullable Long text, long scannedAt, @Nullable Long unprovenSince) {
+  public static final SlotTotals UNKNOWN = new SlotTotals(null, null, 0, null);
 
   /** No transfer has been sent yet. */
   public static SlotTotals opening(long position) {
-    return new SlotTotals(0L, null, position);
+    return new SlotTotals(0L, null, position, null);
+  }
+
+  public SlotTotals proven() {
+    return new SlotTotals(reached, text, scannedAt, null);
   }
 }

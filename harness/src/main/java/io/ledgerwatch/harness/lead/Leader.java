@@ -404,7 +404,15 @@ public final class Leader {
         || work.audit.progress().window() < progress.window()
         || (work.audit.ledger().isStranded() && keeper.facts().clean())) {
       Audit audit =
-          new Audit(scope, spec, tools.store(), auditors, keeper, progress, heartbeats::sent);
+          new Audit(
+              scope,
+              spec,
+              tools.store(),
+              tools.ledger(),
+              auditors,
+              keeper,
+              progress,
+              heartbeats::sent);
       Exhibit.Fork fork = resume ? heartbeats.fork() : null;
       audit.inherit(
           marks().stream()

@@ -1,14 +1,10 @@
 package io.ledgerwatch.harness.search;
 
-import io.ledgerwatch.api.KeyRange;
-import io.ledgerwatch.api.Keys;
-import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Ledger;
 import io.ledgerwatch.audit.LostAmounts;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Receipt;
-import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.capture.Capture;
@@ -73,7 +69,8 @@ final class LossCount {
     this.bank = bank;
     this.slots = slots;
     this.due = due;
-    reached = keptBy(holders, members.stream().map(this::reached).toList(), slots);
+    reached =
+        keptBy(holders, members.stream().map(member -> member.reached(slots)).toList(), slots);
     counted = ledger.lost(reached, due.decided());
   }
 
@@ -143,20 +140,6 @@ final class LossCount {
   /** Whether the log could count all of it. Ask only once {@link #first} has completed. */
   boolean isExact() {
     return counted.join().exact();
-  }
-
-  private Map<Long, long[]> reached(Capture capture) {
-    Map<Long, long[]> reached = new HashMap<>();
-    Rows rows = capture.rowsIn(KeyRange.table(Keys.RECEIPTS));
-    for (int i = 0; i < rows.size(); i++) {
-      long stream = Streams.ofSlotKey(rows.keys().get(i));
-      long slot = rows.keys().get(i) - Streams.slotKeys(stream).from();
-      if (slot < slots) {
-        reached.computeIfAbsent(stream, none -> new long[slots])[(int) slot] =
-            Receipt.reached(Receipt.read(rows.values(), i));
-      }
-    }
-    return reached;
   }
 
   /** How far each slot has got on at least so many members. */

@@ -49,21 +49,25 @@ public final class Specs {
   }
 
   static RunSpec delayed(RunSpec spec, Duration auditDelay) {
-    return with(spec, spec.keepLog(), spec.maxPause(), auditDelay);
+    return with(spec, spec.keepLog(), spec.maxPause(), auditDelay, spec.duration());
+  }
+
+  static RunSpec lasting(RunSpec spec, Duration load) {
+    return with(spec, spec.keepLog(), spec.maxPause(), spec.auditDelay(), load);
   }
 
   static RunSpec with(RunSpec spec, boolean keepLog, Duration maxPause) {
-    return with(spec, keepLog, maxPause, spec.auditDelay());
+    return with(spec, keepLog, maxPause, spec.auditDelay(), spec.duration());
   }
 
   private static RunSpec with(
-      RunSpec spec, boolean keepLog, Duration maxPause, Duration auditDelay) {
+      RunSpec spec, boolean keepLog, Duration maxPause, Duration auditDelay, Duration load) {
     return new RunSpec(
         spec.bank(),
         spec.workers(),
         spec.rate(),
         spec.likelyRate(),
-        spec.duration(),
+        load,
         auditDelay,
         keepLog,
         spec.minLoad(),

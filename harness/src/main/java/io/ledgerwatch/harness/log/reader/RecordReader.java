@@ -118,7 +118,8 @@ final class RecordReader {
         if (size / CALL_SLOTS >= calls.size()) {
           calls.add(new TreeMap<>());
         }
-        boolean retired = lister.closures().isRetired(stream);
+        boolean retired =
+            lister.closures().isRetired(stream) && due.getOrDefault(stream, 0L) != Long.MAX_VALUE;
         calls
             .get(calls.size() - 1)
             .put(stream, new LossSearch.Slots(slots, limit.getValue(), retired));
