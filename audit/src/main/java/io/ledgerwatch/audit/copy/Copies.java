@@ -202,8 +202,8 @@ public final class Copies {
 
   /** Whether Ledgerwatch builds a follower itself, from the store's change stream. */
   public static boolean hasStreamFed(Store store) {
-    return store.changeStream().isPresent()
-        && store.copies().contains("follower")
+    return store.copies().contains("follower")
+        && store.changeStream().isPresent()
         && !store.kind("follower").downstream();
   }
 

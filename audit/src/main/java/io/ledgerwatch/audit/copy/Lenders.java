@@ -6,7 +6,9 @@ import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Rows;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -28,6 +30,9 @@ final class Lenders implements Copy {
   private final AtomicBoolean choosing = new AtomicBoolean();
   private volatile int chosen;
 
+  /** The calls under way, each with its member. One that hangs must not hold up the next lender. */
+  private final Map<CompletableFuture<?>, Integer> open = new ConcurrentHashMap<>();
+
   /** The highest position that a member gave at the last choice. */
   private volatile long reached = SILENT;
 
@@ -40,37 +45,68 @@ final class Lenders implements Copy {
 
   @Override
   public CompletableFuture<Long> newest() {
-    return ask(Copy::newest);
+    return ask(new CompletableFuture<>(), Copy::newest);
   }
 
   @Override
   public CompletableFuture<Void> rows(long position, WantedRows wanted, Consumer<Rows> pages) {
-    return ask(member -> member.rows(position, wanted, pages));
+    CompletableFuture<Void> answer = new CompletableFuture<>();
+    return ask(answer, member -> member.rows(position, wanted, until(answer, pages)));
   }
 
   @Override
   public CompletableFuture<Void> changes(
       KeyRange range, long after, long through, Consumer<Changes> pages) {
-    return ask(member -> member.changes(range, after, through, pages));
+    CompletableFuture<Void> answer = new CompletableFuture<>();
+    return ask(answer, member -> member.changes(range, after, through, until(answer, pages)));
   }
 
   /** A gap is judged by the first member's token, so what another has dropped is waited for. */
-  private <T> CompletableFuture<T> ask(Function<Copy, CompletableFuture<T>> question) {
-    if (choosing.compareAndSet(false, true)) {
+  private <T> CompletableFuture<T> ask(
+      CompletableFuture<T> answer, Function<Copy, CompletableFuture<T>> question) {
+    int member = chosen;
+    CompletableFuture<T> asked = question.apply(members.get(member));
+    open.put(answer, member);
+    watch();
+    var unused =
+        asked.whenComplete(
+            (value, failure) -> {
+              open.remove(answer);
+              if (failure == null) {
+                answer.complete(value);
+              } else if (member > 0 && !shared && Waits.isCollected(failure)) {
+                answer.completeExceptionally(
+                    Waits.notYet("only the first member can have that history"));
+              } else {
+                answer.completeExceptionally(failure);
+              }
+            });
+    return answer;
+  }
+
+  /** The pages of a call that was given up are dropped. */
+  private static <T> Consumer<T> until(CompletableFuture<?> answer, Consumer<T> pages) {
+    return page -> {
+      if (!answer.isDone()) {
+        pages.accept(page);
+      }
+    };
+  }
+
+  /** Goes on for as long as calls are under way. */
+  private void watch() {
+    if (!open.isEmpty() && choosing.compareAndSet(false, true)) {
       var unused =
           choose()
               .thenCompose(done -> waits.afterMillis().apply(PERIOD_MILLIS))
-              .whenComplete((over, failure) -> choosing.set(false));
+              .whenComplete(
+                  (over, failure) -> {
+                    choosing.set(false);
+                    if (failure == null) {
+                      watch();
+                    }
+                  });
     }
-    int member = chosen;
-    return question
-        .apply(members.get(member))
-        .exceptionallyCompose(
-            failure ->
-                CompletableFuture.failedFuture(
-                    member > 0 && !shared && Waits.isCollected(failure)
-                        ? Waits.notYet("only the first member can have that history")
-                        : failure));
   }
 
   private CompletableFuture<Void> choose() {
@@ -100,6 +136,12 @@ final class Lenders implements Copy {
             .findFirst()
             .orElse(0);
     reached = highest;
+    open.forEach(
+        (answer, member) -> {
+          if (member != chosen) {
+            answer.completeExceptionally(Waits.notYet("another member lends its history now"));
+          }
+        });
   }
 
   private CompletableFuture<Long> position(Copy member) {

@@ -119,8 +119,9 @@ class LendersTest {
 
     CompletableFuture<Rows> read = store.read(Model.COPY, leftAt, new long[] {0});
 
-    assertThat(model.clock.await(read.handle((rows, failure) -> StoreException.of(failure).kind())))
-        .isEqualTo(StoreException.Kind.NOT_YET);
+    StoreException.Kind kind =
+        model.clock.await(read.handle((rows, failure) -> StoreException.of(failure).kind()));
+    assertThat(kind).isEqualTo(StoreException.Kind.NOT_YET);
   }
 
   @Test
