@@ -18,16 +18,16 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class SlotsAfterAGapSimulationTest {
   @Test
   void aReceiptOfAnEndedStreamThatEveryCopyLosesInAGapIsFound() {
-    assertThat(Schedules.requireAllHold(12, seed -> new Gap(seed, 11_000)))
+    assertThat(Schedules.requireAllHold(12, seed -> new Gap(seed, true)))
         .containsKeys(Stream.of(Lost.values()).map(Lost::name).toArray(String[]::new));
   }
 
   @Test
   @ExpectedToFail(
-      value = "at a close that stands still, the search for a loss comes first and names a commit",
+      value = "no copy is a witness, so the search for a loss names the sound commit as missing",
       withExceptions = AssertionError.class)
-  void soItIsIfTheGapHoldsUpTheClose() {
-    Schedules.requireAllHold(7, seed -> new Gap(seed, 18_700));
+  void soIsOneThatTheyLoseWithNoGap() {
+    Schedules.requireAllHold(3, seed -> new Gap(seed, false));
   }
 
   private enum Lost {
@@ -37,16 +37,16 @@ class SlotsAfterAGapSimulationTest {
     WHOLE_STREAM
   }
 
-  /** The first streams end early, and are verified. Then every copy is reseeded at once. */
+  /** The first streams end early, and are verified. Then every copy is reseeded at once, with its last second unread. */
   private static final class Gap extends RunSchedule {
     private final Lost lost;
-    private final long atMillis;
+    private final boolean gap;
     private List<Long> ended = List.of();
     private boolean struck;
 
-    Gap(long seed, long atMillis) {
-      super(seed, false, spec -> Specs.lasting(spec, Duration.ofSeconds(20)));
-      this.atMillis = atMillis;
+    Gap(long seed, boolean gap) {
+      super(seed, false, spec -> Specs.lasting(Specs.delayed(spec, Duration.ofSeconds(1)), Duration.ofSeconds(20)));
+      this.gap = gap;
       troubled = false;
       lost = List.of(Lost.values()).get((int) (seed % Lost.values().length));
     }
@@ -57,17 +57,17 @@ class SlotsAfterAGapSimulationTest {
           1000,
           1500,
           () -> spec.workerNodes().forEach(node -> faults.kill(node, 200 * World.MILLISECOND)));
-      underLoad(atMillis, atMillis + 1000, this::reseed);
+      underLoad(11_000, 19_000, this::reseed);
     }
 
     private void reseed() {
       List<Long> slots = cluster.copy("primary").slotsWithReceipts();
       long first = Streams.ofSlotKey(slots.get(0));
       ended = slots.stream().filter(key -> Streams.ofSlotKey(key) == first).toList();
-      long lasts = world.nanosBetween(3000, 4000);
+      long lasts = world.nanosBetween(1000, 2000);
       for (String name : Cluster.COPIES) {
         SimCopy copy = cluster.copy(name);
-        copy.reseed(lasts);
+        if (gap) { copy.reseed(lasts); }
         world.after(lasts / 2, () -> victims().forEach(key -> copy.rot(key, null)));
       }
       struck = true;
