@@ -14,4 +14,4 @@ Leaving those rows out of the audit would let such a run pass. It was not built:
 
 ## Test
 
-`EarlierAccountsTest`.
+`EarlierAccountsTest`; `aFollowerMayKeepTheAccountsOfALargerBank` is expected to fail.

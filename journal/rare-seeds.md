@@ -40,7 +40,7 @@ With new seeds, 10,000 schedules of a reseed and a bug then had no failure, wher
 | 8,000 sound runs | With no row history, a slot's last aborted transfer is verified and has left all three log nodes, so the close waits for its outcome in vain. | Taking a missing record for an abort would give a stale leader a false step, so [the transfer's accounts decide](trimmed-abort.md). |
 | 8,000 with an absent copy | With the first member gone for good and the search's attempts spent in a partition, a commit that was refused and applied ends as inconclusive. | Not seen again in 116 schedules that aimed at it: the leader or all nodes were cut off from the log, the other auditor or the store for up to 20 s, around the failed check. Nothing was changed, and no test shows it. |
 | 10,000 of disks | An auditor keeps a capture from before a restore that every witness has forgotten, so the loss is called an undone commit. | It stays. The capture shows that the commit was applied, and the rows that it is gone. Nothing that is left shows that it was acknowledged, which `lost-history` would claim. |
-| 10,000 with an absent copy | A search that is repeated after the ending files half of a swap, until the next window has been searched again. | Open. Dropping exhibits that come after an ending would make a merge depend on its order. A relation that takes the half for an effect would name the second commit when the half is the first. `RelationTest.halfOfASwapJoinsItsEntry` is expected to fail. |
+| 10,000 with an absent copy | A search that is repeated after the ending files half of a swap, until the next window has been searched again. | Dropping exhibits that come after an ending would make a merge depend on its order. So `Effects` joins the half to the entry of the one copy that shows it. If the half comes first, that entry is not proven first, and is good only up to the half. `RelationTest.halfOfASwapJoinsItsEntry` shows it. |
 
 The first two were mended from these descriptions. Their seeds were not kept, so they were not played again.
 

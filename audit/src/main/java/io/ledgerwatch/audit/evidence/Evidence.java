@@ -102,6 +102,9 @@ public record Evidence(
       if (tree.path("setting") instanceof ObjectNode setting && !setting.has("slots")) {
         setting.put("slots", 0);
       }
+      if (tree.path("setting") instanceof ObjectNode setting && !setting.has("downstream")) {
+        setting.putArray("downstream");
+      }
       return format.intValue() == 1 ? formatOne(tree) : MAPPER.treeToValue(tree, Evidence.class);
     } catch (JacksonException e) {
       throw new UnreadableEvidenceException(

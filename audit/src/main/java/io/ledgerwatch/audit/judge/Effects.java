@@ -18,6 +18,7 @@ final class Effects {
         || (cause.is(Kind.LOST_HISTORY)
             ? ofALoss(cause, effect)
             : inAGap(setting, cause, effect)
+                || isHalfOfASwap(cause, effect)
                 || ofWrongSlots(setting, cause, effect)
                 || ofALeftOutWrite(setting, cause, effect)
                 || (reaches(cause, effect) && ofAnUnlistedCopy(setting, cause, effect)));
@@ -27,6 +28,19 @@ final class Effects {
     return setting.listsCommits()
         ? one.copies().equals(other.copies()) && setting.borrowers().containsAll(one.copies())
         : !Collections.disjoint(one.copies(), other.copies()) && one.blamesAlike(other);
+  }
+
+  /**
+   * A copy that misplaces commits may show one a window early. Until the next window has been
+   * searched too, all other copies seem to lack it.
+   */
+  static boolean isHalfOfASwap(Event cause, Event effect) {
+    return cause.is(Kind.MISPLACED_COMMIT)
+        && effect.is(Kind.MISSING_COMMIT)
+        && !effect.showsDivergence()
+        && effect.filings().stream().allMatch(one -> one.exhibit() instanceof Exhibit.Placement)
+        && effect.copies().size() > cause.copies().size()
+        && effect.cleared().equals(cause.copies());
   }
 
   /** Each side lacks the other's commits, and numbers its own alike. */

@@ -99,9 +99,20 @@ final class PlacementRule {
     return transfer.settled() && lacking == 1 && exhibit.copies().size() > 2;
   }
 
+  /** A follower has only what the members gave it, so by itself it is no witness against them. */
+  private boolean hasNoSource() {
+    List<Shown> members =
+        exhibit.copies().stream()
+            .filter(one -> !setting.downstream().contains(one.copy()))
+            .toList();
+    return exhibit.logged() == null
+        && 2 * members.size() > setting.copies().size() - setting.downstream().size()
+        && members.stream().allMatch(one -> one.receipts().isEmpty());
+  }
+
   private @Nullable Kind objection(Change slot) {
     Receipt before = Text.receipt(slot.key(), slot.before());
-    if (!transfer.receipt().equals(Text.receipt(slot.key(), slot.after()))) {
+    if (!transfer.receipt().equals(Text.receipt(slot.key(), slot.after())) || hasNoSource()) {
       return Kind.INVENTED_COMMIT;
     } else if (setting.isAstray(slot.key(), transfer.sequence())) {
       return Kind.MISPLACED_LEG;

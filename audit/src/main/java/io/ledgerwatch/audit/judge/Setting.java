@@ -13,6 +13,7 @@ import java.util.Objects;
  * @param listsCommits whether the store has row history, without which no commit is proven first
  * @param borrowers the copies that are shown in a member's history, less what they are seen to lack
  * @param slots the size of each stream's ring; 0 in evidence that does not say
+ * @param downstream the copies that the members feed; empty in evidence that does not say
  */
 public record Setting(
     Bank bank,
@@ -20,10 +21,12 @@ public record Setting(
     boolean streamFed,
     boolean listsCommits,
     List<String> borrowers,
-    int slots) {
+    int slots,
+    List<String> downstream) {
   /** Saved evidence may have no list of borrowers. */
   public Setting {
     borrowers = Objects.requireNonNullElse(borrowers, List.of());
+    downstream = Objects.requireNonNullElse(downstream, List.of());
   }
 
   public Setting(Bank bank, List<String> copies, boolean streamFed, boolean listsCommits) {
@@ -36,7 +39,7 @@ public record Setting(
       boolean streamFed,
       boolean listsCommits,
       List<String> borrowers) {
-    this(bank, copies, streamFed, listsCommits, borrowers, 0);
+    this(bank, copies, streamFed, listsCommits, borrowers, 0, List.of());
   }
 
   /** Whether a receipt is known to lie in another row than its own slot. */

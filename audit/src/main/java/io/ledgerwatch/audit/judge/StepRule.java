@@ -82,6 +82,11 @@ final class StepRule {
         step.changes().isEmpty()
             ? Kind.MISSING_COMMIT
             : kind(bank, wrong, receipted.keySet(), step.logged());
+    if (step.grain() == Grain.WINDOW && wrong.stream().anyMatch(net -> Text.isSlot(net.key))) {
+      // All slots are compared only when the load rests, however long ago one went wrong.
+      String remark = "That row is a slot, and nothing shows since when it has been wrong.";
+      return List.of(Anomaly.between(kind, step.copy(), 0, step.commit(), accounts, remark));
+    }
     if (step.grain() == Grain.WINDOW) {
       return List.of(
           Anomaly.between(

@@ -75,6 +75,11 @@ final class Writeup {
                 : "The copies differed before that commit, so it is not named as the cause.";
     // A commit that the first member has not shown is known only to follow a heartbeat.
     boolean unbounded = !anomaly.isPlaced() && isUnseenOn(setting.copies().get(0), entry);
+    long beforeASwap =
+        group.stream()
+            .filter(event -> Effects.isHalfOfASwap(cause, event))
+            .mapToLong(event -> event.anomaly().goodThrough())
+            .reduce(anomaly.goodThrough(), Math::min);
     Filing filing = cause.filings().get(0);
     return new Finding(
         (anomaly.kind().label() + "-" + anomaly.badAt() + "-" + String.join("-", copies))
@@ -87,12 +92,15 @@ final class Writeup {
         commit != null
             && anomaly.blame() == Anomaly.Blame.OWN
             && !mayBeTorn
+            && beforeASwap == anomaly.goodThrough()
+            // A borrowed history can hide an earlier fault that has healed.
+            && (copies.isEmpty() || !setting.borrowers().containsAll(copies))
             && reach >= anomaly.badAt()
             && setting.listsCommits(),
         // A reply with no version may have come at any time.
         commit == null && cause.exhibit() instanceof Exhibit.Disputed
             ? 0
-            : Math.min(anomaly.goodThrough(), knownRight),
+            : Math.min(beforeASwap, knownRight),
         unbounded ? Finding.UNBOUNDED : anomaly.badAt(),
         bySlots && anomaly.kind() == Kind.LOST_HISTORY
             ? 1

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.CopyKind;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class EarlierAccountsTest {
   private final Model model =
@@ -21,6 +22,16 @@ class EarlierAccountsTest {
     model.write(Source.BANK.accounts(), "1000");
     assertThat(complaint()).contains("account 300", "empty its accounts");
     model.rows.remove(300L);
+    assertThat(complaint()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the accounts of an earlier, larger bank hold up the opening",
+      withExceptions = AssertionError.class)
+  void aFollowerMayKeepTheAccountsOfALargerBank() {
+    model.write(Source.BANK.accounts(), "1000");
+
     assertThat(complaint()).isEmpty();
   }
 }

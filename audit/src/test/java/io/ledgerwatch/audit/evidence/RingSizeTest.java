@@ -16,7 +16,8 @@ class RingSizeTest {
       old = Evidence.parse(new String(in.readAllBytes(), StandardCharsets.UTF_8));
     }
     Setting setting =
-        new Setting(old.setting().bank(), old.setting().copies(), false, true, List.of(), 64);
+        new Setting(
+            old.setting().bank(), old.setting().copies(), false, true, List.of(), 64, List.of());
     String json =
         new Evidence(Evidence.FORMAT, old.reported(), setting, old.coverage(), old.filings())
             .toJson();

@@ -65,7 +65,7 @@ class AstrayReceiptTest {
     Exhibit.Write write =
         new Exhibit.Write(9, 9, new Exhibit.Change(9, key, null, SENT.receipt().text()));
     Exhibit.Shown shown = new Exhibit.Shown("a", true, 10, List.of(write), List.of());
-    return new Judge(new Setting(BANK, List.of("a"), false, true, List.of(), SLOTS))
+    return new Judge(new Setting(BANK, List.of("a"), false, true, List.of(), SLOTS, List.of()))
         .anomalies(new Exhibit.Placement(TransferId.of(SENT), SENT, List.of(shown)));
   }
 }

@@ -59,4 +59,21 @@ class LeftOutWriteTest {
   void aRowThatWentBackEarlierIsTheCause() {
     assertThat(firstWithTheNextChangeAt(55).kind()).isEqualTo("undone-commit");
   }
+
+  @Test
+  void aSlotThatABorrowerLacksAtTheCloseMayHaveBeenLeftOutAtAnyTime() {
+    long slot = Streams.slotKey(1, 0, 256);
+    Exhibit lacked =
+        new Exhibit.Step(
+            "sink",
+            Exhibit.Grain.WINDOW,
+            90,
+            99,
+            List.of(slot),
+            List.of(new Exhibit.Change(99, slot, "0 3 4 5", null)),
+            List.of(),
+            List.of());
+
+    assertThat(JUDGE.anomalies(lacked)).extracting(Anomaly::goodThrough).containsExactly(0L);
+  }
 }

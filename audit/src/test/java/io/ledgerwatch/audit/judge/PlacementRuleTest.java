@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PlacementRuleTest {
   private static final Judge JUDGE =
@@ -85,18 +84,22 @@ class PlacementRuleTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "an earlier run's receipt on a follower is believed against the members",
-      withExceptions = AssertionError.class)
   void aReceiptWithNoRecordThatOnlyAFollowerHasBlamesNoMember() {
     Bank bank = JUDGE.setting().bank();
-    Judge withFollower = new Judge(new Setting(bank, List.of("a", "b", "c"), true, true));
+    Judge withFollower =
+        new Judge(
+            new Setting(bank, List.of("a", "b", "c"), false, true, List.of(), 256, List.of("c")));
     String receipt = new Intents(bank).draw(1, 0).text();
     Change slot = new Change(9, Streams.slotKey(1, 0, 256), null, receipt);
     Shown follower = new Shown("c", false, 10, List.of(new Exhibit.Write(9, 9, slot)), List.of());
     List<Shown> copies = List.of(lacking("a", "100"), lacking("b", "100"), follower);
     assertThat(withFollower.anomalies(new Exhibit.Placement(new TransferId(1, 0), null, copies)))
-        .allSatisfy(one -> assertThat(one.copies()).containsExactly("c"));
+        .singleElement()
+        .satisfies(one -> assertThat(one.copies()).containsExactly("c"));
+    Transfer logged = Transfer.unknown(1, new Intents(bank).draw(1, 0));
+    assertThat(withFollower.anomalies(new Exhibit.Placement(new TransferId(1, 0), logged, copies)))
+        .flatMap(Anomaly::copies)
+        .containsExactly("a", "b");
   }
 
   @Test

@@ -21,7 +21,6 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each relation, with a pair that it joins and a near one that it must leave apart. */
 class RelationTest {
@@ -382,9 +381,6 @@ class RelationTest {
 
   /** The other half is in the next window, which a search that began anew has yet to reach. */
   @Test
-  @ExpectedToFail(
-      value = "half of a swap across a heartbeat is an entry of its own, against the sound copies",
-      withExceptions = AssertionError.class)
   void halfOfASwapJoinsItsEntry() {
     assertThat(
             entries(
@@ -397,5 +393,24 @@ class RelationTest {
     Seen loss = seen(Kind.LOST_HISTORY, "a b", 10);
     joins(Relation.UNSETTLED, loss, seen(Kind.DAMAGED_ROW, "c", 20).since(5).in(8));
     assertThat(entries(loss, seen(Kind.STRAY_WRITE, "c", 20).in(8))).hasSize(2);
+  }
+
+  @Test
+  void aHalfThatComesFirstLeavesTheSwapUnproven() {
+    assertThat(
+            findings(
+                seen(Kind.MISSING_COMMIT, "a b sink", 8), seen(Kind.MISPLACED_COMMIT, "c", 10)))
+        .extracting(Finding::copies, Finding::firstProven, Finding::goodThrough)
+        .containsExactly(tuple(List.of("c"), false, 7L));
+    assertThat(
+            entries(
+                seen(Kind.MISPLACED_COMMIT, "c", 10), seen(Kind.MISSING_COMMIT, "a b", 11).in(8)))
+        .hasSize(2);
+  }
+
+  @Test
+  void whatOnlyABorrowerShowsIsNotProvenFirst() {
+    assertThat(findings(seen(Kind.MISSING_COMMIT, "sink", 10)).get(0).firstProven()).isFalse();
+    assertThat(findings(seen(Kind.MISSING_COMMIT, "a sink", 10)).get(0).firstProven()).isTrue();
   }
 }

@@ -115,7 +115,8 @@ public final class AuditorNode {
             Copies.hasStreamFed(plain),
             Copies.exactPositions(plain, plain.copies().get(0)),
             Copies.borrowers(plain),
-            spec.slots());
+            spec.slots(),
+            plain.copies().stream().filter(copy -> plain.kind(copy).downstream()).toList());
     keeper = new FactKeeper(loop, setting, given.shelf(), given.wallClock());
     reads = new ReadLink(loop, given.store(), keeper);
     Store store =

@@ -37,7 +37,10 @@ class SlotsAfterAGapSimulationTest {
     WHOLE_STREAM
   }
 
-  /** The first streams end early, and are verified. Then every copy is reseeded at once, with its last second unread. */
+  /**
+   * The first streams end early, and are verified. Then every copy is reseeded at once, with its
+   * last second unread.
+   */
   private static final class Gap extends RunSchedule {
     private final Lost lost;
     private final boolean gap;
@@ -45,7 +48,11 @@ class SlotsAfterAGapSimulationTest {
     private boolean struck;
 
     Gap(long seed, boolean gap) {
-      super(seed, false, spec -> Specs.lasting(Specs.delayed(spec, Duration.ofSeconds(1)), Duration.ofSeconds(20)));
+      super(
+          seed,
+          false,
+          spec ->
+              Specs.lasting(Specs.delayed(spec, Duration.ofSeconds(1)), Duration.ofSeconds(20)));
       this.gap = gap;
       troubled = false;
       lost = List.of(Lost.values()).get((int) (seed % Lost.values().length));
@@ -67,7 +74,9 @@ class SlotsAfterAGapSimulationTest {
       long lasts = world.nanosBetween(1000, 2000);
       for (String name : Cluster.COPIES) {
         SimCopy copy = cluster.copy(name);
-        if (gap) { copy.reseed(lasts); }
+        if (gap) {
+          copy.reseed(lasts);
+        }
         world.after(lasts / 2, () -> victims().forEach(key -> copy.rot(key, null)));
       }
       struck = true;
