@@ -6,7 +6,7 @@ import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Rows;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -30,11 +30,13 @@ final class Lenders implements Copy {
   private final AtomicBoolean choosing = new AtomicBoolean();
   private volatile int chosen;
 
-  /** The calls under way, each with its member. One that hangs must not hold up the next lender. */
-  private final Map<CompletableFuture<?>, Integer> open = new ConcurrentHashMap<>();
+  /** The calls under way. One that hangs must not hold up the next lender. */
+  private final Set<Call> open = ConcurrentHashMap.newKeySet();
 
   /** The highest position that a member gave at the last choice. */
   private volatile long reached = SILENT;
+
+  private record Call(int member, CompletableFuture<?> answer) {}
 
   /** {@code shared} says whether they all serve one history. */
   Lenders(List<Copy> members, boolean shared, Waits waits) {
@@ -66,12 +68,13 @@ final class Lenders implements Copy {
       CompletableFuture<T> answer, Function<Copy, CompletableFuture<T>> question) {
     int member = chosen;
     CompletableFuture<T> asked = question.apply(members.get(member));
-    open.put(answer, member);
+    Call call = new Call(member, answer);
+    open.add(call);
     watch();
     var unused =
         asked.whenComplete(
             (value, failure) -> {
-              open.remove(answer);
+              open.remove(call);
               if (failure == null) {
                 answer.complete(value);
               } else if (member > 0 && !shared && Waits.isCollected(failure)) {
@@ -137,9 +140,9 @@ final class Lenders implements Copy {
             .orElse(0);
     reached = highest;
     open.forEach(
-        (answer, member) -> {
-          if (member != chosen) {
-            answer.completeExceptionally(Waits.notYet("another member lends its history now"));
+        call -> {
+          if (call.member != chosen) {
+            call.answer.completeExceptionally(Waits.notYet("another member lends its history now"));
           }
         });
   }
