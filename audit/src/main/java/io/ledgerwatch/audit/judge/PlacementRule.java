@@ -272,6 +272,10 @@ final class PlacementRule {
     // A copy that lacks the commit is left with what the commit replaced on the others.
     actual.putIfAbsent(blamed.copy(), own.before());
     long right = Text.balance(owed ? own.after() : own.before());
-    return new Finding.Account(key, right == Decimal.MALFORMED ? null : right, actual);
+    // Other transfers belong at that version, so this one's own write does not show it to be right.
+    boolean unknown =
+        (kind == Kind.MISPLACED_COMMIT || kind == Kind.REPEATED_COMMIT)
+            && right == Text.balance(own.after());
+    return new Finding.Account(key, unknown || right == Decimal.MALFORMED ? null : right, actual);
   }
 }

@@ -20,6 +20,7 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The samples are from real runs, in format 1. They must stay readable. */
 class ReplayTest {
@@ -106,6 +107,42 @@ class ReplayTest {
       }
     }
     assertThat(files).isGreaterThan(25);
+  }
+
+  @Test
+  void aMisplacedCommitsOwnWriteIsNotCalledTheRightBalance() throws Exception {
+    Replay replay = formatOne("misplaced-commit");
+    assertThat(rightBalances(replay.findings().get(0)))
+        .isSubsetOf(rightBalances(replay.reported()));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an exhibit of one transfer lacks the others that belong at its version",
+      withExceptions = AssertionError.class)
+  void aMisplacedCommitsEntryGivesTheRightBalances() throws Exception {
+    Replay replay = formatOne("misplaced-commit");
+    assertThat(rightBalances(replay.findings().get(0))).isEqualTo(rightBalances(replay.reported()));
+  }
+
+  private static List<String> rightBalances(Finding finding) {
+    return finding.accounts().stream()
+        .filter(one -> one.expected() != null)
+        .map(one -> one.account() + " has " + one.expected())
+        .toList();
+  }
+
+  private static Replay formatOne(String kind) throws Exception {
+    try (ZipInputStream samples =
+        new ZipInputStream(ReplayTest.class.getResourceAsStream("format-1.zip"))) {
+      while (samples.getNextEntry() != null) {
+        Replay replay = Replay.of(Evidence.parse(new String(samples.readAllBytes(), UTF_8)));
+        if (replay.reported().id().startsWith(kind)) {
+          return replay;
+        }
+      }
+    }
+    throw new IllegalArgumentException(kind);
   }
 
   @Test
