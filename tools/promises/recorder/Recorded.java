@@ -2,6 +2,7 @@ package io.ledgerwatch.promises;
 
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.Commits;
+import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.ForwardingStore;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
@@ -86,6 +87,7 @@ final class Recorded extends ForwardingStore {
     return (copy, range, after, through, pages) -> {
       boolean probe = Recorder.isProbe();
       Consumer<Changes> receipts = this::applied;
+      boolean ofPrimary = copy.equals("primary") || kind(copy).history() == CopyKind.History.SHARED;
       String call = probe ? "probe" : "changes";
       return history
           .changes(
@@ -93,7 +95,7 @@ final class Recorded extends ForwardingStore {
               range,
               after,
               through,
-              probe || !copy.equals("primary") ? pages : receipts.andThen(pages))
+              probe || !ofPrimary ? pages : receipts.andThen(pages))
           .whenComplete(
               (done, failure) ->
                   ended(call, copy, after, through, range, new Seen(through), failure));
