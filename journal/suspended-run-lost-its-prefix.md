@@ -5,6 +5,7 @@
 **Cause.** `clean` took a run with no heartbeats for dead. Only a fleet's nodes ask the store whether the prefix is still theirs.
 
 **Fix.** A run on one machine now keeps its note in the user's state folder for as long as it holds the prefix. `clean` finds the launcher's lock by that, and refuses.
+A model tester of the fixes deleted the folder, and the lock with it. So the note names the launcher's process too.
 
 **Left.** A `clean` by another user, or on another machine, has no such note. Giving every run a fleet's mark and lease would close that. It was not built: on one machine nobody can outvote a mark that the store under test has damaged.
 

@@ -5,6 +5,7 @@ import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.PlanFile;
+import io.ledgerwatch.cli.plan.UsageException;
 import io.ledgerwatch.cli.process.Reaper;
 import io.ledgerwatch.cli.process.Supervisor;
 import io.ledgerwatch.cli.process.Underway;
@@ -59,6 +60,11 @@ public final class Leftovers {
             .filter(note -> note.isOn(store) || note.endpoints().isEmpty())
             .filter(note -> Files.notExists(note.folder().plan()))
             .toList();
+    for (OwingRuns.Note note : gone) {
+      if (note.isOn(store) && note.launcherLives()) {
+        throw new UsageException("a run is under way, as process " + note.pid());
+      }
+    }
     gone.forEach(note -> OwingRuns.remove(note.folder()));
     return gone.stream()
         .filter(note -> note.isOn(store) && note.faults())

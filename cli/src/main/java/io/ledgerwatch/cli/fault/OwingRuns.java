@@ -28,8 +28,14 @@ final class OwingRuns {
 
   private OwingRuns() {}
 
-  /** It names the store, since the folder may be deleted. */
-  record Note(String root, String prefix, List<String> endpoints, boolean faults) {
+  /** It names the store and the launcher, since the folder may be deleted. */
+  record Note(
+      String root, String prefix, List<String> endpoints, boolean faults, long pid, String began) {
+    /** Process ids are given out again. */
+    boolean launcherLives() {
+      return ProcessHandle.of(pid).flatMap(OwingRuns::began).equals(Optional.of(began));
+    }
+
     RunFolder folder() {
       return new RunFolder(Path.of(root));
     }
@@ -41,9 +47,16 @@ final class OwingRuns {
 
   /** A user with no home can still name the folder to `clean`. */
   static synchronized void add(RunFolder folder, Plan.Store store, boolean faults) {
+    ProcessHandle self = ProcessHandle.current();
     String note =
         Json.MAPPER.writeValueAsString(
-            new Note(folder.root().toString(), store.prefix(), store.endpoints(), faults));
+            new Note(
+                folder.root().toString(),
+                store.prefix(),
+                store.endpoints(),
+                faults,
+                self.pid(),
+                began(self).orElse("")));
     try {
       if (!RunFolder.read(entry(folder)).equals(Optional.of(note))) {
         Files.createDirectories(dir());
@@ -59,16 +72,22 @@ final class OwingRuns {
   }
 
   static List<Note> all() {
-    File[] entries = dir().toFile().listFiles((any, name) -> name.matches("[^.]+\\.json"));
+    File[] entries = dir().toFile().listFiles((any, name) -> name.matches("[^.]+\\.note"));
     return Stream.of(Objects.requireNonNullElse(entries, new File[0]))
         .flatMap(entry -> RunFolder.read(entry.toPath()).stream())
         .map(text -> Json.MAPPER.readValue(text, Note.class))
         .toList();
   }
 
+  /** A zombie has no command line. */
+  private static Optional<String> began(ProcessHandle process) {
+    ProcessHandle.Info info = process.info();
+    return info.commandLine().flatMap(any -> info.startInstant()).map(Object::toString);
+  }
+
   private static Path entry(RunFolder folder) {
     return dir()
-        .resolve(UUID.nameUUIDFromBytes(folder.root().toString().getBytes(UTF_8)) + ".json");
+        .resolve(UUID.nameUUIDFromBytes(folder.root().toString().getBytes(UTF_8)) + ".note");
   }
 
   private static Path dir() {

@@ -148,6 +148,9 @@ class LeftoversIT {
       assertThat(new ProcessBuilder(stop).start().waitFor()).isZero();
 
       start(dir, "clean plan.toml", ownState(home)).status();
+      Path away = Files.move(dir.resolve("run"), dir.resolve("away"));
+      start(dir, "clean plan.toml", ownState(home)).status();
+      Files.move(away, dir.resolve("run"));
       String rows = rows();
 
       stop.set(2, "kill -s CONT $0 $@; kill $0");
