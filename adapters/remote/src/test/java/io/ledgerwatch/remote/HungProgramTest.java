@@ -8,6 +8,8 @@ import io.ledgerwatch.remote.protocol.Message;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +17,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The program only names the port of the test's server, which leaves calls unanswered. */
 class HungProgramTest {
@@ -59,6 +62,52 @@ class HungProgramTest {
       Object first = life(link);
       callUntil(link, () -> hellos.get() >= 4);
       assertThat(first).isSameAs(life(link));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a stopped program never sees its input close",
+      withExceptions = AssertionError.class)
+  void oneThatHangsEndsWithItsNode() throws Exception {
+    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    Process node =
+        new ProcessBuilder(
+                java,
+                "-Xmx64m",
+                "-XX:-UsePerfData",
+                "-cp",
+                System.getProperty("java.class.path"),
+                Node.class.getName())
+            .start();
+    ProcessHandle program;
+    try {
+      program =
+          node.errorReader(StandardCharsets.UTF_8)
+              .lines()
+              .filter(line -> line.matches("[0-9]+"))
+              .findFirst()
+              .map(Long::valueOf)
+              .flatMap(ProcessHandle::of)
+              .orElseThrow();
+    } finally {
+      node.destroyForcibly().waitFor();
+    }
+    try {
+      assertThat(program.onExit()).succeedsWithin(Duration.ofSeconds(1));
+    } finally {
+      program.destroyForcibly();
+    }
+  }
+
+  /** Its program stops it first, so that no time limit of its own can end the program. */
+  static final class Node {
+    private Node() {}
+
+    public static void main(String[] args) {
+      new AdapterProcess("kill -s STOP $PPID; echo $$ >&2; kill -s STOP $$", "token", "LOGIN")
+          .address()
+          .join();
     }
   }
 

@@ -23,6 +23,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Followers whose rows arrive in any order. */
 class InventionsTest {
@@ -225,6 +226,16 @@ class InventionsTest {
       model.write(Streams.slotKey(stream, 5, 512), junk);
       assertThat(found()).singleElement().asString().endsWith(junk);
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "nothing tells it from a late receipt of a run with another seed",
+      withExceptions = AssertionError.class)
+  void aWellFormedReceiptOfAStreamThatNeverWasIsFound() {
+    start(15, MIRROR);
+    model.write(Streams.slotKey(Streams.id(1, 2026), 5, 512), "5 1 2 3");
+    assertThat(found()).singleElement().asString().endsWith(" 5 1 2 3");
   }
 
   @Test

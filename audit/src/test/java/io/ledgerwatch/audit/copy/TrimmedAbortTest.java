@@ -6,13 +6,31 @@ import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Transfer;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TrimmedAbortTest {
   @Test
   void aWindowNeedsNoRecordFromBeforeIt() {
     Model model = new Model(0, 4, CopyKind.MEMBER.with(CopyKind.History.NONE));
     model.clock.pass(500);
+    assertListsTheNextWindowWithoutTheAborts(model);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "transfers in a circle could cancel, so the window waits for their records",
+      withExceptions = AssertionError.class)
+  void norIfThoseAbortsFormACircle() {
+    Model model = new Model(0, 64, CopyKind.MEMBER.with(CopyKind.History.NONE));
+    LongStream.range(0, Source.BANK.accounts()).forEach(model.source.locked::add);
+    model.clock.pass(3000);
+    model.source.locked.clear();
+    assertListsTheNextWindowWithoutTheAborts(model);
+  }
+
+  private static void assertListsTheNextWindowWithoutTheAborts(Model model) {
     long after = model.source.lastHeartbeat();
     // The model's log has every key, so a record that is gone is one with no outcome.
     model.source.log.replaceAll(

@@ -32,7 +32,7 @@ class DamagedSlotsSimulationTest {
     MARKERS
   }
 
-  private static final class Damage extends RunSchedule {
+  static final class Damage extends RunSchedule {
     private static final String VICTIM = "replica-2";
 
     private final Harm harm;

@@ -14,26 +14,44 @@ import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.harness.sim.store.Mode;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replica serves the first piece of one snapshot, and says that the rest is collected. */
 class PartSnapshotSimulationTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void theRunPassesOnlyIfThatPieceIsRight(boolean wrong) {
-    assertThat(Schedules.requireAllHold(2, seed -> new HalfCollected(seed, wrong)))
+    assertThat(Schedules.requireAllHold(2, seed -> new HalfCollected(seed, wrong, false)))
         .containsKeys("served", "collected");
+  }
+
+  @Test
+  void aRightPiecePassesIfNoCopyServesThatSnapshotWhole() {
+    assertThat(Schedules.requireAllHold(2, seed -> new HalfCollected(seed, false, true)))
+        .containsKeys("served", "collected");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a piece is only held against a copy that serves its snapshot whole",
+      withExceptions = AssertionError.class)
+  void aWrongPieceDoesNot() {
+    Schedules.requireAllHold(2, seed -> new HalfCollected(seed, true, true));
   }
 
   private static final class HalfCollected extends RunSchedule {
     private final boolean wrong;
+    private final boolean everywhere;
     private boolean armed;
     private long struck = -1;
 
-    HalfCollected(long seed, boolean wrong) {
+    HalfCollected(long seed, boolean wrong, boolean everywhere) {
       super(seed, false);
       this.wrong = wrong;
+      this.everywhere = everywhere;
       troubled = false;
       reading = false;
       modes.remove(Mode.NO_HISTORY);
@@ -52,14 +70,15 @@ class PartSnapshotSimulationTest {
         @Override
         public CompletableFuture<Void> scan(
             String copy, long version, KeyRange range, Consumer<Rows> pages) {
-          boolean accounts = copy.equals("replica-1") && Keys.table(range.from()) == Keys.ACCOUNTS;
+          boolean victim = copy.equals("replica-1");
+          boolean accounts = (victim || everywhere) && Keys.table(range.from()) == Keys.ACCOUNTS;
           struck = armed && accounts && struck < 0 ? version : struck;
           if (!accounts || version != struck) {
             return super.scan(copy, version, range, pages);
           }
           world.mark(range.contains(0) ? "served" : "collected");
           return range.contains(0)
-              ? super.scan(copy, version, range, page -> pages.accept(told(page)))
+              ? super.scan(copy, version, range, page -> pages.accept(victim ? told(page) : page))
               : CompletableFuture.failedFuture(
                   new StoreException(StoreException.Kind.COLLECTED, "too old"));
         }

@@ -8,6 +8,7 @@ import io.ledgerwatch.harness.sim.store.Commit;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The first commits after a backup get no reply, in a store whose reads do not date their rows. */
 class SettledLossSimulationTest {
@@ -28,7 +29,34 @@ class SettledLossSimulationTest {
         .containsKey("named");
   }
 
-  private static final class Restore extends RunSchedule {
+  @Test
+  @ExpectedToFail(
+      value = "the first lost transfer that has a position is named, though it came later",
+      withExceptions = AssertionError.class)
+  void noLaterOneIsNamedIfNothingKnowsItsPlace() {
+    Schedules.requireAllHold(
+        2,
+        Schedules.withNoMode(
+            seed ->
+                new Restore(seed, Duration.ofSeconds(6), null) {
+                  @Override
+                  void judge(RunState report) {
+                    require(
+                        report.findings().size() == 1,
+                        Invariant.RIGHT_FINDING,
+                        "not one entry",
+                        report);
+                    Long named = report.findings().get(0).firstBadCommit();
+                    require(
+                        named == null || named.equals(first()),
+                        Invariant.RIGHT_FINDING,
+                        "lost from " + first() + ", not from " + named,
+                        report);
+                  }
+                }));
+  }
+
+  private static class Restore extends RunSchedule {
     private final String staying;
     private List<Commit> lost = List.of();
 
@@ -56,9 +84,13 @@ class SettledLossSimulationTest {
           });
     }
 
+    Long first() {
+      return lost.stream().filter(Commit::isTransfer).findFirst().orElseThrow().version();
+    }
+
     @Override
     void judge(RunState report) {
-      Long first = lost.stream().filter(Commit::isTransfer).findFirst().orElseThrow().version();
+      Long first = first();
       require(
           report.findings().size() == 1 && first.equals(report.findings().get(0).firstBadCommit()),
           Invariant.RIGHT_FINDING,

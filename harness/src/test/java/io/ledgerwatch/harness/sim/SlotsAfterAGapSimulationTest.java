@@ -30,6 +30,20 @@ class SlotsAfterAGapSimulationTest {
     Schedules.requireAllHold(3, seed -> new Gap(seed, false));
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "the log no longer has its record, and the run passes",
+      withExceptions = AssertionError.class)
+  void soIsOneThatIsOlderThanTheLog() {
+    Schedules.requireStillHold(
+        seed -> {
+          Gap run = new Gap(seed, true);
+          run.keepSegments(3);
+          return run;
+        },
+        Lost.FIRST_RECEIPT.ordinal());
+  }
+
   private enum Lost {
     NOTHING,
     FIRST_RECEIPT,

@@ -53,18 +53,18 @@ class SlowLinkSimulationTest {
 
   @Test
   void aLossIsCountedAndBlamedOnEveryCopyThatHasIt() {
-    assertThat(
-            Schedules.requireAllHold(
-                SCHEDULES,
-                seed ->
-                    new LossSchedule(seed, SlowLinks::nodes) {
-                      @Override
-                      void plan() {
-                        troubled = false;
-                        SlowLinks.plan(this, seed);
-                        super.plan();
-                      }
-                    }))
+    assertThat(Schedules.requireAllHold(SCHEDULES, SlowLinkSimulationTest::loss))
         .containsKeys("loss named", "loss counted exactly");
+  }
+
+  static Schedule loss(long seed) {
+    return new LossSchedule(seed, SlowLinks::nodes) {
+      @Override
+      void plan() {
+        troubled = false;
+        SlowLinks.plan(this, seed);
+        super.plan();
+      }
+    };
   }
 }

@@ -1,0 +1,86 @@
+package io.ledgerwatch.harness.sim;
+
+import io.ledgerwatch.api.CopyKind;
+import io.ledgerwatch.api.ForwardingStore;
+import io.ledgerwatch.api.Store;
+import io.ledgerwatch.audit.RunState;
+import io.ledgerwatch.harness.sim.Broken.Invariant;
+import io.ledgerwatch.harness.sim.store.Mode;
+import io.ledgerwatch.harness.sim.store.Outcast;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/**
+ * A follower with no history and no old reads, like MariaDB's, lacks a row and says that it has
+ * halted.
+ */
+class HaltedFollowerSimulationTest {
+  private static final String FOLLOWER = "follower";
+
+  @Test
+  void anAtomicOneIsBlamed() {
+    play(true);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "it may hold half a commit, so it is never read as it is",
+      withExceptions = AssertionError.class)
+  void soIsAnyOther() {
+    play(false);
+  }
+
+  private static void play(boolean atomic) {
+    Schedules.requireStillHold(
+        Schedules.withModes(seed -> new Halt(seed, atomic), Mode.DOWNSTREAM, Mode.NO_OLD_READS), 1);
+  }
+
+  private static final class Halt extends RunSchedule {
+    private final boolean atomic;
+    private final Outcast outcast = new Outcast(cluster, FOLLOWER);
+
+    Halt(long seed, boolean atomic) {
+      super(seed, false);
+      this.atomic = atomic;
+      troubled = false;
+      reading = false;
+    }
+
+    @Override
+    Store connect(SimNode node) {
+      return new ForwardingStore(outcast.connect(node, super.connect(node))) {
+        @Override
+        public CopyKind kind(String copy) {
+          return copy.equals(FOLLOWER)
+              ? new CopyKind(CopyKind.History.NONE, false, atomic, true)
+              : super.kind(copy);
+        }
+      };
+    }
+
+    @Override
+    void plan() {
+      underLoad(
+          1000,
+          2000,
+          () -> {
+            outcast.leave();
+            world.after(
+                3000 * World.MILLISECOND,
+                () -> {
+                  cluster.copy(FOLLOWER).rot(0, null);
+                  outcast.halt();
+                });
+          });
+    }
+
+    @Override
+    void judge(RunState report) {
+      boolean blamed =
+          report.findings().size() == 1
+              && report.findings().get(0).copies().equals(List.of(FOLLOWER));
+      require(blamed, Invariant.RIGHT_FINDING, "the follower lacks a row", report);
+    }
+  }
+}
