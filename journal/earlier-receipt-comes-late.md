@@ -15,4 +15,4 @@ The cost: a made-up receipt of that form, in a stream that never was, passes the
 **Wrong copy.** On an ordered or atomic follower such a receipt is out of order, and so is wrong, but it was believed against the members. The judge now knows which copies are followers.
 A receipt with no record, which only followers have and most members were seen to lack, is the follower's `invented-commit`.
 
-**Tests.** `InventionsTest`, `PlacementRuleTest.aReceiptWithNoRecordThatOnlyAFollowerHasBlamesNoMember`.
+**Tests.** `InventionsTest`, `PlacementRuleTest.aReceiptWithNoRecordThatOnlyAFollowerHasBlamesNoMember`. `InventionsTest.aWellFormedReceiptOfAStreamThatNeverWasIsFound` is expected to fail.

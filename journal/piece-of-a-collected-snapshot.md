@@ -8,4 +8,4 @@
 
 **Left.** Such a difference gives `unexplained` and no finding, as the search needs a whole snapshot. If no copy serves that snapshot whole, the pieces go unjudged.
 
-**Test.** `PartSnapshotSimulationTest`.
+**Test.** `PartSnapshotSimulationTest`. `aWrongPieceDoesNot` is expected to fail.

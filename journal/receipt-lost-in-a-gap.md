@@ -14,4 +14,4 @@ And any finding starts the search for a loss, which named the receipt's sound co
 That was first taken for a slow close. The log as a witness would need a second read, seconds later, to tell damage from a wrong read; that was not built.
 A receipt that is older than all that the log keeps cannot be checked, unless it is among its stream's last.
 
-**Test.** `SlotsAfterAGapSimulationTest`; `soIsOneThatTheyLoseWithNoGap` is expected to fail.
+**Test.** `SlotsAfterAGapSimulationTest`; `soIsOneThatTheyLoseWithNoGap` and `soIsOneThatIsOlderThanTheLog` are expected to fail.

@@ -9,4 +9,4 @@ Timeouts alone would not do, since a paused store gives those too. A program is 
 
 **Test.** `HungProgramTest`.
 
-**Still open**, with no attempt and no test. A program that hangs just before its node ends never sees its input close, and outlives the run. A model tester of the followers showed it with `SIGSTOP`.
+**Still open**, with no attempt at a fix. A program that hangs just before its node ends never sees its input close, and outlives the run. A model tester of the followers showed it with `SIGSTOP`. `HungProgramTest.oneThatHangsEndsWithItsNode` is expected to fail.

@@ -8,4 +8,4 @@ A read of MongoDB does not say when a row was written, so those settlements have
 **Fix.** If a lost transfer was settled with no position, its place is taken from the ledger check, or from the history of a copy that did not go back. Of two equal counts, the one that begins with the earlier such transfer stays.
 If neither knows the place, the finding is as before.
 
-**Test.** `SettledLossSimulationTest`.
+**Test.** `SettledLossSimulationTest`. `noLaterOneIsNamedIfNothingKnowsItsPlace` is expected to fail.

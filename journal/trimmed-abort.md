@@ -9,4 +9,4 @@ transfers form a circle and could cancel, the window waits as before.
 
 **Not taken.** Trusting every number that lies a ring behind its stream leaves the aborts of the last ring.
 
-**Test.** `TrimmedAbortTest`.
+**Test.** `TrimmedAbortTest`. `norIfThoseAbortsFormACircle` is expected to fail.

@@ -49,7 +49,7 @@ class PromotionTest extends OnASharedServer {
                     bank.store().pins().get().pin("audit", 1, Duration.ofMinutes(1)).join();
                     return bank.store().state(copy).join();
                   },
-                  now -> now.history().contains(" before "));
+                  now -> now.history().contains(" before ") && now.historyBegan() <= start);
       bank.insist(1, "6");
 
       assertThat(after(bank, copy, start)).containsExactly("1", "2", "5", "3", "6");
