@@ -41,7 +41,7 @@ class SlotsAfterAGapSimulationTest {
           run.keepSegments(3);
           return run;
         },
-        Lost.FIRST_RECEIPT.ordinal());
+        List.of(Lost.values()).indexOf(Lost.FIRST_RECEIPT));
   }
 
   private enum Lost {
