@@ -36,6 +36,10 @@ final class MissingHeartbeats {
   private boolean past;
   private long pastAt;
   private long previous;
+
+  /** Its newest position at the last comparison. Once load stops, it may never have another. */
+  private long compared;
+
   private long comparedWindows = 4;
   private CompletableFuture<Boolean> follows = CompletableFuture.completedFuture(false);
 
@@ -56,9 +60,9 @@ final class MissingHeartbeats {
    */
   Map<Heartbeat, Long> standIn(long newest) {
     Map<Heartbeat, Long> passed = windows.lastPassedBy(copy, found, newest);
-    boolean rising = newest > previous;
     if (!past || newest < previous) {
       pastAt = loop.nanoTime();
+      compared = 0;
       follows = CompletableFuture.completedFuture(false);
     }
     past = !passed.isEmpty();
@@ -66,8 +70,12 @@ final class MissingHeartbeats {
     if (follows.getNow(false)) {
       return passed;
     }
-    if (past && rising && follows.isDone() && loop.nanoTime() - pastAt > PATIENCE_NANOS) {
+    if (past
+        && newest > compared
+        && follows.isDone()
+        && loop.nanoTime() - pastAt > PATIENCE_NANOS) {
       pastAt = loop.nanoTime();
+      compared = newest;
       comparedWindows = Math.min(2 * comparedWindows, Integer.MAX_VALUE);
       follows = sharesATransfer(newest);
     }
