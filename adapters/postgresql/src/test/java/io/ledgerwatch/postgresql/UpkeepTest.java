@@ -336,6 +336,21 @@ class UpkeepTest extends OnASharedServer {
   }
 
   @Test
+  void anEarlierLeadersHoldIsNoPartOfTheBudget() throws Exception {
+    String hold = SharedServer.runName(server.settings("deposed")) + "_hold_1";
+    try (Connection admin = server.cluster.asSuperuser(0)) {
+      Sql.text(admin, "SELECT pg_create_physical_replication_slot(?, true, true)::text", hold);
+      for (int segment = 0; segment < 6; segment++) {
+        Sql.execute(admin, "SELECT pg_logical_emit_message(false, 'a', 'b'), pg_switch_wal()");
+      }
+      try (Run run = new Run("deposed")) {
+        double share = run.bank.store().pins().get().pin("audit", 1, Duration.ofSeconds(5)).join();
+        assertThat(share * 8192).as("MB of the default budget").isLessThan(64);
+      }
+    }
+  }
+
+  @Test
   void aRunThatIsAwayHasOnlyATemporarySlotAndLosesNothingIfItReturns() throws SQLException {
     StoreSettings settings = server.settings("away");
     String name = SharedServer.runName(settings);

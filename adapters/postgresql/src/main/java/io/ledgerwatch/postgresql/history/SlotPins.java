@@ -28,7 +28,8 @@ public final class SlotPins implements Pins, AutoCloseable {
       SELECT (pg_current_wal_lsn() - restart_lsn) / least(?, nullif(
           pg_size_bytes(current_setting('max_slot_wal_keep_size')), -1))::numeric
       FROM pg_replication_slots, CAST(? AS text) AS run
-      WHERE slot_name = run OR (starts_with(slot_name, run) AND confirmed_flush_lsn IS NULL)
+      WHERE slot_name = run
+        OR (starts_with(slot_name, run) AND slot_type = 'logical' AND confirmed_flush_lsn IS NULL)
       ORDER BY restart_lsn""";
 
   private final Members members;
