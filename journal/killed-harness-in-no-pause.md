@@ -18,6 +18,9 @@ Doing so for every pause was rejected. The proof takes about a second of load, s
 
 ## What is left
 
+A model tester of the fixes began a second fault 3.5 s after the harness had woken. Transfers had committed, but no leader had counted them twice, so two short pauses ended the run as one
+(`OutageTest.soDoCommitsThatOnlyOneCountShows`). `Watchdog` had done so before, and `Outage` adds to it. The fix stays, as the false pass was worse.
+
 The report's list of pauses still lacks the time in which a killed harness was down, and may show one stall as two. An attempt had each auditor keep on disk when it last heard a leader.
 That put the nodes' start into the run's clock, and faults that fell due meanwhile were skipped, so it was dropped.
 

@@ -5,5 +5,6 @@
 **Cause.** The reaper knew the processes only by the files in `state/pids`.
 
 **Fix.** Each process holds its file open, and `/proc` shows that after the file is gone. The reaper ends those whose file no longer exists, which spares a new run in a folder of the same name.
+A model tester of the fixes found that an old launcher, as it ended, still reaped such a run. It now looks whose folder it is.
 
-**Test.** `ReaperTest.aNodeIsEndedThoughItsFolderHasBeenDeleted`.
+**Tests.** `ReaperTest`.

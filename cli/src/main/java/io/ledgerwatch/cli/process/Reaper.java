@@ -151,8 +151,13 @@ public final class Reaper implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
+    String self = Long.toString(ProcessHandle.current().pid());
     try (lock) {
-      reap(folder);
+      if (RunFolder.read(folder.running()).orElse(self).equals(self)) {
+        reap(folder);
+      } else {
+        endThoseOfADeletedFolder(folder);
+      }
     } catch (NoSuchFileException folderDeleted) {
       endThoseOfADeletedFolder(folder);
     }

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A host saw 20 s of load at second 100 of its clock, and crashed. The plan allows 40 s. */
 class OutageTest {
@@ -115,6 +116,21 @@ class OutageTest {
     }
     pauses.add(new RunState.Pause(state(25_000).elapsedMillis(), 25_000, why, true));
     assertThat(outages.saw(state(25_000), 60_000).isPresent()).isEqualTo(!commits);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a new commit is known only from two counts of the log",
+      withExceptions = AssertionError.class)
+  void soDoCommitsThatOnlyOneCountShows() throws IOException {
+    Files.delete(new RunFolder(dir).loadSeen());
+    counts = load -> new Counts(load < 25_000 ? 500 : 5000, 0, 10, 0);
+    Outages outages = outages(0);
+    outages.saw(state(20_000), 0);
+    outages.saw(state(21_000), 31_000);
+    Reason why = new Reason(ReasonCode.QUORUM_LOST, "");
+    pauses = List.of(new RunState.Pause(25_000, 25_000, why, true));
+    assertThat(outages.saw(state(25_000), 60_000)).isEmpty();
   }
 
   @Test

@@ -49,4 +49,15 @@ class ReaperTest {
     Reaper.main(new String[] {dir.toString()});
     assertThat(node.waitFor()).isEqualTo(KILLED);
   }
+
+  @Test
+  void aLauncherLeavesAloneTheRunThatHasMadeItsFolderAgain() throws Exception {
+    RunFolder folder = new RunFolder(dir);
+    Files.createDirectories(folder.pids());
+    Reaper old = new Reaper(folder);
+    Files.writeString(folder.running(), "1");
+
+    old.close();
+    assertThat(folder.running()).hasContent("1");
+  }
 }
