@@ -177,6 +177,7 @@ One entry for each: who found it, how it showed, its cause, the fix and its test
 - [Upkeep of the run's tables on MariaDB](galera-upkeep.md)
 - [An `aborted-commit` on a restored Galera node gets only bounds](galera-voted-out-bounds.md)
 - [A false `wrong-read` on Galera](galera-wrong-read-in-upkeep.md)
+- [`good_through` lay past a loss when every disk went back](good-through-past-a-loss.md)
 - [An atomic follower that groups commits was accused](grouped-commits-on-a-follower.md)
 - [A sound read was called wrong when the store applied differences](guessed-leg.md)
 - [Half a fleet outlasted its run, and drew the next night in](half-a-fleet-outlasts-its-run.md)
@@ -223,6 +224,7 @@ One entry for each: who found it, how it showed, its cause, the fix and its test
 - [Time in which no transfer committed counted as load](no-commit-counted-as-load.md)
 - [With no locale, a folder with an accent could not be used](no-locale.md)
 - [A restore of etcd gave two missing commits for one loss](one-lost-transfer-two-entries.md)
+- [Four seeds still give a wrong entry or figure](open-seeds.md)
 - [An ordered follower dropped a leg, and a later write hid it](ordered-follower-drops-a-leg.md)
 - [`--out link/../night` wrote over an earlier run's report](out-through-a-link.md)
 - [Under overload the rate dipped below a third of what the audit could carry](overload-cut-too-deep.md)
@@ -246,6 +248,7 @@ One entry for each: who found it, how it showed, its cause, the fix and its test
 - [A restart soon after a kill left the run's slot for ever](postgresql-slot-after-restart.md)
 - [A loss of thousands of transfers was counted as 0, and blamed on sound standbys](postgresql-slot-ahead-of-server.md)
 - [A tenant's slot on a standby was fed the run's rows](postgresql-slot-on-standby.md)
+- [A deposed leader's hold paused the load after a promotion](postgresql-stale-hold.md)
 - [Commits that waited for a standby took every connection](postgresql-stalled-commits.md)
 - [A reader's successor was overtaken, and the feed ended](postgresql-successor-overtaken.md)
 - [Upkeep near a switchover made a sound run inconclusive](postgresql-upkeep-near-a-switchover.md)
@@ -270,6 +273,7 @@ One entry for each: who found it, how it showed, its cause, the fix and its test
 - [A loss on MongoDB was named seconds too late](settled-loss-named-late.md)
 - [`shrink` said "not reproduced" of plans that it never ran](shrink-of-refused-plans.md)
 - [A borrower's skipped commit can be overwritten before it is looked for](skip-overwritten-on-a-borrower.md)
+- [An etcd member that skipped entries got the sound copies blamed](skipping-member-never-compared.md)
 - [With every auditor on a slow link, the slots were never read](slow-answers-never-awaited.md)
 - [A leader behind a slow link listed pauses that did not happen](slow-leader.md)
 - [A slow replay on an ordered follower was a wrong read](slow-replay-accused.md)
