@@ -30,6 +30,7 @@ class BacklogTest {
     List<Piece> asked = new ArrayList<>();
     Layout layout = mock(Layout.class);
     Auditors auditors = mock(Auditors.class);
+    when(layout.historyHolders("a")).thenReturn(List.of("a"));
     when(auditors.layout()).thenReturn(layout);
     when(auditors.newest("a")).thenReturn(completedFuture(NEWEST));
     when(auditors.read(any()))
