@@ -20,3 +20,7 @@ Open: an update that is left out in another way, as by a trigger, is not counted
 and a model tester showed that WAL which a checkpoint removed while no auditor led was skipped.
 
 Tests: `MissedUpdatesTest`, of which one is expected to fail, `DropWatchTest`, and `CutOffStoreTest` for a node in a partition, which could still read the count.
+
+A model tester of the fixes broke the count for releases before 18 in three ways. Earlier local updates of `receipt` made it negative, and it was cut off at 0, so a miss passed; it is no longer cut off.
+One reading in two million fell between the two tables' counts; now the middle one of three is taken. A commit that the apply worker rolls back and retries still counts as local updates.
+Allowing for each apply error was not built, as the server reports the error and the rows at different moments.

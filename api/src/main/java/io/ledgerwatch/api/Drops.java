@@ -9,7 +9,7 @@ public interface Drops {
   /** The count has a change this long after the follower has gone past it, if not sooner. */
   Duration LAG = Duration.ofMillis(2500);
 
-  /** It may count from any time before the run, and may start again from 0. */
+  /** Only a rise matters: it may count from any time before the run, and may start again. */
   CompletableFuture<Long> count();
 
   /** False if the count can also rise though no change of the run's was left out. */

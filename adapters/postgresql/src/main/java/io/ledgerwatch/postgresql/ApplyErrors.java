@@ -10,6 +10,7 @@ import io.ledgerwatch.sql.SqlTable;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 
 /**
  * Tells a subscriber that cannot apply its next commit from one that is only behind. The server
@@ -40,17 +41,17 @@ final class ApplyErrors {
    */
   private static final String LOCAL_UPDATES =
       """
-      SELECT greatest(0, max(pg_stat_get_tuples_updated(a.oid)
-        - 2 * (pg_stat_get_tuples_inserted(r.oid) + pg_stat_get_tuples_updated(r.oid))))
+      SELECT coalesce(max(pg_stat_get_tuples_updated(a.oid)
+        - 2 * (pg_stat_get_tuples_inserted(r.oid) + pg_stat_get_tuples_updated(r.oid))), 0)
       FROM pg_class a JOIN pg_class r USING (relnamespace)
       WHERE relnamespace = to_regnamespace(?) AND a.relname = 'account' AND r.relname = 'receipt'
         AND r.relkind = 'r' AND a.oid IN (SELECT srrelid FROM pg_subscription_rel)
         AND a.relnatts > 2 AND (SELECT count(*) FROM pg_index WHERE indrelid = a.oid) > 1""";
 
   private static final String UNCOUNTED =
-      "has had accounts updated by a local session, which can make its subscription leave updates"
-          + " out, and PostgreSQL does not count those before release 18. Let the run read its"
-          + " history.";
+      "has had more updates of accounts than its transfers explain. A local session's can make its"
+          + " subscription leave updates out, and PostgreSQL does not count those before release 18."
+          + " Let the run read its history.";
 
   private static final String OTHER_TABLES =
       """
@@ -99,7 +100,7 @@ final class ApplyErrors {
     return new Drops() {
       @Override
       public CompletableFuture<Long> count() {
-        return questions.call(() -> number(countsMisses() ? MISSED : LOCAL_UPDATES));
+        return questions.call(() -> countsMisses() ? number(MISSED) : localUpdates());
       }
 
       @Override
@@ -112,6 +113,11 @@ final class ApplyErrors {
         return questions.call(() -> countsMisses() ? Optional.empty() : Optional.of(UNCOUNTED));
       }
     };
+  }
+
+  /** The middle one of three readings, as one may fall between the two tables' counts. */
+  private long localUpdates() {
+    return LongStream.generate(() -> number(LOCAL_UPDATES)).limit(3).sorted().toArray()[1];
   }
 
   private boolean countsMisses() {

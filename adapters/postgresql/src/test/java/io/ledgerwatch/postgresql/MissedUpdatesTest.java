@@ -70,6 +70,12 @@ class MissedUpdatesTest {
     assertThat(drops.count().join()).isEqualTo(before + 1);
     assertThat(drops.countsOnlyTheRun().join()).isFalse();
     assertThat(drops.doubt().join()).get().asString().contains("before release 18");
+
+    Sql.execute(subscriber, "UPDATE ledgerwatch.receipt SET body = body");
+    updateLocally();
+    long afterUpdatesOfReceipts = drops.count().join();
+    updateLocally();
+    assertThat(drops.count().join()).isEqualTo(afterUpdatesOfReceipts + 1);
   }
 
   @Test
