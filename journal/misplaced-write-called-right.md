@@ -6,6 +6,8 @@
 
 **Fix.** The entry gives no right balance where it would only repeat that write.
 
-**Left.** So these entries lack the right balance, also in a replay of 0.1.0's evidence, whose file has it. That replay also has no accounts for a lost commit.
+`replay` adds the transfers and balances that the run had reported and today's judge does not work out, so 0.1.0's evidence still opens whole.
 
-**Tests.** `ReplayTest.aMisplacedCommitsOwnWriteIsNotCalledTheRightBalance`; `aMisplacedCommitsEntryGivesTheRightBalances` shows what is left.
+**Left.** A new run's entry lacks the right balance.
+
+**Tests.** `ReplayTest.aMisplacedCommitsOwnWriteIsNotCalledTheRightBalance` and `whatOnlyTheOldReleaseWorkedOutIsStillTold`; `aMisplacedCommitsEntryGivesTheRightBalances` shows what is left.

@@ -21,17 +21,39 @@ public final class Explanation {
     List<String> lines = new ArrayList<>();
     lines.add(finding.summary());
     lines.add(commit(finding));
-    list(finding.transfers(), Explanation::transfer, "transfers", lines);
-    list(
-        finding.accounts().stream().filter(account -> !account.actual().isEmpty()).toList(),
-        account -> account(account, finding.kind().equals(Kind.WRONG_READ.label())),
-        "accounts",
-        lines);
+    details(finding, finding.transfers(), finding.accounts(), lines);
     unexamined(finding).ifPresent(lines::add);
     if (finding.count() > 1) {
       lines.add("It was seen " + finding.count() + " times; this is the first.");
     }
     return List.copyOf(lines);
+  }
+
+  /** The lines on a finding's transfers and right balances that some others all lack. */
+  public static List<String> beyond(Finding finding, List<Finding> others) {
+    List<Transfer> transfers = new ArrayList<>(finding.transfers());
+    List<Finding.Account> accounts = new ArrayList<>(finding.accounts());
+    accounts.removeIf(account -> account.expected() == null);
+    for (Finding other : others) {
+      transfers.removeAll(other.transfers());
+      accounts.removeAll(other.accounts());
+    }
+    List<String> lines = new ArrayList<>();
+    details(finding, transfers, accounts, lines);
+    return List.copyOf(lines);
+  }
+
+  private static void details(
+      Finding finding,
+      List<Transfer> transfers,
+      List<Finding.Account> accounts,
+      List<String> lines) {
+    list(transfers, Explanation::transfer, "transfers", lines);
+    list(
+        accounts.stream().filter(account -> !account.actual().isEmpty()).toList(),
+        account -> account(account, finding.kind().equals(Kind.WRONG_READ.label())),
+        "accounts",
+        lines);
   }
 
   /** A sentence on the copies that may share the anomaly, if some could not be read. */

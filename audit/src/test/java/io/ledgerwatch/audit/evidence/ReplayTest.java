@@ -125,6 +125,15 @@ class ReplayTest {
     assertThat(rightBalances(replay.findings().get(0))).isEqualTo(rightBalances(replay.reported()));
   }
 
+  @Test
+  void whatOnlyTheOldReleaseWorkedOutIsStillTold() throws Exception {
+    Replay misplaced = formatOne("misplaced-commit");
+    assertThat(Explanation.beyond(misplaced.reported(), misplaced.findings()))
+        .anyMatch(line -> line.startsWith("Account 39 should have 99."));
+    Replay aborted = formatOne("aborted-commit");
+    assertThat(Explanation.beyond(aborted.reported(), aborted.findings())).isEmpty();
+  }
+
   private static List<String> rightBalances(Finding finding) {
     return finding.accounts().stream()
         .filter(one -> one.expected() != null)

@@ -7,6 +7,7 @@ import io.ledgerwatch.audit.evidence.UnreadableEvidenceException;
 import io.ledgerwatch.cli.plan.UsageException;
 import io.ledgerwatch.report.Words;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
@@ -39,6 +40,12 @@ public final class ReplayCommand implements Callable<Integer> {
     for (Finding finding : replay.findings()) {
       System.out.println();
       Explanation.of(finding).forEach(line -> System.out.println(Words.printable(line)));
+    }
+    List<String> more = Explanation.beyond(replay.reported(), replay.findings());
+    if (!more.isEmpty()) {
+      System.out.println();
+      System.out.println("The run had also reported:");
+      more.forEach(line -> System.out.println(Words.printable(line)));
     }
     return 1;
   }
