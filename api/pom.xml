@@ -7,4 +7,12 @@
     <version>0.3.0</version>
   </parent>
   <artifactId>ledgerwatch-api</artifactId>
+  <dependencies>
+    <dependency>
+      <groupId>io.ledgerwatch</groupId>
+      <artifactId>ledgerwatch-testing</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
 </project>

@@ -127,6 +127,12 @@
       <type>pom</type>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.ledgerwatch</groupId>
+      <artifactId>ledgerwatch-testing</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>
@@ -216,7 +222,7 @@
               <goal>integration-test</goal>
             </goals>
             <configuration>
-              <excludedGroups>whole-machine</excludedGroups>
+              <excludedGroups>own-cores,several-runs</excludedGroups>
               <forkCount>0.25C</forkCount>
               <runOrder>alphabetical</runOrder>
             </configuration>
@@ -229,7 +235,7 @@
               <goal>verify</goal>
             </goals>
             <configuration>
-              <groups>whole-machine</groups>
+              <groups>own-cores,several-runs</groups>
             </configuration>
           </execution>
         </executions>

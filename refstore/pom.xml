@@ -40,6 +40,12 @@
       <version>3.3.0</version>
       <scope>runtime</scope>
     </dependency>
+    <dependency>
+      <groupId>io.ledgerwatch</groupId>
+      <artifactId>ledgerwatch-testing</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

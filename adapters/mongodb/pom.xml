@@ -21,6 +21,12 @@
       <artifactId>mongodb-driver-sync</artifactId>
       <version>5.15.0</version>
     </dependency>
+    <dependency>
+      <groupId>io.ledgerwatch</groupId>
+      <artifactId>ledgerwatch-testing</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

@@ -10,23 +10,34 @@ import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
 /** Plans that ask for far more than any machine carries. The times are in tools/bench. */
-@Tag("whole-machine")
+@Tag("own-cores")
 class OverloadIT {
   @TempDir Path dir;
 
-  @ParameterizedTest
-  @CsvSource({
-    "postgresql.toml, pg_config",
-    "mariadb.toml, wsrep_sst_rsync",
-    "etcd.toml, etcd",
-    "mongodb.toml, mongod"
-  })
-  void allThatCommitsIsVerifiedAndTheReasonSaysWhatToChange(String plan, String program)
+  @Test
+  void onPostgresql() throws Exception {
+    allThatCommitsIsVerifiedAndTheReasonSaysWhatToChange("postgresql.toml", "pg_config");
+  }
+
+  @Test
+  void onMariadb() throws Exception {
+    allThatCommitsIsVerifiedAndTheReasonSaysWhatToChange("mariadb.toml", "wsrep_sst_rsync");
+  }
+
+  @Test
+  void onEtcd() throws Exception {
+    allThatCommitsIsVerifiedAndTheReasonSaysWhatToChange("etcd.toml", "etcd");
+  }
+
+  @Test
+  void onMongodb() throws Exception {
+    allThatCommitsIsVerifiedAndTheReasonSaysWhatToChange("mongodb.toml", "mongod");
+  }
+
+  private void allThatCommitsIsVerifiedAndTheReasonSaysWhatToChange(String plan, String program)
       throws Exception {
     Program.assumeInstalled(program);
     try (Run run = overloaded(plan)) {

@@ -9,23 +9,19 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Whole runs on real processes. A machine with room for few at once runs a part of them. */
-@Tag("whole-machine")
+/** Whole runs on real processes, as many at once as the suite has given it lanes. */
+@Tag("several-runs")
 class TrialsIT {
-  private static final int JOBS = new Jobs().count();
-  private static final boolean WHOLE = JOBS >= 4;
+  private static final int JOBS = Integer.getInteger("lanes", new Jobs().count());
 
-  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
-  Path dir;
+  @TempDir Path dir;
 
   @Test
   void everyRowOfTheSelftestHolds() throws Exception {
     Selftest selftest = new Selftest(PlanFile.quick(), null, 1);
-    List<String> rows =
-        WHOLE ? selftest.rows() : List.of("clean", "lost-update", "lost-acked-commit", "bit-rot");
+    List<String> rows = selftest.rows();
     List<Trial> trials = rows.stream().map(selftest::trial).toList();
 
     List<Score> scores =
@@ -43,11 +39,7 @@ class TrialsIT {
     PlanFile plan = Subject.in(PlanFile.quick(), Subject.ADAPTER.modes().keySet());
     List<String> rows =
         List.of("clean", "restored-members", "late-leg", "outdated-reads", "untold-rollback");
-    List<Trial> trials =
-        rows.stream()
-            .limit(WHOLE ? rows.size() : 2)
-            .map(new Selftest(plan, null, 1)::trial)
-            .toList();
+    List<Trial> trials = rows.stream().map(new Selftest(plan, null, 1)::trial).toList();
 
     List<Score> scores = Bench.run(trials, dir, JOBS, (trial, score) -> {});
 
@@ -56,7 +48,7 @@ class TrialsIT {
 
   @Test
   void theFirstSeedsOfTheCampaignHold() throws Exception {
-    List<Trial> trials = LongStream.rangeClosed(1, WHOLE ? 12 : 2).mapToObj(Draw::trial).toList();
+    List<Trial> trials = LongStream.rangeClosed(1, 12).mapToObj(Draw::trial).toList();
 
     List<Score> scores = Bench.run(trials, dir, JOBS, (trial, score) -> {});
 

@@ -1,0 +1,110 @@
+"""Runs one job, and keeps its files if it fails."""
+
+import contextlib
+import os
+import shutil
+import signal
+import subprocess
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+from .jobs import JAVA, Job, Needs, class_path
+
+HUNG_SECONDS = 45 * 60
+# Enough tests at once to keep the common pool full of seeds.
+SIMULATION_FLAGS = [
+    "-XX:+UseParallelGC",
+    "-Djunit.jupiter.execution.parallel.mode.default=concurrent",
+    "-Djunit.jupiter.execution.parallel.config.fixed.parallelism=8",
+    "-Djunit.jupiter.execution.parallel.config.fixed.max-pool-size=8",
+]
+
+
+@dataclass(frozen=True)
+class Outcome:
+    """`status` is successful, failed or aborted."""
+
+    status: str
+    test: str
+    reason: str = ""
+
+
+@dataclass(frozen=True)
+class Result:
+    job: Job
+    seconds: float
+    outcomes: list[Outcome]
+    folder: Path
+
+    @property
+    def failures(self) -> list[Outcome]:
+        return [outcome for outcome in self.outcomes if outcome.status == "failed"]
+
+
+running: set[subprocess.Popen] = set()
+
+
+def execute(job: Job, folder: Path, lanes: int, cores: list[int]) -> Result:
+    """The folder's path must be short, for servers' sockets, and open to the servers' users."""
+    folder.mkdir()
+    folder.chmod(0o755)
+    command = ["taskset", "-c", ",".join(map(str, cores))]
+    if job.needs is Needs.SPARE_TIME:
+        command += ["chrt", "--idle", "0"]
+    command += job.command or java_command(job, folder, lanes)
+    began = time.monotonic()
+    with (folder / "output.txt").open("w") as output:
+        process = subprocess.Popen(
+            command,
+            cwd=job.module,
+            stdin=subprocess.DEVNULL,
+            stdout=output,
+            stderr=subprocess.STDOUT,
+            start_new_session=True,
+        )
+    running.add(process)
+    try:
+        process.wait(HUNG_SECONDS)
+    except subprocess.TimeoutExpired:
+        end(process, signal.SIGKILL)
+    running.discard(process)
+    result = Result(job, time.monotonic() - began, outcomes(job, folder, process.wait()), folder)
+    if not result.failures:
+        shutil.rmtree(folder, ignore_errors=True)
+    return result
+
+
+def end(process: subprocess.Popen, how: signal.Signals) -> None:
+    with contextlib.suppress(ProcessLookupError):
+        os.killpg(process.pid, how)
+
+
+def java_command(job: Job, folder: Path, lanes: int) -> list[str]:
+    (folder / "tests.txt").write_text("\n".join(job.tests))
+    (folder / "results.txt").touch()
+    return [
+        JAVA,
+        "-ea",
+        *(SIMULATION_FLAGS if job.needs is Needs.SPARE_TIME else ["-XX:+UseSerialGC"]),
+        f"-Djava.io.tmpdir={folder}",
+        f"-Dlanes={lanes}",
+        *("-cp", class_path(job.module)),
+        "io.ledgerwatch.testing.RunTests",
+        *(str(folder / name) for name in ("tests.txt", "results.txt")),
+    ]
+
+
+def outcomes(job: Job, folder: Path, status: int) -> list[Outcome]:
+    """A test of which nothing was heard has failed, whatever the exit status."""
+    ended = Outcome("failed" if status else "successful", job.name, f"exit status {status}")
+    if job.command:
+        return [ended]
+    lines = (folder / "results.txt").read_text().splitlines()
+    heard = [Outcome(*line.split("\t", 2)) for line in lines]
+    silent = [
+        Outcome("failed", test, "it did not run")
+        for test in job.tests
+        if not any(one.test.startswith(test) or test.startswith(one.test) for one in heard)
+    ]
+    return heard + silent + ([ended] if status else [])
