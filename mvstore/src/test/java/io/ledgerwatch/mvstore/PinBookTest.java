@@ -2,10 +2,10 @@ package io.ledgerwatch.mvstore;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ledgerwatch.testing.KnownIssue;
 import io.ledgerwatch.wire.Out;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PinBookTest {
   private PinBook book = new PinBook();
@@ -51,9 +51,9 @@ class PinBookTest {
   }
 
   @Test
-  @ExpectedToFail(
+  @KnownIssue(
       value = "a node that missed a pin collects past it if the next hint is two seconds late",
-      withExceptions = AssertionError.class)
+      failsWith = "expected: 150L\\s+but was: 900L")
   void aNodeThatMissedAPinKeepsItsHistoryThoughTheNextHintIsLate() {
     order("audit", 900, 60);
     book.hint(150, now);

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.postgresql.Bank.Change;
 import io.ledgerwatch.sql.Sql;
+import io.ledgerwatch.testing.KnownIssue;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -19,7 +20,6 @@ import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Several runs go through one promotion of a standby that has none of their slots. Before any reads
@@ -111,9 +111,9 @@ class PromotedHistoryTest extends OnASharedServer {
   }
 
   @Test
-  @ExpectedToFail(
+  @KnownIssue(
       value = "the raw reader knows only a table's present file",
-      withExceptions = AssertionError.class)
+      failsWith = "Expecting actual:\\s+\\[.collected.]")
   void aRewriteIsReadAcross() {
     assertThat(history("rewritten", start)).containsExactly("1", "a", "2", "b");
   }

@@ -17,6 +17,7 @@ import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.postgresql.Bank.Change;
 import io.ledgerwatch.postgresql.client.Lsn;
 import io.ledgerwatch.sql.Sql;
+import io.ledgerwatch.testing.KnownIssue;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -31,7 +32,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What operators and other users do to a server in the middle of a run. */
 class UpkeepTest extends OnASharedServer {
@@ -290,9 +290,9 @@ class UpkeepTest extends OnASharedServer {
   }
 
   @Test
-  @ExpectedToFail(
+  @KnownIssue(
       value = "a reply has no LSN, so a commit that is lost before it is decoded has only bounds",
-      withExceptions = AssertionError.class)
+      failsWith = "to contain exactly \\(and in same order\\):\\s+\\[0L]")
   void aReplyNamesItsCommit() {
     try (Run run = new Run("named")) {
       long start = run.bank.newest("primary");

@@ -3,8 +3,8 @@ package io.ledgerwatch.audit.copy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.CopyKind;
+import io.ledgerwatch.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class EarlierAccountsTest {
   private final Model model =
@@ -26,9 +26,9 @@ class EarlierAccountsTest {
   }
 
   @Test
-  @ExpectedToFail(
+  @KnownIssue(
       value = "the accounts of an earlier, larger bank hold up the opening",
-      withExceptions = AssertionError.class)
+      failsWith = "which an earlier run with more accounts has left there")
   void aFollowerMayKeepTheAccountsOfALargerBank() {
     model.write(Source.BANK.accounts(), "1000");
 

@@ -6,9 +6,9 @@ import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.testing.KnownIssue;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TrimmedAbortTest {
   @Test
@@ -19,9 +19,9 @@ class TrimmedAbortTest {
   }
 
   @Test
-  @ExpectedToFail(
+  @KnownIssue(
       value = "transfers in a circle could cancel, so the window waits for their records",
-      withExceptions = AssertionError.class)
+      failsWith = "the next window's list")
   void norIfThoseAbortsFormACircle() {
     Model model = new Model(0, 64, CopyKind.MEMBER.with(CopyKind.History.NONE));
     LongStream.range(0, Source.BANK.accounts()).forEach(model.source.locked::add);
@@ -38,6 +38,7 @@ class TrimmedAbortTest {
             one.outcome() == Outcome.ABORTED ? Transfer.unknown(one.stream(), one.receipt()) : one);
     model.clock.pass(500);
     assertThat(model.listed(model.uniform(), KeyRange.ALL, after, model.source.lastHeartbeat()))
+        .as("the next window's list")
         .isPresent();
   }
 

@@ -8,6 +8,7 @@ import io.ledgerwatch.audit.Explanation;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.audit.judge.Filing;
+import io.ledgerwatch.testing.KnownIssue;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -20,7 +21,6 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The samples are from real runs, in format 1. They must stay readable. */
 class ReplayTest {
@@ -117,9 +117,9 @@ class ReplayTest {
   }
 
   @Test
-  @ExpectedToFail(
+  @KnownIssue(
       value = "an exhibit of one transfer lacks the others that belong at its version",
-      withExceptions = AssertionError.class)
+      failsWith = "39 has 99.*but was: \\[]")
   void aMisplacedCommitsEntryGivesTheRightBalances() throws Exception {
     Replay replay = formatOne("misplaced-commit");
     assertThat(rightBalances(replay.findings().get(0))).isEqualTo(rightBalances(replay.reported()));

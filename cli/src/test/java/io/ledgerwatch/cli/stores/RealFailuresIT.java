@@ -1,7 +1,6 @@
 package io.ledgerwatch.cli.stores;
 
 import java.nio.file.Path;
-import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -25,8 +24,8 @@ class RealFailuresIT {
         "torn-replication-shared-versions",
         "one-scan-row-dropped"
       })
-  void aFailureGetsTheRightVerdictCommitAndCopies(
-      String scenario, @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws Exception {
+  void aFailureGetsTheRightVerdictCommitAndCopies(String scenario, @TempDir Path dir)
+      throws Exception {
     Program.assumeInstalled("python3");
     String tool = Program.ROOT.resolve("tools/promises").toString();
     Program.start(dir, "python3", tool, "--out", "runs", "--only", scenario).expect(0);

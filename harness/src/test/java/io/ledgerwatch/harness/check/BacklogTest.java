@@ -13,19 +13,19 @@ import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.sim.World;
+import io.ledgerwatch.testing.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BacklogTest {
   private static final long NEWEST = 1_000_000;
 
   @Test
-  @ExpectedToFail(
+  @KnownIssue(
       value = "a copy that restarts before it has served its whole backlog makes no headway",
-      withExceptions = AssertionError.class)
+      failsWith = "Expecting actual:\\s+1000000L\\s+to be less than")
   void aBacklogThatIsNeverServedWholeIsAskedForInParts() {
     List<Piece> asked = new ArrayList<>();
     Layout layout = mock(Layout.class);

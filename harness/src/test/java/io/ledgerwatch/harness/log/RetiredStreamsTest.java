@@ -2,14 +2,14 @@ package io.ledgerwatch.harness.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ledgerwatch.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RetiredStreamsTest {
   @Test
-  @ExpectedToFail(
+  @KnownIssue(
       value = "the log keeps a closure for every stream of the run",
-      withExceptions = AssertionError.class)
+      failsWith = "to be less than 20 but was 20")
   void whatIsKeptDoesNotGrowWithEachStream() {
     Rig rig = new Rig();
     for (int streams = 0; streams < 20; streams++) {

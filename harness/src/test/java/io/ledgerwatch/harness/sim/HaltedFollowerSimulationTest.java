@@ -7,9 +7,9 @@ import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.harness.sim.Broken.Invariant;
 import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.Outcast;
+import io.ledgerwatch.testing.KnownIssue;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A follower with no history and no old reads, like MariaDB's, lacks a row and says that it has
@@ -24,9 +24,9 @@ class HaltedFollowerSimulationTest {
   }
 
   @Test
-  @ExpectedToFail(
+  @KnownIssue(
       value = "it may hold half a commit, so it is never read as it is",
-      withExceptions = AssertionError.class)
+      failsWith = "the follower lacks a row.*committed=[1-9].*INCONCLUSIVE.*closing-incomplete")
   void soIsAnyOther() {
     play(false);
   }

@@ -10,13 +10,13 @@ import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.Outcast;
+import io.ledgerwatch.testing.KnownIssue;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Beside another user's long transaction, PostgreSQL's scans wade through dead rows. */
 class SlowScanSimulationTest {
@@ -24,9 +24,9 @@ class SlowScanSimulationTest {
   private static final Duration PROMISED = Duration.ofSeconds(30);
 
   @Test
-  @ExpectedToFail(
+  @KnownIssue(
       value = "damage at rest waits for one slow scan to end, and then for the whole of the next",
-      withExceptions = AssertionError.class)
+      failsWith = "nothing by .*committed=[1-9].*FAIL.*damaged-row")
   void damageAtRestIsReportedInTimeThoughScansAreSlow() {
     assertThat(Schedules.requireAllHold(2, SlowScans::new)).containsKey("in time");
   }
