@@ -18,7 +18,9 @@ import java.util.Objects;
  * @param startUp how long the opening waits for nodes that have not started
  * @param workerNodes node names; worker {@code w} runs on node {@code w % workerNodes.size()}
  * @param logGroups three node names each
- * @param keepsReceipts whether a slot is all that shows a commit on some copy, so rings are long
+ * @param keepsReceipts whether a slot is all that shows a commit on some copy. It is then not used
+ *     again until its transfer is verified, and rings are long
+ * @param readsEverySlot whether each window does so on some copy, which keeps the rings short
  */
 public record RunSpec(
     Bank bank,
@@ -34,9 +36,10 @@ public record RunSpec(
     List<String> workerNodes,
     List<List<String>> logGroups,
     List<String> auditors,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) boolean keepsReceipts) {
-  /** Every slot is read at the close, and in the search for a loss. */
-  private static final long MOST_KEPT_SLOTS = 1 << 18;
+    @JsonSetter(nulls = Nulls.AS_EMPTY) boolean keepsReceipts,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) boolean readsEverySlot) {
+  /** Every slot is read at the close, and in the search for a loss, where one answer holds all. */
+  private static final long MOST_KEPT_SLOTS = 1 << 20;
 
   /**
    * Load pauses after three minutes with nothing verified, and a commit can take several attempts.
@@ -82,11 +85,17 @@ public record RunSpec(
         workerNodes,
         logGroups,
         auditors,
+        false,
         false);
   }
 
   /** The same, for the copies of a store. */
   public RunSpec on(Store store) {
+    return on(!Copies.borrowers(store).isEmpty(), Copies.readEverySlot(store));
+  }
+
+  /** The same, for copies with these needs. */
+  public RunSpec on(boolean keptReceipts, boolean everySlotRead) {
     return new RunSpec(
         bank,
         workers,
@@ -101,7 +110,8 @@ public record RunSpec(
         workerNodes,
         logGroups,
         auditors,
-        Copies.needLongRings(store));
+        keptReceipts,
+        everySlotRead);
   }
 
   /**
@@ -120,6 +130,6 @@ public record RunSpec(
     long ring = Math.min(4096, Math.max(Streams.MIN_SLOTS, Long.highestOneBit(inFlight / workers)));
     long kept = rate == 0 ? MOST_KEPT_SLOTS : Math.min(MOST_KEPT_SLOTS, KEPT_SLOTS_PER_RATE * rate);
     long longRing = Math.min(Streams.MAX_SLOTS, Long.highestOneBit(kept / workers));
-    return (int) (keepsReceipts ? Math.max(ring, longRing) : ring);
+    return (int) (keepsReceipts && !readsEverySlot ? Math.max(ring, longRing) : ring);
   }
 }

@@ -19,7 +19,7 @@ class RunSpecTest {
   private static final CopyKind BORROWER = new CopyKind(History.NONE, false, true, true);
 
   @ParameterizedTest
-  @CsvSource({"4, 20", "8, 60", "400, 300", "400, 500"})
+  @CsvSource({"4, 20", "8, 60", "400, 300", "400, 500", "16, 2000"})
   void besideABorrowerNoSlotIsUsedAgainInTheThreeMinutesThatMayGoUnverified(
       int workers, long rate) {
     RunSpec spec = Specs.of(BANK, workers, rate, 1, 1, 1).on(store(CopyKind.MEMBER, BORROWER));
@@ -37,7 +37,10 @@ class RunSpecTest {
   @Test
   void aSpecThatWasSavedWithoutItStillOpens() {
     RunSpec spec = Specs.of(BANK, 8, 60, 1, 1, 1);
-    String saved = Json.MAPPER.writeValueAsString(spec).replace(",\"keepsReceipts\":false", "");
+    String saved =
+        Json.MAPPER
+            .writeValueAsString(spec)
+            .replace(",\"keepsReceipts\":false,\"readsEverySlot\":false", "");
     assertThat(saved).doesNotContain("keepsReceipts");
     assertThat(Json.MAPPER.readValue(saved, RunSpec.class)).isEqualTo(spec);
   }

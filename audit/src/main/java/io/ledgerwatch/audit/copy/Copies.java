@@ -212,14 +212,9 @@ public final class Copies {
     return names(store, Copies::borrows);
   }
 
-  /**
-   * Whether receipts should stay long in their slots. A borrower's skipped commit shows nowhere
-   * else once its accounts are written again. But a derived history reads every slot in every
-   * window.
-   */
-  public static boolean needLongRings(Store store) {
-    return !borrowers(store).isEmpty()
-        && names(store, kind -> !borrows(kind) && kind.history() == History.NONE).isEmpty();
+  /** Whether some copy's history is derived, which reads every slot in every window. */
+  public static boolean readEverySlot(Store store) {
+    return !names(store, kind -> !borrows(kind) && kind.history() == History.NONE).isEmpty();
   }
 
   /** Sentences for the report, on what the audit cannot see on these copies. */

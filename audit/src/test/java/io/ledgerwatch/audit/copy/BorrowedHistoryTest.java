@@ -25,7 +25,6 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BorrowedHistoryTest {
   private static final KeyRange SLOTS = KeyRange.table(Keys.RECEIPTS);
@@ -233,22 +232,6 @@ class BorrowedHistoryTest {
           .as("seed %d", seed)
           .isEqualTo(positions(model, heartbeat, commit -> !victim.get(0).equals(commit)));
     }
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "a slot that is used again hides the skip",
-      withExceptions = AssertionError.class)
-  void aSkippedCommitIsFoundThoughItsSlotIsUsedAgainBeforeTheLook() {
-    Model model = new Model(1, 8, ATOMIC);
-    List<Source.Commit> victim = new ArrayList<>();
-    model.skips = commit -> victim.isEmpty() && commit.transfer() != null && victim.add(commit);
-    model.feedInOrder(0);
-    model.clock.pass(3000);
-    Store store = model.uniform();
-    long heartbeat = model.source.lastHeartbeat();
-    follow(model, store, heartbeat);
-    assertThat(departures(model, store, heartbeat)).isNotEmpty();
   }
 
   @Test

@@ -88,6 +88,10 @@ final class HeardWorkers {
     return recent().anyMatch(Load.Status::slotsBehind);
   }
 
+  boolean awaitAudit() {
+    return recent().anyMatch(Load.Status::awaitsAudit);
+  }
+
   long readsNotJudged() {
     return nodes.values().stream().mapToLong(heard -> heard.status().readsNotJudged()).sum();
   }

@@ -140,6 +140,12 @@ final class Pacing {
       return new Reason(
           ReasonCode.AUDIT_BEHIND, "The audit is too far behind the load" + heldBy(audit));
     }
+    if (workers.awaitAudit()) {
+      return new Reason(
+          ReasonCode.AUDIT_BEHIND,
+          "Beside a follower with borrowed history, no receipt is overwritten until it is verified. The slots are full"
+              + heldBy(audit));
+    }
     return null;
   }
 

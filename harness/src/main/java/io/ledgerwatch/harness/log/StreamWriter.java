@@ -22,6 +22,9 @@ public interface StreamWriter {
 
   State state();
 
+  /** The sequence number below which every transfer is verified, as last heard from the log. */
+  long verified();
+
   /** Whether records have waited a while for a quorum. That shows long before it is stalled. */
   default boolean isWaiting() {
     return state() == State.STALLED;

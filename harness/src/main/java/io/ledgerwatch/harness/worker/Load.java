@@ -72,6 +72,7 @@ public interface Load {
    * @param outlived an acknowledged commit that its log has had no quorum to record, if any
    * @param marks the last acknowledged commit of each stream; none while all goes well under load
    * @param slotsBehind whether a slot keeps lacking a transfer that the store had acknowledged
+   * @param awaitsAudit whether every stream waits for a slot whose receipt is not verified yet
    * @param readsNotJudged answers to this process that looked wrong, with no way to tell
    * @param wrongReads the first few that this process has found. They are never taken off
    */
@@ -86,6 +87,7 @@ public interface Load {
       List<TransferId> outlived,
       List<Transfer> marks,
       boolean slotsBehind,
+      boolean awaitsAudit,
       long readsNotJudged,
       List<WrongReads> wrongReads,
       List<ReadDoubt> readDoubts) {}

@@ -15,9 +15,13 @@ import java.util.concurrent.CompletableFuture;
  *
  * <p>A slot is free once its transfer's outcome is on two disks. Until then its next intent is not
  * even appended: an auditor that found that intent on one disk would fence it, over the receipt.
+ *
+ * <p>On a copy with borrowed history a receipt may be all that is left of a commit. Beside one, a
+ * slot also stays as it is until its transfer is verified.
  */
 final class WorkerStream {
   private final StreamWriter writer;
+  private final boolean keepsReceipts;
   private final boolean[] taken;
   private final long[] reached;
   private final long[] fenced;
@@ -32,8 +36,9 @@ final class WorkerStream {
   private int inDoubt;
   private boolean stuck;
 
-  WorkerStream(StreamWriter writer, int slots) {
+  WorkerStream(StreamWriter writer, int slots, boolean keepsReceipts) {
     this.writer = writer;
+    this.keepsReceipts = keepsReceipts;
     this.taken = new boolean[slots];
     this.reached = new long[slots];
     this.fenced = new long[slots];
@@ -92,7 +97,12 @@ final class WorkerStream {
   }
 
   boolean hasRoom() {
-    return !taken[slot(nextSequence)];
+    return !taken[slot(nextSequence)] && !awaitsAudit();
+  }
+
+  /** Whether the next slot holds a receipt that must be verified before it is overwritten. */
+  boolean awaitsAudit() {
+    return keepsReceipts && reached(nextSequence) > writer.verified();
   }
 
   /** Takes the slot of the next intent. */

@@ -64,6 +64,14 @@ final class WorkerStreams {
     return workers.stream().anyMatch(worker -> worker.openStream() != null);
   }
 
+  /** Whether there are open streams, and none can go on before the audit does. */
+  boolean awaitAudit() {
+    return hasOpenStream()
+        && workers.stream()
+            .flatMap(worker -> Stream.ofNullable(worker.openStream()))
+            .allMatch(WorkerStream::awaitsAudit);
+  }
+
   Optional<TransferId> unrecordedCommit() {
     return Stream.concat(
             retired.stream(), workers.stream().flatMap(one -> Stream.ofNullable(one.stream)))
@@ -138,7 +146,7 @@ final class WorkerStreams {
     }
     retire(worker);
     worker.opening = false;
-    worker.stream = new WorkerStream(writer, spec.slots());
+    worker.stream = new WorkerStream(writer, spec.slots(), spec.keepsReceipts());
     book.opened(writer.stream());
     opening--;
     openMore();

@@ -93,6 +93,7 @@ public final class Workers implements Load {
         streams.unrecordedCommit().stream().toList(),
         stopped || handIns.arePending() ? handIns.marks() : List.of(),
         slots.isBehind(),
+        streams.awaitAudit(),
         reads.notJudged(),
         reads.found(),
         reads.doubts());

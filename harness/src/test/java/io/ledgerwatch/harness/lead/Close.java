@@ -172,6 +172,7 @@ final class Close implements LedgerKeeper, FactKeeper.Shelf {
               List.of(),
               List.of(),
               false,
+              false,
               0,
               List.of(),
               List.of()));

@@ -54,6 +54,7 @@ final class MemoryLog implements IntentLog {
     private final long stream;
     State state = State.OPEN;
     long aliveAt;
+    long verified;
     boolean closed;
 
     Writer(long stream) {
@@ -83,6 +84,11 @@ final class MemoryLog implements IntentLog {
       assertThat(outcomes.set((int) sequence, outcome) == Outcome.UNKNOWN).isTrue();
       versions.set((int) sequence, version);
       keepAlive();
+    }
+
+    @Override
+    public long verified() {
+      return verified;
     }
 
     @Override

@@ -106,6 +106,20 @@ class WorkersTest {
   }
 
   @Test
+  void besideABorrowerNoReceiptIsOverwrittenBeforeItIsVerified() {
+    RunSpec spec = Specs.of(BANK, 4, 100, 1, 2, 1).on(true, true);
+    start(spec, UnaryOperator.identity());
+    order(Mode.RUN, 20);
+    assertThat(log.recorded()).isEqualTo(4L * spec.slots());
+    assertThat(workers.status().awaitsAudit()).isTrue();
+
+    log.streams.forEach(stream -> stream.verified = 10);
+    assertThat(workers.status().awaitsAudit()).isFalse();
+    order(Mode.RUN, 5);
+    assertThat(log.recorded()).isEqualTo(4L * (spec.slots() + 10));
+  }
+
+  @Test
   void onlyACommittedTransferHasAnAcknowledgement() {
     RunSpec spec = Specs.of(new Bank(1, 8, 8000, 0.9, 5), 4, 200, 1, 2, 1);
     start(

@@ -94,6 +94,11 @@ final class QuorumWriter implements StreamWriter {
   }
 
   @Override
+  public long verified() {
+    return view.verified();
+  }
+
+  @Override
   public void keepAlive() {
     if (!ended && !sealed) {
       encoder().origin();
