@@ -95,8 +95,12 @@ final class Group {
     Set<String> examined = saysNothing ? Set.of() : cause().examined();
     // The slots speak for a loss. Any other anomaly may have a cause that only a snapshot shows.
     return setting.copies().stream()
-        .filter(copy -> anomaly.lost() != null || !coverage.covers(copy, anomaly.badAt()))
-        .filter(copy -> !examined.contains(copy) && !blamed.contains(copy))
+        .filter(
+            copy ->
+                isReadThroughTheCause(copy)
+                    || (!examined.contains(copy)
+                        && (anomaly.lost() != null || !coverage.covers(copy, anomaly.badAt()))))
+        .filter(copy -> !blamed.contains(copy))
         .toList();
   }
 
@@ -141,6 +145,12 @@ final class Group {
     Set<String> members =
         copies.stream().filter(copy -> !setting.isStreamFed(copy)).collect(Collectors.toSet());
     return blamed.containsAll(members.isEmpty() ? copies : members);
+  }
+
+  private boolean isReadThroughTheCause(String copy) {
+    return setting.borrowers().contains(copy)
+        && Lending.isLent(cause().exhibit())
+        && Lending.blamesTheLenderAlone(setting, blamed);
   }
 
   private boolean accountsFor(String copy) {

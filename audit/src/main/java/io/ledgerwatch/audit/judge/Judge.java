@@ -32,7 +32,7 @@ public final class Judge {
     } else if (exhibit instanceof Exhibit.Stored stored) {
       return StoredRule.anomalies(intents, stored);
     } else if (exhibit instanceof Exhibit.Listing listing) {
-      return RowRule.anomalies(listing);
+      return RowRule.anomalies(setting, listing);
     } else if (exhibit instanceof Exhibit.Numbering numbering) {
       return NumberingRule.anomalies(setting, numbering);
     } else if (exhibit instanceof Exhibit.Reads reads) {

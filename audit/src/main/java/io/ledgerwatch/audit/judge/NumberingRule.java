@@ -13,7 +13,11 @@ final class NumberingRule {
 
   static List<Anomaly> anomalies(Setting setting, Exhibit.Numbering exhibit) {
     Map<String, Long> positions = exhibit.positions();
-    List<String> examined = setting.copies().stream().filter(positions::containsKey).toList();
+    List<String> examined =
+        setting.copies().stream()
+            .filter(positions::containsKey)
+            .filter(copy -> !setting.borrowers().contains(copy))
+            .toList();
     List<Long> votes =
         examined.stream().filter(copy -> !setting.isStreamFed(copy)).map(positions::get).toList();
     Optional<Long> right =

@@ -68,7 +68,8 @@ final class PlacementRule {
     due &=
         setting.listsCommits() || transfer.version() == 0 || transfer.version() >= place.position();
     for (Shown shown : exhibit.copies()) {
-      if (due && shown.receipts().isEmpty()) {
+      if (shown.receipts().isEmpty()
+          && (due || Lending.showsLenderToLack(setting, exhibit, shown.copy()))) {
         blame(
             Kind.MISSING_COMMIT,
             shown,
@@ -169,7 +170,7 @@ final class PlacementRule {
   }
 
   private boolean votes(Shown shown) {
-    return shown.numbered() && !setting.isStreamFed(shown.copy());
+    return shown.numbered() && !setting.repeatsAMember(shown.copy());
   }
 
   private void judgeNumbers(Map<Shown, Write> sound, Shown model, long right) {

@@ -53,7 +53,7 @@ final class RowRule {
     return Optional.empty();
   }
 
-  static List<Anomaly> anomalies(Exhibit.Listing listing) {
+  static List<Anomaly> anomalies(Setting setting, Exhibit.Listing listing) {
     if (Set.copyOf(listing.first()).equals(Set.copyOf(listing.second()))) {
       return List.of();
     }
@@ -67,7 +67,12 @@ final class RowRule {
     String remark = "Asked twice what had changed, it gave two answers.";
     return List.of(
         Anomaly.between(
-            Kind.WRONG_READ, listing.copy(), listing.after(), listing.through(), accounts, remark));
+            Kind.WRONG_READ,
+            Lending.lister(setting, listing.copy()),
+            listing.after(),
+            listing.through(),
+            accounts,
+            remark));
   }
 
   private static List<Anomaly> opening(Bank bank, Row row, Observation read) {

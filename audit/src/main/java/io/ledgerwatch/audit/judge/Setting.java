@@ -47,6 +47,11 @@ public record Setting(
     return slots > 0 && !Streams.isSlotOf(key, sequence, slots);
   }
 
+  /** Whether a copy's positions are only some member's again, so that it has no vote on them. */
+  public boolean repeatsAMember(String copy) {
+    return isStreamFed(copy) || borrowers.contains(copy);
+  }
+
   /** Whether a copy only repeats what some member's change stream delivered. */
   public boolean isStreamFed(String copy) {
     return streamFed && copy.equals("follower");

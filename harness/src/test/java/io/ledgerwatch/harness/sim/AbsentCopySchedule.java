@@ -56,7 +56,10 @@ final class AbsentCopySchedule extends BugSchedule {
   void judge(RunState report) {
     if (returns) {
       super.judge(report);
-      boolean examined = report.findings().stream().allMatch(one -> one.unexamined().isEmpty());
+      boolean examined =
+          report.findings().stream()
+              .flatMap(one -> one.unexamined().stream())
+              .allMatch(cluster::borrows);
       require(examined, Invariant.RIGHT_FINDING, absent + " came back", report);
       world.mark("copy examined on its return");
       return;

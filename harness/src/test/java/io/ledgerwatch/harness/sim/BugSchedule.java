@@ -3,6 +3,7 @@ package io.ledgerwatch.harness.sim;
 import static java.util.stream.Collectors.toSet;
 
 import io.ledgerwatch.audit.Finding;
+import io.ledgerwatch.audit.Kind;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.harness.RunSpec;
@@ -141,6 +142,11 @@ class BugSchedule extends RunSchedule {
           || modes.contains(Mode.NO_HISTORY)
           || modes.contains(Mode.NO_OLD_READS);
     }
+    // A borrower's receipts are kept until they are checked, unless their own fence replaces them.
+    if (isOnABorrower(plant)) {
+      return cluster.hasHealed(plant.copy)
+          && (bug != Bug.SKIPPED_ENTRY || plant.struck().stream().allMatch(cluster::isFenced));
+    }
     // Without row history, a wrong row that heals between two reads leaves no trace.
     return modes.contains(Mode.NO_HISTORY)
         && bug.place() == Bug.Place.COPY
@@ -155,6 +161,8 @@ class BugSchedule extends RunSchedule {
   private boolean describes(Finding entry, Plant plant) {
     if (!entry.copies().equals(plant.copies())) {
       return false;
+    } else if (isOnABorrower(plant) && !modes.contains(Mode.NO_HISTORY)) {
+      return !entry.firstProven() && describesOnABorrower(entry, plant);
     } else if (modes.contains(Mode.NO_HISTORY)) {
       Long named = entry.firstBadCommit();
       return (named == null && !entry.firstProven())
@@ -162,7 +170,30 @@ class BugSchedule extends RunSchedule {
           || (!entry.firstProven()
               && plant.struck().stream().anyMatch(one -> one.version() == named));
     }
+    return isExact(entry, plant);
+  }
+
+  private boolean isExact(Finding entry, Plant plant) {
     return (plant.bug().isCalled(entry.kind()) || mayLookOtherwise(plant)) && isFirst(entry, plant);
+  }
+
+  private boolean isOnABorrower(Plant plant) {
+    return plant.copy != null && cluster.borrows(plant.copy);
+  }
+
+  /**
+   * Only a skip shows in a borrower's slots. Any other bug shows as a wrong row, which has bounds,
+   * or as the commit that such a row has gone back on.
+   */
+  private boolean describesOnABorrower(Finding entry, Plant plant) {
+    if (plant.bug() == Bug.SKIPPED_ENTRY && plant.struck().stream().noneMatch(cluster::isFenced)) {
+      return isExact(entry, plant);
+    }
+    Long named = entry.firstBadCommit();
+    return named == null
+        ? entry.goodThrough() <= plant.rightThrough()
+        : entry.kind().equals(Kind.UNDONE_COMMIT.label())
+            || plant.struck().stream().anyMatch(one -> one.version() == named);
   }
 
   /** Other commits of a shared position may write the same rows, and so change the shape. */

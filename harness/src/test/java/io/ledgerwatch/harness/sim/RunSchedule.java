@@ -41,7 +41,8 @@ import java.util.stream.Collectors;
 
 /**
  * A whole run, from the opening to the verdict, with the real members on a store of four copies. A
- * subclass says what befalls it, and judges the report.
+ * subclass says what befalls it, and judges the report. With a negative seed the follower borrows
+ * its history, and the rings are the short ones, so that they fill up.
  */
 abstract class RunSchedule extends Schedule {
   private static final Duration LOOK = Duration.ofMillis(50);
@@ -74,8 +75,8 @@ abstract class RunSchedule extends Schedule {
   }
 
   RunSchedule(long seed, boolean beyondTolerance, UnaryOperator<RunSpec> change) {
-    super(seed, beyondTolerance, change);
-    modes = Mode.draw(world);
+    super(seed, beyondTolerance, spec -> change.apply(spec).on(seed < 0, seed < 0));
+    modes = seed < 0 ? Mode.withABorrower(world) : Mode.draw(world);
     cluster = new Cluster(world, spec.bank(), modes);
     cluster.watch(truth);
     if (!modes.contains(Mode.OWN_POSITIONS)) {

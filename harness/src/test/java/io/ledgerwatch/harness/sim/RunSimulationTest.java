@@ -11,7 +11,7 @@ class RunSimulationTest {
   @Test
   void aSoundStorePassesInEveryModeWhateverFails() {
     assertThat(Schedules.requireAllHold(100, SoundSchedule::new))
-        .containsKeys(Stream.of(Mode.values()).map(mode -> "mode " + mode).toArray(String[]::new))
+        .containsKeys(Mode.USUAL.stream().map(mode -> "mode " + mode).toArray(String[]::new))
         .containsKeys(
             "transfers taken back",
             "copy re-seeded",

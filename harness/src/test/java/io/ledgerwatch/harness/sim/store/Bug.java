@@ -83,7 +83,8 @@ public enum Bug {
       case REORDERED_ENTRY ->
           !copy.equals("primary")
               && (cluster.isNumbered(copy) || !cluster.modes.contains(Mode.SHARED_POSITIONS));
-      case ROW_DROPPED_FROM_HISTORY -> !cluster.modes.contains(Mode.NO_HISTORY);
+      case ROW_DROPPED_FROM_HISTORY ->
+          !cluster.modes.contains(Mode.NO_HISTORY) && !cluster.borrows(copy);
       default -> true;
     };
   }

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -170,6 +171,26 @@ public final class Cluster {
 
   boolean isDownstream(String copy) {
     return modes.contains(Mode.DOWNSTREAM) && copy.equals("follower");
+  }
+
+  public boolean borrows(String copy) {
+    return modes.contains(Mode.BORROWED) && isDownstream(copy);
+  }
+
+  /** Whether a transfer's own fence has taken the place of its receipt. */
+  public boolean isFenced(Commit transfer) {
+    long slot = transfer.writes.stream().mapToLong(Commit.Write::key).filter(Text::isSlot).sum();
+    return log.stream()
+        .flatMap(commit -> commit.writes.stream())
+        .filter(write -> write.key() == slot)
+        .map(write -> Text.receipt(slot, write.value()))
+        .anyMatch(held -> held.fences() && held.sequence() == transfer.receipt.sequence());
+  }
+
+  /** Whether every account of a copy now has the first member's balance. */
+  public boolean hasHealed(String copy) {
+    return LongStream.range(0, bank.accounts())
+        .allMatch(key -> Objects.equals(copy(copy).value(key), copy(COPIES.get(0)).value(key)));
   }
 
   SimStore.Witness witness() {

@@ -49,6 +49,9 @@ final class Connection implements Store, Pins {
 
   @Override
   public CopyKind kind(String copy) {
+    if (cluster.borrows(copy)) {
+      return new CopyKind(CopyKind.History.NONE, false, !has(Mode.ROW_BY_ROW), true, true);
+    }
     CopyKind.History history = has(Mode.NO_HISTORY) ? CopyKind.History.NONE : CopyKind.History.OWN;
     return new CopyKind(history, !has(Mode.NO_OLD_READS), true, cluster.isDownstream(copy));
   }
@@ -99,14 +102,14 @@ final class Connection implements Store, Pins {
 
   @Override
   public CompletableFuture<Rows> read(String copy, long version, long[] keys) {
-    require(!has(Mode.NO_OLD_READS), "reads at a position");
+    require(kind(copy).oldReads(), "reads at a position");
     return call(() -> held(copy, version, version).read(version, keys));
   }
 
   @Override
   public CompletableFuture<Void> scan(
       String copy, long version, KeyRange range, Consumer<Rows> pages) {
-    require(!has(Mode.NO_OLD_READS), "reads at a position");
+    require(kind(copy).oldReads(), "reads at a position");
     return call(() -> scan(held(copy, version, version), version, range)).thenAccept(pages);
   }
 
@@ -122,7 +125,7 @@ final class Connection implements Store, Pins {
   @Override
   public Optional<Snapshots> snapshots() {
     Snapshots snapshots = copy -> call(() -> new Open(held(copy, Long.MAX_VALUE, 0)));
-    return has(Mode.NO_OLD_READS) ? Optional.of(snapshots) : Optional.empty();
+    return has(Mode.NO_OLD_READS) || has(Mode.BORROWED) ? Optional.of(snapshots) : Optional.empty();
   }
 
   @Override
@@ -165,6 +168,7 @@ final class Connection implements Store, Pins {
   }
 
   private Changes changes(SimCopy copy, KeyRange range, long after, long through) {
+    require(!cluster.borrows(copy.name()), "that copy's history");
     Changes all = copy.changes(range, after, through);
     int dropped = dropped(Bug.ROW_DROPPED_FROM_HISTORY, copy, range, all.keys().toArray());
     Changes page = new Changes(all.size());

@@ -2,8 +2,8 @@ package io.ledgerwatch.harness.sim.store;
 
 import io.ledgerwatch.harness.sim.World;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /** A liberty that a sound store may take. */
 public enum Mode {
@@ -19,18 +19,35 @@ public enum Mode {
   DOWNSTREAM,
   STALE_READS,
   /** The keys lie in two partitions. */
-  SHARDS;
+  SHARDS,
+  /** The follower has neither history nor old reads, so it borrows a member's history. */
+  BORROWED,
+  /** Nor does it promise to apply commits whole, so its rows are judged one by one. */
+  ROW_BY_ROW;
+
+  /** Those that any seed may draw. A negative one adds the others: see {@link #withABorrower}. */
+  public static final List<Mode> USUAL = List.copyOf(EnumSet.range(SHARED_POSITIONS, SHARDS));
 
   /** No mode, one alone or several together, as far as the audit accepts them. */
   public static Set<Mode> draw(World world) {
     Set<Mode> modes = EnumSet.noneOf(Mode.class);
     if (world.chance(0.5)) {
-      Stream.of(values()).filter(mode -> world.chance(0.4)).forEach(modes::add);
+      USUAL.stream().filter(mode -> world.chance(0.4)).forEach(modes::add);
     } else if (world.chance(0.8)) {
-      modes.add(values()[world.random().nextInt(values().length)]);
+      modes.add(USUAL.get(world.random().nextInt(USUAL.size())));
     }
     if (modes.contains(NO_OLD_READS)) {
       modes.remove(NO_HISTORY);
+    }
+    return modes;
+  }
+
+  /** The same, beside a follower with borrowed history. */
+  public static Set<Mode> withABorrower(World world) {
+    Set<Mode> modes = draw(world);
+    modes.addAll(List.of(DOWNSTREAM, BORROWED));
+    if (world.chance(0.4)) {
+      modes.add(ROW_BY_ROW);
     }
     return modes;
   }

@@ -67,6 +67,11 @@ public final class Plant {
     return hasStruck;
   }
 
+  /** The store's last version that the bug cannot have touched. */
+  public long rightThrough() {
+    return struck.stream().mapToLong(one -> one.version - 1).min().orElse(armedAt);
+  }
+
   /** The bad commits, in order; none if the bug leaves no commit to blame. */
   public List<Commit> struck() {
     return struck;

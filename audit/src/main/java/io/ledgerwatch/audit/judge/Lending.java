@@ -1,0 +1,84 @@
+package io.ledgerwatch.audit.judge;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A copy with borrowed history is read through the first member. Where that member alone is wrong,
+ * the borrower seems wrong whether it has the fault or not: it shows the member's commit, or rows
+ * that do not follow from it. So it is neither blamed nor cleared.
+ */
+final class Lending {
+  private Lending() {}
+
+  /** Takes out what may only be the first member's fault. The order makes no difference. */
+  static void apply(Setting setting, List<Map.Entry<Anomaly, Filing>> all) {
+    List<Anomaly> ofOthers =
+        all.stream()
+            .map(Map.Entry::getKey)
+            .filter(one -> hasAnotherMember(setting, one.copies()))
+            .toList();
+    List<Anomaly> lent =
+        all.stream()
+            .filter(entry -> isLent(entry.getValue().exhibit()))
+            .map(Map.Entry::getKey)
+            .filter(one -> blamesTheLenderAlone(setting, one.copies()))
+            .filter(one -> ofOthers.stream().noneMatch(other -> areAlike(one, other)))
+            .toList();
+    all.removeIf(
+        entry -> {
+          Anomaly seen = entry.getKey();
+          return isLent(entry.getValue().exhibit())
+              && !seen.copies().isEmpty()
+              && setting.borrowers().containsAll(seen.copies())
+              && ofOthers.stream().noneMatch(other -> areAlike(seen, other))
+              && lent.stream()
+                  .anyMatch(one -> seen.badAt() > one.goodThrough() || seen.sharesAnAccount(one));
+        });
+  }
+
+  /** Whether the first member is among some copies, and none of the store's other members. */
+  static boolean blamesTheLenderAlone(Setting setting, Collection<String> copies) {
+    return copies.contains(setting.copies().get(0))
+        && !hasAnotherMember(setting, copies)
+        && hasAnotherMember(setting, setting.copies());
+  }
+
+  /** A borrower shows a receipt before its place only if its lender never lists it. */
+  static boolean showsLenderToLack(Setting setting, Exhibit.Placement exhibit, String copy) {
+    return copy.equals(setting.copies().get(0))
+        && exhibit.copies().stream()
+            .anyMatch(one -> setting.borrowers().contains(one.copy()) && !one.receipts().isEmpty());
+  }
+
+  /** The copy that gave an answer about another's changes. */
+  static String lister(Setting setting, String copy) {
+    return setting.borrowers().contains(copy) ? setting.copies().get(0) : copy;
+  }
+
+  private static boolean hasAnotherMember(Setting setting, Collection<String> copies) {
+    return copies.stream()
+        .anyMatch(
+            copy ->
+                !copy.equals(setting.copies().get(0))
+                    && !setting.downstream().contains(copy)
+                    && !setting.repeatsAMember(copy));
+  }
+
+  /** Whether it was worked out from a history, or from rows at a position. */
+  static boolean isLent(Exhibit exhibit) {
+    return exhibit instanceof Exhibit.Step
+        || exhibit instanceof Exhibit.Placement
+        || exhibit instanceof Exhibit.Row
+        || exhibit instanceof Exhibit.Listing
+        || exhibit instanceof Exhibit.Stored;
+  }
+
+  /** Copies take their snapshots at different times, so they can show one wrong row apart. */
+  private static boolean areAlike(Anomaly one, Anomaly other) {
+    return one.kind() == other.kind()
+        && (one.blame() == Anomaly.Blame.INHERITED) == (other.blame() == Anomaly.Blame.INHERITED)
+        && (one.badAt() == other.badAt() || (one.commit() == null && one.sharesAnAccount(other)));
+  }
+}
