@@ -1,6 +1,7 @@
 package io.ledgerwatch.remote;
 
 import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.api.kit.KnownSecrets;
 import io.ledgerwatch.api.kit.Replies;
 import io.ledgerwatch.remote.protocol.Message;
 import java.io.ByteArrayOutputStream;
@@ -224,7 +225,8 @@ final class AdapterClient implements AutoCloseable {
       return reply;
     }
     String error = reply.text("error");
-    String text = reply.has("message") ? reply.text("message") : error;
+    String text =
+        KnownSecrets.ofProcess().hide(reply.has("message") ? reply.text("message") : error);
     String shown =
         text.substring(0, Math.min(text.length(), MAX_MESSAGE)).replaceAll("\\p{Cntrl}", " ");
     throw error.equals("bad-plan")

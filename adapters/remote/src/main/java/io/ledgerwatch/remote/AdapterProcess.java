@@ -3,6 +3,7 @@ package io.ledgerwatch.remote;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.api.kit.KnownSecrets;
 import io.ledgerwatch.api.kit.Options;
 import io.ledgerwatch.remote.protocol.Message;
 import java.io.BufferedReader;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 final class AdapterProcess implements AutoCloseable {
   private static final Duration START_LIMIT = Duration.ofSeconds(20);
   private static final Duration RESTART_GAP = Duration.ofMillis(500);
+
+  /** For its errors to be shown, though something that it forked may keep them open. */
+  private static final Duration LAST_WORDS = Duration.ofSeconds(2);
 
   private final String command;
   private final String token;
@@ -65,8 +69,7 @@ final class AdapterProcess implements AutoCloseable {
   }
 
   private void start() {
-    ProcessBuilder builder =
-        new ProcessBuilder("/bin/sh", "-c", command).redirectError(ProcessBuilder.Redirect.INHERIT);
+    ProcessBuilder builder = new ProcessBuilder("/bin/sh", "-c", command);
     builder.environment().put(Message.TOKEN, token);
     leaveOwnLogin(builder.environment());
     Process started;
@@ -90,9 +93,8 @@ final class AdapterProcess implements AutoCloseable {
             () ->
                 found.completeExceptionally(
                     failure("printed no port in " + START_LIMIT.toSeconds() + " s")));
-    Thread reader = new Thread(() -> readOutput(started, found), "remote-output");
-    reader.setDaemon(true);
-    reader.start();
+    Thread errors = daemon(() -> show(started.errorReader(UTF_8)));
+    daemon(() -> readOutput(started, errors, found));
   }
 
   /** A follower's program finds its own login under the store's names too, and no other login. */
@@ -110,23 +112,41 @@ final class AdapterProcess implements AutoCloseable {
     }
   }
 
-  private static void readOutput(Process process, CompletableFuture<URI> found) {
+  private void readOutput(Process process, Thread errors, CompletableFuture<URI> found) {
     try (BufferedReader output = process.inputReader(UTF_8)) {
       String line = output.readLine();
       if (line == null) {
+        int status = process.waitFor();
+        errors.join(LAST_WORDS.toMillis());
         throw failure(
-            "ended with status "
-                + process.waitFor()
-                + " before it printed its port; see its errors");
+            "ended with status " + status + " before it printed its port; see its errors");
       }
       if (!line.strip().matches("[0-9]{1,5}")) {
         throw failure("must print its port, and nothing else, as its first line");
       }
       found.complete(URI.create("http://127.0.0.1:" + line.strip()));
-      output.lines().forEach(System.err::println);
+      show(output);
     } catch (IOException | InterruptedException | RuntimeException e) {
       found.completeExceptionally(e);
     }
+  }
+
+  /** All that the program prints goes this way. No secret that is looked for spans two lines. */
+  private void show(BufferedReader printed) {
+    try (printed) {
+      for (String line = printed.readLine(); line != null; line = printed.readLine()) {
+        System.err.println(KnownSecrets.ofProcess().hide(line).replace(token, "[hidden]"));
+      }
+    } catch (IOException closed) {
+      // The program has been killed.
+    }
+  }
+
+  private static Thread daemon(Runnable task) {
+    Thread thread = new Thread(task, "remote-output");
+    thread.setDaemon(true);
+    thread.start();
+    return thread;
   }
 
   private static void kill(Process process) {

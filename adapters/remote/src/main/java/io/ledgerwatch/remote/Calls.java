@@ -2,6 +2,7 @@ package io.ledgerwatch.remote;
 
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.StoreSettings;
+import io.ledgerwatch.api.kit.KnownSecrets;
 import io.ledgerwatch.remote.protocol.Message;
 import io.ledgerwatch.remote.protocol.Target;
 import java.time.Duration;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 record Calls(AdapterClient link, Message store) {
   Calls(AdapterClient link, StoreSettings settings, boolean follower) {
     this(link, new Target(RemoteOptions.passedOn(settings), follower).message());
+    KnownSecrets.ofProcess().watch(settings);
   }
 
   /** A call during a run. */

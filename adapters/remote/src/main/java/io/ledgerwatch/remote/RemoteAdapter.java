@@ -7,6 +7,7 @@ import io.ledgerwatch.api.StoreAdapter;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.Style;
+import io.ledgerwatch.api.kit.KnownSecrets;
 import io.ledgerwatch.api.kit.Retry;
 import io.ledgerwatch.remote.protocol.Description;
 import io.ledgerwatch.remote.protocol.Message;
@@ -57,7 +58,12 @@ public final class RemoteAdapter implements StoreAdapter {
               "claim",
               request(needs),
               AdapterClient.PATIENCE,
-              reply -> reply.has("warnings") ? reply.texts("warnings") : List.of());
+              reply ->
+                  reply.has("warnings")
+                      ? reply.texts("warnings").stream()
+                          .map(KnownSecrets.ofProcess()::hide)
+                          .toList()
+                      : List.of());
         });
   }
 

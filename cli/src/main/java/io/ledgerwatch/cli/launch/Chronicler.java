@@ -3,7 +3,6 @@ package io.ledgerwatch.cli.launch;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.cli.fault.StoreControl;
 import io.ledgerwatch.cli.plan.Node;
-import io.ledgerwatch.cli.process.Secrets;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.worker.Acknowledgements;
 import io.ledgerwatch.report.Chronicle;
@@ -47,7 +46,6 @@ final class Chronicler implements AutoCloseable {
   private final Reporter reporter;
   private final Chronicle chronicle;
   private final Set<TransferId> answered = ConcurrentHashMap.newKeySet();
-  private final Secrets secrets;
   private final Map<String, Long> offsets = new HashMap<>();
   private final ScheduledExecutorService threads =
       Executors.newScheduledThreadPool(3, Threads.daemons("chronicle"));
@@ -57,7 +55,6 @@ final class Chronicler implements AutoCloseable {
     this.reporter = reporter;
     chronicle = reporter.chronicle();
     spec = deployment.topology().spec(deployment.plan());
-    secrets = new Secrets(deployment.plan(), deployment.folder(), System.getenv());
     for (String node : deployment.topology().names(Node.Role.MEMBER)) {
       offsets.put(node, deployment.folder().log(node).toFile().length());
     }
@@ -135,8 +132,7 @@ final class Chronicler implements AutoCloseable {
         end--;
       }
       Instant now = Instant.now();
-      secrets
-          .hide(new String(bytes, 0, end, StandardCharsets.UTF_8))
+      new String(bytes, 0, end, StandardCharsets.UTF_8)
           .lines()
           .skip(from > offset ? 1 : 0)
           .filter(line -> !line.isBlank())

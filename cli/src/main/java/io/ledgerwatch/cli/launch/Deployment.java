@@ -25,6 +25,7 @@ import io.ledgerwatch.cli.plan.UsageException;
 import io.ledgerwatch.cli.process.Jvm;
 import io.ledgerwatch.cli.process.NodeProcess;
 import io.ledgerwatch.cli.process.Reaper;
+import io.ledgerwatch.cli.process.Secrets;
 import io.ledgerwatch.cli.process.Supervisor;
 import io.ledgerwatch.cli.store.Abandoned;
 import io.ledgerwatch.cli.store.Adapters;
@@ -74,6 +75,7 @@ public final class Deployment implements AutoCloseable {
   Deployment(Plan plan, Path dir, @Nullable String host) throws IOException {
     this.plan = plan;
     folder = new RunFolder(dir);
+    Secrets.learn(plan);
     Preflight.checkPlan(plan);
     space = new DiskSpace(folder);
     site = Site.of(plan, host, ports);

@@ -107,6 +107,11 @@ public record RunFolder(Path root) {
     return state().resolve("crash." + node);
   }
 
+  /** Says where a node's output goes, on its way to its log. */
+  public Path spool(String node) {
+    return state().resolve("spool." + node);
+  }
+
   /** Holds the images of disks that can lose power. */
   public Path disks() {
     return state().resolve("disks");

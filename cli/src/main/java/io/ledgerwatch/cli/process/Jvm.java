@@ -63,7 +63,8 @@ public final class Jvm {
     flags.add("-Xms" + footprint.firstHeapBytes() / Units.MB + "m");
     flags.add("-Xmn" + footprint.youngBytes() / Units.MB + "m");
     flags.add("-XX:+ExitOnOutOfMemoryError");
-    flags.add("-XX:ErrorFile=" + folder.logs().resolve(node.name() + ".jvm-crash.log"));
+    // A crash's dump has texts from the heap, so it takes the masked way to the node's log.
+    flags.add("-XX:+ErrorFileToStderr");
     flags.add("-Dio.netty.leakDetection.level=disabled");
     Footprint.Effort effort = Footprint.effort(plan, node);
     if (effort == Footprint.Effort.FLAT_OUT && cores(plan) >= 8) {

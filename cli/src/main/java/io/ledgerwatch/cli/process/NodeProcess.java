@@ -27,13 +27,16 @@ public final class NodeProcess {
   /**
    * Every start goes through this. It registers before it looks for the launcher, and the reaper
    * does the reverse, so none can slip between them. The registration stays open as a descriptor
-   * that whatever the node forks inherits, by which {@link Reaper} knows an orphan.
+   * that whatever the node forks inherits, by which {@link Reaper} knows an orphan. The link to a
+   * dead launcher's {@link Spool} could lead to a stranger's file, so it is looked at first.
    */
   private static final String START =
-      "exec "
-          + Reaper.MARK
-          + ">\"$1/$0.$$\"; [ -e \"$2\" ] || { echo 'the run has ended' >&2; exit 2; };"
-          + " log=$3; shift 3; exec \"$@\" >>\"$log\" 2>&1";
+      """
+      exec %d>"$1/$0.$$"; read -r spool <"$3"; \
+      case $([ -e "$2" ] && readlink "$spool") in *%s*) ;; \
+      *) echo 'the run has ended' >&2; exit 2;; esac; \
+      shift 3; exec "$@" >>"$spool" 2>&1"""
+          .formatted(Reaper.MARK, Spool.NAME);
 
   /** The statuses of a JVM that failed by itself: to start, for lack of memory, or by a bug. */
   private static final Set<Integer> CRASHES = Set.of(1, 2, 3, NodeMain.CRASHED, 126, 127, 134);
@@ -126,7 +129,12 @@ public final class NodeProcess {
     try {
       Files.createDirectories(dataDir);
       Files.deleteIfExists(folder.crash(node.name()));
-      loggedBefore = folder.log(node.name()).toFile().length();
+      Path log = folder.log(node.name());
+      if (child == null && handle == null) {
+        RunFolder.replace(folder.spool(node.name()), Spool.of(log).link() + "\n");
+      }
+      Spool.settle(log);
+      loggedBefore = log.toFile().length();
       child =
           new ProcessBuilder(command)
               .redirectInput(new File("/dev/null"))
@@ -294,7 +302,7 @@ public final class NodeProcess {
 
   private List<String> registering(List<String> words) {
     List<String> start = new ArrayList<>(List.of("/bin/sh", "-c", START, node.name()));
-    Stream.of(folder.pids(), folder.running(), folder.log(node.name()))
+    Stream.of(folder.pids(), folder.running(), folder.spool(node.name()))
         .forEach(path -> start.add(path.toString()));
     return join(start, words);
   }

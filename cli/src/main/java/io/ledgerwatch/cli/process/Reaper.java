@@ -180,7 +180,6 @@ public final class Reaper implements AutoCloseable {
         () -> ours.stream().noneMatch(process -> runsIn(folder, process)),
         System.nanoTime() + TimeUnit.SECONDS.toNanos(10));
     endOrphans(folder, mark -> true);
-    Secrets.maskLogs(folder);
     FileUtils.deleteQuietly(ClusterKeys.under(folder.data()).folder().toFile());
     for (Registered each : all) {
       each.forget(folder);

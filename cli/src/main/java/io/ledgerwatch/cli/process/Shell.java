@@ -1,6 +1,5 @@
 package io.ledgerwatch.cli.process;
 
-import io.ledgerwatch.cli.node.RunFolder;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -8,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,20 +41,13 @@ public final class Shell {
       Path log,
       Duration limit,
       BooleanSupplier cutShort) {
-    long logged = log.toFile().length();
-    ProcessBuilder builder = builder(script, arguments);
+    ProcessBuilder builder = builder(script, arguments).redirectOutput(outputFor(log));
     builder.environment().putAll(variables);
-    Runnable mask = logTo(log, builder);
+    Spool.settle(log);
+    long logged = log.toFile().length();
     try {
-      OptionalInt status =
-          statusOf(
-              builder.start(),
-              limit,
-              () -> {
-                mask.run();
-                return cutShort.getAsBoolean();
-              });
-      mask.run();
+      OptionalInt status = statusOf(builder.start(), limit, cutShort);
+      Spool.settle(log);
       if (status.orElse(-1) == 0) {
         return Optional.empty();
       }
@@ -71,16 +64,18 @@ public final class Shell {
     }
   }
 
-  /** Gives a task that masks the new output. An undo must run though its log cannot be written. */
-  private static Runnable logTo(Path log, ProcessBuilder builder) {
+  /**
+   * An undo must run though its log cannot be written. The log is private, since a script may fetch
+   * a secret that the run does not know.
+   */
+  private static ProcessBuilder.Redirect outputFor(Path log) {
     try {
-      Runnable mask = Secrets.of(RunFolder.ofLog(log)).masking(log);
-      builder.redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()));
-      return mask;
+      Spool spool = Spool.of(log);
+      Files.setPosixFilePermissions(log, PosixFilePermissions.fromString("rw-------"));
+      return ProcessBuilder.Redirect.appendTo(spool.link().toFile());
     } catch (IOException e) {
       LOG.warn("A command's output is not kept, as {} cannot be written", log);
-      builder.redirectOutput(ProcessBuilder.Redirect.DISCARD);
-      return () -> {};
+      return ProcessBuilder.Redirect.DISCARD;
     }
   }
 
@@ -104,6 +99,7 @@ public final class Shell {
 
   /** The same, of those after an offset. */
   static List<String> lastLines(Path log, long offset, int count) {
+    Spool.settle(log);
     try (InputStream in = Files.newInputStream(log)) {
       in.skipNBytes(Math.max(offset, Files.size(log) - (long) count * QUOTED_BYTES));
       String text = new String(in.readNBytes(count * QUOTED_BYTES), StandardCharsets.UTF_8);

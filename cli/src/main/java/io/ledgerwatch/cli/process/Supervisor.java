@@ -122,6 +122,8 @@ public final class Supervisor implements AutoCloseable {
   public void close() throws IOException {
     try (reaper) {
       stop(node -> true);
+    } finally {
+      Spool.closeAll(folder);
     }
   }
 
@@ -136,7 +138,7 @@ public final class Supervisor implements AutoCloseable {
     listed = entries;
   }
 
-  /** A node appends to its log, so the file can be cut short while it is open. */
+  /** Its spool appends to a log, so the file can be cut short while it is open. */
   static void cap(Path log) throws IOException {
     if (log.toFile().length() > MAX_LOG_BYTES) {
       Files.copy(log, Path.of(log + ".old"), StandardCopyOption.REPLACE_EXISTING);

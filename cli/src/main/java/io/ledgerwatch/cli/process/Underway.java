@@ -44,10 +44,7 @@ public record Underway(RunFolder folder, String kind, Duration limit) {
     return "true 2>/dev/null >%s/$$; %s".formatted(Words.argument(dir().toString()), script);
   }
 
-  /**
-   * Waits for each as long as its launcher would have, and then kills it. Meanwhile it masks their
-   * output.
-   */
+  /** Waits for each as long as its launcher would have, and then kills it. */
   public void awaitEnd() {
     for (File file : files()) {
       long left = Math.min(0, file.lastModified() - System.currentTimeMillis()) + limit.toMillis();
@@ -55,7 +52,6 @@ public record Underway(RunFolder folder, String kind, Duration limit) {
       BooleanSupplier ended =
           () -> {
             boolean gone = process(file).isEmpty();
-            Secrets.maskLogs(folder);
             LockSupport.parkNanos(gone ? 0 : BETWEEN_LOOKS.toNanos());
             return gone;
           };

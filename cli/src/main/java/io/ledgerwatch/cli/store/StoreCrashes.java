@@ -6,7 +6,6 @@ import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.plan.Node;
 import io.ledgerwatch.cli.process.LastWords;
 import io.ledgerwatch.cli.process.NodeProcess;
-import io.ledgerwatch.cli.process.Secrets;
 import io.ledgerwatch.cli.process.Shell;
 import io.ledgerwatch.cli.process.Supervisor;
 import java.util.ArrayList;
@@ -69,7 +68,6 @@ public final class StoreCrashes {
     return quoted.isEmpty()
         ? ""
         : quoted.stream()
-            .map(Secrets.of(folder)::hide)
             .map("\n    %.400s"::formatted)
             .collect(
                 Collectors.joining("", "\n  The log of " + process.node().name() + " says:", ""));

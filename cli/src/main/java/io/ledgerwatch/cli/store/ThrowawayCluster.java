@@ -5,6 +5,7 @@ import io.ledgerwatch.api.LocalCluster.Member;
 import io.ledgerwatch.api.StoreAdapter;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.kit.Confinement;
+import io.ledgerwatch.api.kit.KnownSecrets;
 import io.ledgerwatch.api.kit.Ports;
 import io.ledgerwatch.cli.fault.Equipment;
 import io.ledgerwatch.cli.fault.Relays;
@@ -98,6 +99,7 @@ final class ThrowawayCluster implements AutoCloseable {
   void start(Equipment equipment, Supervisor supervisor) throws IOException {
     List<String> environment =
         MemberEnvironment.clearing(plan.store().kind(), System.getenv().keySet());
+    KnownSecrets.ofProcess().watch(settings);
     ToolLogin.write(folder, Adapters.asking("store", cluster::makeKeys));
     List<String> confinement = cluster.confinement();
     for (Path needed :

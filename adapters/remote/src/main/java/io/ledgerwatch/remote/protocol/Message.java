@@ -3,6 +3,7 @@ package io.ledgerwatch.remote.protocol;
 import io.ledgerwatch.api.Longs;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.Values;
+import io.ledgerwatch.api.kit.KnownSecrets;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -89,7 +90,8 @@ public final class Message {
         return constant;
       }
     }
-    throw garbled("\"" + word + "\" is none of " + Stream.of(all).map(Message::word).toList());
+    String shown = KnownSecrets.ofProcess().hide(word);
+    throw garbled("\"" + shown + "\" is none of " + Stream.of(all).map(Message::word).toList());
   }
 
   public byte[] bytes() {
