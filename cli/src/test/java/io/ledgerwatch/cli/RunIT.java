@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 class RunIT {
@@ -134,9 +133,6 @@ class RunIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "no process of the run is left that could act",
-      withExceptions = AssertionError.class)
   void norIfEveryNodeIsPaused() throws Exception {
     Path run = dir.resolve("run");
     try (Program launcher = Program.start(dir, SMALL + " --set duration=5m")) {
@@ -146,10 +142,11 @@ class RunIT {
         pause(node.pid());
       }
     }
-    Thread.sleep(3000);
-    List<ProcessHandle> left = Program.processesOf(run);
-    left.forEach(ProcessHandle::destroyForcibly);
-    assertThat(left).isEmpty();
+    try {
+      await().atMost(Program.PATIENCE).until(() -> Program.processesOf(run).isEmpty());
+    } finally {
+      Program.processesOf(run).forEach(ProcessHandle::destroyForcibly);
+    }
   }
 
   private static void pause(long pid) throws Exception {

@@ -8,6 +8,7 @@ import io.ledgerwatch.api.kit.Options;
 import io.ledgerwatch.remote.protocol.Message;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
@@ -17,8 +18,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An adapter that Ledgerwatch starts, and starts again when it has ended. It prints its port, and
- * ends when its input does, so it does not outlive a process that is killed.
+ * An adapter that Ledgerwatch starts, and starts again when it has ended. It prints its port. It
+ * has a process group of its own, which a guard kills when the program or this process ends.
  */
 final class AdapterProcess implements AutoCloseable {
   private static final Duration START_LIMIT = Duration.ofSeconds(20);
@@ -26,6 +27,12 @@ final class AdapterProcess implements AutoCloseable {
 
   /** For its errors to be shown, though something that it forked may keep them open. */
   private static final Duration LAST_WORDS = Duration.ofSeconds(2);
+
+  /** The command begins only when a line says that its guard is up. */
+  private static final String GATE = "read -r line && exec /bin/sh -c \"$0\"";
+
+  /** Its input closes however this process ends. A program that hangs would not notice that. */
+  private static final String GUARD = "read -r line; kill -s KILL -- -$0";
 
   private final String command;
   private final String token;
@@ -69,12 +76,13 @@ final class AdapterProcess implements AutoCloseable {
   }
 
   private void start() {
-    ProcessBuilder builder = new ProcessBuilder("/bin/sh", "-c", command);
+    ProcessBuilder builder = inOwnGroup(GATE, command);
     builder.environment().put(Message.TOKEN, token);
     leaveOwnLogin(builder.environment());
     Process started;
     try {
       started = builder.start();
+      guard(started);
     } catch (IOException e) {
       address = CompletableFuture.failedFuture(failure("cannot be started: " + e.getMessage()));
       return;
@@ -95,6 +103,34 @@ final class AdapterProcess implements AutoCloseable {
                     failure("printed no port in " + START_LIMIT.toSeconds() + " s")));
     Thread errors = daemon(() -> show(started.errorReader(UTF_8)));
     daemon(() -> readOutput(started, errors, found));
+  }
+
+  private static ProcessBuilder inOwnGroup(String script, String argument) {
+    return new ProcessBuilder("setsid", "/bin/sh", "-c", script, argument);
+  }
+
+  private static void guard(Process program) throws IOException {
+    try {
+      Process guard =
+          inOwnGroup(GUARD, Long.toString(program.pid()))
+              .redirectErrorStream(true)
+              .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+              .start();
+      var unused = program.onExit().thenRun(() -> closeInput(guard));
+      program.getOutputStream().write('\n');
+      program.getOutputStream().flush();
+    } catch (IOException e) {
+      program.destroyForcibly();
+      throw e;
+    }
+  }
+
+  private static void closeInput(Process guard) {
+    try {
+      guard.getOutputStream().close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** A follower's program finds its own login under the store's names too, and no other login. */

@@ -21,8 +21,11 @@ import io.ledgerwatch.remote.protocol.Message;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -32,6 +35,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -70,6 +74,18 @@ class BadAdapterTest {
     store.close();
     server.stop(0);
     threads.shutdownNow();
+  }
+
+  @Test
+  void aSecretInAnErrorIsHidden(@TempDir Path dir) throws IOException {
+    Path file = Files.writeString(dir.resolve("password"), "correct-horse\n");
+    Map<String, String> options = new HashMap<>(settings(Style.CONDITIONAL, 30_000).options());
+    options.put("password_file", file.toString());
+    try (Store with =
+        new RemoteAdapter().open(new StoreSettings(List.of("a"), "p", false, options))) {
+      behaviour = reply("{'id': ID, 'error': 'unavailable', 'message': 'correct-horse is wrong'}");
+      assertThat(failure(with.newest("primary"))).hasMessageEndingWith(": [hidden] is wrong");
+    }
   }
 
   @ParameterizedTest

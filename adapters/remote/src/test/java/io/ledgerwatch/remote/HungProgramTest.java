@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -17,7 +18,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The program only names the port of the test's server, which leaves calls unanswered. */
 class HungProgramTest {
@@ -65,49 +68,55 @@ class HungProgramTest {
     }
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "a stopped program never sees its input close",
-      withExceptions = AssertionError.class)
-  void oneThatHangsEndsWithItsNode() throws Exception {
-    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
-    Process node =
-        new ProcessBuilder(
-                java,
-                "-Xmx64m",
-                "-XX:-UsePerfData",
-                "-cp",
-                System.getProperty("java.class.path"),
-                Node.class.getName())
-            .start();
+  @ParameterizedTest
+  @ValueSource(strings = {"eval \"$HANG\"", "sh -c \"$HANG\"; exit"})
+  void oneThatHangsEndsWithItsNodeThoughItIsAGrandchild(String how, @TempDir Path dir)
+      throws Exception {
+    ProcessBuilder builder = node("kill -s STOP $PPID; " + how).directory(dir.toFile());
+    builder.environment().put("HANG", "echo $$ >draft; mv draft pid; kill -s STOP $$");
+    Process node = builder.start();
     ProcessHandle program;
     try {
-      program =
-          node.errorReader(StandardCharsets.UTF_8)
-              .lines()
-              .filter(line -> line.matches("[0-9]+"))
-              .findFirst()
-              .map(Long::valueOf)
-              .flatMap(ProcessHandle::of)
-              .orElseThrow();
+      for (int i = 0; i < 6000 && Files.notExists(dir.resolve("pid")); i++) {
+        Thread.sleep(10);
+      }
+      long pid = Long.parseLong(Files.readString(dir.resolve("pid")).strip());
+      program = ProcessHandle.of(pid).orElseThrow();
     } finally {
       node.destroyForcibly().waitFor();
     }
     try {
-      assertThat(program.onExit()).succeedsWithin(Duration.ofSeconds(1));
+      assertThat(program.onExit()).succeedsWithin(Duration.ofSeconds(30));
     } finally {
       program.destroyForcibly();
     }
   }
 
-  /** Its program stops it first, so that no time limit of its own can end the program. */
+  @Test
+  void whatAProgramPrintsIsShownWithoutItsSecrets() throws Exception {
+    ProcessBuilder builder = node("echo $DB_PASSWORD and $LEDGERWATCH_ADAPTER_TOKEN >&2; exit 3");
+    builder.environment().put("DB_PASSWORD", "hunter2");
+    assertThat(builder.start().errorReader(StandardCharsets.UTF_8).lines().toList())
+        .contains("[hidden] and [hidden]");
+  }
+
+  private static ProcessBuilder node(String command) {
+    return new ProcessBuilder(
+        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+        "-Xmx64m",
+        "-XX:-UsePerfData",
+        "-cp",
+        System.getProperty("java.class.path"),
+        Node.class.getName(),
+        command);
+  }
+
+  /** A program may stop it first, so that no time limit of its own can end the program. */
   static final class Node {
     private Node() {}
 
     public static void main(String[] args) {
-      new AdapterProcess("kill -s STOP $PPID; echo $$ >&2; kill -s STOP $$", "token", "LOGIN")
-          .address()
-          .join();
+      new AdapterProcess(args[0], "a-token", "LOGIN").address().join();
     }
   }
 

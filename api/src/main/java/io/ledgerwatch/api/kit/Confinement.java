@@ -52,8 +52,14 @@ public final class Confinement {
   }
 
   private static List<String> setpriv(String kept, String... more) {
+    // A change of user would clear the signal that ends a server with its launcher.
     Stream<String> always =
-        Stream.of("setpriv", "--no-new-privs", "--inh-caps=-all", "--bounding-set=" + kept);
+        Stream.of(
+            "setpriv",
+            "--pdeathsig=keep",
+            "--no-new-privs",
+            "--inh-caps=-all",
+            "--bounding-set=" + kept);
     return applies() ? Stream.concat(always, Stream.of(more)).toList() : List.of();
   }
 }

@@ -27,6 +27,7 @@ import io.ledgerwatch.cli.process.NodeProcess;
 import io.ledgerwatch.cli.process.Reaper;
 import io.ledgerwatch.cli.process.Secrets;
 import io.ledgerwatch.cli.process.Supervisor;
+import io.ledgerwatch.cli.process.Tether;
 import io.ledgerwatch.cli.store.Abandoned;
 import io.ledgerwatch.cli.store.Adapters;
 import io.ledgerwatch.cli.store.Followers;
@@ -77,6 +78,7 @@ public final class Deployment implements AutoCloseable {
     folder = new RunFolder(dir);
     Secrets.learn(plan);
     Preflight.checkPlan(plan);
+    Tether.require();
     space = new DiskSpace(folder);
     site = Site.of(plan, host, ports);
     store = RunStore.of(plan, folder, ports);

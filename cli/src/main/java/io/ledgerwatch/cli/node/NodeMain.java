@@ -58,8 +58,7 @@ public final class NodeMain {
     NetworkFaults cuts = new NetworkFaults(folder, name, wiring.addresses().keySet());
     ThreadLoop loop = new ThreadLoop("launcher-watch");
     loop.every(Duration.ofMillis(50), cuts::refresh);
-    Optional<ProcessHandle> launcher =
-        RunFolder.read(folder.running()).map(Long::valueOf).flatMap(ProcessHandle::of);
+    Optional<Life> launcher = RunFolder.read(folder.running()).map(Long::valueOf).flatMap(Life::of);
     loop.every(Duration.ofSeconds(1), () -> haltWithout(launcher));
 
     RunConnection connection =
@@ -104,8 +103,8 @@ public final class NodeMain {
   }
 
   /** The launcher's reaper ends its nodes. This is for when both were killed at once. */
-  private void haltWithout(Optional<ProcessHandle> launcher) {
-    if (launcher.filter(ProcessHandle::isAlive).isEmpty()) {
+  private void haltWithout(Optional<Life> launcher) {
+    if (launcher.filter(Life::goesOn).isEmpty()) {
       LOG.warn("{} ends, because its launcher is gone", name);
       try {
         SpareReaper.startIfNeeded(folder);

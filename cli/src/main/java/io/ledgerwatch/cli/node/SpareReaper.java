@@ -6,18 +6,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets any node start the launcher's reaper again, if both were killed. A paused node or a store's
  * member would not end by itself.
  *
- * @param pid the reaper's
+ * @param life the reaper's, unless it was killed as it began
  * @param command starts another
  */
-public record SpareReaper(long pid, List<String> command) {
-  /** Among the first words of the reaper's command line. */
-  public static final String NAME = "ledgerwatch-reaper";
-
+public record SpareReaper(@Nullable Life life, List<String> command) {
   public void write(RunFolder folder) throws IOException {
     RunFolder.replace(file(folder), Json.MAPPER.writeValueAsString(this));
   }
@@ -34,9 +32,8 @@ public record SpareReaper(long pid, List<String> command) {
     }
   }
 
-  /** A zombie counts as alive, and another process may have its id by now. */
   private boolean runs() {
-    return ProcessHandle.of(pid).flatMap(one -> one.info().commandLine()).orElse("").contains(NAME);
+    return life != null && life.goesOn();
   }
 
   private static Path file(RunFolder folder) {

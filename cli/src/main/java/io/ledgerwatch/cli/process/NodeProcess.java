@@ -135,12 +135,14 @@ public final class NodeProcess {
       }
       Spool.settle(log);
       loggedBefore = log.toFile().length();
+      // A node of our own must live to start a spare reaper, which also ends the run's faults.
+      Tether tether = node.role() == Node.Role.MEMBER ? Tether.KILL : Tether.CONT;
       child =
-          new ProcessBuilder(command)
-              .redirectInput(new File("/dev/null"))
-              .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-              .redirectErrorStream(true)
-              .start();
+          tether.start(
+              new ProcessBuilder(command)
+                  .redirectInput(new File("/dev/null"))
+                  .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                  .redirectErrorStream(true));
       handle = child.toHandle();
       if (emptied) {
         damaged = false;

@@ -1,6 +1,7 @@
 package io.ledgerwatch.cli.process;
 
 import io.ledgerwatch.api.kit.ClusterKeys;
+import io.ledgerwatch.cli.node.Life;
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.node.SpareReaper;
 import io.ledgerwatch.cli.plan.UsageException;
@@ -27,6 +28,9 @@ import org.apache.commons.io.FileUtils;
  * However the launcher ends, the pipe closes, and the shell runs {@link #main}.
  */
 public final class Reaper implements AutoCloseable {
+  /** Among the first words of its command line, for whoever lists the processes. */
+  private static final String NAME = "ledgerwatch-reaper";
+
   private static final String WAIT = "trap '' HUP INT TERM; read -r line; exec \"$@\"";
   private static final String DETACHED = "trap '' HUP INT; exec \"$@\"";
 
@@ -57,18 +61,16 @@ public final class Reaper implements AutoCloseable {
     }
     reap(folder);
     List<String> main =
-        Jvm.command(
-            Reaper.class.getName(),
-            List.of("-D" + SpareReaper.NAME, "-Xmx32m", "-XX:+UseSerialGC"));
+        Jvm.command(Reaper.class.getName(), List.of("-D" + NAME, "-Xmx32m", "-XX:+UseSerialGC"));
     main.add(folder.root().toString());
-    List<String> command = new ArrayList<>(List.of("/bin/sh", "-c", WAIT, SpareReaper.NAME));
+    List<String> command = new ArrayList<>(List.of("/bin/sh", "-c", WAIT, NAME));
     command.addAll(main);
     shell =
-        new ProcessBuilder(command)
-            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-            .redirectError(ProcessBuilder.Redirect.INHERIT)
-            .start();
-    new SpareReaper(shell.pid(), main).write(folder);
+        Tether.CONT.start(
+            new ProcessBuilder(command)
+                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                .redirectError(ProcessBuilder.Redirect.INHERIT));
+    new SpareReaper(Life.of(shell.pid()).orElse(null), main).write(folder);
     RunFolder.replace(folder.running(), Long.toString(ProcessHandle.current().pid()));
   }
 
@@ -97,7 +99,7 @@ public final class Reaper implements AutoCloseable {
   public static void startAbandoning(RunFolder folder) throws IOException {
     if (Files.exists(folder.toAbandon())) {
       ProcessBuilder waiter = helper(ABANDONED, folder);
-      waiter.command().addAll(0, List.of("/bin/sh", "-c", DETACHED, "ledgerwatch-reaper"));
+      waiter.command().addAll(0, List.of("/bin/sh", "-c", DETACHED, NAME));
       waiter.redirectErrorStream(true).redirectOutput(ProcessBuilder.Redirect.DISCARD).start();
     }
   }
@@ -223,7 +225,7 @@ public final class Reaper implements AutoCloseable {
   /** A lock that no live launcher holds is a reaper's, which lets go when it is done. */
   private static boolean take(FileChannel lock, RunFolder folder) {
     return Shell.await(() -> tryLock(lock), System.nanoTime() + TO_BE_FREE.toNanos())
-        || (RunFolder.read(folder.running()).map(Long::valueOf).flatMap(ProcessHandle::of).isEmpty()
+        || (RunFolder.read(folder.running()).map(Long::valueOf).flatMap(Life::of).isEmpty()
             && Shell.await(() -> tryLock(lock), System.nanoTime() + TO_BE_REAPED.toNanos()));
   }
 

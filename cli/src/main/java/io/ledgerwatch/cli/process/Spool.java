@@ -11,6 +11,7 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
@@ -85,7 +86,7 @@ final class Spool {
 
   /** Ends a run's logs. What a child writes after this reaches no file that has a name. */
   static synchronized void closeAll(RunFolder folder) throws IOException {
-    for (Path log : BY_LOG.keySet()) {
+    for (Path log : List.copyOf(BY_LOG.keySet())) {
       if (log.startsWith(folder.logs())) {
         Objects.requireNonNull(BY_LOG.remove(log)).close();
       }

@@ -1,16 +1,14 @@
 package io.ledgerwatch.cli.process;
 
+import io.ledgerwatch.cli.node.Life;
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.report.Words;
 import java.io.File;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 
 /**
  * The user's scripts of one kind that are running now. One whose launcher is killed goes on, and
@@ -19,11 +17,6 @@ import java.util.function.BooleanSupplier;
  * @param limit how long each may take
  */
 public record Underway(RunFolder folder, String kind, Duration limit) {
-  /** A process that began further than this from its file's time only has the same id. */
-  private static final Duration SAME_START = Duration.ofSeconds(10);
-
-  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(200);
-
   public static Underway commands(RunFolder folder) {
     return new Underway(folder, "commands", Duration.ofMinutes(1));
   }
@@ -41,7 +34,8 @@ public record Underway(RunFolder folder, String kind, Duration limit) {
   public String registered(String script) {
     dir().mkdirs();
     files().stream().filter(file -> process(file).isEmpty()).forEach(File::delete);
-    return "true 2>/dev/null >%s/$$; %s".formatted(Words.argument(dir().toString()), script);
+    return "true 2>/dev/null >%s/%s; %s"
+        .formatted(Words.argument(dir().toString()), Life.OF_SHELL, script);
   }
 
   /** Waits for each as long as its launcher would have, and then kills it. */
@@ -49,34 +43,21 @@ public record Underway(RunFolder folder, String kind, Duration limit) {
     for (File file : files()) {
       long left = Math.min(0, file.lastModified() - System.currentTimeMillis()) + limit.toMillis();
       long deadline = System.nanoTime() + Duration.ofMillis(left).toNanos();
-      BooleanSupplier ended =
-          () -> {
-            boolean gone = process(file).isEmpty();
-            LockSupport.parkNanos(gone ? 0 : BETWEEN_LOOKS.toNanos());
-            return gone;
-          };
-      if (!Shell.await(ended, deadline)) {
+      if (!Shell.await(() -> process(file).isEmpty(), deadline)) {
         process(file).ifPresent(Shell::kill);
       }
     }
   }
 
-  /** A zombie has no command line. */
   private static Optional<ProcessHandle> process(File file) {
-    Instant made = Instant.ofEpochMilli(file.lastModified());
-    return ProcessHandle.of(Long.parseLong(file.getName()))
-        .filter(process -> process.info().commandLine().isPresent())
-        .filter(
-            process ->
-                process
-                    .info()
-                    .startInstant()
-                    .filter(start -> Duration.between(start, made).abs().compareTo(SAME_START) < 0)
-                    .isPresent());
+    return Life.parse(file.getName())
+        .filter(Life::goesOn)
+        .map(Life::pid)
+        .flatMap(ProcessHandle::of);
   }
 
   private List<File> files() {
-    File[] files = dir().listFiles((any, name) -> name.matches("[0-9]+"));
+    File[] files = dir().listFiles();
     return List.of(Objects.requireNonNullElse(files, new File[0]));
   }
 
