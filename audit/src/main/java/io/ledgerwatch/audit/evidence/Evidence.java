@@ -90,15 +90,12 @@ public record Evidence(
                 + FORMAT);
       }
       requireShortLists(tree);
-      if (tree.path("reported") instanceof ObjectNode reported && !reported.has("label")) {
-        reported.putNull("label");
-      }
+      addIfAbsent(tree.path("reported"), "label");
       if (tree.path("coverage") instanceof ObjectNode coverage && !coverage.has("accounted")) {
         addExtentOfTheLog(tree, coverage);
       }
-      if (tree.path("coverage") instanceof ObjectNode coverage && !coverage.has("weighed")) {
-        coverage.putNull("weighed");
-      }
+      addIfAbsent(tree.path("coverage"), "weighed");
+      addWhatMarksAGuess(tree);
       if (tree.path("setting") instanceof ObjectNode setting && !setting.has("slots")) {
         setting.put("slots", 0);
       }
@@ -114,6 +111,26 @@ public record Evidence(
 
   public String toJson() {
     return MAPPER.writeValueAsString(this);
+  }
+
+  /** Older releases did not tell a position that stands in for another from one that is known. */
+  private static void addWhatMarksAGuess(JsonNode tree) {
+    addIfAbsent(tree.path("coverage"), "standIns");
+    for (JsonNode filing : tree.path("filings")) {
+      JsonNode exhibit = filing.path("exhibit");
+      if (exhibit.path("about").asString("").equals("loss")) {
+        addIfAbsent(exhibit, "mayBeginEarlier");
+      }
+      for (JsonNode shown : exhibit.path("copies")) {
+        shown.path("receipts").forEach(write -> addIfAbsent(write, "after"));
+      }
+    }
+  }
+
+  private static void addIfAbsent(JsonNode node, String field) {
+    if (node instanceof ObjectNode fields && !fields.has(field)) {
+      fields.putNull(field);
+    }
   }
 
   /** Such a file has no record of how far the search for a loss went, other than its conclusion. */

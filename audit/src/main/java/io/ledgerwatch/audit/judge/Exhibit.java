@@ -140,8 +140,17 @@ public sealed interface Exhibit {
     }
   }
 
-  /** A write of a receipt, with the {@code position} and {@code commit} of its {@link Step}. */
-  record Write(long position, long commit, Change slot) {}
+  /**
+   * A write of a receipt, with the {@code position} and {@code commit} of its {@link Step}.
+   *
+   * @param after null if those are its own. Otherwise they only stand for the end of its window,
+   *     and this is the position at which that begins
+   */
+  record Write(long position, long commit, Change slot, @Nullable Long after) {
+    public Write(long position, long commit, Change slot) {
+      this(position, commit, slot, null);
+    }
+  }
 
   /** What one copy said of one account over time, in the order of its history. */
   record Row(String copy, long key, List<Observation> observations) implements Exhibit {
@@ -329,6 +338,8 @@ public sealed interface Exhibit {
    * @param after a position that has survived
    * @param through the highest position that is known to be gone, or one read since
    * @param slots the first transfer's slot on each copy within reach
+   * @param mayBeginEarlier whether nothing shows that {@code first} is where the loss begins. Null
+   *     if an older release stored it, whose conclusions stand
    */
   record Loss(
       @Nullable Fork fork,
@@ -337,16 +348,40 @@ public sealed interface Exhibit {
       long after,
       long through,
       Finding.Lost lost,
-      List<Slot> slots)
+      List<Slot> slots,
+      @Nullable Boolean mayBeginEarlier)
       implements Exhibit {
+    /** One that begins at {@code position}, if it has one. */
+    public Loss(
+        @Nullable Fork fork,
+        @Nullable Transfer first,
+        long position,
+        long after,
+        long through,
+        Finding.Lost lost,
+        List<Slot> slots) {
+      this(fork, first, position, after, through, lost, slots, false);
+    }
+
+    /** Whether the loss is known to begin at {@code position}. */
+    public boolean knowsItsStart() {
+      return position > 0 && !Boolean.TRUE.equals(mayBeginEarlier);
+    }
+
+    /** The same, with the heartbeats that show it. */
+    public Loss with(Fork seen) {
+      return new Loss(seen, first, position, after, through, lost, slots, mayBeginEarlier);
+    }
+
     /** The same, with a later position that has survived. */
     public Loss after(long survived) {
-      return new Loss(fork, first, position, survived, through, lost, slots);
+      return new Loss(fork, first, position, survived, through, lost, slots, mayBeginEarlier);
     }
 
     /** The same, with its figures as lower bounds. */
     public Loss inexact() {
-      return new Loss(fork, first, position, after, through, lost.inexact(), slots);
+      return new Loss(
+          fork, first, position, after, through, lost.inexact(), slots, mayBeginEarlier);
     }
 
     @Override
@@ -357,7 +392,7 @@ public sealed interface Exhibit {
     @Override
     public long fullness() {
       long copies = slots.size() + slots.stream().filter(Slot::current).count();
-      long facts = (fork == null ? 0L : 1L) + (position == 0 ? 0 : 1);
+      long facts = (fork == null ? 0L : 1L) + (position == 0 ? 0 : knowsItsStart() ? 2 : 1);
       // A count from fewer members may include what those alone have skipped.
       long exact = lost.exact() ? 1L << 62 | Math.min(copies, 63) << 56 : 0;
       return exact | lost.transfers() << 16 | copies << 2 | facts;

@@ -78,7 +78,7 @@ public final class Filings {
     return exhibit instanceof Exhibit.Placement placement
         ? placement.copies().stream()
             .flatMap(shown -> shown.receipts().stream())
-            .filter(write -> write.position() == write.commit())
+            .filter(write -> write.position() == write.commit() && write.after() == null)
             .mapToLong(Exhibit.Write::position)
             .min()
             .orElse(Long.MAX_VALUE)

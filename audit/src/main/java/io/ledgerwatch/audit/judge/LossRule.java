@@ -32,9 +32,10 @@ final class LossRule {
       return List.of();
     }
     boolean wentBack = forked || !keeping.isEmpty() || loss.lost().transfers() > 1;
-    boolean named = told && loss.position() > 0;
+    boolean named = told && loss.knowsItsStart();
     long goodThrough = named && loss.lost().exact() ? loss.position() - 1 : loss.after();
-    long badAt = named ? loss.position() : Math.max(loss.after() + 1, loss.through());
+    long badAt =
+        told && loss.position() > 0 ? loss.position() : Math.max(loss.after() + 1, loss.through());
     StringBuilder remark = new StringBuilder();
     if (fork != null && forked) {
       String to =

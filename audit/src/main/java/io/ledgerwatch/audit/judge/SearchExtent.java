@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,22 +21,26 @@ import org.jspecify.annotations.Nullable;
  * @param weighed for each copy, the size in transfers of the largest loss after which its balances
  *     were held against its receipts. A member's balances speak for the followers. Null if an older
  *     release stored it, whose conclusions stand
+ * @param standIns upper bounds that were taken while no member was there to give positions. Each is
+ *     only where the last one left off
  */
 public record SearchExtent(
     Map<String, Long> examined,
     List<String> readForWriting,
     Long accounted,
-    @Nullable Map<String, Long> weighed) {
+    @Nullable Map<String, Long> weighed,
+    List<Long> standIns) {
   public static final SearchExtent NONE = new SearchExtent(Map.of(), List.of(), 0L);
 
   /** Older releases stored one extent for the copies and the log. */
   public SearchExtent {
     accounted = Objects.requireNonNullElse(accounted, Long.MAX_VALUE);
+    standIns = Objects.requireNonNullElse(standIns, List.of());
   }
 
   /** With no balances read after a loss. */
   public SearchExtent(Map<String, Long> examined, List<String> readForWriting, Long accounted) {
-    this(examined, readForWriting, accounted, Map.of());
+    this(examined, readForWriting, accounted, Map.of(), List.of());
   }
 
   /** With nothing held against the log. */
@@ -50,7 +55,12 @@ public record SearchExtent(
 
   /** The balances that a loss of so many transfers left on these copies have been read. */
   public static SearchExtent weighing(Collection<String> copies, long lost) {
-    return new SearchExtent(Map.of(), List.of(), 0L, each(copies, lost));
+    return new SearchExtent(Map.of(), List.of(), 0L, each(copies, lost), List.of());
+  }
+
+  /** These upper bounds are none. */
+  public static SearchExtent withStandIns(List<Long> positions) {
+    return new SearchExtent(Map.of(), List.of(), 0L, Map.of(), positions);
   }
 
   private static Map<String, Long> each(Collection<String> copies, long extent) {
@@ -66,7 +76,8 @@ public record SearchExtent(
         further(examined, other.examined),
         List.copyOf(sources),
         Math.max(accounted, other.accounted),
-        weighed == null || other.weighed == null ? null : further(weighed, other.weighed));
+        weighed == null || other.weighed == null ? null : further(weighed, other.weighed),
+        Stream.concat(standIns.stream(), other.standIns.stream()).distinct().sorted().toList());
   }
 
   private static Map<String, Long> further(Map<String, Long> some, Map<String, Long> others) {

@@ -96,7 +96,7 @@ final class SurvivorRule {
         loss.copies(),
         loss.examined(),
         Anomaly.Blame.UNPROVEN,
-        first == null ? loss.commit() : Long.valueOf(first.version()),
+        first == null ? null : Long.valueOf(first.version()),
         0,
         first == null ? loss.badAt() : first.version(),
         first == null ? loss.transfers() : List.of(first),

@@ -31,7 +31,7 @@ final class Writeup {
     SearchExtent coverage = entry.coverage;
     List<Event> group = entry.events();
     Event cause = entry.cause();
-    Anomaly anomaly = cause.anomaly();
+    Anomaly anomaly = StandIns.takenOut(cause, coverage);
     List<String> copies = setting.copies().stream().filter(entry.blamed()::contains).toList();
     boolean bySlots = anomaly.lost() != null;
     List<String> uncovered =
@@ -82,7 +82,7 @@ final class Writeup {
             .reduce(anomaly.goodThrough(), Math::min);
     Filing filing = cause.filings().get(0);
     return new Finding(
-        (anomaly.kind().label() + "-" + anomaly.badAt() + "-" + String.join("-", copies))
+        (anomaly.kind().label() + "-" + cause.anomaly().badAt() + "-" + String.join("-", copies))
             .replaceAll("[^A-Za-z0-9-]", "-"),
         anomaly.kind().label(),
         filing.check(),

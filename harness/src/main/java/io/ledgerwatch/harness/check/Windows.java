@@ -10,6 +10,7 @@ import io.ledgerwatch.audit.capture.PieceTally;
 import io.ledgerwatch.audit.capture.SlotTally;
 import io.ledgerwatch.audit.search.RowSearch;
 import io.ledgerwatch.harness.facts.Progress;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,9 @@ import java.util.stream.Collectors;
 
 /** The last verified heartbeat, and the windows after it. */
 public final class Windows {
+  /** Copies show a heartbeat within this time of each other, unless one is away or behind. */
+  private static final long STILL_NANOS = Duration.ofSeconds(1).toNanos();
+
   private final Layout layout;
   private final NavigableMap<Long, Window> all = new TreeMap<>();
   private boolean spares;
@@ -154,6 +158,18 @@ public final class Windows {
       }
     }
     return Map.of();
+  }
+
+  /**
+   * Whether {@link #latestPosition} stands still though the store goes on: some copy was read, a
+   * while ago, at a heartbeat that has no position yet.
+   */
+  public boolean standsStill(long now) {
+    return unverified().stream()
+        .filter(window -> !window.readOn().isEmpty() && now - window.readAt > STILL_NANOS)
+        .reduce((one, later) -> later)
+        .filter(window -> !isPlaced(window))
+        .isPresent();
   }
 
   public long latestPosition() {

@@ -95,16 +95,7 @@ public record Chain(List<Term> terms) implements Part<Chain> {
   Filing filing(Exhibit.Fork fork, Optional<Exhibit.Loss> known, Instant now) {
     Exhibit.Loss loss =
         known
-            .map(
-                it ->
-                    new Exhibit.Loss(
-                        fork,
-                        it.first(),
-                        it.position(),
-                        it.after(),
-                        it.through(),
-                        it.lost(),
-                        it.slots()))
+            .map(it -> it.with(fork))
             .orElse(
                 new Exhibit.Loss(
                     fork,

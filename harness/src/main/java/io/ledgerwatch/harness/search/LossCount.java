@@ -13,6 +13,7 @@ import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.audit.offchain.Unverified;
 import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.check.Audit;
+import io.ledgerwatch.harness.check.Window;
 import io.ledgerwatch.harness.search.SlotReader.Due;
 import io.ledgerwatch.harness.search.SlotReader.Look;
 import io.ledgerwatch.wire.Loop;
@@ -32,8 +33,16 @@ import java.util.stream.Stream;
 final class LossCount {
   private static final int MAX_CANDIDATES = 4096;
 
-  /** The first lost transfer, and the totals. */
-  record Found(Transfer first, long position, Ledger.Loss totals) {}
+  /**
+   * The first transfer that is known to be lost, and the totals.
+   *
+   * @param startKnown whether no acknowledged transfer before it can be lost too
+   */
+  record Found(Transfer first, long position, boolean startKnown, Ledger.Loss totals) {
+    Found at(LastCommits.Placed placed, boolean isTheStart) {
+      return new Found(placed.transfer(), placed.position(), isTheStart, totals);
+    }
+  }
 
   private final Loop loop;
   private final Auditors auditors;
@@ -83,14 +92,25 @@ final class LossCount {
         .thenApply(found -> found.map(one -> asFiled(one, filed)));
   }
 
-  /** Of two that are equally early, the one stays for which the copies have been examined. */
+  /**
+   * Of two that are equally early, the one stays for which the copies have been examined. So does a
+   * start that was known then, as what showed it may be gone.
+   */
   private Found asFiled(Found found, Optional<Exhibit.Loss> filed) {
-    return filed
-        .filter(loss -> loss.position() == found.position)
-        .map(Exhibit.Loss::first)
-        .filter(first -> isLost(TransferId.of(first)))
-        .map(first -> new Found(first, found.position, found.totals))
-        .orElse(found);
+    Exhibit.Loss loss = filed.orElse(null);
+    Transfer first = loss == null ? null : loss.first();
+    if (loss == null || first == null || !isLost(TransferId.of(first))) {
+      return found;
+    }
+    boolean same = loss.position() == found.position;
+    boolean stillTheStart =
+        loss.knowsItsStart()
+            && loss.fork() != null
+            && !found.startKnown
+            && (found.position == 0 || loss.position() <= found.position);
+    return same || stillTheStart
+        ? new Found(first, loss.position(), found.startKnown || stillTheStart, found.totals)
+        : found;
   }
 
   /** A settlement has a position only if reads say when a row was written, as MongoDB's do not. */
@@ -109,8 +129,8 @@ final class LossCount {
         .thenApply(
             first ->
                 first
-                    .filter(one -> one.position() < named)
-                    .map(one -> new Found(one.transfer(), one.position(), found.get().totals()))
+                    .filter(one -> one.position() <= named)
+                    .map(one -> found.get().at(one, true))
                     .or(() -> found));
   }
 
@@ -133,7 +153,10 @@ final class LossCount {
             log ->
                 log.filter(one -> !one.hasFenced()).isPresent()
                     ? found
-                    : found.map(one -> new Found(one.first, one.position, one.totals.inexact())),
+                    : found.map(
+                        one ->
+                            new Found(
+                                one.first, one.position, one.startKnown, one.totals.inexact())),
             loop);
   }
 
@@ -174,13 +197,12 @@ final class LossCount {
     }
     Map<String, Long> newest = new LinkedHashMap<>();
     looks.forEach(look -> newest.put(look.copy(), look.own()));
+    Window verified = audit.windows().verified();
+    Exhibit.Fork fork = due.known().fork();
+    boolean beginsLater = fork == null || !fork.builtOn().lacks(verified.heartbeat());
     return new LastCommits(loop, auditors, ledger)
-        .first(audit.windows().verified(), newest, this::isLost)
-        .thenApply(
-            first ->
-                first
-                    .map(one -> new Found(one.transfer(), one.position(), found.get().totals()))
-                    .or(() -> found));
+        .first(verified, newest, this::isLost)
+        .thenApply(first -> first.map(one -> found.get().at(one, beginsLater)).or(() -> found));
   }
 
   private CompletableFuture<Optional<Found>> find() {
@@ -224,6 +246,10 @@ final class LossCount {
                   ? new Ledger.Loss(told.size(), amount, told, loss.highest(), false)
                   : loss;
           boolean inOrder = !hasUnplaced(told);
+          // Until the log has closed, an earlier transfer may not have been due yet.
+          boolean countedAll = inOrder && totals.exact() && due.known().logClosed();
+          // With no heartbeat gone, one transfer is a missing commit, and no stretch of history.
+          boolean alone = due.known().fork() == null && totals.transfers() <= 1;
           return lost.values().stream()
               .min(
                   Comparator.comparingLong(
@@ -234,7 +260,14 @@ final class LossCount {
               .map(
                   first ->
                       new Found(
-                          first, position.applyAsLong(first), inOrder ? totals : totals.inexact()));
+                          first,
+                          position.applyAsLong(first),
+                          countedAll
+                              || alone
+                              || seen.filter(
+                                      place -> place.position() == position.applyAsLong(first))
+                                  .isPresent(),
+                          inOrder ? totals : totals.inexact()));
         },
         loop);
   }

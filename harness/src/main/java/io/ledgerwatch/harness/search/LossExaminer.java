@@ -339,7 +339,8 @@ final class LossExaminer {
                 after,
                 through,
                 new Finding.Lost(totals.transfers(), totals.amount(), exact),
-                seen),
+                seen,
+                !found.startKnown()),
             since);
       }
       boolean everyCopy =
@@ -392,7 +393,10 @@ final class LossExaminer {
         .slots(dispute.told(), looks)
         .thenApply(
             views -> {
-              Exhibit exhibit = new Exhibit.Disputed(dispute, position, upperBound(looks), views);
+              boolean bounded =
+                  looks.stream().anyMatch(look -> layout.hasMembersPositions(look.copy()));
+              long through = bounded ? upperBound(looks) : Finding.UNBOUNDED;
+              Exhibit exhibit = new Exhibit.Disputed(dispute, position, through, views);
               keeper.file(
                   List.of(exhibit),
                   Check.LEDGER,

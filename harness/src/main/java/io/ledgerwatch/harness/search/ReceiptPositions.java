@@ -1,6 +1,7 @@
 package io.ledgerwatch.harness.search;
 
 import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.capture.Layout;
 import io.ledgerwatch.audit.capture.Piece;
@@ -22,15 +23,22 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A history that is worked out from reads has a sound commit at the end of its window. Before such
  * a commit is named, its slot is asked for alone, which gives its true position.
  *
+ * @param after the members' position at which the window begins
  * @param unanswered is run if a copy does not answer, so that the search can be made again
  */
 record ReceiptPositions(
-    Loop loop, Auditors auditors, ToLongFunction<String> start, Window end, Runnable unanswered) {
+    Loop loop,
+    Auditors auditors,
+    ToLongFunction<String> start,
+    long after,
+    Window end,
+    Runnable unanswered) {
   private static final Duration LIMIT = Duration.ofSeconds(5);
 
   /** What the members answer in time of the slots that place a search's steps. On any thread. */
@@ -67,7 +75,9 @@ record ReceiptPositions(
                 new Placement(
                     placement.id(),
                     placement.logged(),
-                    placement.copies().stream().map(shown -> refine(shown, answers)).toList()));
+                    placement.copies().stream()
+                        .map(shown -> refine(placement, shown, answers))
+                        .toList()));
   }
 
   private <K> CompletableFuture<Map<K, Capture>> ask(
@@ -98,7 +108,7 @@ record ReceiptPositions(
   }
 
   /** A copy with positions of its own takes those of a member, if one shows the transfer. */
-  private Shown refine(Shown shown, Map<Shown, Capture> answers) {
+  private Shown refine(Placement placement, Shown shown, Map<Shown, Capture> answers) {
     if (auditors.layout().listsCommits(shown.copy())) {
       return shown;
     }
@@ -125,8 +135,15 @@ record ReceiptPositions(
                                     byItself ? write.position() : change.own(),
                                     change.own(),
                                     write.slot()))
-                        .orElse(write))
+                        .orElseGet(() -> unplaced(write, placement.logged())))
             .toList();
     return new Shown(shown.copy(), shown.numbered(), shown.heartbeatAt(), writes, shown.rows());
+  }
+
+  /** Unless a reply has placed it, a write that no answer has may lie anywhere in the window. */
+  private Write unplaced(Write write, @Nullable Transfer logged) {
+    return logged != null && logged.version() == write.commit()
+        ? write
+        : new Write(write.position(), write.commit(), write.slot(), after);
   }
 }

@@ -8,6 +8,7 @@ import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.capture.Layout;
+import io.ledgerwatch.audit.judge.Anomaly;
 import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.audit.judge.SearchExtent;
 import io.ledgerwatch.harness.Futures;
@@ -190,6 +191,7 @@ public final class Searches {
     losses.advance(known, Objects.requireNonNullElse(contradictedSince, keeper.now()));
     owed().stream().filter(this::mayStart).forEachOrdered(this::start);
     secondAnswers.advance();
+    markStandIns();
     if (kept == null) {
       missed.advance();
     } else {
@@ -216,6 +218,24 @@ public final class Searches {
                 "The log and the store's history differ after version %d, and no rows show that the store is wrong."
                     .formatted(audit.progress().position())));
       }
+    }
+  }
+
+  /** Any check may take its upper bound from the latest heartbeat that the members have shown. */
+  private void markStandIns() {
+    Windows windows = audit.windows();
+    if (!windows.standsStill(loop.nanoTime())) {
+      return;
+    }
+    long last = windows.latestPosition();
+    List<Long> standIns =
+        keeper.facts().filings().stream()
+            .flatMap(filing -> keeper.judge().anomalies(filing.exhibit()).stream())
+            .filter(anomaly -> anomaly.commit() == null && anomaly.badAt() >= last)
+            .map(Anomaly::badAt)
+            .toList();
+    if (!keeper.facts().coverage().standIns().containsAll(standIns)) {
+      keeper.learn(Facts.of(Heartbeat.NONE, SearchExtent.withStandIns(standIns)));
     }
   }
 

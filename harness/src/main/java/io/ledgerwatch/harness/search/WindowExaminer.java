@@ -246,7 +246,8 @@ final class WindowExaminer {
     ToLongFunction<String> served = copy -> from(start, sides, copy);
     AtomicBoolean placed = new AtomicBoolean(true);
     ReceiptPositions positions =
-        new ReceiptPositions(loop, auditors, served, end, () -> placed.set(false));
+        new ReceiptPositions(
+            loop, auditors, served, audit.windows().position(start), end, () -> placed.set(false));
     return ledger
         .transfers(TransferId.byStream(search.involved()))
         .thenCombineAsync(positions.ofSteps(search), search::exhibits, slowWork)

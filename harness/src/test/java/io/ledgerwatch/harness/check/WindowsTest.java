@@ -10,7 +10,6 @@ import io.ledgerwatch.audit.capture.Layout;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.capture.PieceTally;
 import io.ledgerwatch.audit.join.Join;
-import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.harness.facts.Progress;
 import io.ledgerwatch.harness.sim.World;
 import io.ledgerwatch.harness.sim.store.Cluster;
@@ -18,8 +17,8 @@ import io.ledgerwatch.harness.sim.store.Mode;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WindowsTest {
   @Test
@@ -57,15 +56,17 @@ class WindowsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "while the only member with the first one's numbers is away, bounds stand still",
-      withExceptions = AssertionError.class)
-  void aWrongRowIsNotPlacedWhereTheFirstMemberLeft() {
+  void positionsStandStillOnceACopyHasBeenAheadOfThemForASecond() {
     Windows windows = verifiedAt(90, 100);
-    shownAt(windows, 150, 150, 150);
+    Window window = shownAt(windows, 150, 150, 150);
+    assertThat(windows.standsStill(TimeUnit.SECONDS.toNanos(2))).isFalse();
 
-    assertThat(windows.scale("replica-1").observe(Exhibit.Source.READ, 150, "7").position())
-        .isGreaterThan(91);
+    read(window, "replica-1");
+    assertThat(windows.standsStill(TimeUnit.MILLISECONDS.toNanos(500))).isFalse();
+    assertThat(windows.standsStill(TimeUnit.SECONDS.toNanos(2))).isTrue();
+
+    window.positions.put("primary", 140L);
+    assertThat(windows.standsStill(TimeUnit.SECONDS.toNanos(2))).isFalse();
   }
 
   private static Windows verifiedAt(long first, long others) {

@@ -127,13 +127,11 @@ class LossSchedule extends RunSchedule {
     Long named = entry.firstBadCommit();
     world.mark(named == null ? "loss bounded" : "loss named");
     if (named == null) {
-      return modes.contains(Mode.OWN_POSITIONS)
+      return (modes.contains(Mode.OWN_POSITIONS) || !entry.lost().exact())
           && entry.goodThrough() < first.version()
           && lost.get(0).version() <= entry.badAt();
     }
-    boolean bounded =
-        !entry.firstProven() && !entry.lost().exact() && entry.goodThrough() < first.version();
-    return (named <= first.version() || bounded)
+    return named <= first.version()
         && lost.stream().anyMatch(one -> one.isTransfer() && one.version() == named);
   }
 

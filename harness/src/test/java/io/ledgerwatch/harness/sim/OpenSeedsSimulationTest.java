@@ -7,7 +7,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class OpenSeedsSimulationTest {
   @Test
   @ExpectedToFail(
-      value = "2 of 387 lost transfers are counted, and a later commit is named",
+      value = "2 of 387 lost transfers are counted",
       withExceptions = AssertionError.class)
   void aLossBehindSlowLinksIsCountedExactly() {
     Schedules.requireStillHold(SlowLinkSimulationTest::loss, 9600005);

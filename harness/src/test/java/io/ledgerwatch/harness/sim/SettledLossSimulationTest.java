@@ -2,13 +2,13 @@ package io.ledgerwatch.harness.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.harness.sim.Broken.Invariant;
 import io.ledgerwatch.harness.sim.store.Commit;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The first commits after a backup get no reply, in a store whose reads do not date their rows. */
 class SettledLossSimulationTest {
@@ -30,9 +30,6 @@ class SettledLossSimulationTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the first lost transfer that has a position is named, though it came later",
-      withExceptions = AssertionError.class)
   void noLaterOneIsNamedIfNothingKnowsItsPlace() {
     Schedules.requireAllHold(
         2,
@@ -46,9 +43,12 @@ class SettledLossSimulationTest {
                         Invariant.RIGHT_FINDING,
                         "not one entry",
                         report);
-                    Long named = report.findings().get(0).firstBadCommit();
+                    Finding entry = report.findings().get(0);
+                    Long named = entry.firstBadCommit();
                     require(
-                        named == null || named.equals(first()),
+                        named == null
+                            ? entry.goodThrough() < first() && first() <= entry.badAt()
+                            : named.equals(first()),
                         Invariant.RIGHT_FINDING,
                         "lost from " + first() + ", not from " + named,
                         report);

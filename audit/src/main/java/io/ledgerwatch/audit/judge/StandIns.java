@@ -1,0 +1,62 @@
+package io.ledgerwatch.audit.judge;
+
+import io.ledgerwatch.audit.Finding;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/**
+ * Some positions only stand in for one that nobody could give. Anomalies are sorted and grouped by
+ * them, but a finding states no more than is known.
+ */
+final class StandIns {
+  private static final String UNPLACED =
+      "No member was there to give the commit's version, so only bounds are known.";
+
+  private StandIns() {}
+
+  /** The anomaly that speaks for an event, with bounds in place of such a position. */
+  static Anomaly takenOut(Event event, SearchExtent extent) {
+    Anomaly anomaly = event.anomaly();
+    Long commit = anomaly.commit();
+    if (commit == null) {
+      return anomaly.lost() == null && extent.standIns().contains(anomaly.badAt())
+          ? bounded(anomaly, anomaly.goodThrough(), Finding.UNBOUNDED, anomaly.remark())
+          : anomaly;
+    }
+    List<Exhibit.Write> writes =
+        event.filings().stream()
+            .flatMap(filing -> writes(filing.exhibit()))
+            .filter(write -> write.commit() == commit)
+            .toList();
+    if (writes.isEmpty() || writes.stream().anyMatch(write -> write.after() == null)) {
+      return anomaly;
+    }
+    return bounded(
+        anomaly,
+        Objects.requireNonNull(writes.get(0).after()),
+        anomaly.isPlaced() ? anomaly.badAt() : Finding.UNBOUNDED,
+        UNPLACED);
+  }
+
+  private static Stream<Exhibit.Write> writes(Exhibit exhibit) {
+    return exhibit instanceof Exhibit.Placement placement
+        ? placement.copies().stream().flatMap(shown -> shown.receipts().stream())
+        : Stream.empty();
+  }
+
+  private static Anomaly bounded(Anomaly anomaly, long after, long through, String remark) {
+    return new Anomaly(
+        anomaly.kind(),
+        anomaly.copies(),
+        anomaly.examined(),
+        anomaly.blame(),
+        null,
+        after,
+        through,
+        anomaly.transfers(),
+        anomaly.accounts(),
+        anomaly.lost(),
+        remark);
+  }
+}

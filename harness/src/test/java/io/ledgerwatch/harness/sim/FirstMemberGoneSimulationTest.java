@@ -1,0 +1,125 @@
+package io.ledgerwatch.harness.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ledgerwatch.api.ForwardingStore;
+import io.ledgerwatch.api.Rows;
+import io.ledgerwatch.api.Store;
+import io.ledgerwatch.audit.Finding;
+import io.ledgerwatch.audit.RunState;
+import io.ledgerwatch.audit.Streams;
+import io.ledgerwatch.harness.sim.Broken.Invariant;
+import io.ledgerwatch.harness.sim.store.Bug;
+import io.ledgerwatch.harness.sim.store.Commit;
+import io.ledgerwatch.harness.sim.store.Mode;
+import io.ledgerwatch.harness.sim.store.Plant;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Members have positions of their own, and the one whose positions findings use goes for good. */
+class FirstMemberGoneSimulationTest {
+  private static final long FOR_GOOD = Long.MAX_VALUE / 4;
+
+  @Test
+  void withNoRowHistoryACommitThatItNeverPlacedIsNotPutAtTheEndOfItsWindow() {
+    assertThat(
+            Schedules.requireAllHold(
+                4, Schedules.withModes(GoneInTheSearch::new, Mode.OWN_POSITIONS, Mode.NO_HISTORY)))
+        .containsKey("bounded");
+  }
+
+  @Test
+  void laterDamageIsNotPutWhereItLeft() {
+    assertThat(
+            Schedules.requireAllHold(
+                8, Schedules.withModes(GoneBeforeTheDamage::new, Mode.OWN_POSITIONS)))
+        .containsKey("unbounded");
+  }
+
+  /** It goes when it is asked for the slot of a refused transfer that was applied. */
+  private static final class GoneInTheSearch extends BugSchedule {
+    private final Plant plant = new Plant(Bug.ABORTED_BUT_APPLIED, null, 1);
+
+    GoneInTheSearch(long seed) {
+      super(seed);
+      troubled = false;
+      reading = false;
+    }
+
+    @Override
+    void plan() {
+      underLoad(300, 2000, () -> arm(plant));
+    }
+
+    @Override
+    Store connect(SimNode node) {
+      return new ForwardingStore(super.connect(node)) {
+        @Override
+        public CompletableFuture<Rows> read(String copy, long version, long[] keys) {
+          if (copy.equals("primary")
+              && keys.length == 1
+              && spec.auditors().contains(node.self())
+              && plant.struck().stream().anyMatch(one -> slotOf(one) == keys[0])) {
+            cluster.copy(copy).goDown(FOR_GOOD);
+          }
+          return super.read(copy, version, keys);
+        }
+      };
+    }
+
+    private long slotOf(Commit commit) {
+      return Streams.slotKey(commit.id().stream(), commit.id().sequence(), spec.slots());
+    }
+
+    @Override
+    void judge(RunState report) {
+      require(report.findings().size() == 1, Invariant.RIGHT_FINDING, "not one entry", report);
+      Finding entry = report.findings().get(0);
+      long bad = plant.struck().get(0).version();
+      boolean named = entry.firstBadCommit() != null;
+      require(
+          named ? isFirst(entry, plant) : entry.goodThrough() < bad && bad <= entry.badAt(),
+          Invariant.RIGHT_FINDING,
+          plant.toString(),
+          report);
+      world.mark(named ? "named" : "bounded");
+    }
+  }
+
+  private static final class GoneBeforeTheDamage extends BugSchedule {
+    private long damagedAt;
+
+    GoneBeforeTheDamage(long seed) {
+      super(seed);
+      troubled = false;
+    }
+
+    @Override
+    void plan() {
+      underLoad(
+          300,
+          2000,
+          () -> {
+            cluster.copy("primary").goDown(FOR_GOOD);
+            world.after(world.nanosBetween(1000, 3000), this::damage);
+          });
+    }
+
+    private void damage() {
+      damagedAt = cluster.version();
+      arm(new Plant(Bug.BIT_ROT, "replica-2", 1));
+    }
+
+    @Override
+    void judge(RunState report) {
+      for (Finding entry : report.findings()) {
+        require(
+            entry.badAt() >= damagedAt && !entry.summary().contains(" " + Finding.UNBOUNDED),
+            Invariant.RIGHT_FINDING,
+            "damaged at " + damagedAt,
+            report);
+        world.mark(entry.firstBadCommit() == null ? "unbounded" : "named");
+      }
+    }
+  }
+}
