@@ -1,13 +1,23 @@
 package io.ledgerwatch.audit;
 
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
-/** The epochs that a run's streams may have: those above one, and up to another. */
-public record EpochRange(int above, int through) {
+/**
+ * The epochs that a run's streams may have: those above one, and up to another.
+ *
+ * @param seen the highest that any stream is known to have had, or null. A log that may have gone
+ *     back grants none up to it
+ */
+public record EpochRange(int above, int through, @Nullable Integer seen) {
   public static final EpochRange ALL = new EpochRange(0, Streams.MAX_EPOCH);
 
   /** Keeps the names of streams short, and leaves room for hundreds of runs. */
   private static final int MAX_SKIPPED = 4096;
+
+  public EpochRange(int above, int through) {
+    this(above, through, null);
+  }
 
   /**
    * The widest range with none of these epochs. It starts at random, as a backup or a queue may
@@ -23,6 +33,10 @@ public record EpochRange(int above, int through) {
     }
     int skipped = Math.floorMod(random, Math.min(MAX_SKIPPED, 1 + widest.size() / 4));
     return new EpochRange(widest.above + skipped, widest.through);
+  }
+
+  public EpochRange having(int highestSeen) {
+    return new EpochRange(above, through, highestSeen);
   }
 
   public int size() {

@@ -3,9 +3,13 @@ package io.ledgerwatch.harness.facts;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.EpochRange;
 import io.ledgerwatch.audit.Streams;
+import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.copy.EarlierSlots;
 import java.util.Comparator;
+import java.util.Set;
 import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +30,26 @@ public record RunEpochs(@Nullable EpochRange free, boolean used) implements Part
 
   /** The epochs that streams may have, or null while that is not known. */
   public static @Nullable EpochRange of(Store store, Facts facts) {
-    return EarlierSlots.holders(store).isEmpty() ? EpochRange.ALL : facts.part(NONE).free;
+    EpochRange free =
+        EarlierSlots.holders(store).isEmpty() ? EpochRange.ALL : facts.part(NONE).free;
+    return free == null
+        ? null
+        : free.having(streams(facts).mapToInt(Streams::epoch).max().orElse(0));
+  }
+
+  /** The streams that the audit or a witness remembers, whatever the log and the store do. */
+  private static Stream<Long> streams(Facts facts) {
+    Witnesses witnesses = facts.part(Witnesses.NONE);
+    Stream<Long> audited =
+        Stream.ofNullable(facts.progress())
+            .map(Progress::join)
+            .flatMap(join -> Stream.of(join.streams().keySet(), join.retired().keySet()))
+            .flatMap(Set::stream);
+    return Stream.of(
+            audited,
+            witnesses.marks().stream().map(Transfer::stream),
+            witnesses.outlived().stream().map(TransferId::stream))
+        .flatMap(some -> some);
   }
 
   public boolean mayBeLeftOver(long slot) {

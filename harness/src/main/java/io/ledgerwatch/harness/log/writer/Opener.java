@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -157,11 +158,12 @@ final class Opener {
   /**
    * The epoch that a new stream must lie above. If both nodes of its pair have restarted, they may
    * have gone back together with this worker's disk, and no disk can rule that out. Then a process
-   * skips a random number, once.
+   * skips all that the run remembers and a random number more, once.
    */
   private int above(int worker, int highest, boolean unbroken, EpochRange within) {
     int known = Math.max(highest, used.getOrDefault(worker, 0));
     if (!unbroken && leapt.add(worker)) {
+      known = Math.max(known, Objects.requireNonNullElse(within.seen(), 0));
       int span = 1 + Math.max(0, within.above() + within.size() / 2 - known) / LEAPS;
       known += span / 16 + Math.floorMod(Hash.key(loop.nanoTime()), span);
       used.put(worker, known);
