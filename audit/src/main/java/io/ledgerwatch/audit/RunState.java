@@ -47,7 +47,7 @@ public record RunState(
   /**
    * A store can lose commits that every check had passed, and a worker that wakes can convict one.
    * Earlier progress is not kept, so such a claim is withdrawn whole. Not every snapshot reads the
-   * slots, so a claim for a damaged copy goes back to where it was last known to be right.
+   * slots, so a claim for any blamed copy goes back to where it was last known to be right.
    */
   public RunState {
     long verified = verifiedThrough.values().stream().min(Long::compare).orElse(0L);
@@ -62,13 +62,9 @@ public record RunState(
               convicts && version > finding.goodThrough() && finding.copies().contains(copy)
                   ? 0
                   : version);
-      if (finding.kind().equals(Kind.DAMAGED_ROW.label())) {
-        verifiedThrough.replaceAll(
-            (copy, version) ->
-                finding.copies().contains(copy)
-                    ? Math.min(version, finding.goodThrough())
-                    : version);
-      }
+      verifiedThrough.replaceAll(
+          (copy, version) ->
+              finding.copies().contains(copy) ? Math.min(version, finding.goodThrough()) : version);
     }
   }
 

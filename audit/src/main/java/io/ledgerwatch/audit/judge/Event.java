@@ -246,7 +246,19 @@ record Event(
         anomaly().commit() != null
             && anomaly().commit().equals(other.anomaly().commit())
             && !Collections.disjoint(copies, other.copies);
-    return sameStep || !Collections.disjoint(transfers, other.transfers);
+    return sameStep || !Collections.disjoint(culprits(), other.culprits());
+  }
+
+  /** Its transfers, less those that only share a position with the one that wrote a wrong row. */
+  private Set<TransferId> culprits() {
+    Set<Long> wrong = wrongAccounts();
+    Set<TransferId> writers =
+        anomalies.stream()
+            .flatMap(anomaly -> anomaly.transfers().stream())
+            .filter(one -> wrong.contains(one.from()) || wrong.contains(one.to()))
+            .map(TransferId::of)
+            .collect(Collectors.toSet());
+    return exhibit() instanceof Exhibit.Step && !writers.isEmpty() ? writers : transfers;
   }
 
   /** Whether one of its accounts is wrong in a later event. */

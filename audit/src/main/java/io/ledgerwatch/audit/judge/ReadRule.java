@@ -42,7 +42,9 @@ final class ReadRule {
             List.of(),
             accounts,
             null,
-            ""));
+            reads.rows().stream().anyMatch(row -> row.holds() && Text.isSlot(row.key()))
+                ? "The read was wrong, or else the slot was damaged and then written again."
+                : ""));
   }
 
   /** Tests for what was worked out from the reads of a copy that is shown to misread. */

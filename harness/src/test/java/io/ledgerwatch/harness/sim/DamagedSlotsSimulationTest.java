@@ -24,6 +24,11 @@ class DamagedSlotsSimulationTest {
     Schedules.requireStillHold(Damage::new, 9600077);
   }
 
+  @Test
+  void verifiedThroughStopsBeforeDamageThatIsTakenForAWrongRead() {
+    Schedules.requireStillHold(Damage::new, 36);
+  }
+
   private enum Harm {
     AMOUNTS,
     REMOVAL,

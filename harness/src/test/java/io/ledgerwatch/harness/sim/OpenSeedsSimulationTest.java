@@ -20,18 +20,4 @@ class OpenSeedsSimulationTest {
   void soIsAnother() {
     Schedules.requireStillHold(SlowLinkSimulationTest::loss, 9600061);
   }
-
-  @Test
-  @ExpectedToFail(value = "they are one entry", withExceptions = AssertionError.class)
-  void twoBugsOnEveryCopyOfASmallBankAreTwoEntries() {
-    Schedules.requireStillHold(TwoBugsSchedule::new, 9600232);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "the damage is taken for a wrong read, which leaves that figure as it is",
-      withExceptions = AssertionError.class)
-  void verifiedThroughStopsBeforeADamagedReceipt() {
-    Schedules.requireStillHold(DamagedSlotsSimulationTest.Damage::new, 36);
-  }
 }

@@ -91,6 +91,7 @@ class RunSimulationTest {
   @Test
   void twoBugsAreTwoEntries() {
     assertThat(Schedules.requireAllHold(50, TwoBugsSchedule::new)).containsKey("proven first");
+    Schedules.requireStillHold(TwoBugsSchedule::new, 9600232);
   }
 
   @Test
