@@ -33,10 +33,15 @@ public interface Ledger {
    *     that is not named has only empty slots
    * @param due for each stream, a sequence number. Only transfers below it count, as later ones may
    *     have committed after the slots were read. All of a stream that is not named count if it is
-   *     retired, and none otherwise. With {@link Long#MAX_VALUE}, every slot of a retired stream is
-   *     judged by itself
+   *     retired, and none otherwise.
    */
   CompletableFuture<Loss> lost(Map<Long, long[]> reached, Map<Long, Long> due);
+
+  /**
+   * The same for slots that may have lost receipts out of order, so that each is judged by itself.
+   * That is not exact if any of them is older than the log.
+   */
+  CompletableFuture<Loss> lostInAnySlot(Map<Long, long[]> reached, Map<Long, Long> due);
 
   /**
    * The answer to {@link #outcomes}.

@@ -36,6 +36,11 @@ public final class SlotTallier {
     return BOTH.contains(key);
   }
 
+  /** What one slot adds to {@link SlotTally#reached}. */
+  public static long fingerprint(long hashKey, long key, long reached) {
+    return reached == 0 ? 0 : Hash.mix(Hash.mix(hashKey, key), reached);
+  }
+
   public void add(Rows page) {
     for (int i = 0; i < page.size(); i++) {
       add(page.keys().get(i), page.values(), i, 1, true);
@@ -62,8 +67,7 @@ public final class SlotTallier {
     text += sign * Hash.mix(row, values, i);
     if (Keys.table(key) == Keys.RECEIPTS) {
       Receipt held = Receipt.read(values, i);
-      long passed = Receipt.reached(held);
-      reached += passed == 0 ? 0 : sign * Hash.mix(row, passed);
+      reached += sign * fingerprint(hashKey, key, Receipt.reached(held));
       forged += stored && !intents.allow(key, held) ? 1 : 0;
     }
   }

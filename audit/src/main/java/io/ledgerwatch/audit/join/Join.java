@@ -47,7 +47,7 @@ public final class Join {
    */
   @SuppressWarnings("ArrayRecordComponent") // It is saved and loaded, never compared.
   public record Floor(long sequence, long[] shown) {
-    static final Floor NEW = new Floor(0, new long[0]);
+    public static final Floor NEW = new Floor(0, new long[0]);
   }
 
   /**
@@ -56,9 +56,23 @@ public final class Join {
    * @param retired for each stream that the log has let go, the window in which it did
    * @param weight the {@link Weights} of all balances, as the transfers so far should have left
    *     them
+   * @param slots what they have made of the slots
    */
   public record State(
-      Map<Long, Floor> streams, Map<Long, Long> retired, long transfers, long weight) {
+      Map<Long, Floor> streams,
+      Map<Long, Long> retired,
+      long transfers,
+      long weight,
+      SlotSum slots) {
+    /** What an older release saved has no sum of the slots. Only differences of it are used. */
+    public State {
+      slots = Objects.requireNonNullElse(slots, SlotSum.ZERO);
+    }
+
+    public State(Map<Long, Floor> streams, Map<Long, Long> retired, long transfers, long weight) {
+      this(streams, retired, transfers, weight, SlotSum.ZERO);
+    }
+
     public static State opening(long weight) {
       return new State(Map.of(), Map.of(), 0, weight);
     }
@@ -68,7 +82,9 @@ public final class Join {
       Map<Long, Floor> open = new TreeMap<>(streams);
       Map<Long, Long> gone = new TreeMap<>(retired);
       Stream.of(open, gone).forEach(map -> map.keySet().removeIf(stream -> !some.test(stream)));
-      return new State(open, gone, withTotals ? transfers : 0, withTotals ? weight : 0);
+      return withTotals
+          ? new State(open, gone, transfers, weight, slots)
+          : new State(open, gone, 0, 0);
     }
 
     /** Adds the part of other streams, at the same heartbeat. */
@@ -77,7 +93,12 @@ public final class Join {
       Map<Long, Long> gone = new TreeMap<>(retired);
       open.putAll(other.streams);
       gone.putAll(other.retired);
-      return new State(open, gone, transfers + other.transfers, Weights.plus(weight, other.weight));
+      return new State(
+          open,
+          gone,
+          transfers + other.transfers,
+          Weights.plus(weight, other.weight),
+          slots.plus(other.slots));
     }
 
     /** For each stream, the sequence number below which the log may be trimmed. */
@@ -98,6 +119,7 @@ public final class Join {
   private final long hashKey;
   private final Long2ObjectHashMap<StreamJoin> streams = new Long2ObjectHashMap<>();
   private final Map<Long, Long> retired;
+  private final Rings rings;
   private final Deque<Ends> ends = new ArrayDeque<>();
   private final Map<Long, TreeMap<Long, Set<TransferId>>> suspects = new HashMap<>();
   private final List<Shown> settled = new ArrayList<>();
@@ -110,12 +132,13 @@ public final class Join {
   private boolean overtaken;
   private List<TransferId> overdue = List.of();
 
-  public Join(Bank bank, long window, State from) {
+  public Join(Bank bank, int ring, long window, State from) {
     intents = new Intents(bank);
     hashKey = Hash.key(bank.seed());
     from.streams()
         .forEach((stream, floor) -> streams.put(stream, new StreamJoin(stream, floor, listener)));
     retired = new HashMap<>(from.retired());
+    rings = new Rings(hashKey, ring, from);
     transfers = from.transfers();
     weight = from.weight();
     joined = window;
@@ -172,7 +195,7 @@ public final class Join {
     retired.values().removeIf(window -> window < joined - RETIRED_WINDOWS);
     return gap > cleared
         ? Optional.empty()
-        : Optional.of(new State(floors, new TreeMap<>(retired), transfers, weight));
+        : Optional.of(new State(floors, new TreeMap<>(retired), transfers, weight, rings.sum()));
   }
 
   /**
@@ -200,6 +223,7 @@ public final class Join {
         stream.endsAt(intentsOf.getOrDefault(stream.stream, 0L), window);
         if (!intentsOf.containsKey(stream.stream) && stream.floor() == stream.end()) {
           streams.remove(stream.stream);
+          rings.retire(stream.stream);
           // A stream with no intent yet may just be opening, so it does not count as retired.
           if (stream.end() > 0) {
             retired.put(stream.stream, joined);
@@ -237,6 +261,7 @@ public final class Join {
           listener.contradiction(receipts.id(i), window, position);
         } else {
           stream.show(sequence, window, position, (int) receipts.digests().get(i), numbered);
+          rings.commit(id, sequence);
         }
       }
       transfers += receipts.size();
@@ -272,6 +297,7 @@ public final class Join {
       for (long sequence : stream.overdue(duePoll).toArray()) {
         if (sequence < gapEnd) {
           stream.assume(sequence);
+          rings.commit(stream.stream, sequence);
           transfers++;
           weight = Weights.move(weight, hashKey, intents.draw(stream.stream, sequence));
         } else if (found.size() < room) {

@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Exhibit.Paths.class, name = "paths"),
   @JsonSubTypes.Type(value = Exhibit.Dropped.class, name = "drops"),
   @JsonSubTypes.Type(value = Exhibit.Stored.class, name = "stored"),
+  @JsonSubTypes.Type(value = Exhibit.Slots.class, name = "slots"),
   @JsonSubTypes.Type(value = Exhibit.Listing.class, name = "listing"),
   @JsonSubTypes.Type(value = Exhibit.Numbering.class, name = "numbering"),
   @JsonSubTypes.Type(value = Exhibit.Reads.class, name = "reads"),
@@ -269,6 +270,26 @@ public sealed interface Exhibit {
     @Override
     public long fullness() {
       return (lasted ? Long.MAX_VALUE : 0) - through;
+    }
+  }
+
+  /**
+   * The fingerprint of what a copy's slots have reached, from two scans, when its balances were
+   * right. A {@link Stored} row says more, and takes its place.
+   *
+   * @param expected what the commits since the last scan have made of it
+   * @param after the position of that scan
+   */
+  record Slots(String copy, long expected, long fingerprint, long after, long through)
+      implements Exhibit {
+    @Override
+    public String subject() {
+      return "slots of " + copy;
+    }
+
+    @Override
+    public long fullness() {
+      return 0;
     }
   }
 

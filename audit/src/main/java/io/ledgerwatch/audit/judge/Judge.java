@@ -31,6 +31,8 @@ public final class Judge {
       return DropRule.anomalies(dropped);
     } else if (exhibit instanceof Exhibit.Stored stored) {
       return StoredRule.anomalies(intents, stored);
+    } else if (exhibit instanceof Exhibit.Slots slots) {
+      return StoredRule.anomalies(slots);
     } else if (exhibit instanceof Exhibit.Listing listing) {
       return RowRule.anomalies(setting, listing);
     } else if (exhibit instanceof Exhibit.Numbering numbering) {

@@ -19,10 +19,7 @@ final class SlotEffects {
   /** Rewrites a list of anomalies with their filings. Its order makes no difference. */
   static void apply(Setting setting, List<Map.Entry<Anomaly, Filing>> all) {
     List<Exhibit> exhibits = all.stream().map(entry -> entry.getValue().exhibit()).toList();
-    all.removeIf(
-        entry ->
-            exhibits.stream()
-                .anyMatch(cause -> lostOnlyReceipts(cause, entry.getValue().exhibit())));
+    all.removeIf(entry -> lostOnlyReceipts(setting, exhibits, entry));
     List<Map.Entry<Anomaly, Filing>> given = List.copyOf(all);
     all.removeIf(
         entry ->
@@ -45,12 +42,29 @@ final class SlotEffects {
   }
 
   /** Transfers that seem lost were in the balances when their receipts were seen to be gone. */
-  private static boolean lostOnlyReceipts(Exhibit cause, Exhibit effect) {
-    return cause instanceof Exhibit.Stored slot
-        && StoredRule.LOG.equals(slot.witness())
-        && effect instanceof Exhibit.Loss loss
+  private static boolean lostOnlyReceipts(
+      Setting setting, List<Exhibit> exhibits, Map.Entry<Anomaly, Filing> entry) {
+    return entry.getValue().exhibit() instanceof Exhibit.Loss loss
         && loss.fork() == null
-        && loss.position() <= slot.through();
+        && entry.getKey().copies().stream()
+            .filter(copy -> !setting.downstream().contains(copy))
+            .allMatch(
+                copy -> exhibits.stream().anyMatch(one -> damagedBy(one, copy) >= loss.position()))
+        && exhibits.stream()
+            .anyMatch(one -> one instanceof Exhibit.Stored || one instanceof Exhibit.Slots);
+  }
+
+  /** The position by which an exhibit shows a copy's slots to be damaged; -1 if it does not. */
+  private static long damagedBy(Exhibit exhibit, String copy) {
+    if (exhibit instanceof Exhibit.Slots slots && slots.copy().equals(copy)) {
+      return slots.through();
+    }
+    return exhibit instanceof Exhibit.Stored row
+            && row.copy().equals(copy)
+            && row.lasted()
+            && Text.isSlot(row.key())
+        ? row.through()
+        : -1;
   }
 
   /** The rows of a borrower that has skipped a commit cannot be rolled back by the lender's. */

@@ -20,6 +20,19 @@ public final class StoredRule {
     return Text.isSlot(key) && value != null && !intents.allow(key, Text.receipt(key, value));
   }
 
+  static List<Anomaly> anomalies(Exhibit.Slots slots) {
+    return slots.fingerprint() == slots.expected()
+        ? List.of()
+        : List.of(
+            Anomaly.between(
+                Kind.DAMAGED_ROW,
+                slots.copy(),
+                slots.after(),
+                slots.through(),
+                List.of(),
+                "Its receipts are not those that the commits left, and no copy or record is left that shows which. Those rows hold no money."));
+  }
+
   static List<Anomaly> anomalies(Intents intents, Exhibit.Stored row) {
     String remark;
     if (row.witness() != null && !Objects.equals(row.held(), row.witnessed())) {

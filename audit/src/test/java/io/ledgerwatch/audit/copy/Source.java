@@ -218,6 +218,11 @@ final class Source implements Ledger {
   }
 
   @Override
+  public CompletableFuture<Loss> lostInAnySlot(Map<Long, long[]> reached, Map<Long, Long> due) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public CompletableFuture<Loss> lost(Map<Long, long[]> reached, Map<Long, Long> due) {
     throw new UnsupportedOperationException();
   }

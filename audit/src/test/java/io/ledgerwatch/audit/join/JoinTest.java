@@ -70,7 +70,7 @@ class JoinTest {
     final List<Shown> history = new ArrayList<>();
     final Set<TransferId> accused = new HashSet<>();
     final Lie lie;
-    Join join = new Join(BANK, 0, Join.State.opening(0));
+    Join join = new Join(BANK, 64, 0, Join.State.opening(0));
     TransferId culprit;
     int badWindow = Integer.MAX_VALUE;
 
@@ -110,7 +110,7 @@ class JoinTest {
           look(now);
           // A new leader starts from what was saved, as soon as all through there is verified.
           if (accused.isEmpty() && join.cleared() == join.joined() && random.nextBoolean()) {
-            join = new Join(BANK, join.joined(), join.save().orElseThrow());
+            join = new Join(BANK, 64, join.joined(), join.save().orElseThrow());
           }
         }
         poll(now, window, !pollFirst);

@@ -46,7 +46,7 @@ class AstrayReceiptTest {
     Changes history = new Changes(1);
     history.add(9, key, null, SENT.receipt().text().getBytes(StandardCharsets.US_ASCII));
     Capture capture = new Capture(List.of(), List.of(history));
-    Join join = new Join(BANK, 0, Join.State.opening(0));
+    Join join = new Join(BANK, 64, 0, Join.State.opening(0));
     Ledger.Outcomes logged =
         new Ledger.Outcomes(
             1,

@@ -7,6 +7,7 @@ import io.ledgerwatch.audit.Ledger;
 import io.ledgerwatch.audit.Tally;
 import io.ledgerwatch.audit.capture.Layout;
 import io.ledgerwatch.audit.join.Join;
+import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.harness.ClosableLoop;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.capture.Auditors;
@@ -25,6 +26,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
@@ -49,6 +51,7 @@ public final class Audit {
   private final ReadAudit reads;
   private final DoubtAudit doubts;
   private final PathAudit paths;
+  private final PieceAudit pieces;
   private final SlotAudit slots;
   private final Map<String, CopyAudit> copies = new LinkedHashMap<>();
   private final LedgerAudit ledger;
@@ -84,7 +87,8 @@ public final class Audit {
     doubts = new DoubtAudit(scope, auditors, windows, keeper);
     paths = new PathAudit(scope, store, keeper, windows::latestPosition);
     PartAudit parts = new PartAudit(windows, this::advance);
-    checks = new Checks(spec.bank(), layout, windows, reads, parts, keeper, loop::nanoTime);
+    pieces = new PieceAudit(windows, parts, keeper, this::advance);
+    checks = new Checks(spec.bank(), layout, windows, reads, parts, pieces, keeper, loop::nanoTime);
     for (String copy : layout.copies()) {
       CopyReader reader = new CopyReader(scope, auditors, keeper, copy, spec.auditors().size());
       parts.add(copy, reader);
@@ -99,7 +103,8 @@ public final class Audit {
             scope, auditors, windows, keeper, from, spec.slots(), heartbeatsSent, this::advance);
     LoggedSlots logged =
         new LoggedSlots(scope, auditors, windows, keeper, log, ledger, heartbeatsSent);
-    slots = new SlotAudit(scope, auditors, windows, keeper, logged, this::isQuiet);
+    SlotBridge bridge = new SlotBridge(scope, spec, log, this::advance);
+    slots = new SlotAudit(scope, auditors, windows, keeper, ledger, logged, bridge, this::isQuiet);
   }
 
   public void close() {
@@ -171,6 +176,11 @@ public final class Audit {
     return !doubts.isIdle();
   }
 
+  /** Whether the balances are right and the slots are not, and the search for why goes on. */
+  public boolean isExaminingSlots() {
+    return slots.isExamining() && isQuiet();
+  }
+
   /** Stops waiting out the plan's audit delay, once the load is over. */
   public void hurry() {
     delayNanos = 0;
@@ -181,14 +191,17 @@ public final class Audit {
       windows.add(delayed.remove());
     }
     copies.values().forEach(CopyAudit::advance);
-    ledger.advance(
-        copies.values().stream().mapToLong(CopyAudit::historyThrough).min().orElseThrow());
+    long readThrough =
+        copies.values().stream().mapToLong(CopyAudit::historyThrough).min().orElseThrow();
+    ledger.advance(readThrough);
+    pieces.advance(readThrough);
     // What a search may need stays pinned, and nothing past a violation is called verified.
     if (keeper.facts().suspicion() == null && keeper.facts().filings().isEmpty()) {
       verify();
       doubts.advance(copy -> cleared(copy).ordinal());
-    } else if (isQuiet() && verifiable().ordinal() > progress.window()) {
-      slots.clear(progress.slots(), verifiable());
+    } else if (isQuiet()) {
+      Window end = verifiable();
+      balanced(end).ifPresent(join -> slots.clear(progress, end));
     }
   }
 
@@ -272,9 +285,13 @@ public final class Audit {
     return copies.values().stream().mapToLong(CopyAudit::checkedThrough).min().orElseThrow();
   }
 
-  /** Whether nothing has been found, and no window has failed a check. */
+  /**
+   * Whether no window has failed a check, and nothing has been found but slots that lack a
+   * transfer. Those may be damaged, and no commit lost.
+   */
   private boolean isQuiet() {
-    return keeper.facts().filings().isEmpty()
+    return keeper.facts().filings().stream()
+            .allMatch(one -> one.exhibit() instanceof Exhibit.Loss loss && loss.fork() == null)
         && ledger.overdue().isEmpty()
         && windows.unverified().stream().allMatch(Window::isSound);
   }
@@ -286,13 +303,20 @@ public final class Audit {
         window -> window.snapshots.size() == copies.size() && ledger.isSavedAt(window));
   }
 
+  /** The ledger check at a window beyond the progress, if the balances there are the log's. */
+  private Optional<Join.State> balanced(Window end) {
+    return end.ordinal() > progress.window()
+        ? ledger.savedAt(end).filter(join -> checks.balances(end, join))
+        : Optional.empty();
+  }
+
   private void verify() {
     Window end = verifiable();
-    Join.State join = end.ordinal() > progress.window() ? ledger.savedAt(end).orElse(null) : null;
-    if (join == null || !checks.balances(end, join)) {
+    Join.State join = balanced(end).orElse(null);
+    if (join == null) {
       return;
     }
-    SlotTotals totals = slots.clear(progress.slots(), end).orElse(null);
+    SlotTotals totals = slots.clear(progress, end).orElse(null);
     if (totals != null) {
       Tally rows = end.snapshots.values().iterator().next().total().rows();
       keeper.learn(

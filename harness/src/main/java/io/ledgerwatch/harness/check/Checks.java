@@ -26,6 +26,7 @@ final class Checks {
   private final Windows windows;
   private final ReadAudit reads;
   private final PartAudit parts;
+  private final PieceAudit pieces;
   private final FactKeeper keeper;
   private final LongSupplier nanoTime;
   private final Map<String, Long> drift = new LinkedHashMap<>();
@@ -36,10 +37,12 @@ final class Checks {
       Windows windows,
       ReadAudit reads,
       PartAudit parts,
+      PieceAudit pieces,
       FactKeeper keeper,
       LongSupplier nanoTime) {
     this.reads = reads;
     this.parts = parts;
+    this.pieces = pieces;
     this.bank = bank;
     this.layout = layout;
     this.windows = windows;
@@ -79,7 +82,6 @@ final class Checks {
     Tally rows = reading.total().rows();
     Tally earlier = Objects.requireNonNull(start.snapshots.get(copy)).total().rows();
     window.snapshots.put(copy, reading);
-    judgePieces(window, copy);
     drift.put(copy, rows.sum() - bank.total());
     if (!history.isGap() && !earlier.plus(history.total().rows()).equals(rows)) {
       fail(window, copy, reading.total().conserves(bank) ? Check.CONTINUITY : Check.TOTAL);
@@ -98,25 +100,9 @@ final class Checks {
     }
   }
 
-  /** A piece has no total, so it is held against a copy that serves that snapshot whole. */
-  void pieceOfSnapshot(Window window, TalliedRead piece) {
-    window.unjudgedPieces.add(piece);
-    window.snapshots.keySet().stream().findFirst().ifPresent(copy -> judgePieces(window, copy));
-  }
-
-  private void judgePieces(Window window, String whole) {
-    while (!window.unjudgedPieces.isEmpty()) {
-      TalliedRead piece = window.unjudgedPieces.remove();
-      parts.snapshot(
-          window,
-          whole,
-          piece.pieces().get(0).range(),
-          theirs -> {
-            if (!theirs.isGap() && !theirs.total().rows().equals(piece.total().rows())) {
-              keeper.suspect(Check.AGREEMENT, windows.position(window));
-            }
-          });
-    }
+  /** A piece has no total, so it is held against its own past, or else against other copies. */
+  void pieceOfSnapshot(String copy, Window window, TalliedRead piece) {
+    pieces.judge(copy, window, piece);
   }
 
   /**

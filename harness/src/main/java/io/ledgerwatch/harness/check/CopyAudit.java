@@ -269,7 +269,7 @@ final class CopyAudit {
   private TalliedRead judged(Window window, PartSnapshot part) {
     TalliedRead whole = part.whole();
     if (whole.isGap()) {
-      part.served().forEach(piece -> checks.pieceOfSnapshot(window, piece));
+      part.served().forEach(piece -> checks.pieceOfSnapshot(copy, window, piece));
     }
     return whole;
   }

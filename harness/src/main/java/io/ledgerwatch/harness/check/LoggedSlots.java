@@ -3,6 +3,8 @@ package io.ledgerwatch.harness.check;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Ledger;
+import io.ledgerwatch.audit.Reason;
+import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.capture.Capture;
@@ -16,9 +18,7 @@ import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.SlotTotals;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -28,8 +28,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds a scan of the slots against the log, when no copy's history leads to it from the scan
- * before. That the copies agree proves nothing there, as all may have lost the same receipt.
+ * Holds a scan of the slots against the log, when neither a copy's history nor the {@link
+ * SlotBridge} leads to it from the scan before. That the copies agree proves nothing there, as all
+ * may have lost the same receipt.
  */
 final class LoggedSlots {
   private static final Duration LIMIT = Duration.ofSeconds(5);
@@ -128,11 +129,7 @@ final class LoggedSlots {
               if (scan.isEmpty()) {
                 return CompletableFuture.completedFuture(Optional.empty());
               }
-              Map<Long, long[]> reached = scan.get().reached(ring());
-              // A stream that the join has let go is due whole.
-              Map<Long, Long> due = new HashMap<>(join.floors());
-              reached.keySet().forEach(stream -> due.putIfAbsent(stream, Long.MAX_VALUE));
-              return log.lost(reached, due)
+              return log.lostInAnySlot(scan.get().reached(ring()), join.floors())
                   .thenApply(loss -> Optional.of(new Answer(scan.get(), loss)));
             });
   }
@@ -172,26 +169,49 @@ final class LoggedSlots {
       proven.put(window.ordinal(), false);
     } else if (lack == null && joins.polledWholeSince(askedAt) && ++bounds >= MAX_BOUNDS) {
       proven.put(window.ordinal(), true);
-      keeper.skipped(
-          "After a gap in every copy's history, the log no longer had the records for every slot."
-              + " An old receipt that all copies lost in that gap can have been missed.");
+      keeper.ruleOutPass(
+          new Reason(
+              ReasonCode.HISTORY_LOST,
+              "After a gap in every copy's history, the log no longer had the records against which"
+                  + " to check the slots. Set keep_log = true to keep them."));
     }
   }
 
+  /**
+   * The first slot in a window's scans that lacks a transfer of the log, on each copy; nothing if
+   * the log cannot say. The scans must be alike.
+   */
+  CompletableFuture<List<Exhibit>> firstLacking(Window window, long since) {
+    return joins
+        .savedAt(window)
+        .map(join -> ask(window, join))
+        .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty()))
+        .thenApplyAsync(
+            answer ->
+                answer
+                    .filter(one -> !one.loss.first().isEmpty())
+                    .map(one -> lacking(window, since, one.loss.first().get(0), one.scan))
+                    .orElse(List.of()),
+            loop);
+  }
+
   private void file(Window window, long since, Transfer lost, Capture scan) {
+    keeper.file(
+        lacking(window, since, lost, scan),
+        Check.CONTINUITY,
+        keeper.now(),
+        List.of("No copy's history led to its slots, so held two scans of them against the log."));
+  }
+
+  private List<Exhibit> lacking(Window window, long since, Transfer lost, Capture scan) {
     long key = Streams.slotKey(lost.stream(), lost.sequence(), ring());
     String held = RowSearch.values(scan).get(key);
     String due = lost.receipt().text();
     long through = windows.latestPosition();
-    keeper.file(
-        window.slots.keySet().stream()
-            .map(
-                copy ->
-                    new Exhibit.Stored(copy, key, held, true, StoredRule.LOG, due, since, through))
-            .toList(),
-        Check.CONTINUITY,
-        keeper.now(),
-        List.of("No copy's history led to its slots, so held two scans of them against the log."));
+    return window.slots.keySet().stream()
+        .<Exhibit>map(
+            copy -> new Exhibit.Stored(copy, key, held, true, StoredRule.LOG, due, since, through))
+        .toList();
   }
 
   private int ring() {

@@ -55,21 +55,12 @@ final class PartAudit {
     }
   }
 
-  /** Hands on some rows of a copy's snapshot. Until then the window is not sound. */
-  void snapshot(Window window, String copy, KeyRange range, Consumer<TalliedRead> compare) {
-    window.partsOwed++;
-    Objects.requireNonNull(readers.get(copy))
-        .read(
-            Piece.snapshot(copy, range, window.own(copy)),
-            rows -> {
-              compare.accept(rows);
-              window.partsOwed--;
-              moved.run();
-            });
+  /** Hands on what a copy serves of a piece, which may be a gap. */
+  void tally(Piece piece, Consumer<TalliedRead> done) {
+    Objects.requireNonNull(readers.get(piece.copy())).read(piece, done);
   }
 
   private void read(String copy, Piece part, Consumer<TalliedRead> done) {
-    Objects.requireNonNull(readers.get(copy))
-        .read(Piece.history(copy, KeyRange.ALL, part.after(), part.through()), done);
+    tally(Piece.history(copy, KeyRange.ALL, part.after(), part.through()), done);
   }
 }

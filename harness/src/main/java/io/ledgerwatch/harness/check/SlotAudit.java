@@ -3,17 +3,22 @@ package io.ledgerwatch.harness.check;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.capture.Layout;
 import io.ledgerwatch.audit.capture.SlotTally;
+import io.ledgerwatch.audit.join.Join;
 import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.facts.FactKeeper;
+import io.ledgerwatch.harness.facts.Progress;
 import io.ledgerwatch.harness.facts.SlotTotals;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The continuity check of slots and markers: what each change replaced, and now and then a scan of
@@ -29,11 +34,16 @@ final class SlotAudit {
   /** A scan that would make a snapshot take longer than this could lower the rate. */
   private static final long ROOM_NANOS = Duration.ofSeconds(4).toNanos();
 
+  /** The totals at a window, and the ledger check there if it was saved. */
+  private record Step(Window window, SlotTotals totals, Join.@Nullable State join) {}
+
   private final Windows windows;
   private final FactKeeper keeper;
   private final SlotSums sums;
   private final SlotExaminer examiner;
+  private final LedgerAudit ledger;
   private final LoggedSlots logged;
+  private final SlotBridge bridge;
   private final List<String> copies;
   private long scanMarkedAt;
   private int scanSent;
@@ -46,14 +56,18 @@ final class SlotAudit {
       Auditors auditors,
       Windows windows,
       FactKeeper keeper,
+      LedgerAudit ledger,
       LoggedSlots logged,
+      SlotBridge bridge,
       BooleanSupplier quiet) {
     Layout layout = auditors.layout();
     this.windows = windows;
     this.keeper = keeper;
+    this.ledger = ledger;
     this.logged = logged;
+    this.bridge = bridge;
     sums = new SlotSums(layout);
-    examiner = new SlotExaminer(loop, auditors, windows, keeper, quiet);
+    examiner = new SlotExaminer(loop, auditors, windows, keeper, logged, quiet);
     copies = layout.copies().stream().filter(layout::hasOwnSlots).toList();
     scanMarkedAt = loop.nanoTime();
   }
@@ -78,8 +92,10 @@ final class SlotAudit {
   }
 
   /** The totals at the end of some sound windows, once their slots and markers have passed too. */
-  Optional<SlotTotals> clear(SlotTotals verified, Window end) {
+  Optional<SlotTotals> clear(Progress progress, Window end) {
+    SlotTotals verified = progress.slots();
     Window start = windows.verified();
+    bridge.forgetBefore(start.ordinal());
     for (Window window : windows.unverified()) {
       if (window.ordinal() <= end.ordinal()
           && !alike(window).allMatch(some -> pass(some, verified, window))) {
@@ -90,37 +106,70 @@ final class SlotAudit {
     if (!pass(histories(start, end), verified, end)) {
       return Optional.empty();
     }
-    SlotTotals totals = verified;
+    Step last = new Step(start, verified, progress.join());
     for (Window window : windows.unverified()) {
-      if (window.ordinal() > end.ordinal() || window.slots.isEmpty()) {
-        continue;
+      if (window.ordinal() > end.ordinal()) {
+        break;
       }
-      SlotTotals due = sums.carried(totals, SlotSums.of(histories(start, window)));
-      Map<String, SlotTally> scans = SlotSums.of(window.slots);
-      if (!sums.scansPass(scans, due)) {
-        if (sums.receiptsAreWrong(scans, due)) {
-          keeper.suspect(Check.CONTINUITY, windows.position(window));
-        }
-        examiner.scanned(window, due);
+      Optional<Step> next = step(last, window, window.equals(end));
+      if (next.isEmpty()) {
         return Optional.empty();
       }
-      // Only a heartbeat that every copy has can be the start of all their histories.
-      if (scans.size() == copies.size()) {
-        Optional<SlotTotals> scanned =
-            logged.clear(window, sums.totals(scans, due, windows.position(window)), closing);
-        if (scanned.isEmpty()) {
-          return scanned;
-        }
-        totals = scanned.get();
-        start = window;
-        scanNanos = window.scanNanos;
-      }
+      last = next.get();
     }
-    if (closing && totals.unprovenSince() != null) {
+    return Optional.of(last.totals).filter(totals -> !closing || totals.unprovenSince() == null);
+  }
+
+  /** Whether a scan has failed, and may yet be explained. */
+  boolean isExamining() {
+    return examiner.isAtWork();
+  }
+
+  /** Judges a window's scans, and moves on to it if it can be the start of what follows. */
+  private Optional<Step> step(Step last, Window window, boolean isEnd) {
+    if (window.snapshots.isEmpty()) {
+      return Optional.of(last);
+    }
+    Join.State join = ledger.savedAt(window).orElse(null);
+    Map<String, SlotTally> histories = SlotSums.of(histories(last.window, window));
+    boolean bridges =
+        histories.isEmpty()
+            && last.totals.reached() != null
+            && last.join != null
+            && join != null
+            && window.snapshots.keySet().containsAll(copies);
+    if (window.slots.isEmpty() && !bridges && !isEnd) {
+      return Optional.of(last);
+    }
+    SlotTotals due = sums.carried(last.totals, histories);
+    if (bridges) {
+      Optional<OptionalLong> added =
+          bridge.added(
+              new SlotBridge.End(last.window.ordinal(), Objects.requireNonNull(last.join)),
+              new SlotBridge.End(window.ordinal(), Objects.requireNonNull(join)));
+      if (added.isEmpty()) {
+        return Optional.empty();
+      }
+      due = added.get().isEmpty() ? due : last.totals.plus(added.get().getAsLong());
+    }
+    Map<String, SlotTally> scans = SlotSums.of(window.slots);
+    if (!sums.scansPass(scans, due)) {
+      if (sums.receiptsAreWrong(scans, due)) {
+        keeper.suspect(Check.CONTINUITY, windows.position(window));
+      }
+      examiner.scanned(window, due);
       return Optional.empty();
     }
-    return Optional.of(
-        start.equals(end) ? totals : sums.carried(totals, SlotSums.of(histories(start, end))));
+    // Only a heartbeat that every copy has can be the start of all their histories. Scans that
+    // nothing led to must not replace totals that the log can still carry to a later one.
+    boolean mayWait = histories.isEmpty() && last.totals.reached() != null && join == null;
+    if (scans.size() == copies.size() && !mayWait) {
+      scanNanos = window.scanNanos;
+      return logged
+          .clear(window, sums.totals(scans, due, windows.position(window)), closing)
+          .map(totals -> new Step(window, totals, join));
+    }
+    return Optional.of(bridges || isEnd ? new Step(window, due, join) : last);
   }
 
   private boolean pass(Map<String, TalliedRead> histories, SlotTotals verified, Window end) {

@@ -22,6 +22,7 @@ import io.ledgerwatch.harness.facts.SlotTotals;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +50,7 @@ final class SlotExaminer {
   private final Layout layout;
   private final Windows windows;
   private final FactKeeper keeper;
+  private final LoggedSlots logged;
   private final BooleanSupplier quiet;
   private final SlotSums sums;
   private final SlotSearch search;
@@ -56,12 +58,18 @@ final class SlotExaminer {
   private int attempts;
 
   SlotExaminer(
-      Loop loop, Auditors auditors, Windows windows, FactKeeper keeper, BooleanSupplier quiet) {
+      Loop loop,
+      Auditors auditors,
+      Windows windows,
+      FactKeeper keeper,
+      LoggedSlots logged,
+      BooleanSupplier quiet) {
     this.loop = loop;
     this.auditors = auditors;
     this.layout = auditors.layout();
     this.windows = windows;
     this.keeper = keeper;
+    this.logged = logged;
     this.quiet = quiet;
     sums = new SlotSums(layout);
     search = new SlotSearch(new Intents(keeper.judge().setting().bank()), layout.members());
@@ -100,10 +108,55 @@ final class SlotExaminer {
                             ? CompletableFuture.completedFuture(true)
                             : Futures.after(loop, LASTING)
                                 .thenCompose(over -> fetch(window.slots, this::readAgain))
-                                .thenApply(
-                                    again ->
-                                        !fileScans(first, again, due, seenAt)
-                                            && clears(window, again, due))));
+                                .thenCompose(again -> judge(window, first, again, due, seenAt))));
+  }
+
+  /** Whether a search is under way, or another will follow it. */
+  boolean isAtWork() {
+    return busy;
+  }
+
+  /** Completes with whether the second scans have cleared the rows. */
+  private CompletableFuture<Boolean> judge(
+      Window window,
+      Map<String, Capture> first,
+      Map<String, Capture> again,
+      SlotTotals due,
+      Instant seenAt) {
+    if (fileScans(first, again, due, seenAt)) {
+      return CompletableFuture.completedFuture(false);
+    }
+    Map<String, SlotTally> later = tallies(again);
+    Long right = due.reached();
+    List<Exhibit> wrong = new ArrayList<>();
+    tallies(first)
+        .forEach(
+            (copy, scan) -> {
+              if (right != null && scan.reached() != right && scan.equals(later.get(copy))) {
+                wrong.add(
+                    new Exhibit.Slots(
+                        copy, right, scan.reached(), due.scannedAt(), windows.latestPosition()));
+              }
+            });
+    if (wrong.isEmpty()) {
+      return CompletableFuture.completedFuture(clears(window, again, due));
+    }
+    return logged
+        .firstLacking(window, due.scannedAt())
+        .thenApplyAsync(
+            named -> {
+              if (quiet.getAsBoolean()) {
+                keeper.file(
+                    named.isEmpty() ? wrong : named,
+                    Check.CONTINUITY,
+                    seenAt,
+                    List.of(
+                        "Read every slot of each copy at one heartbeat, twice.",
+                        "They were alike, and not what the commits had left, so held them against the log."));
+              }
+              return false;
+            },
+            loop);
   }
 
   /** {@code work} says whether it has cleared the rows. */

@@ -3,12 +3,10 @@ package io.ledgerwatch.harness.check;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Heartbeat;
 import java.time.Instant;
-import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -57,10 +55,7 @@ public final class Window {
   /** Whether a check failed on its own history, and not only on what came after it. */
   boolean contradicted;
 
-  /** What copies served of a snapshot that they then called collected. */
-  final Queue<TalliedRead> unjudgedPieces = new ArrayDeque<>();
-
-  /** How many comparisons of what two copies serve beside a hole are under way. */
+  /** How many checks of what a copy serves only in part are under way. */
   int partsOwed;
 
   /** When the first copy's history was checked. */

@@ -80,7 +80,7 @@ public final class Deputy {
   /** The id is made here, so that a late appointment cannot pass for the join that it replaces. */
   private CompletableFuture<Out> appoint(String leader, DeputyCalls.Appointment appointment) {
     int cell = appointment.cell();
-    Join join = new Join(spec.bank(), appointment.window(), appointment.from());
+    Join join = new Join(spec.bank(), spec.slots(), appointment.window(), appointment.from());
     long id = random.nextLong();
     joins.put(
         new Post(leader, cell),

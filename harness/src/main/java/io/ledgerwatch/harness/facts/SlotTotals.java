@@ -4,8 +4,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a scan of the slots and markers must add up to at a heartbeat, as in a {@link
- * io.ledgerwatch.audit.capture.SlotTally}. A figure is null if no history has carried it there from
- * the last scan.
+ * io.ledgerwatch.audit.capture.SlotTally}. A figure is null if neither a history nor the log has
+ * carried it there from the last scan.
  *
  * @param scannedAt the position at which every copy's were last seen to be right, or alike
  * @param unprovenSince the last scan before a gap in every copy's history, until a later one has
@@ -18,6 +18,11 @@ public record SlotTotals(
   /** No transfer has been sent yet. */
   public static SlotTotals opening(long position) {
     return new SlotTotals(0L, null, position, null);
+  }
+
+  /** With what the log's transfers have added. It has no record of the text of a slot. */
+  public SlotTotals plus(long added) {
+    return new SlotTotals(reached == null ? null : reached + added, null, scannedAt, unprovenSince);
   }
 
   public SlotTotals proven() {

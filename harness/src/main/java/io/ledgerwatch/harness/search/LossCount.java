@@ -205,6 +205,17 @@ final class LossCount {
         .thenApply(first -> first.map(one -> found.get().at(one, beginsLater)).or(() -> found));
   }
 
+  /** Whether the history has shown a transfer of the log, so that its commit may be sound. */
+  private boolean mayBeOnlyItsReceipt(Transfer lost, Ledger.Loss inTheLog, boolean seen) {
+    Long floor = audit.progress().join().floors().get(lost.stream());
+    boolean verified =
+        floor == null
+            ? !audit.ledger().decided().containsKey(lost.stream())
+            : lost.sequence() < floor;
+    return seen
+        || (verified && inTheLog.first().contains(lost) && due.known().disputes().isEmpty());
+  }
+
   private CompletableFuture<Optional<Found>> find() {
     // The kept receipts may be newer than the read of the slots, so only those that were due by
     // then count. A stream that was not named then is retired, or else has opened since.
@@ -248,7 +259,7 @@ final class LossCount {
           boolean inOrder = !hasUnplaced(told);
           // Until the log has closed, an earlier transfer may not have been due yet.
           boolean countedAll = inOrder && totals.exact() && due.known().logClosed();
-          // With no heartbeat gone, one transfer is a missing commit, and no stretch of history.
+          // With no heartbeat gone, a single transfer is no stretch of history.
           boolean alone = due.known().fork() == null && totals.transfers() <= 1;
           return lost.values().stream()
               .min(
@@ -262,11 +273,12 @@ final class LossCount {
                       new Found(
                           first,
                           position.applyAsLong(first),
-                          countedAll
-                              || alone
-                              || seen.filter(
-                                      place -> place.position() == position.applyAsLong(first))
-                                  .isPresent(),
+                          alone
+                              ? !mayBeOnlyItsReceipt(first, loss, seen.isPresent())
+                              : countedAll
+                                  || seen.filter(
+                                          place -> place.position() == position.applyAsLong(first))
+                                      .isPresent(),
                           inOrder ? totals : totals.inexact()));
         },
         loop);

@@ -133,6 +133,7 @@ public final class Searches {
         && missed.idle()
         && secondAnswers.idle()
         && !losses.isConfirming()
+        && !audit.isExaminingSlots()
         && offChain.idle()
         && (kept == null || losses.hasLooked())
         && owed().isEmpty();
@@ -186,6 +187,10 @@ public final class Searches {
     offChain.advance(known, copy -> unseen || unexplained(copy).isPresent());
     if (!contradicted && !hint && keeper.facts().clean()) {
       losses.rest();
+      return;
+    }
+    if (fork == null && !hint && !contradicted && audit.isExaminingSlots()) {
+      // Damaged slots would look like a loss.
       return;
     }
     losses.advance(known, Objects.requireNonNullElse(contradictedSince, keeper.now()));

@@ -35,7 +35,7 @@ class GroupJoinTest {
   private final GroupJoin join =
       new GroupJoin(
           1,
-          new Join(BANK, 0, Join.State.opening(0)),
+          new Join(BANK, 64, 0, Join.State.opening(0)),
           node,
           from -> CompletableFuture.completedFuture(page()),
           stretch -> {

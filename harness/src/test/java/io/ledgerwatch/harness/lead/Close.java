@@ -245,6 +245,11 @@ final class Close implements LedgerKeeper, FactKeeper.Shelf {
   }
 
   @Override
+  public CompletableFuture<Loss> lostInAnySlot(Map<Long, long[]> reached, Map<Long, Long> due) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public CompletableFuture<Loss> lost(Map<Long, long[]> reached, Map<Long, Long> due) {
     throw new UnsupportedOperationException();
   }

@@ -12,12 +12,13 @@ import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.harness.sim.store.Mode;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replica serves the first piece of one snapshot, and says that the rest is collected. */
 class PartSnapshotSimulationTest {
@@ -35,18 +36,16 @@ class PartSnapshotSimulationTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a piece is only held against a copy that serves its snapshot whole",
-      withExceptions = AssertionError.class)
   void aWrongPieceDoesNot() {
-    Schedules.requireAllHold(2, seed -> new HalfCollected(seed, true, true));
+    assertThat(Schedules.requireAllHold(4, seed -> new HalfCollected(seed, true, true)))
+        .containsKey("wrong row served");
   }
 
   private static final class HalfCollected extends RunSchedule {
     private final boolean wrong;
     private final boolean everywhere;
     private boolean armed;
-    private long struck = -1;
+    private final Map<String, Long> struck = new HashMap<>();
 
     HalfCollected(long seed, boolean wrong, boolean everywhere) {
       super(seed, false);
@@ -72,8 +71,7 @@ class PartSnapshotSimulationTest {
             String copy, long version, KeyRange range, Consumer<Rows> pages) {
           boolean victim = copy.equals("replica-1");
           boolean accounts = (victim || everywhere) && Keys.table(range.from()) == Keys.ACCOUNTS;
-          struck = armed && accounts && struck < 0 ? version : struck;
-          if (!accounts || version != struck) {
+          if (!accounts || !armed || struck.computeIfAbsent(copy, first -> version) != version) {
             return super.scan(copy, version, range, pages);
           }
           world.mark(range.contains(0) ? "served" : "collected");
@@ -89,6 +87,9 @@ class PartSnapshotSimulationTest {
       Rows rows = new Rows(page.version(), page.size());
       for (int i = 0; i < page.size(); i++) {
         long key = page.keys().get(i);
+        if (wrong && key == 0) {
+          world.mark("wrong row served");
+        }
         rows.add(key, wrong && key == 0 ? "987654321".getBytes(UTF_8) : page.values().get(i));
       }
       return rows;

@@ -2,6 +2,7 @@ package io.ledgerwatch.harness.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Kind;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Streams;
@@ -13,7 +14,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SlotsAfterAGapSimulationTest {
   @Test
@@ -23,25 +25,33 @@ class SlotsAfterAGapSimulationTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "no copy is a witness, so the search for a loss names the sound commit as missing",
-      withExceptions = AssertionError.class)
   void soIsOneThatTheyLoseWithNoGap() {
-    Schedules.requireAllHold(3, seed -> new Gap(seed, false));
+    Schedules.requireAllHold(8, seed -> new Gap(seed, false));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void soIsOneThatIsOlderThanTheLogWhileASoundStorePasses(boolean gap) {
+    assertThat(
+            Schedules.requireAllHold(
+                8,
+                seed -> {
+                  Gap run = new Gap(seed, gap);
+                  run.keepSegments(3);
+                  return run;
+                }))
+        .containsKeys("segment trimmed", Lost.NOTHING.name(), Lost.FIRST_RECEIPT.name());
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the log no longer has its record, and the run passes",
-      withExceptions = AssertionError.class)
-  void soIsOneThatIsOlderThanTheLog() {
-    Schedules.requireStillHold(
+  void aLeaderThatBeganJustBeforeTheGapAsksTheLogWhatWasReplaced() {
+    Schedules.requireAllHold(
+        8,
         seed -> {
           Gap run = new Gap(seed, true);
-          run.keepSegments(3);
+          run.newLeader = true;
           return run;
-        },
-        List.of(Lost.values()).indexOf(Lost.FIRST_RECEIPT));
+        });
   }
 
   private enum Lost {
@@ -60,6 +70,7 @@ class SlotsAfterAGapSimulationTest {
     private final boolean gap;
     private List<Long> ended = List.of();
     private boolean struck;
+    boolean newLeader;
 
     Gap(long seed, boolean gap) {
       super(
@@ -86,6 +97,9 @@ class SlotsAfterAGapSimulationTest {
       long first = Streams.ofSlotKey(slots.get(0));
       ended = slots.stream().filter(key -> Streams.ofSlotKey(key) == first).toList();
       long lasts = world.nanosBetween(1000, 2000);
+      if (newLeader) {
+        faults.kill(leader().orElseThrow(), lasts);
+      }
       for (String name : Cluster.COPIES) {
         SimCopy copy = cluster.copy(name);
         if (gap) {
@@ -114,13 +128,14 @@ class SlotsAfterAGapSimulationTest {
         return;
       }
       require(report.ending().verdict() == Verdict.FAIL, Invariant.PASS_EARNED, "no fail", report);
-      assertThat(report.findings())
-          .singleElement()
-          .satisfies(
-              one -> {
-                assertThat(one.kind()).isEqualTo(Kind.DAMAGED_ROW.label());
-                assertThat(one.copies()).containsExactlyInAnyOrderElementsOf(Cluster.COPIES);
-              });
+      require(report.findings().size() == 1, Invariant.RIGHT_FINDING, "not one entry", report);
+      Finding entry = report.findings().get(0);
+      require(
+          entry.kind().equals(Kind.DAMAGED_ROW.label()) && entry.copies().equals(Cluster.COPIES),
+          Invariant.RIGHT_FINDING,
+          "not damage on every copy",
+          report);
+      world.mark(entry.summary().contains("In the row") ? "row named" : "row not known");
     }
   }
 }

@@ -66,9 +66,20 @@ public final class LogKeeper implements LedgerKeeper {
 
   @Override
   public CompletableFuture<Loss> lost(Map<Long, long[]> reached, Map<Long, Long> due) {
+    return lost(reached, due, false);
+  }
+
+  @Override
+  public CompletableFuture<Loss> lostInAnySlot(Map<Long, long[]> reached, Map<Long, Long> due) {
+    return lost(reached, due, true);
+  }
+
+  private CompletableFuture<Loss> lost(
+      Map<Long, long[]> reached, Map<Long, Long> due, boolean bySlot) {
     Map<Long, long[]> slots = new HashMap<>(reached);
     Map<Long, Long> limits = new HashMap<>(due);
-    return onEachGroup(group -> group.records.lost(slots, limits)).thenApply(LossSearch::sum);
+    return onEachGroup(group -> group.records.lost(slots, limits, bySlot))
+        .thenApply(LossSearch::sum);
   }
 
   @Override

@@ -71,7 +71,8 @@ final class RecordReader {
         .thenApply(answers -> union(answers.values()));
   }
 
-  CompletableFuture<Ledger.Loss> lost(Map<Long, long[]> reached, Map<Long, Long> due) {
+  CompletableFuture<Ledger.Loss> lost(
+      Map<Long, long[]> reached, Map<Long, Long> due, boolean bySlot) {
     return lister
         .list(Map.of(), GRACE)
         .thenCompose(
@@ -81,7 +82,7 @@ final class RecordReader {
                     .thenCompose(
                         holders ->
                             Poll.all(
-                                inCalls(reached, due).stream()
+                                inCalls(reached, due, bySlot).stream()
                                     .map(asked -> lost(asked, view, holders.keySet()))
                                     .toList())))
         .thenApply(LossSearch::sum);
@@ -101,7 +102,7 @@ final class RecordReader {
 
   /** The streams of this group of which any transfer counts, in portions that fit a message. */
   private List<Map<Long, LossSearch.Slots>> inCalls(
-      Map<Long, long[]> reached, Map<Long, Long> due) {
+      Map<Long, long[]> reached, Map<Long, Long> due, boolean bySlot) {
     Map<Long, Long> limits = new TreeMap<>(due);
     for (Closure closure : lister.closures().all()) {
       if (closure.retiredAt() != null) {
@@ -118,11 +119,10 @@ final class RecordReader {
         if (size / CALL_SLOTS >= calls.size()) {
           calls.add(new TreeMap<>());
         }
-        boolean retired =
-            lister.closures().isRetired(stream) && due.getOrDefault(stream, 0L) != Long.MAX_VALUE;
+        boolean retired = lister.closures().isRetired(stream);
         calls
             .get(calls.size() - 1)
-            .put(stream, new LossSearch.Slots(slots, limit.getValue(), retired));
+            .put(stream, new LossSearch.Slots(slots, limit.getValue(), retired, bySlot));
       }
     }
     return calls;

@@ -33,15 +33,16 @@ public final class LossSearch extends Search {
    * @param reached as in {@link Ledger#lost}; may be empty if all the slots are
    * @param due only transfers below this sequence number count
    * @param retired whether all of it was verified, so that only history going back can lose any
+   * @param bySlot whether a slot may have lost a transfer though later ones are kept
    */
   @SuppressWarnings("ArrayRecordComponent") // Passed along, never compared.
-  public record Slots(long[] reached, long due, boolean retired) {
+  public record Slots(long[] reached, long due, boolean retired, boolean bySlot) {
     public static Slots read(In in) {
-      return new Slots(Codec.numbers(in), in.unsigned(), in.flag());
+      return new Slots(Codec.numbers(in), in.unsigned(), in.flag(), in.flag());
     }
 
     public void write(Out out) {
-      Codec.writeNumbers(reached, out).unsigned(due).flag(retired);
+      Codec.writeNumbers(reached, out).unsigned(due).flag(retired).flag(bySlot);
     }
   }
 
@@ -94,6 +95,7 @@ public final class LossSearch extends Search {
   private final long[] reached;
   private final long due;
   private final boolean retired;
+  private final boolean bySlot;
   private final long leastReached;
   private final long mostReached;
   private final Earliest earliest;
@@ -115,6 +117,7 @@ public final class LossSearch extends Search {
     reached = slots.reached().length == 0 ? new long[1] : slots.reached();
     due = slots.due();
     retired = slots.retired();
+    bySlot = slots.bySlot();
     leastReached = Arrays.stream(reached).min().orElseThrow();
     mostReached = Arrays.stream(reached).max().orElseThrow();
   }
@@ -179,7 +182,7 @@ public final class LossSearch extends Search {
       }
       long newHighest = after.highest() > before.highest() ? after.highest() : 0;
       count(passed, after.amount().subtract(before.amount()), newHighest);
-    } else if (from.offset() > 0 || !hasLatest(to)) {
+    } else if (bySlot || from.offset() > 0 || !hasLatest(to)) {
       // What is older than the oldest segment counts as kept if its latest commits are.
       exact = false;
       long mayBeKept = Math.max(0, mostReached - from.firstOpen());
@@ -207,7 +210,7 @@ public final class LossSearch extends Search {
     return to.acknowledged().transfers() == from.acknowledged().transfers()
         || to.acknowledged().lastSequence() < leastReached
         || from.firstOpen() >= due
-        || (retired && hasLatest(to));
+        || (retired && !bySlot && hasLatest(to));
   }
 
   /** The running totals leave out what was settled as committed, so that has to be read. */
