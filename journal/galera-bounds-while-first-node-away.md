@@ -6,7 +6,6 @@
 
 **Fix.** If most members give such a heartbeat the same position, and had the first member's at the last heartbeat that it showed, that position is used.
 
-**Still open** where the others have other numbers, or most do not agree: after a crash has shifted the first node's GTIDs, with two of three nodes stopped, or in a store whose members each count by themselves.
-A finding with no commit then has bounds at the place where the first member left. An open upper bound was considered and not built: grouping, and the record of what was examined, both order findings by that bound.
+**Where the others have other numbers**, or most do not agree, the finding has [no upper bound](only-a-known-start.md).
 
-**Tests.** `WindowsTest.membersThatHadTheFirstOnesNumbersCarryThemOnWhileItIsAway`. The open case is `aWrongRowIsNotPlacedWhereTheFirstMemberLeft`.
+**Test.** `WindowsTest`.

@@ -6,6 +6,10 @@
 
 **Fix.** Each piece is asked for again, which gives the auditor's first answer. If all come, the snapshot is judged as usual. Otherwise each is held against the same rows of a copy that serves that snapshot whole, and a difference bars a pass.
 
-**Left.** Such a difference gives `unexplained` and no finding, as the search needs a whole snapshot. If no copy serves that snapshot whole, the pieces go unjudged.
+**Second fix.** If no copy served that snapshot whole, the pieces went unjudged, and the run passed. `PieceAudit` now holds a piece against the same rows of its own last snapshot plus its history.
+Only if those are gone does it ask the other copies, for the piece alone. If none has it either, the pass is barred.
+The first test of this struck one position on all copies, so with own positions it never served the wrong row. It now strikes each copy's next snapshot, and requires that the row was served.
 
-**Test.** `PartSnapshotSimulationTest`. `aWrongPieceDoesNot` is expected to fail.
+**Left.** A difference gives `unexplained` and no finding, as the search needs a whole snapshot.
+
+**Test.** `PartSnapshotSimulationTest`.

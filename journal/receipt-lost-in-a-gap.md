@@ -10,8 +10,6 @@ A lack must show again at a heartbeat that was sent after the log's answer, sinc
 **What failed.** The log's search takes a retired stream for whole if its last commits are there, so it can now be asked about every slot.
 And any finding starts the search for a loss, which named the receipt's sound commit as missing, proven first. The balances had matched the log, so `SlotEffects` drops that.
 
-**Left.** If every copy loses the receipt with no gap, the sum shows it, and the search for a loss comes first. The run fails, but as a missing commit, though the money is there.
-That was first taken for a slow close. The log as a witness would need a second read, seconds later, to tell damage from a wrong read; that was not built.
-A receipt that is older than all that the log keeps cannot be checked, unless it is among its stream's last.
+**Status.** This check is now the last resort: [the fingerprint is carried across the gap](slots-across-a-gap.md).
 
-**Test.** `SlotsAfterAGapSimulationTest`; `soIsOneThatTheyLoseWithNoGap` and `soIsOneThatIsOlderThanTheLog` are expected to fail.
+**Test.** `SlotsAfterAGapSimulationTest`.

@@ -6,6 +6,6 @@
 A read of MongoDB does not say when a row was written, so those settlements have no position. The finding named the first lost transfer that had one, as not proven first.
 
 **Fix.** If a lost transfer was settled with no position, its place is taken from the ledger check, or from the history of a copy that did not go back. Of two equal counts, the one that begins with the earlier such transfer stays.
-If neither knows the place, the finding is as before.
+If neither knows the place, [no commit is named](only-a-known-start.md).
 
-**Test.** `SettledLossSimulationTest`. `noLaterOneIsNamedIfNothingKnowsItsPlace` is expected to fail.
+**Test.** `SettledLossSimulationTest`.

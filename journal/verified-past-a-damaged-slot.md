@@ -6,4 +6,6 @@
 
 **Fix.** `RunState` takes the figure of a copy with a `damaged-row` back to that finding's `good_through`. Marking the window would not do, as the damage can be older than it.
 
+It later turned out that a deleted receipt which is written again is called a `wrong-read`, so every kind of finding now does that.
+
 **Test.** `DamagedSlotsSimulationTest`.
