@@ -38,7 +38,7 @@ public final class DeedBook implements Closeable {
     store = plan.store();
     file = new DeedFile(folder);
     history = new FaultHistory(plan);
-    file.found().forEach(record -> history.add(record.deeds()));
+    file.found().forEach(history::add);
     known = Deeds.merged(file.found());
   }
 
@@ -51,15 +51,16 @@ public final class DeedBook implements Closeable {
       List<RunFolder> folders, Plan plan, Deeds heard, Consumer<AppliedFault> faults)
       throws IOException {
     List<RunFolder> kept = folders.stream().filter(DeedFile::exists).toList();
-    List<Deeds> records = new ArrayList<>();
-    for (RunFolder folder : kept) {
-      records.addAll(DeedFile.read(folder));
-    }
-    records.add(heard);
     FaultHistory history = new FaultHistory(plan);
-    records.forEach(record -> history.add(record.deeds()));
+    Deeds all = heard;
+    for (RunFolder folder : kept) {
+      List<Deeds> records = DeedFile.read(folder);
+      records.forEach(history::add);
+      all = all.merge(Deeds.merged(records));
+    }
+    history.add(heard);
     history.tellChanges(faults);
-    return Optional.of(Deeds.merged(records)).filter(any -> !kept.isEmpty());
+    return Optional.of(all).filter(any -> !kept.isEmpty());
   }
 
   public synchronized Deeds known() {
@@ -69,10 +70,21 @@ public final class DeedBook implements Closeable {
   /** Takes what is new of these records. If the disk takes nothing now, it gets them later. */
   public synchronized void note(Deeds more) {
     Deeds before = known;
-    known = before.merge(more);
+    Deeds fuller = history.add(more);
+    // A later record of a deed may give the time at which it was due, and not at which it began.
+    known =
+        before.merge(
+            new Deeds(
+                fuller.deeds(),
+                more.applications(),
+                more.applied(),
+                more.reasons(),
+                more.steps(),
+                more.pulse()));
     Deeds news =
         new Deeds(
-            history.add(more.deeds()),
+            fuller.deeds(),
+            fuller.applications(),
             lacking(known.applied(), before.applied()),
             lacking(known.reasons(), before.reasons()),
             lacking(known.steps(), before.steps()),
@@ -127,7 +139,7 @@ public final class DeedBook implements Closeable {
       synchronized (this) {
         flush();
         file.append(List.of(record));
-        history.add(record.deeds());
+        history.add(record);
         known = known.merge(record);
       }
       file.sync();

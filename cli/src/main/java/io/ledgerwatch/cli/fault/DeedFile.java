@@ -20,6 +20,7 @@ import java.util.stream.Collectors;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.ObjectReader;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * A launcher's records on disk, a line of JSON each. Blank room follows the last, so that a full
@@ -30,7 +31,8 @@ final class DeedFile implements Closeable {
   private static final ObjectReader READER =
       Json.MAPPER
           .readerFor(Deeds.class)
-          .with(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES);
+          .with(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
+          .with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
 
   private final RandomAccessFile file;
   private final List<Deeds> found;
@@ -117,7 +119,10 @@ final class DeedFile implements Closeable {
     List<Deeds> records = new ArrayList<>();
     for (String line : new String(bytes, 0, end, UTF_8).lines().toList()) {
       try {
-        records.add(READER.readValue(line));
+        ObjectNode fields = Json.MAPPER.readValue(line, ObjectNode.class);
+        // An earlier release wrote only deeds.
+        fields.withArrayProperty("applications");
+        records.add(READER.readValue(fields));
       } catch (JacksonException damaged) {
         String text = path + " is damaged, so it is not known what its launcher did.";
         records.add(Deeds.of(new Reason(ReasonCode.INTERNAL_ERROR, text)));

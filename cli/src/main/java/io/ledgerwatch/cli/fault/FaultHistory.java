@@ -2,7 +2,9 @@ package io.ledgerwatch.cli.fault;
 
 import io.ledgerwatch.cli.plan.Effect;
 import io.ledgerwatch.cli.plan.Plan;
+import io.ledgerwatch.harness.facts.Application;
 import io.ledgerwatch.harness.facts.Deed;
+import io.ledgerwatch.harness.facts.Deeds;
 import io.ledgerwatch.report.AppliedFault;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -16,18 +18,37 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Every deed that is known, and the report's faults that follow from them. */
+/** Every deed and application that is known, and the report's faults that follow from them. */
 final class FaultHistory {
   private final Plan plan;
   private final Map<Integer, Map<String, Deed>> byNumber = new HashMap<>();
+  private final Map<Integer, Application> heard = new HashMap<>();
   private final Set<Integer> changed = new LinkedHashSet<>();
 
   FaultHistory(Plan plan) {
     this.plan = plan;
   }
 
-  /** Gives the deeds of which more is known now. */
-  List<Deed> add(List<Deed> deeds) {
+  /** Gives the deeds and the applications of which more is known now. */
+  Deeds add(Deeds record) {
+    return new Deeds(
+        add(record.deeds()), hear(record.applications()), List.of(), List.of(), List.of(), 0);
+  }
+
+  private List<Application> hear(List<Application> applications) {
+    List<Application> news = new ArrayList<>();
+    for (Application one : applications) {
+      Application before = heard.get(one.number());
+      Application now = heard.merge(one.number(), one, Application::merge);
+      if (!now.equals(before)) {
+        news.add(now);
+        changed.add(now.number());
+      }
+    }
+    return news;
+  }
+
+  private List<Deed> add(List<Deed> deeds) {
     List<Deed> news = new ArrayList<>();
     for (Deed deed : deeds) {
       Map<String, Deed> nodes =
@@ -51,12 +72,19 @@ final class FaultHistory {
   }
 
   Map<String, Deed> of(int number) {
-    return new LinkedHashMap<>(byNumber.getOrDefault(number, Map.of()));
+    Map<String, Deed> deeds = new LinkedHashMap<>(byNumber.getOrDefault(number, Map.of()));
+    Stream.ofNullable(heard.get(number))
+        .flatMap(application -> application.deeds().stream())
+        .forEach(deed -> deeds.merge(deed.node(), deed, Deed::merge));
+    return deeds;
   }
 
   void tellChanges(Consumer<AppliedFault> listener) {
     for (int number : changed) {
-      listener.accept(fault(of(number).values().stream().filter(Deed::applied).toList()));
+      List<Deed> hits = of(number).values().stream().filter(Deed::applied).toList();
+      if (!hits.isEmpty()) {
+        listener.accept(fault(hits));
+      }
     }
     changed.clear();
   }

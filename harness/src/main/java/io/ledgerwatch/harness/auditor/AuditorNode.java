@@ -197,18 +197,19 @@ public final class AuditorNode {
       follow(beat);
       batch = gather();
     }
-    return reply(beat.digest(), beat.brief(), batch);
+    return reply(beat.digest(), beat.cargo(), batch);
   }
 
   private void follow(LeaderUpdate beat) {
     if (term == null) {
       keeper.see(beat.view());
     }
-    boolean newTerm = heard == null || heard.claim().term() != beat.claim().term();
-    if (newTerm) {
+    if (heard == null || heard.claim().term() != beat.claim().term()) {
       checkIns.dropOldStatuses();
     }
-    clock.hear(beat.facts().clock().ageMillis(), newTerm);
+    if (beat.cargo() != LeaderUpdate.Cargo.NONE) {
+      clock.hear(beat.facts().clock().ageMillis(), beat.claim().term());
+    }
     heard = beat;
     leaderIsGone = false;
     heardAt = loop.nanoTime();
@@ -219,11 +220,12 @@ public final class AuditorNode {
     return checkIns.take(reads.takeChanges());
   }
 
-  private LeaderUpdate.Reply reply(Facts.Digest theirs, boolean brief, CheckIns.Batch batch) {
+  private LeaderUpdate.Reply reply(
+      Facts.Digest theirs, LeaderUpdate.Cargo cargo, CheckIns.Batch batch) {
     Facts mine = keeper.facts();
     return new LeaderUpdate.Reply(
-        LeaderUpdate.lackedBy(theirs, mine, brief),
-        mine.digest(),
+        cargo.from(mine, theirs),
+        digest(),
         mine.ending() == null ? null : keeper.view(),
         keeper.savedWindow(),
         batch.workers(),
@@ -245,18 +247,30 @@ public final class AuditorNode {
     if (heard == null) {
       throw CallException.refusal(0, "no leader yet");
     }
-    Facts mine = keeper.facts();
     return new LeaderUpdate(
         new LeadClaim(hearsWorkingLeader(), heard.claim().term(), heard.claim().rank()),
         heard.falters(),
-        LeaderUpdate.lackedBy(told.digest(), mine, true),
-        question.brief(),
-        mine.digest(),
+        downward(question.cargo(), told.digest()),
+        question.cargo(),
+        digest(),
         keeper.view(),
         heard.order(),
         List.of(),
         heard.released(),
         heard.patienceNanos());
+  }
+
+  /** In a large run what can wait only travels towards the leader. */
+  private Facts downward(LeaderUpdate.Cargo cargo, Facts.Digest theirs) {
+    return cargo.from(shared(), theirs);
+  }
+
+  private Facts.Digest digest() {
+    return shared().digest();
+  }
+
+  private Facts shared() {
+    return roster.isLarge() ? keeper.facts().brief() : keeper.facts();
   }
 
   /**
@@ -269,7 +283,7 @@ public final class AuditorNode {
     }
     return roster.standIns().contains(leading)
         && roster.auditors().contains(network.self())
-        && beat.facts().phase().compareTo(Phase.CLOSING) < 0;
+        && keeper.facts().phase().compareTo(Phase.CLOSING) < 0;
   }
 
   private Load.Order checkIn(String worker, WorkerLink.CheckIn checkIn) {
@@ -296,7 +310,7 @@ public final class AuditorNode {
   private boolean hearsWorkingLeader() {
     return heard != null
         && loop.nanoTime() - heardAt < FRESH_NANOS + patienceNanos()
-        && (heard.claim().reachesStore() || heard.facts().phase() == Phase.ENDED);
+        && (heard.claim().reachesStore() || keeper.facts().phase() == Phase.ENDED);
   }
 
   /** How much longer than usual to wait for a silent node. */
@@ -378,7 +392,7 @@ public final class AuditorNode {
     // A leader that was only cut off has counted part of it, and launchers may have passed that on.
     long counted = keeper.facts().clock().ageMillis() - clock.ageMillis();
     begun.auditors.review(begun.heard.readers(), begun.heard.up());
-    begun.leader.takeOver(heard == null ? 0 : clock.millisSince(), Math.max(0, counted));
+    begun.leader.takeOver(clock.millisSince(), Math.max(0, counted));
     scope.every(LeaderUpdate.PERIOD, () -> beat(begun));
   }
 
@@ -389,16 +403,16 @@ public final class AuditorNode {
     current.auditors.release(released);
     LeadClaim claim = election.claim(heartbeats.reachesStore());
     pulse.claimed(claim);
-    Facts facts = keeper.facts();
+    Facts.Digest digest = digest();
     List<WindowEnd> marks = leader.marks();
     current.heard.send(
         audience ->
             new LeaderUpdate(
                 claim,
                 heartbeats.falters(),
-                LeaderUpdate.lackedBy(audience.digest(), facts, roster.isLarge()),
-                audience.brief(),
-                facts.digest(),
+                downward(audience.cargo(), audience.digest()),
+                audience.cargo(),
+                digest,
                 keeper.view(),
                 leader.order(),
                 marks,

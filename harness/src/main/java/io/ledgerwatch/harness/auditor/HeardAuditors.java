@@ -41,7 +41,7 @@ final class HeardAuditors {
   }
 
   /** What an update depends on. */
-  record Audience(Facts.Digest digest, boolean brief) {}
+  record Audience(Facts.Digest digest, LeaderUpdate.Cargo cargo) {}
 
   private final Loop loop;
   private final Network network;
@@ -55,6 +55,7 @@ final class HeardAuditors {
   /** Until when each relayed auditor counts as up. */
   private final Map<String, Long> relayedUntil = new HashMap<>();
 
+  private final Underway underway = new Underway();
   private long turn;
 
   HeardAuditors(Loop loop, Network network, Roster roster, Pulse pulse) {
@@ -67,19 +68,22 @@ final class HeardAuditors {
   /** Sends each node that hears it directly, this one included, the facts that it lacks. */
   void send(Function<Audience, LeaderUpdate> beat, Consumer<LeaderUpdate.Reply> replied) {
     Map<Audience, Out> bodies = new HashMap<>();
-    long place = turn++;
+    long round = turn++;
+    long place = round;
     long sentAt = loop.nanoTime();
     for (String auditor : roster.direct()) {
       Heard last = auditors.get(auditor);
+      boolean free = underway.begin(auditor, round);
       Out body =
           bodies.computeIfAbsent(
               new Audience(
-                  last == null ? Facts.Digest.NONE : last.reply.digest(),
-                  roster.isLarge() && place++ % LeaderUpdate.FULL_EVERY != 0),
+                  last == null || !free ? Facts.Digest.NONE : last.reply.digest(),
+                  LeaderUpdate.Cargo.of(free, roster.isLarge(), place++)),
               audience -> new Out().json(beat.apply(audience)));
       loop.when(
           network.call(auditor, LeaderUpdate.METHOD, body, TIMEOUT),
           (in, failure) -> {
+            underway.end(auditor, round, failure == null);
             if (failure == null) {
               LeaderUpdate.Reply reply = in.json(LeaderUpdate.Reply.class);
               hear(auditor, reply, loop.nanoTime() - sentAt);

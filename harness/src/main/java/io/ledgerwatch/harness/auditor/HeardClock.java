@@ -9,6 +9,7 @@ final class HeardClock {
   private static final long LATE_MILLIS = 1000;
 
   private final Loop loop;
+  private long term = -1;
   private long ageMillis;
   private long heardAt;
 
@@ -16,8 +17,9 @@ final class HeardClock {
     this.loop = loop;
   }
 
-  void hear(long age, boolean newTerm) {
-    if (newTerm || ageMillis + millisSince() - age < LATE_MILLIS) {
+  void hear(long age, long ofTerm) {
+    if (ofTerm != term || ageMillis + millisSince() - age < LATE_MILLIS) {
+      term = ofTerm;
       ageMillis = age;
       heardAt = loop.nanoTime();
     }
@@ -28,6 +30,6 @@ final class HeardClock {
   }
 
   long millisSince() {
-    return Duration.ofNanos(loop.nanoTime() - heardAt).toMillis();
+    return term < 0 ? 0 : Duration.ofNanos(loop.nanoTime() - heardAt).toMillis();
   }
 }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param falters whether it is so far from the store that it reaches it only now and then
  * @param facts the leader's, less the large parts that this auditor has
- * @param brief whether the answer leaves out what can wait. In a large run no update has that
+ * @param cargo which facts the answer is to have. With {@link Cargo#NONE} the update has none
  * @param digest of all the leader's facts
  * @param marks the heartbeats that are not verified yet, where a successor will cut its windows
  * @param patienceNanos how much longer than usual the next may take, since the leader runs late
@@ -27,7 +27,7 @@ record LeaderUpdate(
     LeadClaim claim,
     boolean falters,
     Facts facts,
-    boolean brief,
+    Cargo cargo,
     Facts.Digest digest,
     LeaderView view,
     Load.Order order,
@@ -40,9 +40,26 @@ record LeaderUpdate(
   /** In a large run, one of so many answers has all the facts. */
   static final int FULL_EVERY = 5;
 
-  /** The facts for a node with this digest. */
-  static Facts lackedBy(Facts.Digest theirs, Facts mine, boolean brief) {
-    return brief ? mine.beyond(theirs).brief() : mine.beyond(theirs);
+  /** Which facts a message has, of those that its receiver lacks. */
+  enum Cargo {
+    /** An earlier exchange is still {@link Underway}. */
+    NONE,
+    /** All but what can wait. In a large run no update has more. */
+    BRIEF,
+    FULL;
+
+    /** For one of the calls that a node makes again and again. */
+    static Cargo of(boolean free, boolean large, long turn) {
+      return !free ? NONE : large && turn % FULL_EVERY != 0 ? BRIEF : FULL;
+    }
+
+    Facts from(Facts mine, Facts.Digest theirs) {
+      return switch (this) {
+        case NONE -> Facts.NONE;
+        case BRIEF -> mine.brief().beyond(theirs);
+        case FULL -> mine.beyond(theirs);
+      };
+    }
   }
 
   /**

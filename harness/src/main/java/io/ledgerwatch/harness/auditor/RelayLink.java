@@ -8,9 +8,8 @@ import io.ledgerwatch.wire.Loop;
 import io.ledgerwatch.wire.Method;
 import io.ledgerwatch.wire.Network;
 import io.ledgerwatch.wire.Out;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -23,11 +22,11 @@ final class RelayLink {
   static final Method METHOD = new Method("audit.relay");
 
   /** A node that {@code hears} nothing counts as down. */
-  record Question(LeaderUpdate.Reply told, boolean brief, boolean hears) {}
+  record Question(LeaderUpdate.Reply told, LeaderUpdate.Cargo cargo, boolean hears) {}
 
   /** Words this node's reply to a node with that digest. */
   interface Replies {
-    LeaderUpdate.Reply to(Facts.Digest theirs, boolean brief, CheckIns.Batch batch);
+    LeaderUpdate.Reply to(Facts.Digest theirs, LeaderUpdate.Cargo cargo, CheckIns.Batch batch);
   }
 
   private final Roster roster;
@@ -36,7 +35,13 @@ final class RelayLink {
   private final Replies replies;
   private final Consumer<LeaderUpdate> follow;
   private final Uplink uplink;
-  private final Map<String, Facts.Digest> digests = new HashMap<>();
+
+  /**
+   * That of the last candidate to answer. It stands for all of them, or a node that looks for
+   * another would send each all its facts. One that lacks more says so in its answer.
+   */
+  private Facts.Digest above;
+
   private long round;
 
   /** Starts, on the node's loop. {@code follow} takes each update of a leader that works. */
@@ -54,36 +59,35 @@ final class RelayLink {
     this.replies = replies;
     this.follow = follow;
     uplink = new Uplink(network, loop, METHOD, roster, roster.relays(network.self()), this::take);
+    // Progress comes from above, so it is not sent up until a candidate is known to lack it.
+    above = new Facts.Digest(Long.MAX_VALUE, 0, Set.of());
     round = network.self().hashCode();
     loop.every(Uplink.PERIOD, this::ask);
   }
 
   private void ask() {
-    boolean brief = round++ % LeaderUpdate.FULL_EVERY != 0;
-    // Once the run has ended every exchange has all the facts, and none is urgent.
-    if (brief && keeper.facts().ending() != null) {
+    long turn = round++;
+    // Once the run has ended, nothing is urgent.
+    if (turn % LeaderUpdate.FULL_EVERY != 0 && keeper.facts().ending() != null) {
       return;
     }
     CheckIns.Batch batch = batches.get();
     CheckIns.Batch again = new CheckIns.Batch(batch.workers(), batch.auditors(), List.of());
     boolean[] first = {true};
     uplink.call(
-        candidate -> {
-          // Progress comes from above, so it is never sent up to a candidate that is not known.
-          Facts.Digest theirs =
-              digests.getOrDefault(candidate, new Facts.Digest(keeper.facts().verifiedWindow(), 0));
+        free -> {
+          LeaderUpdate.Cargo cargo = LeaderUpdate.Cargo.of(free, true, turn);
           // A change that reached the leader twice would be counted twice as judged.
-          LeaderUpdate.Reply told = replies.to(theirs, brief, first[0] ? batch : again);
+          LeaderUpdate.Reply told = replies.to(above, cargo, first[0] ? batch : again);
           first[0] = false;
-          return new Out().json(new Question(told, brief, uplink.hears()));
+          return new Out().json(new Question(told, cargo, uplink.hears()));
         });
   }
 
   private Uplink.Standing take(String candidate, In answer, boolean newest) {
     LeaderUpdate update = answer.json(LeaderUpdate.class);
     keeper.learn(update.facts(), update.view());
-    digests.keySet().retainAll(List.of(candidate));
-    digests.put(candidate, update.digest());
+    above = update.digest();
     if (!update.claim().reachesStore()) {
       return Uplink.Standing.NO_LEADER;
     }

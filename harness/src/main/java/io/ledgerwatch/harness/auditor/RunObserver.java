@@ -14,10 +14,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -63,7 +61,10 @@ public final class RunObserver {
   private final boolean first;
   private final Roster roster;
   private final List<String> contacts;
-  private final Map<String, Facts.Digest> digests = new ConcurrentHashMap<>();
+
+  /** That of the contact. It stands for the others too, as in {@link RelayLink}. */
+  private volatile Facts.Digest theirs = Facts.Digest.NONE;
+
   private volatile String contact;
   private volatile int pollsWithNoLeader;
   private volatile Duration timeout = TIMEOUT;
@@ -117,8 +118,9 @@ public final class RunObserver {
   }
 
   private synchronized Known take(Answer best, List<Answer> all) {
-    contact = all.stream().filter(this::isGood).max(FURTHER).orElse(best).auditor();
-    all.forEach(answer -> digests.put(answer.auditor(), answer.digest()));
+    Answer next = all.stream().filter(this::isGood).max(FURTHER).orElse(best);
+    contact = next.auditor();
+    theirs = next.digest();
     Saved before = known;
     // An auditor that has just restarted may tell of an earlier stage than the run has reached.
     Saved stage =
@@ -156,10 +158,9 @@ public final class RunObserver {
   private CompletableFuture<Optional<Answer>> ask(String auditor) {
     Saved before = known;
     Facts facts = before == null ? Facts.NONE : before.facts();
-    Facts news = facts.beyond(digests.getOrDefault(auditor, Facts.Digest.NONE));
     Question question =
         new Question(
-            first ? news : news.brief(),
+            (first ? facts : facts.brief()).beyond(theirs),
             facts.digest(),
             before == null || facts.ending() == null ? null : before.view());
     return network

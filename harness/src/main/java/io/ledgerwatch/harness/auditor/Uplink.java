@@ -45,6 +45,7 @@ final class Uplink {
   private final Roster roster;
   private final List<String> near;
   private final Listener listener;
+  private final Underway underway = new Underway();
   private final long phase;
   private String contact;
   private boolean settled = true;
@@ -80,8 +81,12 @@ final class Uplink {
     return hearsOthers() || sent - answered <= DEAF_ROUNDS;
   }
 
-  /** Calls its contact, and two others as well while that is no good one. Call it each period. */
-  void call(Function<String, Out> question) {
+  /**
+   * Calls its contact, and two others as well while that is no good one. Call it each period.
+   *
+   * @param question is told whether the call is free to exchange facts; see {@link Underway}
+   */
+  void call(Function<Boolean, Out> question) {
     boolean searching = sent > answered || !settled;
     sent++;
     List<String> asked = new ArrayList<>(List.of(contact));
@@ -92,7 +97,9 @@ final class Uplink {
     if (sent - nearHeard > LONELY_ROUNDS && sent - 1 > answered) {
       asked.addAll(roster.lastResort(sent + phase));
     }
-    asked.forEach(node -> ask(node, question.apply(node)));
+    asked.stream()
+        .distinct()
+        .forEach(node -> ask(node, question.apply(underway.begin(node, sent))));
     if (roster.isLarge() && (sent + phase) % WARMING_ROUNDS == 0) {
       Standby.ping(network, near((sent + phase) / WARMING_ROUNDS));
     }
@@ -108,7 +115,10 @@ final class Uplink {
     loop.when(
         network.call(node, method, question, TIMEOUT),
         (reply, failure) -> {
-          if (failure == null || CallException.of(failure).kind() == CallException.Kind.REFUSED) {
+          boolean heard =
+              failure == null || CallException.of(failure).kind() == CallException.Kind.REFUSED;
+          underway.end(node, round, heard);
+          if (heard) {
             othersHeard = node.equals(network.self()) ? othersHeard : sent;
             nearHeard = isNear ? sent : nearHeard;
           }

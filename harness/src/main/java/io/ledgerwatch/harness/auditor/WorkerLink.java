@@ -39,7 +39,7 @@ public final class WorkerLink {
         () -> {
           Out body =
               new Out().json(new CheckIn(load.status(), uplink.hears(), uplink.hearsOthers()));
-          uplink.call(contact -> body);
+          uplink.call(free -> body);
         });
   }
 }

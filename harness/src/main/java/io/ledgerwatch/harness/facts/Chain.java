@@ -67,13 +67,12 @@ public record Chain(List<Term> terms) implements Part<Chain> {
   }
 
   @Override
-  public int digest() {
-    return terms.isEmpty() ? 0 : 31 * older().hashCode() + Long.hashCode(newest().get(0).id);
-  }
-
-  @Override
-  public Chain changing() {
-    return terms.isEmpty() ? this : new Chain(newest());
+  public List<Chain> slices() {
+    int older = Math.max(0, terms.size() - 1);
+    return Stream.concat(
+            Buckets.of(terms.subList(0, older), Term::id, Chain::new),
+            Stream.of(new Chain(terms.subList(older, terms.size()))))
+        .toList();
   }
 
   /** What the first heartbeat of a term is known to have come after, and to lack. */
@@ -117,13 +116,5 @@ public record Chain(List<Term> terms) implements Part<Chain> {
         .flatMap(term -> Stream.ofNullable(term.position))
         .findFirst()
         .orElse(Finding.UNBOUNDED);
-  }
-
-  private List<Term> older() {
-    return terms.subList(0, terms.size() - 1);
-  }
-
-  private List<Term> newest() {
-    return List.of(terms.get(terms.size() - 1));
   }
 }

@@ -3,10 +3,12 @@ package io.ledgerwatch.harness.facts;
 import io.ledgerwatch.audit.Reason;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
-import java.util.function.BinaryOperator;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -14,22 +16,27 @@ import java.util.stream.Stream;
  * host, and do not judge it: a launcher ends its faults after the close, so it is the launchers who
  * judge it.
  *
- * @param deeds the latest, and for each fault and node the last that a command has to end
+ * @param deeds as a launcher writes its own down. A merge turns them into applications
+ * @param applications the latest, and for each fault and node the last that a command has to end
  * @param applied the index of each of the plan's faults that has taken effect at least once
  * @param pulse grows while a launcher is still applying a fault, so that the close waits for it, or
  *     still ending its faults, so that the other launchers do
  */
 public record Deeds(
-    List<Deed> deeds, List<Integer> applied, List<Reason> reasons, List<Step> steps, long pulse)
+    List<Deed> deeds,
+    List<Application> applications,
+    List<Integer> applied,
+    List<Reason> reasons,
+    List<Step> steps,
+    long pulse)
     implements Part<Deeds> {
-  public static final Deeds NONE = new Deeds(List.of(), List.of(), List.of(), List.of(), 0);
+  public static final Deeds NONE = ofApplications(List.of());
 
-  private static final int MAX_LATEST = 256;
+  private static final int MAX_LATEST = 64;
   private static final int MAX_REASONS = 20;
-  private static final Comparator<Deed> LATEST_FIRST =
-      Comparator.comparingLong(Deed::latestMillis)
-          .thenComparingInt(Deed::number)
-          .thenComparing(Deed::node)
+  private static final Comparator<Application> LATEST_FIRST =
+      Comparator.comparingLong(Application::latestMillis)
+          .thenComparingInt(Application::number)
           .reversed();
 
   /** What happens once in a run. */
@@ -42,33 +49,39 @@ public record Deeds(
     FINISHED
   }
 
+  /** The folder of an older release has only deeds. */
+  public Deeds {
+    applications = Objects.requireNonNullElse(applications, List.of());
+  }
+
   public static Deeds of(List<Deed> deeds) {
     List<Integer> applied =
         deeds.stream().filter(Deed::applied).map(Deed::fault).distinct().toList();
-    return new Deeds(deeds, applied, List.of(), List.of(), 0);
+    return new Deeds(deeds, List.of(), applied, List.of(), List.of(), 0);
   }
 
   public static Deeds of(Reason reason) {
-    return new Deeds(List.of(), List.of(), List.of(reason), List.of(), 0);
+    return new Deeds(List.of(), List.of(), List.of(), List.of(reason), List.of(), 0);
   }
 
   public static Deeds of(Step step) {
-    return new Deeds(List.of(), List.of(), List.of(), List.of(step), 0);
+    return new Deeds(List.of(), List.of(), List.of(), List.of(), List.of(step), 0);
+  }
+
+  private static Deeds ofApplications(List<Application> some) {
+    return new Deeds(List.of(), some, List.of(), List.of(), List.of(), 0);
   }
 
   /** What they all know. */
   public static Deeds merged(List<Deeds> all) {
-    List<Deed> deeds =
-        all(all, Deeds::deeds)
-            .collect(
-                Collectors.toMap(
-                    deed -> List.of(deed.number(), deed.node()), deed -> deed, Deed::merge))
-            .values()
-            .stream()
-            .sorted(LATEST_FIRST)
-            .toList();
+    Collection<Application> every = byNumber(all).values();
+    Stream<Application> latest = every.stream().sorted(LATEST_FIRST).limit(MAX_LATEST);
+    Map<Integer, Application> kept = new TreeMap<>();
+    Stream.concat(latest, lastToEnd(every).keySet().stream())
+        .forEach(one -> kept.put(one.number(), one));
     return new Deeds(
-        Stream.concat(deeds.stream().limit(MAX_LATEST), lastToEnd(deeds)).distinct().toList(),
+        List.of(),
+        List.copyOf(kept.values()),
         all(all, Deeds::applied).sorted().toList(),
         all(all, Deeds::reasons)
             .sorted(Comparator.comparing(Reason::code).thenComparing(Reason::text))
@@ -78,13 +91,18 @@ public record Deeds(
         all.stream().mapToLong(Deeds::pulse).max().orElse(0));
   }
 
-  /** Those that no command is known to have ended. */
+  /** Those that no command is known to have ended, the latest first. */
   public List<Deed> inForce() {
-    return lastToEnd(deeds).filter(deed -> deed.undo() == Deed.Undo.OWED).toList();
+    return lastToEnd(byNumber(List.of(this)).values()).entrySet().stream()
+        .flatMap(
+            last ->
+                last.getValue().minus(last.getKey().undone()).names().stream()
+                    .map(last.getKey()::on))
+        .toList();
   }
 
   public Deeds beat() {
-    return new Deeds(deeds, applied, reasons, steps, pulse + 1);
+    return new Deeds(deeds, applications, applied, reasons, steps, pulse + 1);
   }
 
   @Override
@@ -92,29 +110,42 @@ public record Deeds(
     return merged(List.of(this, other));
   }
 
-  /** The hash of an enum differs from process to process, and that of its name does not. */
   @Override
-  public int digest() {
-    return List.of(deeds, applied, reasons, steps).toString().hashCode();
+  public List<Deeds> slices() {
+    return Stream.of(
+            Stream.of(
+                new Deeds(List.of(), List.of(), List.of(), List.of(), steps, pulse),
+                new Deeds(deeds, List.of(), applied, reasons, List.of(), 0)),
+            Buckets.of(applications, Application::number, Deeds::ofApplications))
+        .flatMap(some -> some)
+        .toList();
   }
 
-  @Override
-  public Deeds changing() {
-    return new Deeds(List.of(), List.of(), List.of(), List.of(), pulse);
+  /** The highest number first. */
+  private static Map<Integer, Application> byNumber(List<Deeds> all) {
+    Map<Integer, Application> byNumber = new TreeMap<>(Comparator.reverseOrder());
+    for (Deeds one : all) {
+      Stream.concat(one.applications.stream(), one.deeds.stream().map(Application::of))
+          .forEach(more -> byNumber.merge(more.number(), more, Application::merge));
+    }
+    return byNumber;
   }
 
-  /** The command that ends an application also ends the earlier ones of that fault on that node. */
-  private static Stream<Deed> lastToEnd(Collection<Deed> deeds) {
-    return deeds.stream()
-        .filter(deed -> deed.undo() != Deed.Undo.NONE)
-        .collect(
-            Collectors.toMap(
-                deed -> List.of(deed.fault(), deed.node()),
-                deed -> deed,
-                BinaryOperator.maxBy(Comparator.comparingInt(Deed::number))))
-        .values()
-        .stream()
-        .sorted(LATEST_FIRST);
+  /**
+   * Each application that is, on some nodes, the last of its fault that a command has to end. That
+   * command also ends the earlier ones there.
+   */
+  private static Map<Application, NodeSet> lastToEnd(Collection<Application> highestFirst) {
+    Map<Integer, NodeSet> later = new HashMap<>();
+    Map<Application, NodeSet> last = new TreeMap<>(LATEST_FIRST);
+    for (Application one : highestFirst) {
+      NodeSet nodes = one.owed().minus(later.getOrDefault(one.fault(), NodeSet.NONE));
+      if (!nodes.equals(NodeSet.NONE)) {
+        last.put(one, nodes);
+        later.merge(one.fault(), nodes, NodeSet::plus);
+      }
+    }
+    return last;
   }
 
   private static <T> Stream<T> all(List<Deeds> all, Function<Deeds, List<T>> field) {

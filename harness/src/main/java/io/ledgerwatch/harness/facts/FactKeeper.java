@@ -100,8 +100,10 @@ public final class FactKeeper {
     if (theirs != null && !Objects.equals(both.ending(), facts.ending())) {
       view = theirs;
     }
+    if (knownAt.isEmpty() || !both.filings().equals(facts.filings())) {
+      both.filings().forEach(one -> knownAt.putIfAbsent(one.exhibit().subject(), loop.nanoTime()));
+    }
     facts = both;
-    facts.filings().forEach(one -> knownAt.putIfAbsent(one.exhibit().subject(), loop.nanoTime()));
     save();
   }
 

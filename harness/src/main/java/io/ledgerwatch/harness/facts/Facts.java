@@ -15,10 +15,11 @@ import io.ledgerwatch.audit.judge.Judge;
 import io.ledgerwatch.audit.judge.SearchExtent;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,22 +38,23 @@ public final class Facts {
   private Phase phase = Phase.OPENING;
   private RunClock clock = RunClock.ZERO;
   private Heartbeat heartbeat = Heartbeat.NONE;
-  private @Nullable Progress progress;
-  private List<Filing> filings = List.of();
+  private @Nullable Encoded<Progress> progress;
+  private List<Encoded<Filing>> filings = List.of();
   private SearchExtent coverage = SearchExtent.NONE;
   private List<Reason> obstacles = List.of();
   private @Nullable Reason suspicion;
-  private List<String> skipped = List.of();
-  private List<Part<?>> parts = List.of();
+  private List<Encoded<String>> skipped = List.of();
+  private Parts parts = Parts.NONE;
   private @Nullable Ending ending;
 
   /**
-   * Stands for what is large, so that nodes send it only when it differs.
+   * What a node has of all that is large, so that it is sent only the rest.
    *
-   * @param rest a hash of the filings and the parts
+   * @param ended 0 with no ending, 1 with a leader's reasons, and 2 with a proof
+   * @param hashes of each filing, sentence and slice of a part
    */
-  public record Digest(long window, int rest) {
-    public static final Digest NONE = new Digest(0, 0);
+  public record Digest(long window, int ended, Set<Long> hashes) {
+    public static final Digest NONE = new Digest(0, 0, Set.of());
   }
 
   private Facts() {}
@@ -66,11 +68,11 @@ public final class Facts {
   }
 
   public static Facts of(Progress progress) {
-    return NONE.with(facts -> facts.progress = progress);
+    return NONE.with(facts -> facts.progress = new Encoded<>(progress));
   }
 
   public static Facts of(Part<?> part) {
-    return NONE.with(facts -> facts.parts = List.of(part));
+    return NONE.with(facts -> facts.parts = Parts.of(List.of(part)));
   }
 
   public static Facts of(Ending ending) {
@@ -78,7 +80,7 @@ public final class Facts {
   }
 
   static Facts filed(List<Filing> filings) {
-    return NONE.with(facts -> facts.filings = filings);
+    return NONE.with(facts -> facts.file(filings));
   }
 
   public static Facts obstacle(Reason reason) {
@@ -90,7 +92,7 @@ public final class Facts {
   }
 
   static Facts skipping(String sentence) {
-    return NONE.with(facts -> facts.skipped = List.of(sentence));
+    return NONE.with(facts -> facts.skipped = List.of(new Encoded<>(sentence)));
   }
 
   public Phase phase() {
@@ -108,16 +110,16 @@ public final class Facts {
 
   /** Null until the opening audit has passed. */
   public @Nullable Progress progress() {
-    return progress;
+    return progress == null ? null : progress.value();
   }
 
   public List<Filing> filings() {
-    return filings;
+    return filings.stream().map(Encoded::value).toList();
   }
 
   /** How far the checks and the search have examined the store. */
   public SearchExtent coverage() {
-    Progress verified = progress;
+    Progress verified = progress();
     return verified == null
         ? coverage
         : coverage.merge(SearchExtent.through(verified.positions().keySet(), verified.position()));
@@ -135,21 +137,17 @@ public final class Facts {
 
   /** Sentences on stretches of history that a copy could not give. */
   public List<String> skipped() {
-    return skipped;
+    return skipped.stream().map(Encoded::value).toList();
   }
 
   /** The part of the same type as {@code none}, or else {@code none}. */
   @SuppressWarnings("unchecked")
   public <P extends Part<P>> P part(P none) {
-    return parts.stream()
-        .filter(none.getClass()::isInstance)
-        .map(part -> (P) part)
-        .findFirst()
-        .orElse(none);
+    return (P) parts.like(none).orElse(none);
   }
 
   List<Part<?>> parts() {
-    return parts;
+    return parts.all();
   }
 
   /**
@@ -164,7 +162,7 @@ public final class Facts {
    * The ordinal of the heartbeat through which every check has passed; 0 before the opening has.
    */
   public long verifiedWindow() {
-    return progress == null ? 0 : progress.window();
+    return progress == null ? 0 : progress.value().window();
   }
 
   /** The first sign that the store's history went back, if any node has seen one. */
@@ -174,7 +172,7 @@ public final class Facts {
 
   /** The exhibit of commits that the whole store has lost. */
   public Optional<Exhibit.Loss> loss() {
-    return filings.stream()
+    return filings().stream()
         .map(Filing::exhibit)
         .filter(Exhibit.Loss.class::isInstance)
         .map(Exhibit.Loss.class::cast)
@@ -193,21 +191,36 @@ public final class Facts {
     return filings.isEmpty() && obstacles.isEmpty() && suspicion == null;
   }
 
-  /** What both know. A fork that only the two together show is filed as of {@code now}. */
+  /**
+   * What both know, which is this very set if the other adds nothing. A fork that only the two
+   * together show is filed as of {@code now}.
+   */
   Facts merge(Judge judge, Facts other, Instant now) {
     Facts both = mergeAllButFilings(other);
-    List<Filing> mine = both.asCounted(filings);
-    both.filings =
-        other.filings.isEmpty() ? mine : Filings.merge(judge, mine, both.asCounted(other.filings));
-    if (both.fork() == null) {
+    if (!other.filings.isEmpty() || both.canCountLosses() != canCountLosses()) {
+      both.file(Filings.merge(judge, both.asCounted(filings()), both.asCounted(other.filings())));
+    }
+    if (both.mayShowAnotherForkThan(this) && both.fork() == null) {
       Chain chain = both.part(Chain.NONE);
       chain
           .fork()
           .or(() -> both.part(Unanswered.NONE).fork(chain))
           .map(fork -> List.of(chain.filing(fork, both.loss(), now)))
-          .ifPresent(filed -> both.filings = Filings.merge(judge, both.filings, filed));
+          .ifPresent(filed -> both.file(Filings.merge(judge, both.filings(), filed)));
     }
-    return both;
+    return both.equals(this) ? this : both;
+  }
+
+  private boolean mayShowAnotherForkThan(Facts other) {
+    return !filings.equals(other.filings)
+        || !part(Chain.NONE).equals(other.part(Chain.NONE))
+        || !part(Unanswered.NONE).equals(other.part(Unanswered.NONE));
+  }
+
+  /** Only for a set that is being made. */
+  private void file(List<Filing> all) {
+    List<Encoded<Filing>> earlier = filings;
+    filings = all.stream().map(one -> Encoded.of(one, earlier)).toList();
   }
 
   private List<Filing> asCounted(List<Filing> some) {
@@ -222,7 +235,7 @@ public final class Facts {
   }
 
   private Facts mergeAllButFilings(Facts other) {
-    Facts both = new Facts();
+    Facts both = copy();
     both.phase = phase.compareTo(other.phase) >= 0 ? phase : other.phase;
     both.clock = clock.later(other.clock);
     both.heartbeat = heartbeat.ordinal() >= other.heartbeat.ordinal() ? heartbeat : other.heartbeat;
@@ -233,23 +246,17 @@ public final class Facts {
             .filter(one -> obstacles.stream().noneMatch(known -> known.code() == one.code()));
     both.obstacles = Stream.concat(obstacles.stream(), newObstacles).toList();
     both.suspicion = suspicion == null ? other.suspicion : suspicion;
-    both.skipped =
-        Stream.concat(skipped.stream(), other.skipped.stream())
-            .distinct()
-            .sorted()
-            .limit(MAX_SKIPPED)
-            .toList();
-    Map<String, Part<?>> byType = new TreeMap<>();
-    Stream.concat(parts.stream(), other.parts.stream())
-        .forEach(part -> byType.merge(part.getClass().getName(), part, Facts::mergeParts));
-    both.parts = List.copyOf(byType.values());
-    both.ending = ending == null || (other.proven() && !proven()) ? other.ending : ending;
+    if (!other.skipped.isEmpty()) {
+      both.skipped =
+          Stream.concat(skipped.stream(), other.skipped.stream())
+              .distinct()
+              .sorted(Comparator.comparing(Encoded::value))
+              .limit(MAX_SKIPPED)
+              .toList();
+    }
+    both.parts = parts.merge(other.parts);
+    both.ending = other.ended() > ended() ? other.ending : ending;
     return both;
-  }
-
-  @SuppressWarnings("unchecked")
-  private static <P extends Part<P>> Part<P> mergeParts(Part<P> one, Part<?> other) {
-    return one.merge((P) other);
   }
 
   /** Whether some leader has closed the run with a proof. */
@@ -257,60 +264,81 @@ public final class Facts {
     return ending != null && ending.verdict() == Verdict.PASS;
   }
 
-  public Digest digest() {
-    List<String> exhibits =
-        filings.stream()
-            .map(
-                one ->
-                    one.exhibit().subject()
-                        + one.exhibit().fullness()
-                        + (one.exhibit() instanceof Exhibit.Loss loss ? "" + loss.after() : "")
-                        + one.reportedAt()
-                        + one.namedAt())
-            .toList();
-    return new Digest(
-        verifiedWindow(), exhibits.hashCode() + parts.stream().mapToInt(Part::digest).sum());
+  private int ended() {
+    return (ending == null ? 0 : 1) + (proven() ? 1 : 0);
   }
 
-  /** These facts, less the large fields that another node has. */
+  public Digest digest() {
+    Set<Long> hashes = new LinkedHashSet<>();
+    filings.forEach(one -> hashes.add(one.hash()));
+    skipped.forEach(one -> hashes.add(one.hash()));
+    parts.slices().forEach(one -> hashes.add(one.hash()));
+    return new Digest(verifiedWindow(), ended(), hashes);
+  }
+
+  /**
+   * These facts, less what another node has. It may have been wiped since it said so, and must not
+   * report an ending with no findings. So an ending goes with all the facts, or not at all.
+   */
   public Facts beyond(Digest theirs) {
-    // The other node may have been wiped since, and must not report an ending with no findings.
-    if (ending != null) {
+    if (ended() > theirs.ended) {
       return this;
     }
-    Digest mine = digest();
     return with(
         facts -> {
-          facts.progress = mine.window > theirs.window ? progress : null;
-          if (mine.rest == theirs.rest) {
-            facts.filings = List.of();
-            facts.parts = parts.stream().<Part<?>>map(Part::changing).toList();
-          }
+          facts.phase = ending == null ? phase : Phase.CLOSING;
+          facts.ending = null;
+          facts.progress = verifiedWindow() > theirs.window ? progress : null;
+          facts.filings = Encoded.beyond(filings, theirs.hashes);
+          facts.skipped = Encoded.beyond(skipped, theirs.hashes);
+          facts.parts = parts.beyond(theirs.hashes);
         });
   }
 
   /** These facts, less the parts that can wait. An ending never travels without them. */
   public Facts brief() {
-    return ending != null
-        ? this
-        : with(facts -> facts.parts = parts.stream().filter(part -> !part.canWait()).toList());
+    return ending != null ? this : with(facts -> facts.parts = parts.urgent());
   }
 
   private Facts with(Consumer<Facts> change) {
-    Facts copy = mergeAllButFilings(NONE);
-    copy.filings = filings;
+    Facts copy = copy();
     change.accept(copy);
     return copy;
   }
 
-  /** All but the clock, which moves all the time. */
+  private Facts copy() {
+    Facts copy = new Facts();
+    copy.phase = phase;
+    copy.clock = clock;
+    copy.heartbeat = heartbeat;
+    copy.progress = progress;
+    copy.filings = filings;
+    copy.coverage = coverage;
+    copy.obstacles = obstacles;
+    copy.suspicion = suspicion;
+    copy.skipped = skipped;
+    copy.parts = parts;
+    copy.ending = ending;
+    return copy;
+  }
+
+  /** All but the clock and the parts that can wait, which move all the time. */
   List<@Nullable Object> substance() {
     return Arrays.asList(
-        phase, heartbeat, digest(), coverage, obstacles, suspicion, skipped, parts, ending);
+        phase,
+        heartbeat,
+        progress,
+        filings,
+        coverage,
+        obstacles,
+        suspicion,
+        skipped,
+        brief().parts,
+        ending);
   }
 
   private List<@Nullable Object> fields() {
-    return Arrays.asList(substance(), clock, progress, filings);
+    return Arrays.asList(clock, parts, substance());
   }
 
   @Override

@@ -1,7 +1,9 @@
 package io.ledgerwatch.harness.facts;
 
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * The last acknowledged write to each row with which a node probes the store. Each row counts up.
@@ -21,12 +23,14 @@ public record Markers(Map<Long, Written> byKey) implements Part<Markers> {
   }
 
   @Override
-  public int digest() {
-    return byKey.hashCode();
+  public List<Markers> slices() {
+    return Stream.concat(Stream.of(NONE), Buckets.of(byKey.keySet(), key -> key, this::only))
+        .toList();
   }
 
-  @Override
-  public Markers changing() {
-    return NONE;
+  private Markers only(List<Long> keys) {
+    Map<Long, Written> some = new TreeMap<>();
+    keys.forEach(key -> some.put(key, byKey.get(key)));
+    return new Markers(some);
   }
 }

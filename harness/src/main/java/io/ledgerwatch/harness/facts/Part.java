@@ -9,8 +9,9 @@ import io.ledgerwatch.harness.reads.Reading;
 import java.util.List;
 
 /**
- * One thing that a pass rests on, as a record that only accumulates. Every node saves it and sends
- * it several times a second, so its size needs a bound. Run folders store the names below.
+ * One thing that a pass rests on, as a record that only accumulates. Every node saves it, and is
+ * sent it whenever it changes, so its size needs a bound. Parts that are equal must have the same
+ * JSON, so their maps are sorted. Run folders store the names below.
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "part")
 @JsonSubTypes({
@@ -40,19 +41,15 @@ public interface Part<P extends Part<P>> {
   }
 
   /**
-   * Stands for all but what is {@link #changing}, which is all that is sent while it is the same.
+   * At least one part, and together they merge into this one. Only the slices that a node lacks are
+   * sent to it, so a large part keeps what changes often apart from the rest.
    */
-  default int digest() {
-    return 0;
+  default List<? extends Part<P>> slices() {
+    return List.of(this);
   }
 
   /** Whether it is large and only ever helps a run to pass, so that a large run sends it rarely. */
   default boolean canWait() {
     return false;
-  }
-
-  /** What a node with the same digest may lack. */
-  default Part<P> changing() {
-    return this;
   }
 }

@@ -70,13 +70,10 @@ public record Unanswered(List<Heartbeat> heartbeats) implements Part<Unanswered>
   }
 
   @Override
-  public int digest() {
-    return heartbeats.hashCode() - NONE.heartbeats.hashCode();
-  }
-
-  @Override
-  public Unanswered changing() {
-    return NONE;
+  public List<Unanswered> slices() {
+    return Stream.concat(
+            Stream.of(NONE), Buckets.of(heartbeats, Heartbeat::ordinal, Unanswered::new))
+        .toList();
   }
 
   /** The first of them that has the ordinal of a term's last heartbeat, and is another. */

@@ -56,7 +56,11 @@ public record Witnesses(
   }
 
   public static Facts told(List<TransferId> outlived, List<Transfer> marks) {
-    return Facts.of(new Witnesses(0, outlived, marks, List.of(), List.of()));
+    return Facts.of(of(outlived, marks));
+  }
+
+  private static Witnesses of(List<TransferId> outlived, List<Transfer> marks) {
+    return new Witnesses(0, outlived, marks, List.of(), List.of());
   }
 
   public static Facts testified(String node) {
@@ -131,12 +135,14 @@ public record Witnesses(
   }
 
   @Override
-  public int digest() {
-    return List.of(outlived, marks.stream().map(TransferId::of).toList()).hashCode();
-  }
-
-  @Override
-  public Witnesses changing() {
-    return new Witnesses(committed, List.of(), List.of(), testified, deaf);
+  public List<Witnesses> slices() {
+    return Stream.of(
+            Stream.of(
+                new Witnesses(committed, List.of(), List.of(), List.of(), List.of()),
+                new Witnesses(0, List.of(), List.of(), testified, deaf)),
+            Buckets.of(outlived, TransferId::stream, some -> of(some, List.of())),
+            Buckets.of(marks, Transfer::stream, some -> of(List.of(), some)))
+        .flatMap(some -> some)
+        .toList();
   }
 }

@@ -23,7 +23,7 @@ class DeedsTest {
     Deeds whole = Deeds.NONE.merge(Deeds.of(records));
     assertThat(whole.inForce()).containsExactly(left);
     assertThat(whole.applied()).containsExactly(0, 1);
-    assertThat(whole.deeds()).hasSizeLessThan(300);
+    assertThat(whole.applications()).hasSizeLessThan(70);
 
     Random random = new Random(1);
     for (int round = 0; round < 3; round++) {
