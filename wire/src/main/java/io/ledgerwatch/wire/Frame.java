@@ -2,6 +2,7 @@ package io.ledgerwatch.wire;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 
 /**
@@ -32,11 +33,15 @@ record Frame(long call, int word, In body) {
     return new Frame(call, word, new In(body));
   }
 
-  static void send(Channel channel, long call, int word, Out body) {
+  /** Runs {@code gone} once the frame has left this process, or never will. */
+  static void send(Channel channel, long call, int word, Out body, Runnable gone) {
     int length = HEADER_BYTES + body.size();
     ByteBuf buffer = channel.alloc().ioBuffer(Integer.BYTES + length);
     buffer.writeInt(length).writeLong(call).writeInt(word).writeBytes(body.array(), 0, body.size());
-    channel.writeAndFlush(buffer, channel.voidPromise());
+    channel
+        .writeAndFlush(buffer)
+        .addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE)
+        .addListener(written -> gone.run());
   }
 
   static Out encode(CallException failure) {

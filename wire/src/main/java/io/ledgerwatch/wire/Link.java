@@ -28,6 +28,7 @@ final class Link {
 
   private final String peer;
   private final Gate gate;
+  private final Backlog.Queue unsent;
   private final EventLoop loop;
   private final Function<ChannelHandler, ChannelFuture> dial;
   private final Map<Long, Call> calls = new LinkedHashMap<>();
@@ -37,28 +38,41 @@ final class Link {
   private long heardAt;
   private long closedAt = System.nanoTime() - REDIAL_NANOS;
 
-  Link(String peer, Gate gate, EventLoop loop, Function<ChannelHandler, ChannelFuture> dial) {
+  Link(
+      String peer,
+      Gate gate,
+      Backlog backlog,
+      EventLoop loop,
+      Function<ChannelHandler, ChannelFuture> dial) {
     this.peer = peer;
     this.gate = gate;
+    unsent = backlog.new Queue();
     this.loop = loop;
     this.dial = dial;
   }
 
   CompletableFuture<In> call(Method method, Out body, Duration timeout) {
     CompletableFuture<In> reply = new CompletableFuture<>();
-    loop.execute(() -> start(method, body, timeout, reply));
+    if (unsent.hasRoom()) {
+      Runnable gone = unsent.hold(body.size());
+      loop.execute(() -> start(method, body, gone, timeout, reply));
+    } else {
+      reply.completeExceptionally(failure(Kind.NOT_DELIVERED, method, "is not keeping up"));
+    }
     return reply;
   }
 
-  private void start(Method method, Out body, Duration timeout, CompletableFuture<In> reply) {
+  private void start(
+      Method method, Out body, Runnable gone, Duration timeout, CompletableFuture<In> reply) {
     long number = ++lastCall;
     long dueAt = System.nanoTime() + timeout.toNanos();
     Future<?> timer =
         loop.schedule(() -> lookOnceMore(number, dueAt), timeout.toNanos(), TimeUnit.NANOSECONDS);
-    Call call = new Call(number, method, body, reply, timer);
+    Call call = new Call(number, method, body, gone, reply, timer);
     calls.put(number, call);
     if (!gate.allows(peer)) {
       call.body = null;
+      gone.run();
     } else if (ready) {
       send(call);
     } else if (channel == null) {
@@ -79,14 +93,9 @@ final class Link {
 
   private void send(Call call) {
     Out body = call.body;
-    if (body == null) {
-      return;
-    }
-    if (channel == null || !channel.isWritable()) {
-      fail(call, "is not keeping up");
-    } else {
+    if (body != null && channel != null) {
       call.body = null;
-      Frame.send(channel, call.number, call.method.id(), body);
+      Frame.send(channel, call.number, call.method.id(), body, call.gone);
     }
   }
 
@@ -121,23 +130,38 @@ final class Link {
     calls.remove(call.number);
     call.timer.cancel(false);
     Kind kind = call.body == null ? Kind.NO_REPLY : Kind.NOT_DELIVERED;
-    call.reply.completeExceptionally(
-        new CallException(kind, 0, call.method.name() + ": " + peer + " " + why));
+    if (call.body != null) {
+      call.body = null;
+      call.gone.run();
+    }
+    call.reply.completeExceptionally(failure(kind, call.method, why));
+  }
+
+  private CallException failure(Kind kind, Method method, String why) {
+    return new CallException(kind, 0, method.name() + ": " + peer + " " + why);
   }
 
   private static final class Call {
     final long number;
     final Method method;
+    final Runnable gone;
     final CompletableFuture<In> reply;
     final Future<?> timer;
 
     /** Null once the request has left, whether for the peer or into a partition. */
     @Nullable Out body;
 
-    Call(long number, Method method, Out body, CompletableFuture<In> reply, Future<?> timer) {
+    Call(
+        long number,
+        Method method,
+        Out body,
+        Runnable gone,
+        CompletableFuture<In> reply,
+        Future<?> timer) {
       this.number = number;
       this.method = method;
       this.body = body;
+      this.gone = gone;
       this.reply = reply;
       this.timer = timer;
     }

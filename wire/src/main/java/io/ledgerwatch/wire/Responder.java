@@ -16,11 +16,15 @@ final class Responder extends SimpleChannelInboundHandler<ByteBuf> {
   private final String caller;
   private final Gate gate;
   private final Map<Integer, Network.Handler> handlers;
+  private final Backlog.Queue unanswered;
+  private final Backlog.Queue unsent;
 
-  Responder(String caller, Gate gate, Map<Integer, Network.Handler> handlers) {
+  Responder(String caller, Gate gate, Backlog backlog, Map<Integer, Network.Handler> handlers) {
     this.caller = caller;
     this.gate = gate;
     this.handlers = handlers;
+    unanswered = backlog.new Queue();
+    unsent = backlog.new Queue();
   }
 
   @Override
@@ -28,26 +32,29 @@ final class Responder extends SimpleChannelInboundHandler<ByteBuf> {
     if (!gate.hears(caller)) {
       return;
     }
+    int bytes = buffer.readableBytes();
     Frame request = Frame.read(buffer);
     Channel channel = context.channel();
     long call = request.call();
+    if (!unanswered.hasRoom()) {
+      fail(channel, call, overloaded(CallException.Kind.NOT_DELIVERED));
+      return;
+    }
+    Runnable answered = unanswered.hold(bytes);
     handle(request)
         .whenComplete(
             (reply, failure) -> {
+              answered.run();
               if (failure != null) {
                 fail(channel, call, failure);
               } else if (reply.size() > Network.MAX_BODY_BYTES) {
                 fail(channel, call, new IllegalStateException("a reply is over the size limit"));
-              } else if (gate.allows(caller)) {
-                Frame.send(channel, call, Frame.OK, reply);
+              } else if (!unsent.hasRoom()) {
+                fail(channel, call, overloaded(CallException.Kind.NO_REPLY));
+              } else {
+                send(channel, call, Frame.OK, reply);
               }
             });
-  }
-
-  /** A caller that does not take its replies is not read from, which bounds what waits for it. */
-  @Override
-  public void channelWritabilityChanged(ChannelHandlerContext context) {
-    context.channel().config().setAutoRead(context.channel().isWritable());
   }
 
   @Override
@@ -73,8 +80,31 @@ final class Responder extends SimpleChannelInboundHandler<ByteBuf> {
     if (!(failure instanceof CallException) && !(failure.getCause() instanceof CallException)) {
       LOG.warn("A call from {} failed", caller, failure);
     }
+    send(channel, call, Frame.FAILED, Frame.encode(CallException.of(failure)));
+  }
+
+  /** A caller that does not take its replies is not read from, so not even refusals pile up. */
+  private void send(Channel channel, long call, int word, Out body) {
     if (gate.allows(caller)) {
-      Frame.send(channel, call, Frame.FAILED, Frame.encode(CallException.of(failure)));
+      Runnable gone = unsent.hold(body.size());
+      pace(channel);
+      Frame.send(
+          channel,
+          call,
+          word,
+          body,
+          () -> {
+            gone.run();
+            pace(channel);
+          });
     }
+  }
+
+  private synchronized void pace(Channel channel) {
+    channel.config().setAutoRead(unsent.hasRoom() || unsent.isEmpty());
+  }
+
+  private static CallException overloaded(CallException.Kind kind) {
+    return new CallException(kind, 0, "the node has too much waiting");
   }
 }

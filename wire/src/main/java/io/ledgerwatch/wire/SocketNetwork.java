@@ -11,7 +11,6 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
@@ -34,10 +33,10 @@ import org.jspecify.annotations.Nullable;
 /** A network on TCP, with one connection to each peer that is called. */
 public final class SocketNetwork implements Network, AutoCloseable {
   private static final int CONNECT_MILLIS = 4000;
-  private static final WriteBufferWaterMark BACKLOG = new WriteBufferWaterMark(32 << 20, 64 << 20);
 
   private final Settings settings;
   private final Gate gate;
+  private final Backlog backlog;
   private final EventLoopGroup group;
   private final @Nullable SslContext serverTls;
   private final @Nullable SslContext clientTls;
@@ -68,12 +67,17 @@ public final class SocketNetwork implements Network, AutoCloseable {
   }
 
   public SocketNetwork(Settings settings, Gate gate) {
+    this(settings, gate, Backlog.OF_PROCESS);
+  }
+
+  SocketNetwork(Settings settings, Gate gate, Backlog backlog) {
     if (settings.secret().isEmpty()) {
       throw new IllegalArgumentException("the shared secret is empty");
     }
     this.settings = settings;
     this.gate = gate;
-    waysIn.add(way(settings.secret(), peer -> new Responder(peer, gate, handlers)));
+    this.backlog = backlog;
+    waysIn.add(way(settings.secret(), peer -> new Responder(peer, gate, backlog, handlers)));
     Tls tls = settings.tls();
     try {
       serverTls = tls == null ? null : tls.server();
@@ -124,7 +128,8 @@ public final class SocketNetwork implements Network, AutoCloseable {
 
   /** Answers this method, and no other, to callers that know another secret than the run's. */
   public void serveVisitors(String secret, Method method, Handler handler) {
-    waysIn.add(way(secret, peer -> new Responder(peer, gate, Map.of(method.id(), handler))));
+    waysIn.add(
+        way(secret, peer -> new Responder(peer, gate, backlog, Map.of(method.id(), handler))));
   }
 
   @Override
@@ -137,6 +142,7 @@ public final class SocketNetwork implements Network, AutoCloseable {
     return new Link(
         peer,
         gate,
+        backlog,
         loop,
         replies ->
             new Bootstrap()
@@ -151,7 +157,8 @@ public final class SocketNetwork implements Network, AutoCloseable {
   }
 
   private Handshake.Way way(String secret, Function<String, ChannelHandler> frames) {
-    return new Handshake.Way(secret, name -> List.of(new Delay(name, gate), frames.apply(name)));
+    return new Handshake.Way(
+        secret, name -> List.of(new Delay(name, gate, backlog), frames.apply(name)));
   }
 
   private ChannelInitializer<Channel> pipeline(
@@ -159,7 +166,6 @@ public final class SocketNetwork implements Network, AutoCloseable {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
-        channel.config().setWriteBufferWaterMark(BACKLOG);
         channel
             .config()
             .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(512, 8192, 1 << 20));

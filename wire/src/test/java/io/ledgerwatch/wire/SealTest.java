@@ -29,7 +29,7 @@ class SealTest {
     }
 
     String say(String text) {
-      Frame.send(caller, 1, 1, new Out().text(text));
+      Frame.send(caller, 1, 1, new Out().text(text), () -> {});
       return take(caller);
     }
 

@@ -29,6 +29,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 class SocketNetworkTest {
   private static final Method ECHO = new Method("echo");
+  private static final Method HELD = new Method("held");
+  private static final int LIMIT = 4 << 20;
+  private static final Out LARGE = new Out().bytes(new byte[256 << 10]);
   private static final Duration PATIENT = Duration.ofSeconds(30);
 
   private final Map<String, InetSocketAddress> addresses = new ConcurrentHashMap<>();
@@ -196,18 +199,17 @@ class SocketNetworkTest {
   /** The caller's network thread stands still, as in a paused process, while the reply arrives. */
   @Test
   void aReplyThatArrivedDuringAPauseIsNotLostToTheTimeout() {
-    Method held = new Method("held");
     CompletableFuture<Out> reply = new CompletableFuture<>();
     CompletableFuture<Out> trigger = new CompletableFuture<>();
     Queue<CompletableFuture<Out>> replies = new ConcurrentLinkedQueue<>(List.of(reply, trigger));
-    node("b", "secret", null, Gate.OPEN).serve(held, (caller, body) -> replies.remove());
+    node("b", "secret", null, Gate.OPEN).serve(HELD, (caller, body) -> replies.remove());
     Network a = node("a", "secret", null, Gate.OPEN);
     hello(a, PATIENT).join();
 
     Duration timeout = Duration.ofSeconds(1);
-    CompletableFuture<In> call = a.call("b", held, new Out(), timeout);
+    CompletableFuture<In> call = a.call("b", HELD, new Out(), timeout);
     CompletableFuture<Void> paused =
-        a.call("b", held, new Out(), PATIENT)
+        a.call("b", HELD, new Out(), PATIENT)
             .thenRunAsync(
                 () -> {
                   reply.complete(new Out().text("committed"));
@@ -232,6 +234,78 @@ class SocketNetworkTest {
     assertThat(callers).containsExactly("a");
   }
 
+  @Test
+  void requestsThatWaitForABusyNodeAreBoundedAndLeaveRoomForOtherCallers() {
+    Backlog backlog = new Backlog(LIMIT);
+    CompletableFuture<Out> busy = new CompletableFuture<>();
+    node("b", backlog).serve(HELD, (caller, body) -> busy);
+    List<CompletableFuture<In>> calls = new ArrayList<>();
+    for (String name : List.of("a", "c", "d")) {
+      calls.addAll(flood(node(name, Backlog.OF_PROCESS), "b", HELD, LARGE));
+      assertThat(failure(calls.get(calls.size() - 1)).kind()).isEqualTo(Kind.NOT_DELIVERED);
+    }
+
+    assertThat(backlog.bytes()).isBetween(LIMIT / 2L, (long) LIMIT);
+    assertThat(hello(node("e", Backlog.OF_PROCESS), PATIENT).join().text()).isEqualTo("hello");
+    busy.complete(new Out());
+    calls.get(0).join();
+    await().until(() -> backlog.bytes() == 0);
+  }
+
+  @Test
+  void callsToPeersThatReadNothingAreBoundedAndLeaveRoomForOtherPeers() {
+    Backlog backlog = new Backlog(LIMIT);
+    Network a = node("a", backlog);
+    node("b", Backlog.OF_PROCESS);
+    CompletableFuture<Out> woken = new CompletableFuture<>();
+    for (String name : List.of("c", "d")) {
+      node(name, Backlog.OF_PROCESS).serve(HELD, (caller, body) -> completedFuture(woken.join()));
+      List<CompletableFuture<In>> calls = flood(a, name, HELD, LARGE);
+      assertThat(failure(calls.get(calls.size() - 1))).hasMessageContaining("not keeping up");
+    }
+
+    assertThat(backlog.bytes()).isLessThan(LIMIT);
+    assertThat(hello(a, PATIENT).join().text()).isEqualTo("hello");
+    woken.complete(new Out());
+    await().until(() -> backlog.bytes() == 0);
+  }
+
+  @Test
+  void repliesThatACallerDoesNotTakeAreBounded() {
+    Backlog backlog = new Backlog(LIMIT);
+    CompletableFuture<Out> reply = new CompletableFuture<>();
+    CompletableFuture<Out> woken = new CompletableFuture<>();
+    CompletableFuture<Out> asleep = new CompletableFuture<>();
+    SocketNetwork b = node("b", backlog);
+    b.serve(HELD, (caller, body) -> reply);
+    Network a = node("a", Backlog.OF_PROCESS);
+    a.serve(
+        HELD,
+        (caller, body) -> {
+          asleep.complete(new Out());
+          return completedFuture(woken.join());
+        });
+    List<CompletableFuture<In>> calls = flood(a, "b", HELD, new Out());
+    hello(a, PATIENT).join();
+    CompletableFuture<In> stall = b.call("a", HELD, new Out(), PATIENT);
+    asleep.join();
+
+    reply.complete(LARGE);
+    assertThat(backlog.bytes()).isLessThan(LIMIT);
+    woken.complete(new Out());
+    stall.join();
+    assertThat(calls.stream().filter(call -> call.handle((in, lost) -> in == null).join()))
+        .isNotEmpty()
+        .allMatch(call -> failure(call).kind() == Kind.NO_REPLY);
+    assertThat(hello(a, PATIENT).join().text()).isEqualTo("hello");
+  }
+
+  /** Far more than the limit and the sockets' own buffers take. */
+  private static List<CompletableFuture<In>> flood(
+      Network from, String peer, Method method, Out body) {
+    return LongStream.range(0, 200).mapToObj(i -> from.call(peer, method, body, PATIENT)).toList();
+  }
+
   private static CompletableFuture<In> hello(Network from, Duration timeout) {
     return from.call("b", ECHO, new Out().text("hello"), timeout);
   }
@@ -241,9 +315,17 @@ class SocketNetworkTest {
   }
 
   private SocketNetwork node(String name, String secret, Tls tls, Gate gate) {
+    return node(name, secret, tls, gate, Backlog.OF_PROCESS);
+  }
+
+  private SocketNetwork node(String name, Backlog backlog) {
+    return node(name, "secret", null, Gate.OPEN, backlog);
+  }
+
+  private SocketNetwork node(String name, String secret, Tls tls, Gate gate, Backlog backlog) {
     SocketNetwork node =
         new SocketNetwork(
-            new SocketNetwork.Settings(name, addresses::get, secret, true, tls, 1), gate);
+            new SocketNetwork.Settings(name, addresses::get, secret, true, tls, 1), gate, backlog);
     nodes.add(node);
     node.serve(
         ECHO,
