@@ -10,7 +10,7 @@ import java.util.stream.Collectors;
 /** What the leader's machine, and the busiest of each other role, carried in a second. */
 record FleetLoad(Map<String, Node> byRole) {
   /** {@code kinds} has a line for each kind of call. */
-  record Node(String name, long calls, long bytes, double busy, String kinds) {}
+  record Node(String name, long calls, long bytes, long merged, double busy, String kinds) {}
 
   static FleetLoad of(World world, RunSpec spec, String leader, long nanos) {
     Map<String, List<String>> roles = new LinkedHashMap<>();
@@ -42,6 +42,7 @@ record FleetLoad(Map<String, Node> byRole) {
         name,
         Math.round(machine.total().calls() / seconds),
         Math.round(machine.total().bytes() / seconds),
+        Math.round(machine.mergedBytes() / seconds),
         machine.busyNanos() / 1e9 / seconds,
         kinds);
   }
@@ -52,9 +53,15 @@ record FleetLoad(Map<String, Node> byRole) {
     byRole.forEach(
         (role, node) ->
             text.append(
-                "%s (%s): %d calls and %d bytes a second, %.0f%% busy%n%s"
+                "%s (%s): %d calls and %d bytes a second, %d merged, %.0f%% busy%n%s"
                     .formatted(
-                        role, node.name, node.calls, node.bytes, 100 * node.busy, node.kinds)));
+                        role,
+                        node.name,
+                        node.calls,
+                        node.bytes,
+                        node.merged,
+                        100 * node.busy,
+                        node.kinds)));
     return text.toString();
   }
 }

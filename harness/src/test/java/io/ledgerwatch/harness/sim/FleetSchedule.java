@@ -5,6 +5,7 @@ import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.harness.Roster;
+import io.ledgerwatch.harness.facts.Deed;
 import io.ledgerwatch.harness.sim.Broken.Invariant;
 import io.ledgerwatch.harness.sim.store.Bug;
 import io.ledgerwatch.harness.sim.store.Commit;
@@ -14,12 +15,15 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /** A run on many machines of one core each, on which every call has a cost and is counted. */
 final class FleetSchedule extends RunSchedule {
@@ -38,6 +42,9 @@ final class FleetSchedule extends RunSchedule {
 
   private static final long MOST_BYTES = 3_000_000;
 
+  /** Of its core, on any node, while a third of them are away. */
+  private static final double MOST_BUSY = 0.7;
+
   /** What befalls the harness. Each but the first two hits a third of it, and the leader. */
   enum Trouble {
     NONE,
@@ -45,7 +52,9 @@ final class FleetSchedule extends RunSchedule {
     SIXFOLD_COST,
     KILL,
     PAUSE,
-    CUT
+    CUT,
+    /** Whole hosts are cut off with their launchers, and the plan knows nothing of it. */
+    UNPLANNED_CUT
   }
 
   private final Fleet fleet;
@@ -57,7 +66,10 @@ final class FleetSchedule extends RunSchedule {
   private final Set<String> leaders = new TreeSet<>();
   private final List<String> course = new ArrayList<>();
   private final List<Long> transfers = new ArrayList<>();
+  private final Map<String, SimLauncher> launchers = new HashMap<>();
   private FleetLoad load;
+  private FleetLoad loadInTrouble;
+  private String lastLeader;
   private long countedFrom;
   private long troubleAt;
   private long struckAt;
@@ -96,12 +108,18 @@ final class FleetSchedule extends RunSchedule {
     for (int host = 0; host < fleet.machines(); host++) {
       Duration period = Duration.ofMillis(host < CLOSE_LAUNCHERS ? 200 : 5L * fleet.machines());
       Set<String> own = host < nodes.size() ? Set.of(nodes.get(host)) : Set.of();
-      String name = host == 0 ? SimLauncher.FIRST : "launcher-" + host;
+      String name = launcher(host);
+      own.forEach(node -> world.place(name, world.machine(node)));
+      Predicate<String> isDown = node -> trouble != Trouble.UNPLANNED_CUT && away.contains(node);
       world.after(
           world.nanosBetween(0, period.toMillis()),
-          () -> new SimLauncher(this, name, own, period, away::contains));
+          () -> launchers.put(name, new SimLauncher(this, name, own, period, isDown)));
     }
     world.after(0, this::look);
+  }
+
+  private static String launcher(int host) {
+    return host == 0 ? SimLauncher.FIRST : "launcher-" + host;
   }
 
   @Override
@@ -117,6 +135,17 @@ final class FleetSchedule extends RunSchedule {
         Invariant.SETTLES,
         "led by " + leaders,
         report);
+    if (loadInTrouble != null) {
+      loadInTrouble
+          .byRole()
+          .forEach(
+              (role, node) ->
+                  require(
+                      node.busy() < MOST_BUSY,
+                      Invariant.SETTLES,
+                      "the busiest " + role + " is swamped",
+                      report));
+    }
     if (plant == null) {
       requirePass(report);
       require(
@@ -141,7 +170,8 @@ final class FleetSchedule extends RunSchedule {
 
   @Override
   String story() {
-    return "%s, %s, %s%n%s%n%s".formatted(fleet, trouble, plant, String.join("\n", course), load);
+    return "%s, %s, %s%n%s%n%s%nIn the trouble:%n%s"
+        .formatted(fleet, trouble, plant, String.join("\n", course), load, loadInTrouble);
   }
 
   private static void requireLight(String role, FleetLoad.Node node, RunState report) {
@@ -189,6 +219,7 @@ final class FleetSchedule extends RunSchedule {
   }
 
   private void see(RunState state) {
+    lastLeader = state.reachesStore() ? state.leader() : lastLeader;
     if (state.reachesStore() && state.ending() == null && leaders.add(state.leader())) {
       note(state.leader() + " leads");
     }
@@ -236,6 +267,7 @@ final class FleetSchedule extends RunSchedule {
       List<String> third = List.copyOf(drawn.subList(0, nodes.size() / 3));
       away.addAll(third);
       third.forEach(node -> harm(node, true));
+      nodes.forEach(node -> world.machine(node).reset());
       world.after(plant == null ? 12 * SECOND : 40 * SECOND, this::mend);
     }
     if (plant != null) {
@@ -250,6 +282,7 @@ final class FleetSchedule extends RunSchedule {
   private void mend() {
     if (!away.isEmpty()) {
       note("mended");
+      loadInTrouble = FleetLoad.of(world, spec, lastLeader, world.nowNanos() - troubleAt);
       nodes.stream().filter(away::contains).forEach(node -> harm(node, false));
       away.clear();
       mended = true;
@@ -262,6 +295,16 @@ final class FleetSchedule extends RunSchedule {
       case KILL -> (begins ? (Runnable) process::kill : (Runnable) () -> boot(node)).run();
       case PAUSE -> (begins ? (Runnable) process::pause : (Runnable) process::resume).run();
       default -> world.isolate(node, begins);
+    }
+    String launcher = launcher(nodes.indexOf(node));
+    if (trouble == Trouble.UNPLANNED_CUT) {
+      world.isolate(launcher, begins);
+    } else {
+      long at = troubleAt / World.MILLISECOND;
+      Deed deed = Deed.begun(0, 1, node, at, at).seen("");
+      launchers
+          .get(launcher)
+          .did(begins ? deed : deed.endedAt(world.nowNanos() / World.MILLISECOND));
     }
   }
 

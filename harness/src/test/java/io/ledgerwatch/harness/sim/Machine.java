@@ -1,5 +1,7 @@
 package io.ledgerwatch.harness.sim;
 
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -14,6 +16,13 @@ final class Machine {
 
   /** The tunnel takes 3, and reading or writing the message the rest. */
   private static final long BYTE_NANOS = 25;
+
+  /**
+   * For each byte of facts that arrives: to parse and merge it, and to hash and save the result.
+   */
+  private static final long MERGE_NANOS = 300;
+
+  private static final byte[] FACTS = "\"facts\":{".getBytes(StandardCharsets.US_ASCII);
 
   /** A tunnel that has been idle this long is set up again before it carries anything. */
   private static final long COOLING_NANOS = 30_000 * World.MILLISECOND;
@@ -39,6 +48,7 @@ final class Machine {
   private int slowdown = 1;
   private long busyUntil;
   private long busyNanos;
+  private long mergedBytes;
 
   /** The first message to a peer waits for up to {@code coldMillis}. */
   Machine(World world, long coldMillis) {
@@ -55,6 +65,7 @@ final class Machine {
   void reset() {
     traffic.clear();
     busyNanos = 0;
+    mergedBytes = 0;
   }
 
   Map<String, Traffic> traffic() {
@@ -65,6 +76,10 @@ final class Machine {
     return traffic.values().stream().reduce(Traffic.NONE, Traffic::plus);
   }
 
+  long mergedBytes() {
+    return mergedBytes;
+  }
+
   long busyNanos() {
     return busyNanos;
   }
@@ -72,7 +87,35 @@ final class Machine {
   /** Takes the core for some messages of a kind, of which {@code calls} begin a call. */
   void carry(String kind, int calls, int messages, long bytes, Runnable then) {
     traffic.merge(kind, new Traffic(calls, bytes), Traffic::plus);
-    long nanos = slowdown * (messages * MESSAGE_NANOS + bytes * BYTE_NANOS);
+    spend(slowdown * (messages * MESSAGE_NANOS + bytes * BYTE_NANOS), then);
+  }
+
+  /** Takes the core for the facts in a message that has arrived. */
+  void merge(byte[] message, Runnable then) {
+    int bytes = factBytes(message);
+    if (bytes == 0) {
+      then.run();
+    } else {
+      mergedBytes += bytes;
+      spend(bytes * MERGE_NANOS, then);
+    }
+  }
+
+  private static int factBytes(byte[] message) {
+    for (int at = 0; at + FACTS.length < message.length; at++) {
+      if (message[at] == '"'
+          && Arrays.equals(message, at, at + FACTS.length, FACTS, 0, FACTS.length)) {
+        int end = at + FACTS.length;
+        for (int depth = 1; depth > 0; end++) {
+          depth += message[end] == '{' ? 1 : message[end] == '}' ? -1 : 0;
+        }
+        return end - at;
+      }
+    }
+    return 0;
+  }
+
+  private void spend(long nanos, Runnable then) {
     busyNanos += nanos;
     busyUntil = Math.max(busyUntil, world.nowNanos()) + nanos;
     world.after(busyUntil - world.nowNanos(), then);

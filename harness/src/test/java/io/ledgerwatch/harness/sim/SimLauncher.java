@@ -4,6 +4,9 @@ import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.harness.auditor.Hearing;
 import io.ledgerwatch.harness.auditor.RunObserver;
+import io.ledgerwatch.harness.facts.Deed;
+import io.ledgerwatch.harness.facts.Deeds;
+import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.Saved;
 import io.ledgerwatch.harness.log.Testimony;
 import io.ledgerwatch.harness.log.disk.LogMarks;
@@ -30,6 +33,7 @@ final class SimLauncher {
   private final Set<String> own;
   private final Predicate<String> isDown;
   private RunObserver.Known known;
+  private Deeds deeds = Deeds.NONE;
   private boolean polling;
 
   SimLauncher(RunSchedule run) {
@@ -53,6 +57,11 @@ final class SimLauncher {
     node.every(period, this::poll);
   }
 
+  /** Notes what it has done to a node, and tells the others from its next poll on. */
+  void did(Deed deed) {
+    deeds = deeds.merge(Deeds.of(List.of(deed)));
+  }
+
   Optional<Saved> knows() {
     return Optional.ofNullable(known).map(RunObserver.Known::saved);
   }
@@ -74,6 +83,9 @@ final class SimLauncher {
   private void poll() {
     if (!polling) {
       polling = true;
+      if (!deeds.equals(Deeds.NONE)) {
+        observer.learn(Facts.of(deeds));
+      }
       observer
           .poll()
           .thenAccept(

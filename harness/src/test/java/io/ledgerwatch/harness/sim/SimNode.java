@@ -140,7 +140,7 @@ public final class SimNode implements Loop, Network {
     byte[] request = body.toArray();
     schedule(timeout, () -> fail(reply, CallException.Kind.NO_REPLY));
     Runnable arrival =
-        () -> carry(peer, method, 1, request.length, () -> deliver(peer, method, request, reply));
+        () -> take(peer, method, 1, request, () -> deliver(peer, method, request, reply));
     Machine own = world.machine(name);
     if (own == null) {
       send(peer, arrival);
@@ -216,17 +216,28 @@ public final class SimNode implements Loop, Network {
   private void answer(
       SimNode callee, Method method, CompletableFuture<In> reply, Out answer, Throwable failure) {
     Runnable completion;
+    byte[] bytes = failure == null ? answer.toArray() : new byte[0];
     if (failure == null) {
-      In body = new In(answer.toArray());
+      In body = new In(bytes);
       completion = () -> reply.complete(body);
     } else if (failure instanceof CallException || failure.getCause() instanceof CallException) {
       completion = () -> reply.completeExceptionally(CallException.of(failure));
     } else {
       throw new AssertionError("a handler on " + callee.name + " threw", failure);
     }
-    int bytes = failure == null ? answer.size() : 0;
-    Runnable arrival = () -> carry(name, method, 0, bytes, () -> runNow(completion));
-    carry(callee.name, method, 0, bytes, () -> callee.send(name, arrival));
+    Runnable arrival = () -> take(name, method, 0, bytes, () -> runNow(completion));
+    carry(callee.name, method, 0, bytes.length, () -> callee.send(name, arrival));
+  }
+
+  /** Passes a message that arrives through a node's machine, which also merges its facts. */
+  private void take(String node, Method method, int calls, byte[] message, Runnable then) {
+    Machine machine = world.machine(node);
+    carry(
+        node,
+        method,
+        calls,
+        message.length,
+        machine == null ? then : () -> machine.merge(message, then));
   }
 
   /** Passes one message through a node's machine, if it has one. */
