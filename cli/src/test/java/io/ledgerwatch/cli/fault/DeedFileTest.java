@@ -41,4 +41,15 @@ class DeedFileTest {
         .extracting(Reason::code)
         .containsExactly(ReasonCode.INTERNAL_ERROR);
   }
+
+  @Test
+  void aLineOfAnEarlierReleaseIsWhole() throws IOException {
+    RunFolder folder = new RunFolder(dir);
+    Files.writeString(
+        Files.createDirectory(folder.state()).resolve("deeds.jsonl"),
+        """
+        {"part":"deeds","deeds":[],"applied":[],"reasons":[],"steps":["HOOK_BEGUN"],"pulse":0}
+        """);
+    assertThat(DeedFile.read(folder)).containsExactly(FIRST);
+  }
 }

@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class DeedsTest {
@@ -33,5 +35,50 @@ class DeedsTest {
     }
     String sent = Json.MAPPER.writeValueAsString(Facts.of(whole));
     assertThat(Json.MAPPER.readValue(sent, Facts.class).part(Deeds.NONE)).isEqualTo(whole);
+  }
+
+  @Test
+  void oneHostsUndoClearsNoOtherHostsDebtAndALaterOneEndsTheEarlier() {
+    Deed first = Deed.begun(0, 1, "log-1", 5, 0).with(Deed.Undo.OWED);
+    Deed other = Deed.begun(0, 1, "log-2", 5, 0).with(Deed.Undo.OWED);
+    Deed again = Deed.begun(0, 2, "log-2", 9, 0).with(Deed.Undo.OWED);
+    Deeds known = Deeds.NONE.merge(Deeds.of(List.of(first.with(Deed.Undo.DONE))));
+
+    known = known.merge(Deeds.of(List.of(other)));
+    assertThat(known.inForce()).containsExactly(other);
+    known = known.merge(Deeds.of(List.of(again)));
+    assertThat(known.inForce()).containsExactly(again);
+    assertThat(known.merge(Deeds.of(List.of(again.with(Deed.Undo.DONE)))).inForce()).isEmpty();
+  }
+
+  @Test
+  void aFaultOnAThousandNodesIsOneSmallRecordThatNamesThemAll() {
+    List<Deed> deeds =
+        Stream.concat(Stream.of("a-01", "solo"), IntStream.range(1, 999).mapToObj(i -> "w-" + i))
+            .map(node -> Deed.begun(0, 1, node, 5, 7).seen("").endedAt(9))
+            .toList();
+    String sent = Json.MAPPER.writeValueAsString(Deeds.NONE.merge(Deeds.of(deeds)));
+
+    assertThat(sent).hasSizeLessThan(1200);
+    assertThat(Json.MAPPER.readValue(sent, Deeds.class).applications())
+        .flatMap(Application::deeds)
+        .isEqualTo(deeds);
+  }
+
+  @Test
+  void theFactsOfAnEarlierReleaseKeepTheirDeeds() {
+    String stored =
+        """
+        {"parts":[{"part":"deeds","deeds":[{"fault":0,"number":1,"node":"member-2","atMillis":5,
+        "wallMillis":7,"applied":true,"undo":"OWED","untilMillis":null,"detail":"seen down"}],
+        "applied":[0],"reasons":[],"steps":["FINISHED"],"pulse":3}]}""";
+    Facts again =
+        Json.MAPPER.readValue(
+            Json.MAPPER.writeValueAsString(Json.MAPPER.readValue(stored, Facts.class)),
+            Facts.class);
+
+    assertThat(again.part(Deeds.NONE).inForce())
+        .containsExactly(Deed.begun(0, 1, "member-2", 5, 7).with(Deed.Undo.OWED).seen("seen down"));
+    assertThat(again.part(Deeds.NONE).steps()).containsExactly(Deeds.Step.FINISHED);
   }
 }

@@ -49,11 +49,15 @@ class FleetSimulationTest {
             seed -> new FleetSchedule(seed, new Fleet(1000), Trouble.CUT, Bug.SKIPPED_ENTRY),
             seed -> new FleetSchedule(seed, new Fleet(1000), Trouble.SIXFOLD_COST, null),
             seed -> new FleetSchedule(seed, new Fleet(150), Trouble.KILL, null),
+            seed -> new FleetSchedule(seed, new Fleet(150), Trouble.UNPLANNED_CUT, null),
+            seed ->
+                new FleetSchedule(seed, new Fleet(150), Trouble.UNPLANNED_CUT, Bug.SKIPPED_ENTRY),
             seed -> new FleetSchedule(seed, new Fleet(150), Trouble.PAUSE, Bug.BIT_ROT));
     assertThat(
             Schedules.requireAllHold(
                 runs.size(), seed -> runs.get((int) (seed % runs.size())).apply(seed)))
-        .containsKeys("1000 CUT", "1000 SIXFOLD_COST", "150 KILL", "150 PAUSE");
+        .containsKeys(
+            "1000 CUT", "1000 SIXFOLD_COST", "150 KILL", "150 PAUSE", "150 UNPLANNED_CUT");
   }
 
   /** Plays what the properties say, and prints the course of each run and its counts. */

@@ -1,0 +1,186 @@
+package io.ledgerwatch.harness.facts;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.Check;
+import io.ledgerwatch.audit.Finding;
+import io.ledgerwatch.audit.Heartbeat;
+import io.ledgerwatch.audit.Outcome;
+import io.ledgerwatch.audit.RunState.Ending;
+import io.ledgerwatch.audit.RunState.Phase;
+import io.ledgerwatch.audit.Tally;
+import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.TransferId;
+import io.ledgerwatch.audit.Verdict;
+import io.ledgerwatch.audit.join.Join;
+import io.ledgerwatch.audit.judge.Exhibit;
+import io.ledgerwatch.audit.judge.Filing;
+import io.ledgerwatch.audit.judge.Judge;
+import io.ledgerwatch.audit.judge.Setting;
+import io.ledgerwatch.harness.reads.Reading;
+import io.ledgerwatch.wire.Json;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** What it costs to pass facts on. */
+class FactsTest {
+  private static final Judge JUDGE =
+      new Judge(new Setting(new Bank(7, 3, 301, 0, 5), List.of("primary"), false, true));
+  private static final Progress PROGRESS =
+      new Progress(beat(9), 90, Map.of("primary", 90L), Tally.ZERO, Join.State.opening(0));
+  private static final Facts GAVE_UP = Facts.of(new Ending(Verdict.INCONCLUSIVE, List.of()));
+  private static final Facts PROVEN = Facts.of(new Ending(Verdict.PASS, List.of()));
+
+  @Test
+  void nothingIsSentOrMadeAnewThatANodeHas() {
+    Facts mine = night(40);
+    Facts theirs = merge(Facts.NONE, sent(mine.beyond(Facts.Digest.NONE)));
+
+    assertThat(theirs).isEqualTo(mine);
+    assertThat(sent(mine.beyond(theirs.digest()))).isEqualTo(Facts.NONE);
+    assertThat(merge(mine, sent(theirs))).isSameAs(mine);
+  }
+
+  @Test
+  void whatTravelsLateInANightIsWhatChanged() {
+    Facts night = night(3000);
+    Facts.Digest had = night.digest();
+    Map<Facts, Integer> mostBytes =
+        Map.of(
+            term(3000, 1), 1000,
+            Witnesses.counted(1 << 20), 1000,
+            Facts.of(night.part(Deeds.NONE).beat()), 1000,
+            Facts.skipping("Unheard."), 1000,
+            wrong(99), 1500,
+            kill(3001), 10_000,
+            marker(3001), 10_000,
+            term(3001, 0), 30_000);
+
+    assertThat(size(had)).isLessThan(3000);
+    mostBytes.forEach(
+        (more, bytes) -> {
+          Facts mine = merge(night, more);
+          assertThat(size(mine.beyond(had))).isLessThan(bytes);
+          assertThat(merge(night, sent(mine.beyond(had)))).isEqualTo(mine).isNotEqualTo(night);
+        });
+  }
+
+  @Test
+  void anEndingGoesWithAllTheFactsOrNotAtAll() {
+    Facts gaveUp = merge(night(2), GAVE_UP);
+    Facts proven = merge(gaveUp, PROVEN);
+
+    assertThat(gaveUp.beyond(night(2).digest())).isEqualTo(gaveUp);
+    assertThat(proven.beyond(gaveUp.digest())).isEqualTo(proven);
+    assertThat(sent(proven.beyond(proven.digest())))
+        .isEqualTo(Facts.of(Phase.CLOSING, RunClock.ZERO));
+  }
+
+  @Test
+  void readingIsSavedOnlyWithOtherNews() {
+    Facts read = Facts.of(Reading.NONE.judging(1));
+
+    assertThat(read.substance()).isEqualTo(Facts.NONE.substance());
+    assertThat(merge(PROVEN, read).substance()).isNotEqualTo(PROVEN.substance());
+    assertThat(merge(Facts.NONE, read)).isEqualTo(read).isNotEqualTo(Facts.NONE);
+  }
+
+  @Test
+  void aForkIsFiledAgainWhenAFullerLossLacksIt() {
+    Facts forked = merge(term(1, 0), Facts.of(new Unanswered(List.of(new Heartbeat(10, 77, 10)))));
+    Facts known = merge(Facts.NONE, forked);
+    Transfer first = new Transfer(1, 3, 0, 1, 1, Outcome.COMMITTED, 4, false);
+    List<Exhibit.Slot> slots = List.of(new Exhibit.Slot("primary", true, null));
+    Facts fuller =
+        filed(new Exhibit.Loss(null, first, 7, 0, 9, new Finding.Lost(2, 2, true), slots));
+
+    assertThat(forked.fork()).isNotNull();
+    assertThat(merge(known, fuller).loss().orElseThrow())
+        .extracting(Exhibit.Loss::fork, Exhibit.Loss::first)
+        .containsExactly(forked.fork(), first);
+  }
+
+  /** With so many leaders, each after a fault on a third of a large fleet. */
+  private static Facts night(int faults) {
+    List<Transfer> marks =
+        LongStream.range(0, 64)
+            .mapToObj(stream -> new Transfer(stream, 1, 0, 1, 1, Outcome.COMMITTED, stream, false))
+            .toList();
+    Chain chain =
+        new Chain(
+            LongStream.rangeClosed(1, faults)
+                .mapToObj(id -> term(id, 0).part(Chain.NONE).terms().get(0))
+                .toList());
+    Markers markers =
+        new Markers(
+            LongStream.range(0, Math.min(faults, 1000))
+                .boxed()
+                .collect(Collectors.toMap(key -> key, key -> new Markers.Written(1, 0))));
+    return Stream.concat(
+            Stream.of(
+                Facts.of(chain),
+                Facts.of(markers),
+                Facts.of(new Unanswered(List.of(beat(0)))),
+                Witnesses.told(marks.stream().map(TransferId::of).toList(), marks),
+                Witnesses.testified("worker-1"),
+                Facts.of(PROGRESS),
+                Facts.of(HistoryCoverage.openedAt(PROGRESS)),
+                Facts.of(new Tails(Map.of("primary", "t"), beat(1))),
+                Facts.of(Deeds.of(Deeds.Step.HOOK_BEGUN)),
+                Facts.skipping("Passed over."),
+                wrong(5)),
+            IntStream.rangeClosed(Math.max(1, faults - 70), faults).mapToObj(FactsTest::kill))
+        .reduce(Facts.NONE, FactsTest::merge);
+  }
+
+  private static Facts kill(int number) {
+    return Facts.of(
+        Deeds.NONE.merge(
+            Deeds.of(
+                IntStream.rangeClosed(1, 300)
+                    .mapToObj(i -> Deed.begun(0, number, "worker-" + 3 * i, number, 0).seen(""))
+                    .toList())));
+  }
+
+  private static Facts marker(long key) {
+    return Facts.of(new Markers(Map.of(key, new Markers.Written(1, 0))));
+  }
+
+  private static Facts term(long id, long further) {
+    Chain.Term term = new Chain.Term(id, beat(10 * id - 10), beat(10 * id + further), null, null);
+    return Facts.of(new Chain(List.of(term)));
+  }
+
+  private static Facts wrong(long at) {
+    Exhibit.Change change = new Exhibit.Change(at, 1, "100", "104");
+    return filed(new Exhibit.Listing("primary", at - 1, at, List.of(), List.of(change)));
+  }
+
+  private static Facts filed(Exhibit exhibit) {
+    return Facts.filed(
+        List.of(new Filing(exhibit, Check.COMMITS, Instant.EPOCH, Instant.EPOCH, List.of())));
+  }
+
+  private static Heartbeat beat(long ordinal) {
+    return new Heartbeat(ordinal, ordinal, ordinal);
+  }
+
+  private static Facts merge(Facts some, Facts more) {
+    return some.merge(JUDGE, more, Instant.EPOCH);
+  }
+
+  private static Facts sent(Facts facts) {
+    return Json.MAPPER.readValue(Json.MAPPER.writeValueAsBytes(facts), Facts.class);
+  }
+
+  private static int size(Object message) {
+    return Json.MAPPER.writeValueAsBytes(message).length;
+  }
+}
