@@ -35,6 +35,8 @@ final class FleetSchedule extends RunSchedule {
 
   private static final long TROUBLE_MILLIS = 5000;
   private static final long PROMISE_NANOS = 10 * SECOND;
+  private static final long DEEDS_SPREAD_NANOS = 3 * SECOND;
+  private static final long WEIGHED_NANOS = 2 * SECOND;
   private static final int CLOSE_LAUNCHERS = 6;
 
   /** On any node, in a second. */
@@ -42,7 +44,7 @@ final class FleetSchedule extends RunSchedule {
 
   private static final long MOST_BYTES = 3_000_000;
 
-  /** Of its core, on any node, while a third of them are away. */
+  /** Of its core, on any node, soon after a third of them were hit. */
   private static final double MOST_BUSY = 0.7;
 
   /** What befalls the harness. Each but the first two hits a third of it, and the leader. */
@@ -135,17 +137,6 @@ final class FleetSchedule extends RunSchedule {
         Invariant.SETTLES,
         "led by " + leaders,
         report);
-    if (loadInTrouble != null) {
-      loadInTrouble
-          .byRole()
-          .forEach(
-              (role, node) ->
-                  require(
-                      node.busy() < MOST_BUSY,
-                      Invariant.SETTLES,
-                      "the busiest " + role + " is swamped",
-                      report));
-    }
     if (plant == null) {
       requirePass(report);
       require(
@@ -267,7 +258,7 @@ final class FleetSchedule extends RunSchedule {
       List<String> third = List.copyOf(drawn.subList(0, nodes.size() / 3));
       away.addAll(third);
       third.forEach(node -> harm(node, true));
-      nodes.forEach(node -> world.machine(node).reset());
+      world.after(DEEDS_SPREAD_NANOS, this::weighTrouble);
       world.after(plant == null ? 12 * SECOND : 40 * SECOND, this::mend);
     }
     if (plant != null) {
@@ -278,11 +269,29 @@ final class FleetSchedule extends RunSchedule {
     }
   }
 
+  /** By now most launchers have told what they did. A fleet that is swamped is slow to simulate. */
+  private void weighTrouble() {
+    nodes.forEach(node -> world.machine(node).reset());
+    world.after(
+        WEIGHED_NANOS,
+        () -> {
+          loadInTrouble = FleetLoad.of(world, spec, lastLeader, WEIGHED_NANOS);
+          loadInTrouble
+              .byRole()
+              .forEach(
+                  (role, node) ->
+                      require(
+                          node.busy() < MOST_BUSY,
+                          Invariant.SETTLES,
+                          "the busiest " + role + " is swamped",
+                          state(lastLeader)));
+        });
+  }
+
   /** A bug must be named without them, but a pass needs every log group. */
   private void mend() {
     if (!away.isEmpty()) {
       note("mended");
-      loadInTrouble = FleetLoad.of(world, spec, lastLeader, world.nowNanos() - troubleAt);
       nodes.stream().filter(away::contains).forEach(node -> harm(node, false));
       away.clear();
       mended = true;
