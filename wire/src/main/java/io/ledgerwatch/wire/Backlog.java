@@ -4,7 +4,7 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Bounds the bytes that wait in one process, on all of its connections: to be sent, or to be
- * answered. A queue takes another message only while it holds less than is still free. So peers
+ * answered. A share takes another message only while it holds less than is still free. So peers
  * that take nothing leave room for the others, and the total passes the limit by one message at
  * most for each thread. Thread-safe.
  */
@@ -28,7 +28,7 @@ final class Backlog {
   }
 
   /** The messages of one connection that wait for the same thing. */
-  final class Queue {
+  final class Share {
     private final AtomicLong own = new AtomicLong();
 
     boolean hasRoom() {

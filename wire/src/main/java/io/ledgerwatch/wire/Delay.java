@@ -14,7 +14,7 @@ import java.util.concurrent.TimeUnit;
 final class Delay extends ChannelInboundHandlerAdapter {
   private final String peer;
   private final Gate gate;
-  private final Backlog.Queue room;
+  private final Backlog.Share room;
   private final Queue<Held> held = new ArrayDeque<>();
 
   private record Held(Object frame, long dueNanos, Runnable gone) {}
@@ -22,7 +22,7 @@ final class Delay extends ChannelInboundHandlerAdapter {
   Delay(String peer, Gate gate, Backlog backlog) {
     this.peer = peer;
     this.gate = gate;
-    room = backlog.new Queue();
+    room = backlog.new Share();
   }
 
   @Override

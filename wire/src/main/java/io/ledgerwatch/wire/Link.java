@@ -28,7 +28,7 @@ final class Link {
 
   private final String peer;
   private final Gate gate;
-  private final Backlog.Queue unsent;
+  private final Backlog.Share unsent;
   private final EventLoop loop;
   private final Function<ChannelHandler, ChannelFuture> dial;
   private final Map<Long, Call> calls = new LinkedHashMap<>();
@@ -46,7 +46,7 @@ final class Link {
       Function<ChannelHandler, ChannelFuture> dial) {
     this.peer = peer;
     this.gate = gate;
-    unsent = backlog.new Queue();
+    unsent = backlog.new Share();
     this.loop = loop;
     this.dial = dial;
   }
