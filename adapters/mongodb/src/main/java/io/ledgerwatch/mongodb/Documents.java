@@ -3,9 +3,11 @@ package io.ledgerwatch.mongodb;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.ledgerwatch.api.kit.NamedRow;
+import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.regex.Pattern;
 import org.bson.BsonArray;
@@ -18,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A row is the document {@code {_id: name, value: ...}}. A balance is a number, so that it can be
- * summed in a shell. A document of any other shape reads as its JSON, which is no valid balance.
+ * summed in a shell, and a whole number of any type counts by its value, as it does in the server's
+ * own comparisons. A document of any other shape reads as its JSON, which is no valid balance.
  */
 final class Documents {
   static final String ID = "_id";
@@ -56,6 +59,12 @@ final class Documents {
       if (value.isInt64() || value.isInt32()) {
         return Long.toString(value.asNumber().longValue()).getBytes(UTF_8);
       }
+      Optional<BigDecimal> number = decimal(value).map(BigDecimal::stripTrailingZeros);
+      if (number
+          .filter(one -> one.scale() <= 0 && one.precision() - one.scale() < 20)
+          .isPresent()) {
+        return number.get().toPlainString().getBytes(UTF_8);
+      }
       if (value.isString() || value.isBinary()) {
         byte[] bytes =
             value.isString()
@@ -75,6 +84,16 @@ final class Documents {
     return NUMBER.matcher(text).matches() && new BigInteger(text).bitLength() < Long.SIZE
         ? OptionalLong.of(Long.parseLong(text))
         : OptionalLong.empty();
+  }
+
+  private static Optional<BigDecimal> decimal(BsonValue value) {
+    if (value.isDouble() && Double.isFinite(value.asDouble().getValue())) {
+      return Optional.of(new BigDecimal(value.asDouble().getValue()));
+    }
+    // Its own conversion refuses a negative zero.
+    return value.isDecimal128() && value.asDecimal128().getValue().isFinite()
+        ? Optional.of(new BigDecimal(value.asDecimal128().getValue().toString()))
+        : Optional.empty();
   }
 
   private static BsonValue encode(byte[] value) {

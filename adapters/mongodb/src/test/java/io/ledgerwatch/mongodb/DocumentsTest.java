@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.bson.BsonDocument;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DocumentsTest {
@@ -17,10 +18,32 @@ class DocumentsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"value: '100'", "value: 100.0", "value: 100, note: 1", "balance: 100"})
+  @ValueSource(
+      strings = {
+        "value: '100'",
+        "value: 100.5",
+        "value: NumberDecimal('100.01')",
+        "value: NaN",
+        "value: 1e30",
+        "value: 100, note: 1",
+        "balance: 100"
+      })
   void anEditThatKeepsTheNumberStillShows(String fields) {
     assertThat(Documents.value(BsonDocument.parse("{_id: 'a', " + fields + "}")))
         .asString(ISO_8859_1)
         .startsWith("{");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "100.0, 100",
+    "NumberDecimal(\"100.0000\"), 100",
+    "NumberDecimal(\"1E+2\"), 100",
+    "NumberDecimal(\"-0.00\"), 0"
+  })
+  void aWholeNumberOfAnyTypeIsABalance(String number, String balance) {
+    assertThat(Documents.value(BsonDocument.parse("{_id: 'a', value: " + number + "}")))
+        .asString(ISO_8859_1)
+        .isEqualTo(balance);
   }
 }

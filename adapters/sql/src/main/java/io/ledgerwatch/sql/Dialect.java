@@ -70,7 +70,7 @@ public interface Dialect {
       query.setLong(2, last);
       try (ResultSet row = query.executeQuery()) {
         while (row.next()) {
-          rows.add(table.key(row.getLong(1)), SqlTable.value(row.getString(2)));
+          rows.add(table.key(row.getLong(1)), table.read(row.getString(2)));
         }
       }
     }

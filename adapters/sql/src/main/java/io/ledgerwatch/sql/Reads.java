@@ -130,7 +130,7 @@ public record Reads(Dialect dialect) {
     try (query;
         ResultSet rows = query.executeQuery()) {
       while (rows.next()) {
-        into.merge(table.key(rows.getLong(1)), SqlTable.value(rows.getString(2)), Reads::both);
+        into.merge(table.key(rows.getLong(1)), table.read(rows.getString(2)), Reads::both);
       }
     } catch (SQLException e) {
       if (!dialect.lacksTable(connection, e)) {

@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
+import java.math.BigDecimal;
 import java.util.Locale;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +17,10 @@ public enum SqlTable {
   ACCOUNT(Keys.ACCOUNTS, "balance"),
   RECEIPT(Keys.RECEIPTS, "body"),
   MARKER(Keys.MARKERS, "body");
+
+  /** A number in any spelling that a numeric column gives. Its exponent is a float's at most. */
+  private static final Pattern NUMBER =
+      Pattern.compile("-?[0-9]+(\\.[0-9]*)?([eE][-+]?[0-9]{1,3})?");
 
   private final int number;
   private final String column;
@@ -49,6 +55,35 @@ public enum SqlTable {
   /** A column's text as a row's value. SQL's NULL is a value too, and is no balance. */
   public static byte[] value(@Nullable String text) {
     return (text == null ? "NULL" : text).getBytes(UTF_8);
+  }
+
+  /**
+   * The value of one of this table's rows. A balance counts by its value, whatever type its column
+   * has been given: {@code 995.0000} is {@code 995}, and a fraction stays, and is no balance.
+   */
+  public byte[] read(@Nullable String text) {
+    byte[] value = value(text);
+    return isAsRead(value, 0, value.length) ? value : value(plain(new String(value, UTF_8)));
+  }
+
+  /** Whether {@link #read} would surely leave some text as it is. */
+  public boolean isAsRead(byte[] text, int from, int length) {
+    if (this != ACCOUNT) {
+      return true;
+    }
+    for (int at = from; at < from + length; at++) {
+      if (text[at] < '0' || text[at] > '9') {
+        return false;
+      }
+    }
+    return length < 2 || text[from] != '0';
+  }
+
+  /** The shortest spelling of a number with no exponent. Other text stays as it is. */
+  public static String plain(String text) {
+    return NUMBER.matcher(text).matches()
+        ? new BigDecimal(text).stripTrailingZeros().toPlainString()
+        : text;
   }
 
   /** Its name within the schema. */

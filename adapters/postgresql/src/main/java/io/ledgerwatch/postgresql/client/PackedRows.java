@@ -1,6 +1,7 @@
 package io.ledgerwatch.postgresql.client;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.sql.Sql;
@@ -44,7 +45,7 @@ final class PackedRows {
     PostgresServer.limit(connection, PAGE_TIME);
     Page page = page(connection, PACK.formatted("", select), first, last);
     if (page.count > 0 && page.type() != BIGINT && page.type() != TEXT) {
-      // A follower's column may have any type, and a cast to a number would hide a fraction.
+      // A column may have any type, and a cast to a number would hide a fraction.
       page = page(connection, PACK.formatted("::text", select), first, last);
     }
     PostgresServer.limit(connection, Duration.ofMillis(usualMillis));
@@ -83,7 +84,12 @@ final class PackedRows {
       } else if (numbers) {
         rows.values().add(Long.toString(values.getLong()).getBytes(US_ASCII));
       } else {
-        rows.values().add(values.array(), values.arrayOffset() + values.position(), length);
+        int at = values.arrayOffset() + values.position();
+        if (table.isAsRead(values.array(), at, length)) {
+          rows.values().add(values.array(), at, length);
+        } else {
+          rows.values().add(table.read(new String(values.array(), at, length, UTF_8)));
+        }
         values.position(values.position() + length);
       }
     }

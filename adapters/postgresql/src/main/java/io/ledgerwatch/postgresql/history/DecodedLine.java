@@ -38,7 +38,7 @@ record DecodedLine(@Nullable Row before, @Nullable Row after) {
         id = text(word.group(3));
       } else if (word.group(2).equals(table.column())
           && !word.group(3).equals("unchanged-toast-datum")) {
-        value = SqlTable.value(text(word.group(3)));
+        value = table.read(text(word.group(3)));
       }
     }
     return new DecodedLine(before, after);
@@ -46,7 +46,7 @@ record DecodedLine(@Nullable Row before, @Nullable Row after) {
 
   private static long key(SqlTable table, String id) {
     try {
-      return table.key(Long.parseLong(id));
+      return table.key(Long.parseLong(SqlTable.plain(id)));
     } catch (NumberFormatException e) {
       return table.key(-1 - Integer.toUnsignedLong(id.hashCode()));
     }
