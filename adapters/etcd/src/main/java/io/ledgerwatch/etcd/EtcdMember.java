@@ -9,6 +9,7 @@ import io.grpc.Status;
 import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.Values;
+import io.ledgerwatch.api.kit.Answerers;
 import io.ledgerwatch.api.kit.BlockingStore;
 import io.ledgerwatch.api.kit.Feed;
 import io.ledgerwatch.api.kit.Member;
@@ -22,6 +23,7 @@ final class EtcdMember implements Member {
   private final EtcdConnection connection;
   private final KeySpace keys;
   private final @Nullable ProgressRequests trusted;
+  private final Answerers answerers = new Answerers();
 
   EtcdMember(EtcdConnection connection, KeySpace keys, @Nullable ProgressRequests trusted) {
     this.connection = connection;
@@ -41,18 +43,24 @@ final class EtcdMember implements Member {
   @Override
   public CopyState state() {
     ResponseHeader header = header();
-    String life = connection.startTime();
+    String started = connection.startTime();
+    // A proxy may take the page of metrics from another member.
+    String life = started.isEmpty() ? "" : started + " " + Long.toHexString(header.getMemberId());
     return new CopyState(
         life,
         header.getRaftTerm() + " " + life,
         Long.toHexString(header.getClusterId()) + " " + Long.toHexString(header.getMemberId()),
-        0);
+        0,
+        answerers.balances());
   }
 
   private ResponseHeader header() {
     RangeRequest probe =
         RangeRequest.newBuilder().setKey(keys.key("")).setSerializable(true).build();
-    return connection.call(KVGrpc.getRangeMethod(), probe, EtcdConnection.QUICK).getHeader();
+    ResponseHeader header =
+        connection.call(KVGrpc.getRangeMethod(), probe, EtcdConnection.QUICK).getHeader();
+    answerers.note(Long.toHexString(header.getMemberId()));
+    return header;
   }
 
   @Override

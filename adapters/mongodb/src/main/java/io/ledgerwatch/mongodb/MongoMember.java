@@ -2,6 +2,7 @@ package io.ledgerwatch.mongodb;
 
 import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.api.kit.Answerers;
 import io.ledgerwatch.api.kit.BlockingStore;
 import io.ledgerwatch.api.kit.Feed;
 import io.ledgerwatch.api.kit.Member;
@@ -23,6 +24,7 @@ final class MongoMember implements Member {
 
   private final Client client;
   private final DroppedSnapshots dropped;
+  private final Answerers answerers = new Answerers();
   private volatile Map.Entry<String, String> tableInLife = Map.entry("", "");
   private volatile long reached;
 
@@ -57,13 +59,14 @@ final class MongoMember implements Member {
     BsonDocument hello = client.run(Client.ADMIN, new BsonDocument("hello", new BsonInt32(1)));
     String life =
         hello.getDocument("topologyVersion").getObjectId("processId").getValue().toHexString();
+    answerers.note(life);
     if (!hello.containsKey("lastWrite")) {
       throw new StoreException(StoreException.Kind.UNAVAILABLE, client + " is not in the set now");
     }
     long term = hello.getDocument("lastWrite").getDocument("opTime").getNumber("t").longValue();
     // 6.0 serves no snapshot from before its last start.
-    return new CopyState(
-        life, life + " " + term, ReplicaSet.isSixZero(hello) ? life : table(life), 0);
+    String history = ReplicaSet.isSixZero(hello) ? life : table(life);
+    return new CopyState(life, life + " " + term, history, 0, answerers.balances());
   }
 
   /**

@@ -1,21 +1,34 @@
 package io.ledgerwatch.sql;
 
 import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.api.kit.Answerers;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Connections to one server, opened when needed and kept for the next call. The callers' threads
  * bound their number. Nothing is ever tried twice, and a server that is down fails a call at once.
+ *
+ * <p>Each connection is asked which server it has reached. Once one reaches another, those to the
+ * first are given up, so that calls do not go back and forth between the two.
  */
 public final class Connections implements AutoCloseable {
   private final String server;
   private final Opener opener;
   private final Deque<Connection> idle = new ArrayDeque<>();
+  private final String whoQuery;
+  private final Answerers answerers = new Answerers();
+
+  /** The open connections that may be kept. */
+  private final Set<Connection> current = Collections.newSetFromMap(new IdentityHashMap<>());
+
   private boolean closed;
 
   /** Makes a connection in auto-commit mode, with timeouts, ready for use. */
@@ -28,8 +41,14 @@ public final class Connections implements AutoCloseable {
     T on(Connection connection) throws SQLException;
   }
 
-  /** {@code server} names it in error messages. */
-  public Connections(String server, Opener opener) {
+  /**
+   * Opens nothing yet.
+   *
+   * @param server names it in error messages
+   * @param whoQuery gives text that differs between any two servers
+   */
+  public Connections(String server, String whoQuery, Opener opener) {
+    this.whoQuery = whoQuery;
     this.server = server;
     this.opener = opener;
   }
@@ -53,7 +72,7 @@ public final class Connections implements AutoCloseable {
   public Connection take() {
     Connection kept = poll();
     try {
-      return kept == null ? opener.open() : kept;
+      return kept == null ? open() : kept;
     } catch (SQLException e) {
       throw failed(e);
     }
@@ -62,10 +81,11 @@ public final class Connections implements AutoCloseable {
   /** Keeps a sound connection, and closes any other. */
   public void giveBack(Connection connection, boolean sound) {
     synchronized (this) {
-      if (sound && !closed) {
+      if (sound && !closed && current.contains(connection)) {
         idle.push(connection);
         return;
       }
+      current.remove(connection);
     }
     discard(connection);
   }
@@ -98,17 +118,45 @@ public final class Connections implements AutoCloseable {
     dropIdle();
   }
 
+  /** Which servers its connections have reached. */
+  public Answerers answerers() {
+    return answerers;
+  }
+
+  private Connection open() throws SQLException {
+    Connection connection = opener.open();
+    String who;
+    try {
+      who = Sql.text(connection, whoQuery).orElse("");
+    } catch (SQLException e) {
+      discard(connection);
+      throw e;
+    }
+    List<Connection> others = List.of();
+    synchronized (this) {
+      if (answerers.note(who) && !answerers.balances()) {
+        others = takeIdle();
+        current.clear();
+      }
+      current.add(connection);
+    }
+    others.forEach(Connections::discard);
+    return connection;
+  }
+
   private synchronized @Nullable Connection poll() {
     return idle.poll();
   }
 
   private void dropIdle() {
-    List<Connection> dropped;
-    synchronized (this) {
-      dropped = List.copyOf(idle);
-      idle.clear();
-    }
-    dropped.forEach(Connections::discard);
+    takeIdle().forEach(Connections::discard);
+  }
+
+  private synchronized List<Connection> takeIdle() {
+    List<Connection> taken = List.copyOf(idle);
+    idle.clear();
+    taken.forEach(current::remove);
+    return taken;
   }
 
   /** Closes a connection that may be broken. */

@@ -26,13 +26,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Notes who leads the store, what its members log and who acknowledged a bad transfer, on threads
- * of its own. A line gets the time at which it is read, which needs no store's format, and which a
- * shifted clock does not change.
+ * Notes who leads the store, which releases its members run, what they log and who acknowledged a
+ * bad transfer, on threads of its own. A line gets the time at which it is read, which needs no
+ * store's format, and which a shifted clock does not change.
  */
 final class Chronicler implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Chronicler.class);
   private static final long LEADER_MILLIS = 1000;
+  private static final long MEMBERS_MILLIS = 5000;
   private static final long LOG_MILLIS = 100;
 
   /** Of each finding. */
@@ -48,7 +49,7 @@ final class Chronicler implements AutoCloseable {
   private final Set<TransferId> answered = ConcurrentHashMap.newKeySet();
   private final Map<String, Long> offsets = new HashMap<>();
   private final ScheduledExecutorService threads =
-      Executors.newScheduledThreadPool(3, Threads.daemons("chronicle"));
+      Executors.newScheduledThreadPool(4, Threads.daemons("chronicle"));
 
   Chronicler(Deployment deployment, Reporter reporter) {
     this.deployment = deployment;
@@ -62,6 +63,9 @@ final class Chronicler implements AutoCloseable {
     if (deployment.site().first()) {
       StoreControl store = deployment.control();
       every(LEADER_MILLIS, () -> askLeader(store));
+      var unused =
+          threads.scheduleWithFixedDelay(
+              this::askMembers, MEMBERS_MILLIS, MEMBERS_MILLIS, TimeUnit.MILLISECONDS);
     }
     every(LEADER_MILLIS, this::askWorkers);
   }
@@ -84,6 +88,16 @@ final class Chronicler implements AutoCloseable {
       chronicle.leader(store.leader().orElse(null), asked);
     } catch (RuntimeException membersAreDown) {
       chronicle.leader(null, asked);
+    }
+  }
+
+  /** Whether they are one cluster is judged at the start and at the end. */
+  private void askMembers() {
+    try {
+      var unused = deployment.store().identify();
+      reporter.coverage(Coverages.by(deployment));
+    } catch (RuntimeException e) {
+      LOG.debug("The members are asked again at the next look", e);
     }
   }
 

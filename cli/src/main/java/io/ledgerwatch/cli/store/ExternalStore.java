@@ -5,6 +5,7 @@ import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreAdapter;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.StoreSettings;
+import io.ledgerwatch.api.kit.Pool;
 import io.ledgerwatch.api.kit.Ports;
 import io.ledgerwatch.cli.fault.Equipment;
 import io.ledgerwatch.cli.fault.MemberProbe;
@@ -20,9 +21,8 @@ import io.ledgerwatch.wire.Network;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.LinkedHashMap;
+import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -40,13 +40,14 @@ public final class ExternalStore implements RunStore, MemberProbe {
   private static final Logger LOG = LoggerFactory.getLogger(ExternalStore.class);
   private static final Duration TO_ANSWER = Duration.ofSeconds(2);
 
+  private static final int QUESTIONS_FOR_A_BALANCER = 4;
+
   private final Plan plan;
   private final StoreAdapter adapter;
   private final @Nullable ThrowawayCluster throwaway;
   private final StoreSettings settings;
 
-  /** By endpoint, as each first answered. */
-  private final Map<String, MemberInfo> members = new LinkedHashMap<>();
+  private final Roster roster = new Roster();
 
   /** Opened for the first fault whose effect has to be seen. */
   private @Nullable Store watched;
@@ -112,7 +113,8 @@ public final class ExternalStore implements RunStore, MemberProbe {
     if (throwaway != null) {
       throwaway.start(equipment, supervisor);
     }
-    Optional<String> objection = identify();
+    Optional<String> objection =
+        (throwaway == null ? findBalancer() : Optional.<String>empty()).or(this::identify);
     if (objection.isPresent()) {
       throw new UsageException("store.endpoints: " + objection.get());
     }
@@ -123,16 +125,27 @@ public final class ExternalStore implements RunStore, MemberProbe {
 
   @Override
   public Optional<String> identify() {
-    if (members.size() < settings.endpoints().size()) {
-      Adapters.asking("store", () -> adapter.members(settings))
-          .forEach(member -> members.putIfAbsent(member.endpoint(), member));
-    }
+    roster.hear(askMembers());
     return Identities.objection(members());
   }
 
   @Override
   public List<MemberInfo> members() {
-    return List.copyOf(members.values());
+    return roster.members();
+  }
+
+  private List<MemberInfo> askMembers() {
+    return Adapters.asking("store", () -> adapter.members(settings));
+  }
+
+  /** The questions are open at once, so that a balancer has cause to spread them. */
+  private Optional<String> findBalancer() {
+    return Identities.balancing(
+        Pool.askEach(Collections.nCopies(QUESTIONS_FOR_A_BALANCER, this), ExternalStore::askMembers)
+            .values()
+            .stream()
+            .flatMap(List::stream)
+            .toList());
   }
 
   @Override

@@ -28,6 +28,23 @@ public final class Identities {
     return Optional.empty();
   }
 
+  /** Why an endpoint is no single member, if answers that it gave together show that. */
+  static Optional<String> balancing(List<MemberInfo> answers) {
+    return answers.stream()
+        .flatMap(
+            one ->
+                answers.stream()
+                    .filter(
+                        other ->
+                            other.endpoint().equals(one.endpoint())
+                                && !other.identity().equals(one.identity()))
+                    .map(
+                        other ->
+                            "%s leads to several servers (%s, and %s); list each server itself, and no balancer"
+                                .formatted(one.endpoint(), one.identity(), other.identity())))
+        .findFirst();
+  }
+
   /** Whether one server answers in both lists. */
   public static boolean overlap(List<MemberInfo> some, List<MemberInfo> others) {
     return some.stream()

@@ -24,6 +24,35 @@ class MembersTest {
   }
 
   @Test
+  void anEndpointThatAnswersAsTwoMembersAtOnceIsABalancer() {
+    MemberInfo one = member("a:1", "x", "m1");
+    MemberInfo other = member("b:1", "x", "m2");
+
+    assertThat(Identities.balancing(List.of(one, other, one, other))).isEmpty();
+    assertThat(Identities.balancing(List.of(one, other, one, member("b:1", "x", "m3"))))
+        .hasValueSatisfying(
+            text -> assertThat(text).contains("b:1 leads to several servers (m2, and m3)"));
+  }
+
+  @Test
+  void aMemberIsListedWithEachReleaseAndSettingThatItHasHad() {
+    Roster roster = new Roster();
+    MemberInfo old = new MemberInfo("a:1", "x", "m1", "Db 7", Map.of("fsync", "on", "level", "3"));
+    MemberInfo upgraded =
+        new MemberInfo("a:1", "x", "m1 again", "Db 8", Map.of("fsync", "off", "level", "3"));
+    List.of(old, old, upgraded, upgraded).forEach(one -> roster.hear(List.of(one)));
+
+    assertThat(roster.members())
+        .containsExactly(
+            new MemberInfo(
+                "a:1",
+                "x",
+                "m1",
+                "Db 7, then Db 8",
+                Map.of("fsync", "on, then off", "level", "3")));
+  }
+
+  @Test
   void aThrowawayMemberInheritsNoVariableThatConfiguresADatabase() {
     Set<String> variables =
         Set.of("PATH", "ETCD_CONFIG_FILE", "ETCD_UNSUPPORTED_ARCH", "PGDATA", "MY_DB_DIR");

@@ -182,7 +182,8 @@ public final class Binlog implements FeedSource, AutoCloseable {
     return connections.call(
         connection -> {
           CopyState state = tokens(connection);
-          return state.begunAt(transfer.through(connection, domain(connection), state.life()));
+          return state.begunAt(
+              transfer.through(connection, domain(connection), state.life().split(" ", 2)[0]));
         });
   }
 
@@ -191,14 +192,14 @@ public final class Binlog implements FeedSource, AutoCloseable {
     return Sql.list(
             connection,
             row -> {
-              String life = row.getString(1);
+              String life = row.getString(1) + " " + connections.answerers().last();
               String tail = life + " " + row.getString(2);
               return new CopyState(
                   life,
                   tail,
                   row.getString(3),
                   0,
-                  false,
+                  connections.answerers().balances(),
                   landmarks.breaks(),
                   CopyState.NOT_RECORDED);
             },
@@ -213,6 +214,12 @@ public final class Binlog implements FeedSource, AutoCloseable {
   public long newest() {
     return connections.call(
         connection -> {
+          if (connections.answerers().balances()) {
+            throw new StoreException(
+                StoreException.Kind.UNAVAILABLE,
+                server.endpoint()
+                    + " leads to several nodes in turn, each with a binlog of its own");
+          }
           if (!MariaServer.isReady(connection)) {
             throw new StoreException(
                 StoreException.Kind.UNAVAILABLE, server.endpoint() + " is not in the cluster now");

@@ -128,8 +128,10 @@ final class BinlogFeed extends BinaryLogClient.AbstractLifecycleListener impleme
             server.login().password()) {
           @Override
           protected void setupConnection() throws IOException {
-            channel.write(new QueryCommand(MariaServer.SESSION));
-            checkError(channel.read());
+            for (String statement : MariaServer.SESSION) {
+              channel.write(new QueryCommand(statement));
+              checkError(channel.read());
+            }
             super.setupConnection();
           }
         };

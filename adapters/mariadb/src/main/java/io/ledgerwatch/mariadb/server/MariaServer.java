@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mariadb.jdbc.Configuration;
 import org.mariadb.jdbc.Driver;
@@ -38,18 +39,23 @@ public record MariaServer(
    * a session, or change what a statement means. What is in the comment runs only on a release that
    * is supported, so that another can be refused by its name.
    */
-  public static final String SESSION =
-      """
+  public static final List<String> SESSION =
+      List.of(
+          """
       SET SESSION sql_mode = 'STRICT_ALL_TABLES,NO_ENGINE_SUBSTITUTION', autocommit = ON,
         sql_select_limit = 18446744073709551615, max_join_size = 18446744073709551615,
         sql_big_selects = ON, sql_safe_updates = OFF, completion_type = NO_CHAIN,
         unique_checks = ON, foreign_key_checks = ON, group_concat_max_len = 1048576,
         time_zone = '+00:00', lc_messages = 'en_US', wait_timeout = 28800, net_read_timeout = 30,
         net_write_timeout = 60, lock_wait_timeout = 86400, innodb_lock_wait_timeout = 50
-        /*M!101100 , tx_read_only = OFF, max_statement_time = 0, query_cache_type = OFF,
+        /*M!101100 , max_statement_time = 0, query_cache_type = OFF,
         idle_transaction_timeout = 0, idle_readonly_transaction_timeout = 0,
         idle_write_transaction_timeout = 0, max_session_mem_used = 9223372036854775807,
-        tmp_disk_table_size = 18446744073709551615, big_tables = OFF, sql_buffer_result = OFF */""";
+        tmp_disk_table_size = 18446744073709551615, sql_buffer_result = OFF */""",
+          "SET SESSION TRANSACTION READ WRITE");
+
+  /** It needs no table, so a node that is not ready answers too. */
+  private static final String WHO = "SELECT md5(concat_ws(' ', @@hostname, @@port, @@datadir))";
 
   private static final int CONNECT_MILLIS = 2000;
 
@@ -87,8 +93,7 @@ public record MariaServer(
         () -> {
           Connection connection = connect(limit);
           try {
-            Sql.execute(connection, SESSION);
-            for (String statement : setUp) {
+            for (String statement : Stream.concat(SESSION.stream(), Stream.of(setUp)).toList()) {
               Sql.execute(connection, statement);
             }
             return connection;
@@ -97,7 +102,7 @@ public record MariaServer(
             throw e;
           }
         };
-    return new Connections(endpoint.toString(), new Backoff(opener, System::nanoTime));
+    return new Connections(endpoint.toString(), WHO, new Backoff(opener, System::nanoTime));
   }
 
   /** Does some work on a connection of its own. */

@@ -6,6 +6,7 @@ import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.kit.Endpoint;
 import io.ledgerwatch.api.kit.Options.Login;
 import io.ledgerwatch.sql.Connections;
+import io.ledgerwatch.sql.Sql;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URLEncoder;
@@ -46,6 +47,12 @@ public final class PostgresServer implements AutoCloseable {
    */
   private static final int LOCAL_WINDOW_BYTES = 64 << 10;
 
+  /** For all but the load: a snapshot, a feed or the making of a slot may take minutes. */
+  private static final String UNLIMITED = " -c statement_timeout=0";
+
+  /** No two servers start in the same microsecond. */
+  private static final String WHO = "SELECT extract(epoch FROM pg_postmaster_start_time())::text";
+
   private final Endpoint endpoint;
   private final PostgresOptions options;
   private final SchemaNames layout;
@@ -66,7 +73,7 @@ public final class PostgresServer implements AutoCloseable {
     properties.setProperty("connectTimeout", Long.toString(QUICK.toSeconds()));
     properties.setProperty("socketTimeout", Long.toString(QUICK.toSeconds()));
     TlsSockets.configure(options.all(), properties);
-    reads = connections("read committed", " -c statement_timeout=0");
+    reads = connections("read committed", UNLIMITED);
     writes = connections(options.isolation(), "");
   }
 
@@ -108,7 +115,7 @@ public final class PostgresServer implements AutoCloseable {
 
   /** Connections of the caller's own, each of which the server ends after two idle minutes. */
   public Connections expiring() {
-    return connections("read committed", " -c statement_timeout=0 -c idle_session_timeout=2min");
+    return connections("read committed", UNLIMITED + " -c idle_session_timeout=2min");
   }
 
   public <T extends @Nullable Object> T call(Duration silence, Connections.Work<T> work) {
@@ -140,7 +147,8 @@ public final class PostgresServer implements AutoCloseable {
     }
     return connect(
         own,
-        " -c default_transaction_isolation=read\\ committed -c statement_timeout=0"
+        " -c default_transaction_isolation=read\\ committed"
+            + UNLIMITED
             + " -c wal_sender_timeout="
             + senderTimeout.toMillis());
   }
@@ -153,7 +161,8 @@ public final class PostgresServer implements AutoCloseable {
 
   private Connections connections(String isolation, String more) {
     String session = " -c default_transaction_isolation=" + isolation.replace(" ", "\\ ") + more;
-    return new Connections("PostgreSQL at " + endpoint, () -> connect(new Properties(), session));
+    return new Connections(
+        "PostgreSQL at " + endpoint, WHO, () -> connect(new Properties(), session));
   }
 
   private Connection connect(Properties own, String session) throws SQLException {
@@ -161,7 +170,17 @@ public final class PostgresServer implements AutoCloseable {
     own.setProperty("options", SESSION + session);
     String url =
         "jdbc:postgresql://" + endpoint + "/" + URLEncoder.encode(layout.database(), UTF_8);
-    return Objects.requireNonNull(new Driver().connect(url, own));
+    Connection connection = Objects.requireNonNull(new Driver().connect(url, own));
+    try {
+      // An earlier release would refuse it among the options.
+      if (session.contains(UNLIMITED) && connection.getMetaData().getDatabaseMajorVersion() >= 17) {
+        Sql.execute(connection, "SET transaction_timeout = 0");
+      }
+      return connection;
+    } catch (SQLException e) {
+      Connections.discard(connection);
+      throw e;
+    }
   }
 
   /** Work with no result. */

@@ -35,7 +35,6 @@ public final class SlotGuard {
         END IF;
         SET application_name = '{slot}_guard';
         SET client_connection_check_interval = 0;
-        PERFORM set_config(name, '0', false) FROM pg_settings WHERE name = 'transaction_timeout';
         LOOP
           IF pg_try_advisory_xact_lock(hashtext('{slot}'), {lock}) THEN
             there := EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = '{slot}');

@@ -1,0 +1,64 @@
+package io.ledgerwatch.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.lang.reflect.Proxy;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+
+class ConnectionsTest {
+  private final Deque<String> servers = new ArrayDeque<>();
+  private final Connections connections =
+      new Connections("proxy", "who", () -> to(servers.remove()));
+
+  @Test
+  void onceAnEndpointHasMovedOnNoCallReachesTheServerBefore() {
+    servers.addAll(List.of("a", "a", "b", "b"));
+    Connection busy = connections.take();
+    Connection alsoBusy = connections.take();
+    Connection moved = connections.take();
+    List.of(moved, busy, alsoBusy).forEach(each -> connections.giveBack(each, true));
+
+    assertThat(List.of(connections.take(), connections.take()))
+        .map(Object::toString)
+        .containsOnly("b");
+    assertThat(connections.answerers().balances()).isFalse();
+  }
+
+  @Test
+  void aServerThatComesBackAfterAnotherShowsABalancer() {
+    servers.addAll(List.of("a", "b", "a", "b"));
+    List<Connection> all =
+        List.of(connections.take(), connections.take(), connections.take(), connections.take());
+    all.forEach(each -> connections.giveBack(each, true));
+
+    assertThat(connections.answerers().balances()).isTrue();
+    assertThat(List.of(connections.take(), connections.take()))
+        .as("kept, as any new one could be either")
+        .map(Object::toString)
+        .containsExactly("b", "a");
+  }
+
+  /** A connection that answers any query with one row: its server's name. */
+  private static Connection to(String server) {
+    boolean[] read = {false};
+    ResultSet row =
+        fake(ResultSet.class, call -> call.equals("next") ? (Object) (read[0] ^= true) : server);
+    PreparedStatement query = fake(PreparedStatement.class, call -> row);
+    return fake(Connection.class, call -> call.equals("toString") ? server : query);
+  }
+
+  private static <T> T fake(Class<T> type, Function<String, Object> answers) {
+    return type.cast(
+        Proxy.newProxyInstance(
+            ConnectionsTest.class.getClassLoader(),
+            new Class<?>[] {type},
+            (self, method, arguments) -> answers.apply(method.getName())));
+  }
+}
