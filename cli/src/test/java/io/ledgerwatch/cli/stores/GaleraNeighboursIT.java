@@ -9,6 +9,7 @@ import static org.awaitility.Awaitility.await;
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.api.LatestRows;
 import io.ledgerwatch.api.Mishaps;
 import io.ledgerwatch.api.Snapshots;
 import io.ledgerwatch.api.Store;
@@ -185,6 +186,35 @@ class GaleraNeighboursIT {
             + "ALTER TABLE account DROP note");
     long end = beat();
     patiently(() -> assertThat(history("primary", end)).containsExactly((end - 2) + ": 3 100>105"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ADD note text COMPRESSED DEFAULT (repeat('x', 500)), ADD more varchar(9) COMPRESSED FIRST",
+        "MODIFY balance decimal(20,4), ADD note bigint",
+        "MODIFY balance double"
+      })
+  void norDoesAColumnOfAnotherType(String change) throws Exception {
+    sql("ALTER TABLE marker MODIFY body varchar(200) COMPRESSED");
+    sql("ALTER TABLE account " + change + ";" + EDIT.formatted(5));
+    long end = beat();
+
+    patiently(() -> assertThat(history("primary", end)).containsExactly((end - 1) + ": 3 100>105"));
+    LatestRows now = store.readLatest(new long[] {3, Keys.of(Keys.MARKERS, 1)}).join();
+    assertThat(text(now.values().get(0))).isEqualTo("105");
+    List<String> beats = new ArrayList<>();
+    store
+        .history()
+        .orElseThrow()
+        .changes(
+            "primary",
+            KeyRange.table(Keys.MARKERS),
+            end - 1,
+            end,
+            page -> beats.add(text(page.after().get(0))))
+        .join();
+    assertThat(beats).containsExactly(text(now.values().get(1)));
   }
 
   @Test

@@ -31,6 +31,7 @@ final class CommitEvents {
   private final Writes writes = new Writes();
   private boolean lacksRows;
   private boolean hasStatements;
+  private boolean undecoded;
 
   CommitEvents(String database, Function<TableMapEventData, List<String>> presentColumns) {
     this.database = database;
@@ -63,9 +64,9 @@ final class CommitEvents {
     }
   }
 
-  /** An event that cannot be decoded matters only in a commit that writes to the run's tables. */
+  /** Takes an event that cannot be decoded, and so may be anything. */
   void unreadable() {
-    lacksRows |= !writes.reach().isEmpty();
+    undecoded = true;
   }
 
   /** Whether rows with this table id are the run's, and can be read. */
@@ -79,17 +80,20 @@ final class CommitEvents {
 
   /** Whether it has, or may have, changes to the run's tables that its events do not give. */
   boolean lacksRows() {
-    return lacksRows;
+    return lacksRows || (undecoded && !writes.reach().isEmpty());
   }
 
-  /** Whether only a view, trigger or function could have taken its statements to those tables. */
+  /**
+   * Whether only a view, trigger or function could have taken its statements to those tables, or
+   * only what could not be decoded.
+   */
   boolean isOthersText() {
-    return hasStatements && writes.reach().isEmpty();
+    return (hasStatements || undecoded) && writes.reach().isEmpty();
   }
 
   /** Whether it surely changes no balance and no receipt. */
   boolean writesOnlyMarkers() {
-    return !hasStatements && Set.of(SqlTable.MARKER).containsAll(writes.reach());
+    return !hasStatements && !undecoded && Set.of(SqlTable.MARKER).containsAll(writes.reach());
   }
 
   List<Change> changes() {

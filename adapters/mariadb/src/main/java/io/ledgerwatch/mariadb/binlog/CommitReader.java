@@ -62,6 +62,9 @@ final class CommitReader {
   /** Whether the numbers have run on across a crash, and no position stands for the break yet. */
   private boolean breakOwed;
 
+  /** Whether the start or the end of a commit may have gone undecoded since the previous one. */
+  private boolean lostTrack;
+
   record Commit(long position, List<Change> changes) {}
 
   @SuppressWarnings("ArrayRecordComponent") // Compared by its contents.
@@ -122,12 +125,17 @@ final class CommitReader {
       open = null; // A crash may have cut the last commit short.
       rotate(rotate.getBinlogFilename(), (header.getFlags() & ARTIFICIAL) != 0);
     } else if (data instanceof MariadbGtidEventData gtid) {
+      // The library reads the domain as a signed number.
+      gtid.setDomainId(Integer.toUnsignedLong((int) gtid.getDomainId()));
+      lostTrack |= open != null && !open.events.writes().reach().isEmpty();
       String label = gtid.getDomainId() + "-" + header.getServerId() + "-" + gtid.getSequence();
       boolean counts =
           gtid.getDomainId() != domain || begin(gtid.getSequence(), header.getPosition());
       open = counts ? new Open(gtid, label, gatherers.get()) : null;
     } else if (header.getEventType() == EventType.STOP) {
       stopped = true;
+    } else if (header.getEventType() == EventType.UNKNOWN) {
+      unreadable();
     } else if (open == null) {
       return Optional.empty();
     } else if (data instanceof XidEventData
@@ -137,8 +145,6 @@ final class CommitReader {
       Open ended = open;
       open = null;
       return ended.gtid.getDomainId() == domain ? end(ended) : endLocal(ended);
-    } else if (header.getEventType() == EventType.UNKNOWN) {
-      unreadable();
     } else {
       open.events.accept(data);
     }
@@ -147,7 +153,9 @@ final class CommitReader {
 
   /** To be called in place of {@link #accept} for an event that cannot be decoded. */
   void unreadable() {
-    if (open != null) {
+    if (open == null) {
+      lostTrack = true;
+    } else {
       open.events.unreadable();
     }
   }
@@ -194,6 +202,8 @@ final class CommitReader {
     }
     boolean unbroken = !restarted;
     boolean lost = fileGone;
+    boolean unread = lostTrack;
+    lostTrack = false;
     crashed = false;
     restarted = false;
     fileGone = false;
@@ -211,7 +221,7 @@ final class CommitReader {
     // A running server skips the number of a statement that logs nothing, such as DDL with no
     // effect. One that was away may have been sent the rows of those numbers, and not the commits.
     if (sequence > delivered + 1 && unbroken) {
-      omissions.add(new Omissions.Blank(delivered + 1, sequence - 1, false, anchor));
+      omissions.add(new Omissions.Blank(delivered + 1, sequence - 1, unread, anchor));
     } else if (sequence > delivered + 1) {
       addGap(delivered + 1, sequence - 1, !lost);
     }

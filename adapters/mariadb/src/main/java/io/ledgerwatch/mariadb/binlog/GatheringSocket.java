@@ -4,6 +4,8 @@ import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.Socket;
+import java.net.SocketException;
+import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 
@@ -22,7 +24,13 @@ final class GatheringSocket extends Socket {
         if (available() == 0) {
           LockSupport.parkNanos(GATHER.toNanos());
         }
-        return super.read(into, from, most);
+        try {
+          return super.read(into, from, most);
+        } catch (SocketTimeoutException e) {
+          // Inside an event the client would take this for a bad one, and read its buffer again.
+          GatheringSocket.this.close();
+          throw new SocketException("the server has fallen silent");
+        }
       }
     };
   }

@@ -4,6 +4,7 @@ import com.github.shyiko.mysql.binlog.event.EventData;
 import com.github.shyiko.mysql.binlog.event.EventType;
 import com.github.shyiko.mysql.binlog.event.deserialization.EventDataDeserializer;
 import com.github.shyiko.mysql.binlog.event.deserialization.EventDeserializer;
+import com.github.shyiko.mysql.binlog.event.deserialization.NullEventDataDeserializer;
 import com.github.shyiko.mysql.binlog.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -25,8 +26,10 @@ record OwnRows(EventDataDeserializer<?> decoder, LongPredicate isWanted)
 
   /** {@code isWanted} is asked with a table's id, after the event that gave it that id. */
   static EventDeserializer of(LongPredicate isWanted) {
-    EventDeserializer events = new EventDeserializer();
+    EventDeserializer events = new TableMaps();
     events.setCompatibilityMode(EventDeserializer.CompatibilityMode.CHAR_AND_BINARY_AS_BYTE_ARRAY);
+    // Nothing needs the list, and the library fails on a domain of 2^31 or more in it.
+    events.setEventDataDeserializer(EventType.MARIADB_GTID_LIST, new NullEventDataDeserializer());
     Stream.of(EventType.values())
         .filter(EventType::isRowMutation)
         .forEach(

@@ -1,5 +1,7 @@
 package io.ledgerwatch.mariadb.binlog;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.github.shyiko.mysql.binlog.event.TableMapEventData;
 import com.github.shyiko.mysql.binlog.event.deserialization.ColumnType;
 import io.ledgerwatch.mariadb.server.Database;
@@ -8,38 +10,50 @@ import io.ledgerwatch.sql.SqlTable;
 import java.io.Serializable;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where the id and the value are in a table's rows. Someone may have added or moved columns, and a
  * binlog gives their types but not their names.
  */
-record RowShape(SqlTable table, int id, List<Integer> values) {
+record RowShape(SqlTable table, int id, List<Integer> values, BitSet compressed) {
+  private static final Set<ColumnType> NUMBERS =
+      Set.of(ColumnType.LONGLONG, ColumnType.LONG, ColumnType.NEWDECIMAL, ColumnType.DOUBLE);
+  private static final Set<ColumnType> TEXTS =
+      Set.of(ColumnType.VARCHAR, ColumnType.STRING, ColumnType.BLOB);
+
   /**
    * Goes by the types, or else by the table as it is now. If that has changed again, several
    * columns may be the value. Empty if not even the id is known.
    */
   static Optional<RowShape> of(
       SqlTable table, TableMapEventData map, Function<TableMapEventData, List<String>> present) {
-    List<Integer> ids = fitting(map, ColumnType.LONGLONG, false);
-    List<Integer> values =
-        fitting(map, table == SqlTable.ACCOUNT ? ColumnType.LONGLONG : ColumnType.VARCHAR, true);
+    byte[] types = map.getColumnTypes();
+    List<Integer> ids = fitting(map, NUMBERS, false);
+    List<Integer> values = fitting(map, table == SqlTable.ACCOUNT ? NUMBERS : TEXTS, true);
     if (ids.size() != 1 || values.size() != 1) {
       List<String> names = present.apply(map);
-      if (names.size() == map.getColumnTypes().length
-          && names.containsAll(List.of("id", table.column()))) {
+      if (names.size() == types.length && names.containsAll(List.of("id", table.column()))) {
         ids = List.of(names.indexOf("id"));
         values = List.of(names.indexOf(table.column()));
+      } else {
+        ids = fitting(map, Set.of(ColumnType.LONGLONG), false);
       }
     }
+    BitSet compressed = new BitSet();
+    values.forEach(i -> compressed.set(i, TableMaps.uncompressed(types[i]) != types[i]));
     return ids.size() == 1
-        ? Optional.of(new RowShape(table, ids.get(0), values))
+        ? Optional.of(new RowShape(table, ids.get(0), values, compressed))
         : Optional.empty();
   }
 
@@ -65,25 +79,39 @@ record RowShape(SqlTable table, int id, List<Integer> values) {
         || !(row[included.get(0, id).cardinality()] instanceof Number number)) {
       return Optional.empty();
     }
-    List<Serializable> held =
-        values.stream()
-            .map(column -> row[included.get(0, column).cardinality()])
-            .filter(cell -> cell != null || values.size() == 1)
-            .toList();
+    IntFunction<@Nullable Serializable> cell = column -> row[included.get(0, column).cardinality()];
+    List<Integer> held =
+        values.stream().filter(column -> cell.apply(column) != null || values.size() == 1).toList();
     if (held.size() != 1) {
       return Optional.empty();
     }
-    Serializable value = held.get(0);
-    return Optional.of(
-        Map.entry(
-            table.key(number.longValue()),
-            value instanceof byte[] text ? text : SqlTable.value(Objects.toString(value, null))));
+    return value(cell.apply(held.get(0)), compressed.get(held.get(0)))
+        .map(value -> Map.entry(table.key(number.longValue()), value));
   }
 
-  private static List<Integer> fitting(TableMapEventData map, ColumnType type, boolean nullable) {
+  /**
+   * The first byte of a compressed column says how its text is packed. A run's is too short to be
+   * packed, unless the server is set to, and is then not read.
+   */
+  private Optional<byte[]> value(@Nullable Serializable cell, boolean hasHeader) {
+    if (!(cell instanceof byte[] text)) {
+      return Optional.of(table.read(Objects.toString(cell, null)));
+    }
+    if (hasHeader && text.length > 0) {
+      return text[0] == 0
+          ? value(Arrays.copyOfRange(text, 1, text.length), false)
+          : Optional.empty();
+    }
+    return Optional.of(
+        table.isAsRead(text, 0, text.length) ? text : table.read(new String(text, UTF_8)));
+  }
+
+  private static List<Integer> fitting(
+      TableMapEventData map, Set<ColumnType> kinds, boolean nullable) {
     byte[] types = map.getColumnTypes();
     return IntStream.range(0, types.length)
-        .filter(i -> types[i] == type.getCode() && map.getColumnNullability().get(i) == nullable)
+        .filter(i -> map.getColumnNullability().get(i) == nullable)
+        .filter(i -> kinds.contains(ColumnType.byCode(TableMaps.uncompressed(types[i]) & 0xFF)))
         .boxed()
         .toList();
   }

@@ -34,6 +34,7 @@ class CommitReaderTest {
   private final List<String> delivered = new ArrayList<>();
   private final Omissions omissions = new Omissions();
   private CommitReader reader;
+  private long domain = 1;
 
   @Test
   void aLaterFileReplacesThePositionsThatItRepeats() {
@@ -189,6 +190,63 @@ class CommitReaderTest {
     assertThat(delivered).anyMatch(commit -> commit.endsWith("=6"));
   }
 
+  @Test
+  void aCommitWithAnEventThatCannotBeDecodedIsNeverGivenAsWhole() {
+    open(0, file("log.1", 1, NONE));
+    begin(1, 1);
+    reader.unreadable();
+    update(5, "bank", "receipt", 10);
+    accept(EventType.XID, new XidEventData(), 0);
+
+    assertThat(delivered).isEmpty();
+    assertThatThrownBy(() -> omissions.requireNone(KeyRange.ALL, 0, 1))
+        .hasMessageContaining("rows of commit 1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void norIsOneEmptyWhoseStartOrEndCannotBeDecoded(boolean start) {
+    open(0, file("log.1", 1, NONE));
+    commit(1, 10);
+    if (start) {
+      reader.unreadable();
+      update(5, "bank", "account", 20);
+      accept(EventType.XID, new XidEventData(), 0);
+    } else {
+      begin(1, 2);
+      update(5, "bank", "account", 20);
+      reader.unreadable();
+    }
+    commit(3, 30);
+    commit(5, 50);
+
+    assertThatThrownBy(() -> omissions.requireNone(KeyRange.ALL, 0, 3))
+        .hasMessageContaining("rows of commit 2");
+    omissions.requireNone(KeyRange.ALL, 2, 5);
+  }
+
+  @Test
+  void anotherTenantsCommitThatCannotBeDecodedHoldsNothingUp() {
+    open(0, file("log.1", 1, NONE));
+    begin(1, 1);
+    update(6, "another", "account", -1);
+    reader.unreadable();
+    accept(EventType.XID, new XidEventData(), 0);
+    commit(2, 20);
+
+    assertThat(delivered).containsExactly("2=20");
+    omissions.requireNone(KeyRange.ALL, 0, 2);
+  }
+
+  @Test
+  void aDomainIsUnsigned() {
+    domain = 3_000_000_000L;
+    open(0, file("log.1", 1, NONE));
+    commit((int) domain, 1, "account", 10);
+
+    assertThat(delivered).containsExactly("1=10");
+  }
+
   private static BinlogFile file(String name, long first, long limit) {
     return new BinlogFile(name, first, limit, new BinlogFile.Head(0, true, false));
   }
@@ -196,7 +254,8 @@ class CommitReaderTest {
   private void open(long after, BinlogFile... files) {
     Landmarks.Place start = landmarks.before(files[0], after);
     Supplier<CommitEvents> gatherers = () -> new CommitEvents("bank", table -> List.of());
-    reader = new CommitReader(gatherers, 1, List.of(files), start, after, landmarks, omissions);
+    reader =
+        new CommitReader(gatherers, domain, List.of(files), start, after, landmarks, omissions);
     nextFile(start.file(), 0);
   }
 
@@ -215,13 +274,17 @@ class CommitReaderTest {
   }
 
   private void commit(long domain, long position, String table, long value) {
+    begin(domain, position);
+    update(5, "bank", table, value);
+    update(6, "another", "account", -1);
+    accept(EventType.XID, new XidEventData(), 0);
+  }
+
+  private void begin(long domain, long position) {
     MariadbGtidEventData gtid = new MariadbGtidEventData();
     gtid.setDomainId(domain);
     gtid.setSequence(position);
     accept(EventType.MARIADB_GTID, gtid, 0);
-    update(5, "bank", table, value);
-    update(6, "another", "account", -1);
-    accept(EventType.XID, new XidEventData(), 0);
   }
 
   private void update(long tableId, String database, String table, long value) {
