@@ -82,7 +82,7 @@
   @if(violation.evidence() == null)
   <p class="aside">The evidence has not been collected from the nodes.</p>
   @else
-  <p class="aside">For a bug report, send ${violation.evidence()}: it holds this page, the plan and the members' logs. To replay it, in this report's folder, with no store and no cluster:</p>
+  <p class="aside">For a bug report, send ${violation.evidence()}: ${telling.evidenceHolds()} To replay it, in this report's folder, with no store and no cluster:</p>
   <pre>${Summary.replay(violation.evidence())}</pre>
   @endif
   @if(!violation.lookups().isEmpty())

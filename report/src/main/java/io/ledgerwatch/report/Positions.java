@@ -34,12 +34,13 @@ final class Positions {
 
   /** When a violation's commit was made, or else when the store went from right to wrong. */
   Optional<Story.Bounds> when(Violation violation, long reportedMillis) {
-    String commit = violation.firstBadCommit();
-    long bad = Long.parseLong(commit == null ? violation.badAt() : commit);
-    long good = commit == null ? Long.parseLong(violation.goodThrough()) : bad - 1;
+    // A commit with another number has that of one copy, which says nothing of the members' time.
+    boolean placed = violation.badAt().equals(violation.firstBadCommit());
+    long bad = Long.parseLong(violation.badAt());
+    long good = placed ? bad - 1 : Long.parseLong(violation.goodThrough());
     Map.Entry<Long, Long> before = millisByVersion.floorEntry(good);
     // No transfer is older than the load, but another commit may be.
-    if (before == null && (commit == null || violation.transfers().isEmpty())) {
+    if (before == null && (violation.firstBadCommit() == null || violation.transfers().isEmpty())) {
       return Optional.empty();
     }
     Map.Entry<Long, Long> after = millisByVersion.ceilingEntry(bad);

@@ -54,10 +54,13 @@ public record Violation(
       Pattern.compile(
           "(?<=version |earlier than |was told |version [0-9]{1,19}( to | there, and ))[0-9]+");
 
-  /** By first bad commit; where none is to blame, by the first version known to be wrong. */
+  /** By the first version known to be wrong. A commit's number may be one copy's own. */
   static final Comparator<Violation> ORDER =
       Comparator.comparingLong(
-          v -> Long.parseLong(Objects.requireNonNullElse(v.firstBadCommit, v.badAt)));
+          v ->
+              v.firstBadCommit != null && Long.parseLong(v.badAt) == Finding.UNBOUNDED
+                  ? Long.parseLong(v.goodThrough) + 1
+                  : Long.parseLong(v.badAt));
 
   /** A transfer that is part of a violation; {@code version} is null unless it committed. */
   public record Transfer(

@@ -85,6 +85,17 @@ public record Telling(Report report, Violation violation) {
         : violation.badAt();
   }
 
+  /**
+   * The evidence has the logs that the launcher has read, and a cluster that you run gives none.
+   */
+  public String evidenceHolds() {
+    return !report.story().logLines().isEmpty()
+        ? "it holds this page, the plan and the members' logs."
+        : report.plan().path("store").path("endpoints").isEmpty()
+            ? "it holds this page and the plan."
+            : "it holds this page and the plan. Add the members' logs yourself.";
+  }
+
   /** A version as the store prints it. */
   public String label(String version) {
     return report.story().labels().getOrDefault(version, version);

@@ -9,6 +9,7 @@ import io.ledgerwatch.report.Coverage;
 import io.ledgerwatch.report.FakeRun;
 import io.ledgerwatch.report.Report;
 import io.ledgerwatch.report.Story;
+import io.ledgerwatch.report.Violation;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -19,6 +20,8 @@ import org.jsoup.nodes.Document;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TellingTest {
   private static final String SUMMARY = "On replica-2, at version 550, a credit is missing. More.";
@@ -82,6 +85,34 @@ class TellingTest {
     assertThat(failAt(550).select("h1").text())
         .endsWith("0/226, acknowledged by member-2 at about 02:00:12.2 UTC.");
     assertThat(Report.read(dir)).isEqualTo(run.latest);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {50, 99_000})
+  void aCommitWithAFollowersOwnNumberIsDatedAndOrderedByItsBounds(long own) throws IOException {
+    run.findings = List.of(atBounds("later", 1500, 1500), atBounds("first", own, 1250));
+
+    Document page = finish();
+
+    assertThat(run.latest.violations()).extracting(Violation::id).containsExactly("first", "later");
+    assertThat(page.select("h1").text())
+        .endsWith("made between about 02:00:18.7 and 02:00:19.7 UTC.");
+    assertThat(page.select("header dl").text())
+        .contains("leader then member-1")
+        .doesNotContain("member-3 (replica-2, m3)");
+  }
+
+  @Test
+  void theEvidenceIsSaidToHoldLogsOnlyIfThereAreAny() throws IOException {
+    run.reporter.evidence("a", "evidence/violation-1.zip", List.of());
+    assertThat(failAt(550).text())
+        .contains("it holds this page and the plan.")
+        .doesNotContain("and the members' logs");
+
+    twentySeconds();
+    run.reporter.evidence("a", "evidence/violation-1.zip", List.of());
+    log(9, "recovering");
+    assertThat(failAt(550).text()).contains("the plan and the members' logs.");
   }
 
   @Test
@@ -170,6 +201,29 @@ class TellingTest {
     later.reporter.resume(run.latest);
     later.findings = run.findings;
     assertThat(later.second(1).latest.story()).isEqualTo(run.latest.story());
+  }
+
+  private static Finding atBounds(String id, long commit, long badAt) {
+    Instant alarm = FakeRun.START.plusSeconds(20);
+    return new Finding(
+        id,
+        "aborted-commit",
+        Check.LEDGER,
+        SUMMARY,
+        List.of("follower"),
+        commit,
+        false,
+        badAt - 1,
+        badAt,
+        1,
+        List.of(),
+        List.of(),
+        List.of(),
+        alarm,
+        alarm,
+        List.of(),
+        null,
+        null);
   }
 
   private void log(int second, String line) {
