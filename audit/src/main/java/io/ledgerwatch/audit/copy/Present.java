@@ -8,6 +8,7 @@ import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.TransferId;
+import io.ledgerwatch.audit.capture.Capture;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -33,6 +34,27 @@ public record Present(Heartbeat heartbeat, Map<Long, Long> reached, List<Rows> a
       Store store, String copy, Consumer<Rows> reader, boolean hold) {
     List<Rows> accounts = new ArrayList<>();
     return read(store, copy, hold ? reader.andThen(accounts::add) : reader, accounts);
+  }
+
+  /**
+   * Some rows as they are now. It fails unless the copy still has a heartbeat that it has shown.
+   */
+  public static CompletableFuture<Capture> rows(
+      Store store, String copy, KeyRange range, Heartbeat shown) {
+    Capture rows = new Capture();
+    return new CurrentSnapshots(store, copy)
+        .look(
+            (snapshot, text) ->
+                WantedRows.HEARTBEAT
+                    .from(snapshot)
+                    .thenCompose(
+                        marker -> {
+                          if (Heartbeat.read(marker.values(), 0).lacks(shown)) {
+                            throw Waits.notYet("it has gone back");
+                          }
+                          return snapshot.scan(range, rows.rows()::add);
+                        })
+                    .thenApply(done -> rows));
   }
 
   private static CompletableFuture<Present> read(

@@ -143,6 +143,10 @@ final class Checks {
       if (!reading.covers()) {
         // No snapshot will follow from the history before a loss.
         sinceSnapshot = CopyCoverage.NONE;
+        for (Hole hole :
+            reading.holes().stream().filter(one -> !one.replaced()).limit(1).toList()) {
+          covered = covered.merge(CopyCoverage.refused(window.ordinal(), hole.refusal()));
+        }
       } else {
         Window start = windows.commonStart(window, List.of(copy));
         sinceSnapshot = sinceSnapshot.merge(CopyCoverage.covering(point(start), point(window)));
@@ -224,5 +228,13 @@ final class Checks {
     keeper.suspect(check, windows.position(window));
     doubtPartsBefore(window, check);
     window.failedSnapshots.putIfAbsent(copy, new Window.Failure(check, keeper.now()));
+    windows.holes(windows.verified(), window, List.of(copy)).stream()
+        .filter(hole -> !hole.replaced() && !hole.refusal().isEmpty())
+        .findFirst()
+        .ifPresent(
+            hole ->
+                keeper.skipped(
+                    "Some commits before a wrong snapshot could not be read. The store said: "
+                        + hole.refusal()));
   }
 }

@@ -8,8 +8,9 @@ import java.util.stream.Stream;
  * The changes that a copy does not serve, above one of its positions and up to another.
  *
  * @param replacement names the new history, or the crash, that explains it; empty for a loss
+ * @param refusal the store's own words for why it is gone; empty if it gave none
  */
-public record Hole(long after, long through, String replacement) {
+public record Hole(long after, long through, String replacement, String refusal) {
   boolean replaced() {
     return !replacement.isEmpty();
   }

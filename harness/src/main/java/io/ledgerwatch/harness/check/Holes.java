@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.StoreException;
-import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.copy.HistoryEdges;
 import io.ledgerwatch.harness.capture.Auditors;
@@ -93,7 +92,7 @@ final class Holes {
   void renumbered(CopyState state, long through) {
     add(
         state,
-        new Hole(0, through, replacement(state.begunAt(CopyState.NOT_RECORDED), 0, through)));
+        new Hole(0, through, replacement(state.begunAt(CopyState.NOT_RECORDED), 0, through), ""));
   }
 
   /** Adds the first hole in a piece that was refused as "collected", if it has one. */
@@ -107,8 +106,8 @@ final class Holes {
                         lacked ->
                             lacked > refused.through()
                                 ? completedFuture(null)
-                                : measure(key, state, lacked - 1)))
-        .thenRun(() -> giveUpIfTooMany(why));
+                                : measure(key, state, lacked - 1, why)))
+        .thenRun(this::giveUpIfTooMany);
   }
 
   /** Above the piece if it is all served. */
@@ -120,7 +119,7 @@ final class Holes {
   }
 
   /** A new history that serves nothing yet has not shown where it starts. */
-  private CompletableFuture<Void> measure(KeyRange key, CopyState before, long after) {
+  private CompletableFuture<Void> measure(KeyRange key, CopyState before, long after, String why) {
     long from = Math.max(after + 1, before.historyStart());
     CompletableFuture<Long> newest = auditors.newest(holder);
     CompletableFuture<Long> served = newest.thenCompose(last -> edges(key).firstServed(from, last));
@@ -128,7 +127,8 @@ final class Holes {
         .thenCompose(measured -> state())
         .thenAccept(
             now -> {
-              Hole hole = new Hole(after, served.join(), replacement(now, after, served.join()));
+              Hole hole =
+                  new Hole(after, served.join(), replacement(now, after, served.join()), why);
               if (now.history().equals(before.history())
                   && (hole.through() < newest.join() || !hole.replaced())) {
                 add(now, hole);
@@ -152,15 +152,15 @@ final class Holes {
         .orElse(begunThere ? state.history() : "");
   }
 
-  private void giveUpIfTooMany(String why) {
+  private void giveUpIfTooMany() {
     List<Hole> lost = known.stream().filter(hole -> !hole.replaced()).toList();
     if (lost.stream().map(Hole::through).distinct().count() > MAX_LOSSES) {
-      Reason first =
+      Hole first = lost.get(0);
+      keeper.ruleOutPass(
           keeper
               .facts()
               .part(HistoryCoverage.NONE)
-              .lost(copy, lost.get(0).after(), lost.get(0).through());
-      keeper.ruleOutPass(new Reason(first.code(), first.text() + " The store said: " + why));
+              .lost(copy, first.after(), first.through(), first.refusal()));
     }
   }
 

@@ -5,7 +5,9 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -16,11 +18,26 @@ import java.util.stream.Stream;
  * @param served for the latest history tokens, the lowest of the copy's positions from which the
  *     history was seen to be served
  * @param replaced how much of what is covered rests on snapshots alone
+ * @param refusals for the first windows that are not covered, why the store did not serve them
  */
-public record CopyCoverage(List<Stretch> covered, Map<String, Long> served, Replaced replaced) {
+public record CopyCoverage(
+    List<Stretch> covered,
+    Map<String, Long> served,
+    Replaced replaced,
+    Map<Long, String> refusals) {
   public static final CopyCoverage NONE = new CopyCoverage(List.of(), Map.of(), Replaced.NEVER);
 
   static final int MAX_TOKENS = 32;
+  private static final int MAX_REFUSALS = 4;
+
+  /** Facts that were saved by release 0.3.0 have no refusals. */
+  public CopyCoverage {
+    refusals = Objects.requireNonNullElse(refusals, Map.of());
+  }
+
+  private CopyCoverage(List<Stretch> covered, Map<String, Long> served, Replaced replaced) {
+    this(covered, served, replaced, Map.of());
+  }
 
   /** A heartbeat's ordinal, and its position on the members. */
   public record Point(long window, long version) {
@@ -68,6 +85,18 @@ public record CopyCoverage(List<Stretch> covered, Map<String, Long> served, Repl
     return new CopyCoverage(List.of(new Stretch(after, through)), Map.of(), Replaced.NEVER);
   }
 
+  public static CopyCoverage refused(long window, String why) {
+    return new CopyCoverage(List.of(), Map.of(), Replaced.NEVER, Map.of(window, why));
+  }
+
+  /** The store's words for the first window of a gap that it refused; empty if none are known. */
+  String refusal(Stretch gap) {
+    return new TreeMap<>(refusals)
+        .subMap(gap.after.window, false, gap.through.window, true).values().stream()
+            .findFirst()
+            .orElse("");
+  }
+
   public static CopyCoverage serving(String history, long position) {
     return history.isEmpty()
         ? NONE
@@ -92,7 +121,15 @@ public record CopyCoverage(List<Stretch> covered, Map<String, Long> served, Repl
         .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
         .limit(MAX_TOKENS)
         .forEach(token -> latest.put(token.getKey(), token.getValue()));
-    return new CopyCoverage(union(other.covered), latest, replaced.merge(other.replaced));
+    List<Stretch> both = union(other.covered);
+    TreeMap<Long, String> open = new TreeMap<>(refusals);
+    other.refusals.forEach(
+        (window, why) -> open.merge(window, why, BinaryOperator.maxBy(Comparator.naturalOrder())));
+    both.forEach(one -> open.subMap(one.after.window, false, one.through.window, true).clear());
+    while (open.size() > MAX_REFUSALS) {
+      open.pollLastEntry();
+    }
+    return new CopyCoverage(both, latest, replaced.merge(other.replaced), open);
   }
 
   /** What no stretch covers, up to a heartbeat. */

@@ -52,7 +52,11 @@ public record HistoryCoverage(Map<String, CopyCoverage> copies) implements Part<
         .forEach(
             (copy, gaps) ->
                 doubts.add(
-                    lost(copy, gaps.get(0).after().version(), gaps.get(0).through().version())));
+                    lost(
+                        copy,
+                        gaps.get(0).after().version(),
+                        gaps.get(0).through().version(),
+                        on(copy).refusal(gaps.get(0)))));
     Progress progress = facts.progress();
     long transfers = progress == null ? 0 : progress.join().transfers();
     copies.forEach(
@@ -76,17 +80,22 @@ public record HistoryCoverage(Map<String, CopyCoverage> copies) implements Part<
     return gaps;
   }
 
-  /** Why a gap between two of the members' positions bars a pass. */
-  public Reason lost(String copy, long after, long through) {
+  /** Why a gap between two of the members' positions bars a pass, with the store's words if any. */
+  public Reason lost(String copy, long after, long through, String refusal) {
     String cause =
         on(copy).served().isEmpty()
             ? "Its adapter cannot tell whether that history was replaced or lost; give the copy a"
                 + " history token in Store.state (docs/adapters.md)."
-            : "That history was not replaced, so the store must keep more of it.";
+            : "That history was not replaced, so it counts as lost.";
     return new Reason(
         ReasonCode.HISTORY_LOST,
-        "%s no longer has versions that the audit needs, between %d and %d. %s"
-            .formatted(copy, after, through, cause));
+        "%s no longer has versions that the audit needs, between %d and %d. %s%s"
+            .formatted(
+                copy,
+                after,
+                through,
+                cause,
+                refusal.isEmpty() ? "" : " The store said: " + refusal));
   }
 
   private static Reason hardlyRead(String copy, Replaced replaced, long transfers) {

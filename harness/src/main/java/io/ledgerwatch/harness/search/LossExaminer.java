@@ -2,6 +2,7 @@ package io.ledgerwatch.harness.search;
 
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Dispute;
 import io.ledgerwatch.audit.Finding;
@@ -13,7 +14,6 @@ import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.capture.Layout;
-import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.audit.judge.Exhibit.Slot;
 import io.ledgerwatch.audit.judge.Text;
@@ -81,7 +81,8 @@ final class LossExaminer {
   private @Nullable Known known;
   private @Nullable Known completeFor;
 
-  LossExaminer(Auditors auditors, Ledger ledger, Audit audit, FactKeeper keeper, int slots) {
+  LossExaminer(
+      Store store, Auditors auditors, Ledger ledger, Audit audit, FactKeeper keeper, int slots) {
     this.loop = audit.scope();
     this.auditors = auditors;
     this.layout = auditors.layout();
@@ -89,7 +90,7 @@ final class LossExaminer {
     this.audit = audit;
     this.keeper = keeper;
     this.slots = slots;
-    reader = new SlotReader(loop, auditors, slots);
+    reader = new SlotReader(loop, store, auditors, slots);
   }
 
   /** Whether some member's slots have been held against the log. */
@@ -179,8 +180,7 @@ final class LossExaminer {
   }
 
   private CompletableFuture<Capture> slotsOf(Look member) {
-    return auditors.read(
-        Piece.snapshot(member.copy(), KeyRange.table(Keys.RECEIPTS), member.own()));
+    return reader.read(member, KeyRange.table(Keys.RECEIPTS));
   }
 
   /**

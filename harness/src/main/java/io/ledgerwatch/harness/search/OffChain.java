@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class OffChain {
   private static final long STALLED_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long NO_HISTORY_NANOS = Duration.ofSeconds(6).toNanos();
+  private static final int MISSED_WINDOWS = 8;
   private static final long STUCK_MILLIS = 3000;
 
   private final CopySource source;
@@ -122,12 +124,26 @@ final class OffChain {
           Cause cause =
               watch.unexplained
                   ? Cause.FAILED_CHECK
-                  : stuck && stalled ? Cause.HOLDS_UP_THE_CLOSE : Cause.NONE;
+                  : hasNoHistory(watch)
+                      ? Cause.NO_HISTORY
+                      : stuck && stalled ? Cause.HOLDS_UP_THE_CLOSE : Cause.NONE;
           if (stalled || !facts.clean()) {
             watch.looks.start(
                 watch.unexplained, () -> look(copy, watch, stalled ? read : null, cause));
           }
         });
+  }
+
+  /**
+   * Heartbeats commit, and no member's history has shown one for long. One member that is behind is
+   * left to catch up, as the others' checks go on.
+   */
+  private boolean hasNoHistory(Watch watch) {
+    return audit.windows().unverified().stream()
+            .anyMatch(one -> one.ordinal() > watch.window + MISSED_WINDOWS)
+        && source.auditors().layout().members().stream()
+            .map(watches::get)
+            .allMatch(one -> one == null || loop.nanoTime() - one.since > NO_HISTORY_NANOS);
   }
 
   private CompletableFuture<Void> look(

@@ -4,6 +4,7 @@ import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Mishaps;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Decimal;
+import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.copy.Present;
 import io.ledgerwatch.audit.judge.Exhibit;
@@ -38,6 +39,8 @@ final class RemainsExaminer {
     NONE,
     /** It is read only if it stands still: one that catches up is audited soon enough. */
     HOLDS_UP_THE_CLOSE,
+    /** Its history has given nothing for so long that it may never again. */
+    NO_HISTORY,
     FAILED_CHECK
   }
 
@@ -89,7 +92,7 @@ final class RemainsExaminer {
                     .thenCompose(
                         wanted ->
                             wanted
-                                ? read(mishaps, progress, verified, stalledAt)
+                                ? read(mishaps, progress, verified, stalledAt, cause)
                                 : CompletableFuture.completedFuture(List.of())))
         .thenAcceptAsync(this::take, source.audit().scope());
   }
@@ -123,7 +126,7 @@ final class RemainsExaminer {
 
   private CompletableFuture<Boolean> isWanted(Cause cause) {
     if (cause != Cause.HOLDS_UP_THE_CLOSE) {
-      return CompletableFuture.completedFuture(cause == Cause.FAILED_CHECK);
+      return CompletableFuture.completedFuture(cause != Cause.NONE);
     }
     return source
         .present(copy, false)
@@ -136,9 +139,13 @@ final class RemainsExaminer {
   }
 
   private CompletableFuture<List<Exhibit>> read(
-      Mishaps mishaps, Progress progress, Window verified, @Nullable Window stalledAt) {
+      Mishaps mishaps,
+      Progress progress,
+      Window verified,
+      @Nullable Window stalledAt,
+      Cause cause) {
     boolean withAccounts = source.fitsInMemory();
-    long through = Math.max(progress.position() + 1, windows.latestPosition());
+    long placed = Math.max(progress.position() + 1, windows.latestPosition());
     CompletableFuture<HistoryTail> tail =
         stalledAt == null
             ? CompletableFuture.completedFuture(HistoryTail.NONE)
@@ -159,9 +166,17 @@ final class RemainsExaminer {
                         .thenApplyAsync(found.get()::wrongBalances, source.slowWork())
                         .thenApplyAsync(this::haveRead, source.audit().scope())
                     : CompletableFuture.completedFuture(List.of()));
-    return balances.thenCombineAsync(
+    CompletableFuture<Long> bound =
+        balances.thenComposeAsync(
+            read ->
+                cause == Cause.NO_HISTORY
+                    ? newest(placed)
+                    : CompletableFuture.completedFuture(placed),
+            source.audit().scope());
+    return bound.thenCombineAsync(
         tail,
-        (wrong, end) -> {
+        (through, end) -> {
+          List<Exhibit.Balance> wrong = balances.join();
           Exhibit.Kept kept = search.join().map(found -> found.kept(end)).orElse(null);
           List<Exhibit> all = new ArrayList<>(end.wrongSteps(keeper.judge(), copy, position));
           all.add(new Exhibit.Remains(copy, progress.position(), through, mishaps, kept, wrong));
@@ -169,6 +184,16 @@ final class RemainsExaminer {
           return all;
         },
         source.slowWork());
+  }
+
+  /** With no history, the last heartbeat that has a position may be older than the damage. */
+  private CompletableFuture<Long> newest(long placed) {
+    return source.auditors().layout().hasMembersPositions(copy)
+        ? source
+            .auditors()
+            .newest(copy)
+            .handle((at, away) -> away == null && at >= placed ? at : Finding.UNBOUNDED)
+        : CompletableFuture.completedFuture(Finding.UNBOUNDED);
   }
 
   private CompletableFuture<Optional<RemainsSearch>> search(

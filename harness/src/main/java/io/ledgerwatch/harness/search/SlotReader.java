@@ -2,11 +2,14 @@ package io.ledgerwatch.harness.search;
 
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Rows;
+import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
+import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.capture.Piece;
+import io.ledgerwatch.audit.copy.Present;
 import io.ledgerwatch.audit.judge.Exhibit.Slot;
 import io.ledgerwatch.audit.search.RowSearch;
 import io.ledgerwatch.harness.capture.Auditors;
@@ -15,7 +18,9 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Reads single slots on the copies, and knows which transfers each copy must hold by now. */
@@ -31,15 +36,22 @@ final class SlotReader {
   /**
    * A copy at its newest position; {@code due} is null unless it shows one of this leader's
    * heartbeats.
+   *
+   * @param unplaced the heartbeat that it shows, if it is read as it is for lack of a history
    */
-  record Look(String copy, long own, @Nullable Due due) {}
+  record Look(String copy, long own, @Nullable Due due, @Nullable Heartbeat unplaced) {}
 
   private final Loop loop;
+  private final Store store;
   private final Auditors auditors;
   private final int slots;
   private final Map<Heartbeat, Due> dueAt = new LinkedHashMap<>();
 
-  SlotReader(Loop loop, Auditors auditors, int slots) {
+  /** The copies that need a history to be read at a position, and whose last such read failed. */
+  private final Set<String> withoutHistory = ConcurrentHashMap.newKeySet();
+
+  SlotReader(Loop loop, Store store, Auditors auditors, int slots) {
+    this.store = store;
     this.loop = loop;
     this.auditors = auditors;
     this.slots = slots;
@@ -70,11 +82,7 @@ final class SlotReader {
     long key = Streams.slotKey(transfer.stream(), transfer.sequence(), slots);
     return auditors
         .patience()
-        .some(
-            loop,
-            LIMIT,
-            looks,
-            look -> auditors.read(Piece.snapshot(look.copy(), KeyRange.single(key), look.own())))
+        .some(loop, LIMIT, looks, look -> read(look, KeyRange.single(key)))
         .thenApply(
             answers ->
                 answers.entrySet().stream()
@@ -87,23 +95,39 @@ final class SlotReader {
                     .toList());
   }
 
+  /** Some rows of a copy, which show no less than a look did. */
+  CompletableFuture<Capture> read(Look look, KeyRange range) {
+    Heartbeat shown = look.unplaced();
+    return shown == null
+        ? auditors.read(Piece.snapshot(look.copy(), range, look.own()))
+        : Present.rows(store, look.copy(), range, shown);
+  }
+
   private CompletableFuture<Look> look(String copy) {
-    return auditors
-        .newest(copy)
-        .thenCompose(
-            own ->
-                auditors
-                    .read(Piece.snapshot(copy, KeyRange.single(Heartbeat.KEY), own))
-                    .thenApply(
-                        capture -> {
-                          Rows marker = capture.rowsIn(KeyRange.ALL);
-                          return new Look(
-                              copy,
-                              own,
-                              marker.size() == 0
-                                  ? null
-                                  : dueAt.get(Heartbeat.read(marker.values(), 0)));
-                        }));
+    return auditors.newest(copy).thenCompose(own -> look(copy, own));
+  }
+
+  private CompletableFuture<Look> look(String copy, long own) {
+    KeyRange marker = KeyRange.single(Heartbeat.KEY);
+    boolean asItIs = withoutHistory.contains(copy);
+    CompletableFuture<Capture> placed =
+        auditors
+            .read(Piece.snapshot(copy, marker, own))
+            .whenComplete(
+                (rows, failure) -> {
+                  if (failure == null) {
+                    withoutHistory.remove(copy);
+                  } else if (store.kind(copy).atomic() && !store.kind(copy).oldReads()) {
+                    withoutHistory.add(copy);
+                  }
+                });
+    return (asItIs ? Present.rows(store, copy, marker, Heartbeat.NONE) : placed)
+        .thenApply(
+            capture -> {
+              Rows row = capture.rowsIn(KeyRange.ALL);
+              Heartbeat shown = row.size() == 0 ? Heartbeat.NONE : Heartbeat.read(row.values(), 0);
+              return new Look(copy, own, dueAt.get(shown), asItIs ? shown : null);
+            });
   }
 
   private static boolean isCurrent(Look look, Transfer transfer) {

@@ -55,19 +55,37 @@ class HistoryCoverageTest {
 
   @Test
   void theReasonSaysWhetherTheAdapterOrTheStoreMustChange() {
-    assertThat(OPENED.lost("a", 1, 2).text()).contains("Store.state");
+    assertThat(OPENED.lost("a", 1, 2, "").text()).contains("Store.state");
     assertThat(
             OPENED
                 .merge(HistoryCoverage.of("a", CopyCoverage.serving("", 1)))
-                .lost("a", 1, 2)
+                .lost("a", 1, 2, "")
                 .text())
         .contains("Store.state");
     assertThat(
             OPENED
                 .merge(HistoryCoverage.of("a", CopyCoverage.serving("h", 1)))
-                .lost("a", 1, 2)
+                .lost("a", 1, 2, "")
                 .text())
         .contains("was not replaced");
+  }
+
+  @Test
+  void theReasonHasTheStoresWordsForThatGapAlone() {
+    HistoryCoverage swapped =
+        all(
+            OPENED,
+            on("a", 3, 9),
+            on("b", 3, 5),
+            on("b", 6, 9),
+            HistoryCoverage.of("b", CopyCoverage.refused(4, "a stale leader was too late")),
+            HistoryCoverage.of("b", CopyCoverage.refused(6, "a table was swapped")));
+
+    assertThat(doubts(swapped, 9))
+        .singleElement()
+        .asString()
+        .endsWith("The store said: a table was swapped");
+    assertThat(swapped.merge(on("b", 5, 6)).on("b").refusals()).isEmpty();
   }
 
   @Test

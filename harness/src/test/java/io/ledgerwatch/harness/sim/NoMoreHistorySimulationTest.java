@@ -1,0 +1,143 @@
+package io.ledgerwatch.harness.sim;
+
+import io.ledgerwatch.api.ForwardingStore;
+import io.ledgerwatch.api.RowHistory;
+import io.ledgerwatch.api.Store;
+import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.audit.Finding;
+import io.ledgerwatch.audit.RunState;
+import io.ledgerwatch.audit.Verdict;
+import io.ledgerwatch.harness.sim.Broken.Invariant;
+import io.ledgerwatch.harness.sim.store.Cluster;
+import io.ledgerwatch.harness.sim.store.Commit;
+import io.ledgerwatch.harness.sim.store.Mode;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+import org.junit.jupiter.api.Test;
+
+/** A store that cannot read the past goes on committing, and never serves its history again. */
+class NoMoreHistorySimulationTest {
+  @Test
+  void aSoundStoreIsNeitherPassedNorBlamed() {
+    play(Gone::new);
+  }
+
+  @Test
+  void aWrongBalanceIsFoundWithTrueBounds() {
+    play(
+        seed ->
+            new Gone(seed) {
+              private long struckAt;
+
+              @Override
+              void strike(long goneAt) {
+                // Load has stopped by then, and no transfer mends the row.
+                world.after(4000 * World.MILLISECOND, this::damage);
+              }
+
+              private void damage() {
+                struckAt = cluster.version();
+                Cluster.COPIES.forEach(copy -> cluster.copy(copy).rot(0, "123456"));
+              }
+
+              @Override
+              void judge(RunState report) {
+                require(!report.findings().isEmpty(), Invariant.RIGHT_FINDING, "no entry", report);
+                Finding entry = report.findings().get(0);
+                require(
+                    entry.accounts().stream().anyMatch(one -> one.account() == 0)
+                        && entry.goodThrough() <= struckAt
+                        && struckAt <= entry.badAt(),
+                    Invariant.RIGHT_FINDING,
+                    "account 0 went wrong at " + struckAt,
+                    report);
+              }
+            });
+  }
+
+  @Test
+  void aLossIsCounted() {
+    play(
+        seed ->
+            new Gone(seed) {
+              private List<Commit> lost = List.of();
+
+              @Override
+              void strike(long goneAt) {
+                lost = cluster.goBackTo(goneAt, null).stream().filter(Commit::isTransfer).toList();
+              }
+
+              @Override
+              void judge(RunState report) {
+                Finding.Lost said =
+                    report.findings().isEmpty() ? null : report.findings().get(0).lost();
+                long told = lost.stream().filter(this::isRemembered).count();
+                require(
+                    said != null
+                        && told > 0
+                        && told <= said.transfers()
+                        && said.transfers() <= lost.size(),
+                    Invariant.RIGHT_FINDING,
+                    "it lost " + told + " to " + lost.size(),
+                    report);
+              }
+            });
+  }
+
+  private static void play(LongFunction<RunSchedule> schedules) {
+    Schedules.requireAllHold(3, Schedules.withModes(schedules, Mode.NO_OLD_READS));
+  }
+
+  private static class Gone extends RunSchedule {
+    private boolean gone;
+
+    Gone(long seed) {
+      super(seed, false);
+      troubled = false;
+      reading = false;
+      truth.distrustStore();
+    }
+
+    @Override
+    Store connect(SimNode node) {
+      return new ForwardingStore(super.connect(node)) {
+        @Override
+        public Optional<RowHistory> history() {
+          return super.history()
+              .map(
+                  kept ->
+                      (copy, range, after, through, pages) ->
+                          gone
+                              ? CompletableFuture.failedFuture(
+                                  new StoreException(StoreException.Kind.COLLECTED, "gone"))
+                              : kept.changes(copy, range, after, through, pages));
+        }
+      };
+    }
+
+    @Override
+    void plan() {
+      underLoad(
+          1000,
+          2000,
+          () -> {
+            gone = true;
+            long goneAt = cluster.version();
+            world.after(300 * World.MILLISECOND, () -> strike(goneAt));
+          });
+    }
+
+    void strike(long goneAt) {}
+
+    @Override
+    void judge(RunState report) {
+      require(
+          report.ending().verdict() == Verdict.INCONCLUSIVE,
+          Invariant.NO_FALSE_ALARM,
+          "not inconclusive",
+          report);
+    }
+  }
+}
