@@ -16,4 +16,6 @@ A permanent slot would outlast a change of leader, but no guard can run on a sta
 The first version hung a sound run whose old primary was cloned at once, which removed that WAL. The audit then bisects for the end of the hole, and each copy's probes
 joined the other's feed, which was about to be refused. A reader that has joined such a feed now gets its own.
 
+A server that got its slot, crashed and was promoted again lost that stretch. Its slot began before its last promotion, which was taken to mean that the slot had everything.
+
 Tests: `PromotedHistoryTest`, `PromotionTest`, and `StreamedHistoryTest.aReaderThatHadJoinedARefusedFeedGetsItsOwn`.

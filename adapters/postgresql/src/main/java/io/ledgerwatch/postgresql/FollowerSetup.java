@@ -22,19 +22,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds out what a downstream database can give, and readies it. Its tables are never changed. */
 final class FollowerSetup {
-  private static final String OF_TABLES =
-      " relnamespace = to_regnamespace(?) AND relname IN ('account', 'receipt', 'marker')";
-
-  private static final String PUBLISHABLE =
-      "SELECT count(*) = 3 AND has_database_privilege(current_database(), 'CREATE') FROM pg_class"
-          + " WHERE relreplident = 'f' AND relkind = 'r' AND relpersistence = 'p'"
-          + " AND pg_has_role(relowner, 'USAGE') AND"
-          + OF_TABLES;
-
   private static final String ONE_SUBSCRIPTION =
       "SELECT count(*) = 3 AND count(DISTINCT srsubid) = 1 AND bool_and(srsubstate = 'r')"
           + " FROM pg_subscription_rel JOIN pg_class ON oid = srrelid WHERE"
-          + OF_TABLES;
+          + Publication.OF_TABLES;
 
   private FollowerSetup() {}
 
@@ -130,11 +121,8 @@ final class FollowerSetup {
       lack = Optional.of("needs a server that is not a standby");
     } else if (!atomic) {
       lack = Optional.of("needs it to apply each commit whole: a subscription, or atomic = true");
-    } else if (lack.isEmpty() && !holds(connection, PUBLISHABLE, layout)) {
-      lack =
-          Optional.of(
-              "needs to own the three tables, with REPLICA IDENTITY FULL, and CREATE on the"
-                  + " database");
+    } else if (lack.isEmpty() && !Publication.canPublish(connection, layout)) {
+      lack = Optional.of(Publication.NEEDS);
     }
     if (is(options.history()) && lack.isPresent()) {
       throw new IllegalArgumentException("to read this follower's history, a run " + lack.get());

@@ -22,6 +22,7 @@ import io.ledgerwatch.postgresql.client.Members;
 import io.ledgerwatch.postgresql.client.Position;
 import io.ledgerwatch.postgresql.client.PostgresOptions;
 import io.ledgerwatch.postgresql.client.PostgresServer;
+import io.ledgerwatch.postgresql.client.Publication;
 import io.ledgerwatch.postgresql.history.Continuity;
 import io.ledgerwatch.postgresql.history.SlotPins;
 import io.ledgerwatch.postgresql.history.WalHistory;
@@ -110,7 +111,12 @@ final class PostgresStore implements Store {
   public CompletableFuture<Long> newest(String name) {
     Copy copy = copy(name);
     return copy.questions.call(
-        () -> members.requireCurrent(copy.server, Position.of(copy.server)).newest());
+        () ->
+            copy.server.call(
+                PostgresServer.QUICK,
+                connection ->
+                    members.requireCurrent(copy.server, Position.on(connection)).newest()
+                        + Publication.of(copy.server.layout()).origin(connection).era()));
   }
 
   @Override

@@ -170,7 +170,7 @@ final class PrimaryWriter implements AutoCloseable {
     PostgresSchema schema = new PostgresSchema(primary.layout());
     PostgresServer.limit(connection, PostgresServer.USUAL);
     schema.begin(connection);
-    schema.create(connection);
+    schema.mend(connection);
     long accounts = schema.mark(connection).map(Mark::accounts).orElse(Mark.ANY_SIZE);
     schema.mark(connection, new Mark(true, accounts));
     Sql.execute(connection, "COMMIT");

@@ -9,7 +9,9 @@ import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.postgresql.Bank.Change;
 import io.ledgerwatch.sql.Sql;
+import java.nio.file.Files;
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -56,6 +58,52 @@ class PromotionTest extends OnASharedServer {
       try (Bank later = new Bank(ADAPTER.open(settings))) {
         assertThat(after(later, copy, state.historyStart())).containsExactly("5", "3", "6");
       }
+    }
+  }
+
+  /** The subscriber's server has no operator, so it stands in for a member that a manager tends. */
+  @Test
+  void soHasThatOfAServerThatIsPromotedAgainAfterItHasGotItsSlot() throws Exception {
+    StoreSettings settings =
+        new StoreSettings(
+            server.cluster.follower().endpoints(),
+            "twice",
+            false,
+            server.cluster.settings.options());
+    onItsServer("GRANT CREATE ON DATABASE postgres TO postgres");
+    try (Bank bank = new Bank(ADAPTER.open(settings))) {
+      soon().until(() -> ADAPTER.claim(settings, NEEDS), Objects::nonNull);
+      long start = bank.newest("primary");
+      bank.insist(1, "1");
+      onItsServer("SELECT pg_drop_replication_slot('" + SharedServer.runName(settings) + "')");
+
+      crashAndPromote();
+      bank.insist(1, "2");
+      soon()
+          .until(
+              () -> {
+                bank.store().pins().get().pin("audit", 1, Duration.ofMinutes(1)).join();
+                return bank.store().state("primary").join().history().contains(" before ");
+              });
+      bank.insist(1, "3");
+      crashAndPromote();
+      bank.insist(1, "4");
+
+      assertThat(after(bank, "primary", start)).containsExactly("1", "2", "3", "4");
+    }
+  }
+
+  private static void crashAndPromote() throws Exception {
+    server.cluster.kill(TestCluster.SUBSCRIBER);
+    Files.createFile(server.cluster.data(TestCluster.SUBSCRIBER).resolve("standby.signal"));
+    server.cluster.start(TestCluster.SUBSCRIBER);
+    onItsServer("SELECT pg_promote()");
+  }
+
+  private static void onItsServer(String statement) throws SQLException {
+    try (Connection admin =
+        soon().until(() -> server.cluster.asSuperuser(TestCluster.SUBSCRIBER), Objects::nonNull)) {
+      Sql.execute(admin, statement);
     }
   }
 

@@ -6,16 +6,21 @@ import static io.ledgerwatch.postgresql.TestCluster.NEEDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.Commits.Status;
 import io.ledgerwatch.api.CopyState;
+import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Snapshots;
+import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.postgresql.Bank.Change;
 import io.ledgerwatch.postgresql.client.Lsn;
+import io.ledgerwatch.postgresql.client.PostgresServer;
+import io.ledgerwatch.postgresql.client.SchemaNames;
 import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.testing.KnownIssue;
 import java.nio.file.Path;
@@ -23,11 +28,14 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -107,6 +115,99 @@ class UpkeepTest extends OnASharedServer {
       assertThatThrownBy(() -> run.bank.changes("primary", start))
           .hasMessageContaining("was dropped or altered");
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "swapped | the table account was swapped | SET ROLE postgres; CREATE TABLE %1$s.new (LIKE %1$s.account INCLUDING ALL);"
+            + " ALTER TABLE %1$s.new REPLICA IDENTITY FULL; DROP TABLE %1$s.account; ALTER TABLE %1$s.new RENAME TO account; RESET ROLE",
+        "keyed | lost its REPLICA IDENTITY FULL | ALTER TABLE %1$s.account REPLICA IDENTITY DEFAULT; INSERT INTO %1$s.account VALUES (9, 9);"
+            + " DELETE FROM %1$s.account; ALTER TABLE %1$s.account REPLICA IDENTITY FULL"
+      })
+  void aHistoryThatIsGoneForGoodIsFollowedByANewOne(String schema, String cause, String change)
+      throws SQLException {
+    try (Run run = new Run(schema)) {
+      long start = run.bank.newest("primary");
+      server.execute(change.formatted(schema));
+      run.bank.insist(1, "5");
+
+      soon().untilAsserted(() -> assertCollected(run, start, cause));
+      CopyState state = run.bank.store().state("primary").join();
+      run.bank.insist(1, "6");
+
+      assertThat(state.historyBegan()).as("a loss").isLessThanOrEqualTo(start);
+      assertThat(
+              soon()
+                  .until(() -> run.bank.changes("primary", state.historyStart()), Objects::nonNull))
+          .extracting(Change::before, Change::after)
+          .containsExactly(tuple("5", "6"));
+      assertCollected(run, start, cause);
+    }
+  }
+
+  @Test
+  void aTableOfAnotherOwnerGetsNoNewHistory() throws SQLException {
+    try (Run run = new Run("disowned")) {
+      long start = run.bank.newest("primary");
+      server.execute(
+          "ALTER TABLE disowned.account RENAME TO old; CREATE TABLE disowned.account (LIKE disowned.old)");
+
+      assertCollected(
+          run,
+          start,
+          "was swapped for another, whose changes were not published; to begin a new history, a run needs to own");
+      server.execute("ALTER TABLE disowned.account OWNER TO postgres");
+    }
+  }
+
+  /** A dump takes the publication's comment along, with the identifier of the cluster before. */
+  @Test
+  void versionsGoOnRisingInAnotherCluster() throws SQLException {
+    try (Run run = new Run("moved")) {
+      long start = run.bank.newest("primary");
+      String comment =
+          server
+              .column("SELECT obj_description(oid) FROM pg_publication WHERE pubname = ?", run.name)
+              .get(0);
+      server.execute(
+          "COMMENT ON PUBLICATION "
+              + run.name
+              + " IS "
+              + SchemaNames.literal(comment.replaceFirst("in cluster \\S+", "in cluster 1")));
+
+      assertThat(run.bank.newest("primary")).isGreaterThan(start + Lsn.ERA - 1);
+      assertCollected(run, start, "another cluster");
+      long begun = run.bank.store().state("primary").join().historyStart();
+      run.bank.insist(1, "5");
+
+      long version =
+          soon()
+              .until(() -> run.bank.changes("primary", begun), found -> found.size() == 1)
+              .get(0)
+              .version();
+      assertThat(version).isBetween(begun + 1, run.bank.newest("primary"));
+      assertThat(ADAPTER.label(run.settings, version)).isEqualTo(Lsn.text(version - Lsn.ERA));
+    }
+  }
+
+  @Test
+  void aReaderThatOutlivesItsRunMakesNoPublication() throws SQLException {
+    try (Run run = new Run("outlived")) {
+      long start = run.bank.newest("primary");
+      ADAPTER.release(run.settings);
+
+      soon().untilAsserted(() -> assertCollected(run, start, "publication"));
+      assertThat(server.column("SELECT 1 FROM pg_publication WHERE pubname = ?", run.name))
+          .isEmpty();
+    }
+  }
+
+  private static void assertCollected(Run run, long after, String cause) {
+    assertThatThrownBy(() -> run.bank.changes("primary", after))
+        .hasMessageContaining(cause)
+        .matches(failure -> StoreException.of(failure).kind() == StoreException.Kind.COLLECTED);
   }
 
   @Test
@@ -199,6 +300,20 @@ class UpkeepTest extends OnASharedServer {
   }
 
   @Test
+  void aLimitOnTransactionsDoesNotApplyToTheAudit() throws SQLException {
+    assumeThat(server.column("SELECT 1 FROM pg_settings WHERE name = 'transaction_timeout'"))
+        .isNotEmpty();
+    server.execute("ALTER ROLE postgres SET transaction_timeout = '1h'");
+    try (PostgresServer own = PostgresServer.all(server.settings("limited")).get(0)) {
+      Optional<String> limit =
+          own.call(PostgresServer.USUAL, on -> Sql.text(on, "SHOW transaction_timeout"));
+      assertThat(limit).contains("0");
+    } finally {
+      server.execute("ALTER ROLE postgres RESET transaction_timeout");
+    }
+  }
+
+  @Test
   void aPreparedTransactionThatKeepsASlotFromBeingMadeIsNamed() throws SQLException {
     try (Run run = new Run("prepared")) {
       long start = run.bank.newest("primary");
@@ -268,6 +383,36 @@ class UpkeepTest extends OnASharedServer {
       String record = "SELECT record_type FROM pg_get_wal_record_info(?::pg_lsn)";
       assertThat(server.column(record, Lsn.text(changes.get(0).version())))
           .containsExactly("COMMIT");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"widened | numeric(20,4)", "floated | float8"})
+  void aBalanceOfAnotherTypeCountsByItsValue(String schema, String type) throws SQLException {
+    try (Run run = new Run(schema)) {
+      run.bank.insist(1, "1000000000000000");
+      long start = run.bank.newest("primary");
+      server.execute("ALTER TABLE %s.account ALTER balance TYPE %s".formatted(schema, type));
+      run.bank.insist(2, "6");
+      server.execute("UPDATE %s.account SET balance = 6.5 WHERE id = 2".formatted(schema));
+
+      assertThat(soon().until(() -> run.bank.changes("primary", start), Objects::nonNull))
+          .extracting(Change::key, Change::before, Change::after)
+          .containsExactly(tuple(2L, null, "6"), tuple(2L, "6", "6.5"));
+      assertThat(soon().until(() -> run.bank.latest(1), Objects::nonNull))
+          .isEqualTo("1000000000000000");
+      List<String> scanned = new ArrayList<>();
+      try (Snapshots.Snapshot now = run.bank.store().snapshots().get().open("primary").join()) {
+        now.scan(
+                new KeyRange(0, 3),
+                page ->
+                    IntStream.range(0, page.size())
+                        .forEach(i -> scanned.add(Bank.text(page.values(), i))))
+            .join();
+      }
+      assertThat(scanned).containsExactly("1000000000000000", "6.5");
     }
   }
 

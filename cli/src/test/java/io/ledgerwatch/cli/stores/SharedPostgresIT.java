@@ -229,6 +229,11 @@ class SharedPostgresIT {
     try (Program run = visitor.loadedRun("pass.max_pause=5s")) {
       String name = sql("SELECT pubname FROM pg_publication WHERE pubname LIKE 'ledgerwatch%'");
       sql(change.formatted(name));
+      cluster.awaitTrue(
+          0,
+          "postgres",
+          "SELECT count(*) = 3 FROM pg_publication_tables WHERE pubname = '" + name + "'");
+      visitor.finish();
       assertThat(run.expect(3)).contains(name + " was dropped or altered");
       assertThat(visitor.report().get("violations")).isEmpty();
     } finally {

@@ -47,6 +47,17 @@ public record PostgresSchema(SchemaNames layout) {
     Publication.of(layout).publish(connection, layout);
   }
 
+  /** The same in mid-run. Only new tables are published here: others may have a past. */
+  public void mend(Connection connection) throws SQLException {
+    for (SqlTable table : SqlTable.values()) {
+      if (!exists(connection, table)) {
+        create(connection);
+        return;
+      }
+    }
+    Sql.execute(connection, Write.createProcedure(layout));
+  }
+
   public void createTables(Connection connection) throws SQLException {
     String schema = SchemaNames.quote(layout.schema());
     if (Sql.text(connection, "SELECT to_regnamespace(?)::text", schema).isEmpty()) {

@@ -1,15 +1,16 @@
 package io.ledgerwatch.postgresql.client;
 
-import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.sql.Sql;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Optional;
 
 /**
  * The run's publication. The first line of its comment is a seal, which names the transactions that
  * wrote its rows in the catalog. Any later change breaks it, also one that is undone. The second
- * line is a note on the slot of the same name.
+ * line is a note on the slot of the same name, and the third its {@link Origin}.
  */
 public record Publication(String name) {
   private static final String SEAL =
@@ -24,6 +25,23 @@ public record Publication(String name) {
   private static final String COMMENT = "coalesce(obj_description(p.oid, 'pg_publication'), '')";
   private static final String ITSELF = " FROM pg_publication p WHERE pubname = ?";
 
+  private static final String CLUSTER = "(pg_control_system()).system_identifier::text";
+  private static final String ORIGIN = "split_part(" + COMMENT + ", E'\\n', 3), " + CLUSTER;
+
+  /** Picks the run's tables from {@code pg_class}, given the quoted name of their schema. */
+  public static final String OF_TABLES =
+      " relnamespace = to_regnamespace(?) AND relname IN ('account', 'receipt', 'marker')";
+
+  private static final String PUBLISHABLE =
+      "SELECT count(*) = 3 AND has_database_privilege(current_database(), 'CREATE') FROM pg_class"
+          + " WHERE relreplident = 'f' AND relkind = 'r' AND relpersistence = 'p'"
+          + " AND pg_has_role(relowner, 'USAGE') AND"
+          + OF_TABLES;
+
+  /** What a role lacks unless it {@link #canPublish}. */
+  public static final String NEEDS =
+      "needs to own the three tables, with REPLICA IDENTITY FULL, and CREATE on the database";
+
   /**
    * Each table that is there must be in it. One that has been dropped has left the seal's list, and
    * that is damage for the audit to find. A change whose commit still waits for a standby is in the
@@ -36,17 +54,29 @@ public record Publication(String name) {
         seal AS (SELECT split_part({comment}, E'\\n', 1) || ' ' AS text FROM p)
       SELECT CASE
         WHEN NOT starts_with(text, concat_ws(' ', 'Made by Ledgerwatch:', p.oid, p.xmin, ''))
-          OR EXISTS (SELECT FROM pg_class c LEFT JOIN r ON prrelid = c.oid
-            WHERE relnamespace = to_regnamespace(?) AND relname IN ('account', 'receipt', 'marker')
-              AND (strpos(text, ' ' || prrelid || '/' || r.xmin || ' ') > 0) IS NOT TRUE)
           THEN 'altered'
+        WHEN swapped IS NOT NULL THEN swapped
+        WHEN unsealed THEN 'altered'
         WHEN EXISTS (SELECT FROM (SELECT xmax FROM p UNION ALL SELECT xmax FROM r) AS rows (writer)
           WHERE CASE WHEN writer = '0' THEN false
             ELSE EXISTS (SELECT FROM pg_locks WHERE transactionid = writer) END)
           THEN 'open'
-        ELSE 'whole' END
-      FROM p, seal"""
+        ELSE 'whole' END, {origin}
+      FROM p, seal, LATERAL (
+        SELECT min(relname::text) FILTER (WHERE strpos(text, ' ' || c.oid || '/') = 0),
+          bool_or((strpos(text, ' ' || prrelid || '/' || r.xmin || ' ') > 0) IS NOT TRUE)
+        FROM pg_class c LEFT JOIN r ON prrelid = c.oid WHERE {tables}) AS now (swapped, unsealed)"""
+          .replace("{origin}", ORIGIN)
+          .replace("{tables}", OF_TABLES)
           .replace("{comment}", COMMENT);
+
+  /**
+   * Whether it has given every change to the tables since its origin.
+   *
+   * @param breach why not; empty if it has
+   * @param open whether someone is altering it now
+   */
+  public record State(Origin origin, String breach, boolean open) {}
 
   public static Publication of(SchemaNames layout) {
     return new Publication(layout.runName());
@@ -56,15 +86,52 @@ public record Publication(String name) {
     return Sql.text(connection, "SELECT 1" + ITSELF, name).isPresent();
   }
 
+  public static boolean canPublish(Connection connection, SchemaNames layout) throws SQLException {
+    return Sql.list(
+            connection, row -> row.getBoolean(1), PUBLISHABLE, SchemaNames.quote(layout.schema()))
+        .get(0);
+  }
+
   /** Makes it, or gives it the tables that have been made again, and seals it. */
   public void publish(Connection connection, SchemaNames layout) throws SQLException {
-    boolean again = exists(connection);
-    Sql.execute(
-        connection,
-        (again ? "ALTER PUBLICATION %s SET TABLE %s" : "CREATE PUBLICATION %s FOR TABLE %s")
-            .formatted(name, layout.tablesAlone()));
-    String seal = "SELECT " + SEAL + (again ? "" : " || " + FILES) + ITSELF;
-    comment(connection, Sql.text(connection, seal, name).orElseThrow(), note(connection));
+    if (exists(connection)) {
+      Sql.execute(connection, "ALTER PUBLICATION " + name + " SET TABLE " + layout.tablesAlone());
+      comment(connection, seal(connection, SEAL), note(connection));
+    } else {
+      create(connection, layout, "", 0, "");
+    }
+  }
+
+  /** Makes it, with the note on its slot and the start and cause of its {@link Origin}. */
+  public void create(
+      Connection connection, SchemaNames layout, String note, long start, String cause)
+      throws SQLException {
+    Sql.execute(connection, "CREATE PUBLICATION " + name + " FOR TABLE " + layout.tablesAlone());
+    Origin origin = new Origin(cluster(connection), start, cause);
+    comment(connection, seal(connection, SEAL + " || " + FILES), note, origin.line());
+  }
+
+  /** The system identifier of the server's cluster. */
+  public static String cluster(Connection connection) throws SQLException {
+    return Sql.text(connection, "SELECT " + CLUSTER).orElseThrow();
+  }
+
+  public boolean isOthers(Connection connection) throws SQLException {
+    return line(connection, 1, " AND NOT pg_has_role(pubowner, 'USAGE')").isPresent();
+  }
+
+  public Origin origin(Connection connection) throws SQLException {
+    return Sql.list(connection, row -> origin(row, 1), "SELECT " + ORIGIN + ITSELF, name).stream()
+        .findFirst()
+        .orElse(Origin.parse(""));
+  }
+
+  private static Origin origin(ResultSet row, int column) throws SQLException {
+    return Origin.parse(row.getString(column)).seenIn(row.getString(column + 1));
+  }
+
+  private String seal(Connection connection, String expression) throws SQLException {
+    return Sql.text(connection, "SELECT " + expression + ITSELF, name).orElseThrow();
   }
 
   /** Whether one of its tables had this file when it was made. No table returns to an old file. */
@@ -77,22 +144,46 @@ public record Publication(String name) {
   }
 
   /**
-   * Fails as "collected" unless it has given every change to the tables up to now. The server
-   * leaves changes out with no error while a table is out of it and, from release 18, if it is
-   * dropped.
+   * The server leaves changes out with no error while a table is out of it and, from release 18, if
+   * it is dropped.
    */
-  public void requireWhole(Connection connection, SchemaNames layout) throws SQLException {
-    String state =
-        Sql.text(connection, STATE, name, SchemaNames.quote(layout.schema())).orElse("altered");
-    if (state.equals("altered")) {
-      throw new StoreException(
-          StoreException.Kind.COLLECTED,
-          "the run's publication " + name + " was dropped or altered");
+  public State state(Connection connection, SchemaNames layout) throws SQLException {
+    List<State> states =
+        Sql.list(connection, this::state, STATE, name, SchemaNames.quote(layout.schema()));
+    if (!states.isEmpty()) {
+      return states.get(0);
     }
-    if (state.equals("open")) {
-      throw new StoreException(
-          StoreException.Kind.UNAVAILABLE, "someone is altering the run's publication " + name);
-    }
+    String breach =
+        hasItsSlot(connection)
+            ? altered()
+            : "the run's publication "
+                + name
+                + " and its slot are gone, as after a cut-over to another cluster";
+    return new State(Origin.parse(""), breach, false);
+  }
+
+  /** No dump has a slot. */
+  public boolean hasItsSlot(Connection connection) throws SQLException {
+    return Sql.text(connection, "SELECT 1 FROM pg_replication_slots WHERE slot_name = ?", name)
+        .isPresent();
+  }
+
+  private String altered() {
+    return "the run's publication " + name + " was dropped or altered";
+  }
+
+  private State state(ResultSet row) throws SQLException {
+    Origin origin = origin(row, 2);
+    String state = row.getString(1);
+    String breach =
+        switch (state) {
+          case "whole", "open" -> "";
+          case "altered" -> altered();
+          default ->
+              "the table " + state + " was swapped for another, whose changes were not published";
+        };
+    boolean moved = !origin.cluster().isEmpty() && !origin.cluster().equals(row.getString(3));
+    return new State(origin, moved ? origin.cause() : breach, state.equals("open"));
   }
 
   /** The empty text if there is none. */
@@ -118,8 +209,12 @@ public record Publication(String name) {
   }
 
   private void comment(Connection connection, String seal, String note) throws SQLException {
-    Sql.execute(
-        connection,
-        "COMMENT ON PUBLICATION " + name + " IS " + SchemaNames.literal(seal + "\n" + note));
+    comment(connection, seal, note, line(connection, 3, "").orElse(""));
+  }
+
+  private void comment(Connection connection, String seal, String note, String origin)
+      throws SQLException {
+    String text = String.join("\n", seal, note, origin);
+    Sql.execute(connection, "COMMENT ON PUBLICATION " + name + " IS " + SchemaNames.literal(text));
   }
 }

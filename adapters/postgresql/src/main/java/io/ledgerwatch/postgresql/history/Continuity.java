@@ -1,8 +1,10 @@
 package io.ledgerwatch.postgresql.history;
 
 import io.ledgerwatch.api.CopyState;
+import io.ledgerwatch.postgresql.client.Origin;
 import io.ledgerwatch.postgresql.client.Position;
 import io.ledgerwatch.postgresql.client.PostgresServer;
+import io.ledgerwatch.postgresql.client.Publication;
 import io.ledgerwatch.sql.Sql;
 import java.util.Optional;
 
@@ -24,7 +26,8 @@ public final class Continuity {
         connection -> {
           Position at = Position.on(connection);
           String life = at.started() + " " + Sql.text(connection, RECOVERED).orElseThrow();
-          return new CopyState(life, life + " " + at.timeline(), "", 0);
+          return new CopyState(
+              life, life + " " + at.timeline(), "", 0, server.reads().answerers().balances());
         });
   }
 
@@ -42,12 +45,15 @@ public final class Continuity {
           String kind = start == 0 ? " after " : promotion.isPresent() ? " before " : " ";
           String history = timeline + kind + Slot.identity(note);
           long served = promotion.orElse(start);
-          // A promoted server goes on with the old primary's WAL, so whatever it lacks is lost.
+          Origin origin = Publication.of(primary.layout()).origin(connection);
+          // A promoted server goes on with the old primary's WAL, so whatever it lacks is lost. So
+          // is what came before a renewal: nobody saw what was done to the tables meanwhile.
           long began =
-              Slot.wasPromoted(note, timeline)
+              Slot.wasPromoted(note, timeline) || origin.start() > 0
                   ? 0
                   : Slot.began(note, timeline).map(lsn -> lsn - 1).orElse(CopyState.NOT_RECORDED);
-          return new CopyState(own.life(), own.tail(), history, Math.max(0, served - 1))
+          long from = Math.max(origin.start(), origin.era() + served - 1);
+          return new CopyState(own.life(), own.tail(), history, from, own.mayGoBack())
               .begunAt(began);
         });
   }

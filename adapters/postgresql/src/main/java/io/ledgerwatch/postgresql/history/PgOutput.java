@@ -46,6 +46,17 @@ final class PgOutput {
     }
   }
 
+  /** The cause of a failure at a commit that no reader will ever get past. */
+  static final class Undecodable extends Exception {
+    private static final long serialVersionUID = 1;
+
+    final long lsn;
+
+    private Undecodable(long lsn) {
+      this.lsn = lsn;
+    }
+  }
+
   boolean inTransaction() {
     return commit != 0;
   }
@@ -164,15 +175,26 @@ final class PgOutput {
       int length = kind == 't' ? message.getInt() : 0;
       int at = message.position();
       if (column == relation.idColumn) {
-        into.key = relation.table.key(Long.parseLong(new String(bytes, at, length, UTF_8)));
+        String id = new String(bytes, at, length, UTF_8);
+        into.key =
+            relation.table.key(Long.parseLong(id.indexOf('.') < 0 ? id : SqlTable.plain(id)));
       } else if (column == relation.valueColumn) {
         switch (kind) {
-          case 't' -> into.point(bytes, at, length);
+          case 't' -> value(relation.table, at, length, into);
           case 'u' -> into.point(old.bytes, old.offset, old.length); // A long value, unchanged.
           default -> into.point(NULL, 0, NULL.length);
         }
       }
       message.position(at + length);
+    }
+  }
+
+  private void value(SqlTable table, int at, int length, Row into) {
+    if (table.isAsRead(bytes, at, length)) {
+      into.point(bytes, at, length);
+    } else {
+      byte[] value = table.read(new String(bytes, at, length, UTF_8));
+      into.point(value, 0, value.length);
     }
   }
 
@@ -185,7 +207,7 @@ final class PgOutput {
     return new String(bytes, start, length, UTF_8);
   }
 
-  private static StoreException unusable(String why) {
-    return new StoreException(StoreException.Kind.UNAVAILABLE, why);
+  private StoreException unusable(String why) {
+    return new StoreException(StoreException.Kind.UNAVAILABLE, why, new Undecodable(commit));
   }
 }

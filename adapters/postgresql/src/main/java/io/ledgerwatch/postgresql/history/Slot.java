@@ -59,7 +59,8 @@ public record Slot(String name) {
 
   /**
    * Where the server was promoted, while the audit may need commits from before the slot's start:
-   * it has had no slot since, or its first one has not moved. 0 if it has restarted, and forgotten.
+   * it has had no slot since, or its first one has not moved. 0 if it has restarted, and forgotten,
+   * or has been promoted again since it got that slot.
    */
   Optional<Long> promotion(Connection connection) throws SQLException {
     Optional<Long> start = start(connection);
@@ -71,7 +72,7 @@ public record Slot(String name) {
     }
     return Sql.text(connection, "SELECT coalesce(pg_last_wal_replay_lsn(), '0/0')::text")
         .map(Lsn::parse)
-        .filter(at -> at < start.orElse(Long.MAX_VALUE));
+        .map(at -> at < start.orElse(Long.MAX_VALUE) ? at : 0);
   }
 
   /** Where reading must begin, to see all of the transactions that it has; 0 if it is missing. */
@@ -205,7 +206,7 @@ public record Slot(String name) {
   }
 
   /** No note waits for a standby, which may need this slot before it can be cloned. */
-  private void lock(Connection connection) throws SQLException {
+  void lock(Connection connection) throws SQLException {
     Sql.execute(connection, "SET LOCAL synchronous_commit = local");
     Sql.text(connection, "SELECT pg_advisory_xact_lock(hashtext(?), ?)", name, LOCK);
   }

@@ -2,8 +2,10 @@ package io.ledgerwatch.postgresql.history;
 
 import io.ledgerwatch.api.Pins;
 import io.ledgerwatch.api.kit.Pool;
+import io.ledgerwatch.postgresql.client.Lsn;
 import io.ledgerwatch.postgresql.client.Members;
 import io.ledgerwatch.postgresql.client.PostgresServer;
+import io.ledgerwatch.postgresql.client.Publication;
 import io.ledgerwatch.sql.Sql;
 import java.time.Duration;
 import java.util.HashMap;
@@ -61,7 +63,7 @@ public final class SlotPins implements Pins, AutoCloseable {
     note(name, version, lease).ifPresent(lowest -> moves.run(() -> move(lowest)));
     if (strays.isPresent() && sweepIsDue()) {
       var unusedSweep = sweeps.run(strays.get()::sweep);
-      var unusedKeep = keeping.run(this::keep);
+      var unusedKeep = keeping.run(() -> keep(version));
       var unusedHold = holding.run(holds::renew);
     }
     return questions.call(
@@ -93,10 +95,14 @@ public final class SlotPins implements Pins, AutoCloseable {
     holds.close();
   }
 
-  /** Others may drop the slot, or end its guard, at any time. */
-  private void keep() {
+  /**
+   * Others may drop the slot, or end its guard, at any time. A cluster that lacks the publication
+   * may be at lower versions, where no reader asks for its history.
+   */
+  private void keep(long version) {
     PostgresServer primary = members.primary();
     Slot.of(primary.layout()).keep(primary, true);
+    new Renewal(primary).requireWhole(version);
   }
 
   private synchronized boolean sweepIsDue() {
@@ -125,6 +131,12 @@ public final class SlotPins implements Pins, AutoCloseable {
   private void move(long version) {
     PostgresServer primary = members.primary();
     primary.run(
-        PostgresServer.SLOW, connection -> Slot.of(primary.layout()).advance(connection, version));
+        PostgresServer.SLOW,
+        connection -> {
+          long era = Publication.of(primary.layout()).origin(connection).era();
+          if (Lsn.era(version) == era) {
+            Slot.of(primary.layout()).advance(connection, version - era);
+          }
+        });
   }
 }

@@ -2,7 +2,9 @@ package io.ledgerwatch.postgresql.history;
 
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.Longs;
 import io.ledgerwatch.api.RowHistory;
+import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.kit.Pool;
 import io.ledgerwatch.api.kit.StreamedHistory;
 import io.ledgerwatch.postgresql.client.Members;
@@ -16,12 +18,14 @@ public final class WalHistory implements RowHistory, AutoCloseable {
   private static final int PAGE_CHANGES = 4096;
 
   private final Pool reads = new Pool("history", 16, Duration.ofSeconds(5));
+  private final Members members;
   private final WalSource source;
   private final StreamedHistory listed;
   private final Rewrites rewrites;
 
   /** {@code guarded} is for a server that outlives the run: see {@link SlotGuard}. */
   public WalHistory(Members members, boolean guarded) {
+    this.members = members;
     source = new WalSource(members, guarded);
     listed = StreamedHistory.ofCostlyFeeds("wal", source);
     rewrites = new Rewrites(members);
@@ -32,14 +36,40 @@ public final class WalHistory implements RowHistory, AutoCloseable {
       String copy, KeyRange range, long after, long through, Consumer<Changes> pages) {
     return reads.run(
         () -> {
-          long at = after;
-          for (Map.Entry<Long, Changes> rewrite : rewrites.between(after, through).entrySet()) {
-            listed.changes(range, at, rewrite.getKey(), pages);
-            at = rewrite.getKey();
-            pass(at, rewrite.getValue(), range, pages);
+          long era = source.eraAbove(after);
+          try {
+            read(
+                range,
+                after - era,
+                through - era,
+                era == 0 ? pages : page -> pages.accept(inEra(era, page)));
+          } catch (StoreException e) {
+            if (e.getCause() instanceof PgOutput.Undecodable commit) {
+              throw new Renewal(members.primary())
+                  .undecodable(era + commit.lsn, String.valueOf(e.getMessage()));
+            }
+            throw e;
           }
-          listed.changes(range, at, through, pages);
         });
+  }
+
+  private void read(KeyRange range, long after, long through, Consumer<Changes> pages)
+      throws InterruptedException {
+    long at = after;
+    for (Map.Entry<Long, Changes> rewrite : rewrites.between(after, through).entrySet()) {
+      listed.changes(range, at, rewrite.getKey(), pages);
+      at = rewrite.getKey();
+      pass(at, rewrite.getValue(), range, pages);
+    }
+    listed.changes(range, at, through, pages);
+  }
+
+  private static Changes inEra(long era, Changes page) {
+    Longs versions = new Longs(page.size());
+    for (int i = 0; i < page.size(); i++) {
+      versions.add(era + page.versions().get(i));
+    }
+    return new Changes(versions, page.keys(), page.before(), page.after());
   }
 
   @Override

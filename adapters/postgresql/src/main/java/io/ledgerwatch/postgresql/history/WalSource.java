@@ -5,6 +5,7 @@ import io.ledgerwatch.api.kit.Feed;
 import io.ledgerwatch.api.kit.FeedSource;
 import io.ledgerwatch.api.kit.Pool;
 import io.ledgerwatch.postgresql.client.Members;
+import io.ledgerwatch.postgresql.client.Origin;
 import io.ledgerwatch.postgresql.client.Position;
 import io.ledgerwatch.postgresql.client.PostgresServer;
 import io.ledgerwatch.postgresql.client.Publication;
@@ -20,10 +21,23 @@ public final class WalSource implements FeedSource, AutoCloseable {
   /** Where the raw WAL last had something that only the server can decode. */
   private final AtomicLong notPlainAt = new AtomicLong(-1);
 
+  private volatile Origin origin = new Origin("", 0, "");
+
   /** {@code guarded} is for a server that outlives the run: see {@link SlotGuard}. */
   public WalSource(Members members, boolean guarded) {
     this.members = members;
     this.guarded = guarded;
+  }
+
+  /**
+   * To be asked before each read. Fails as "collected" unless the history reaches back to a
+   * version, and gives what to add to an LSN of that history to get its version.
+   */
+  long eraAbove(long version) {
+    PostgresServer primary = members.primary();
+    Origin now = primary.call(PostgresServer.QUICK, Publication.of(primary.layout())::origin);
+    origin = version < now.start() ? new Renewal(primary).requireWhole(version) : now;
+    return origin.era();
   }
 
   @Override
@@ -35,19 +49,14 @@ public final class WalSource implements FeedSource, AutoCloseable {
   public String branch() {
     PostgresServer primary = members.primary();
     Position at = position(primary);
-    return primary.endpoint() + " " + at.timeline() + " " + at.started();
+    return primary.endpoint() + " " + at.timeline() + " " + at.started() + " " + origin.start();
   }
 
   @Override
   public void requireKept(long after) {
     PostgresServer primary = members.primary();
-    Publication publication = Publication.of(primary.layout());
-    primary.run(
-        PostgresServer.QUICK,
-        connection -> {
-          publication.requireWhole(connection, primary.layout());
-          Slot.of(primary.layout()).requireNotHeldUp(connection);
-        });
+    new Renewal(primary).requireWhole(origin.era() + after);
+    primary.run(PostgresServer.QUICK, Slot.of(primary.layout())::requireNotHeldUp);
   }
 
   @Override
