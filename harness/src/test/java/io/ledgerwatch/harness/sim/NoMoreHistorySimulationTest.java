@@ -32,7 +32,7 @@ class NoMoreHistorySimulationTest {
               private long struckAt;
 
               @Override
-              void strike(long goneAt) {
+              void strike() {
                 // Load has stopped by then, and no transfer mends the row.
                 world.after(4000 * World.MILLISECOND, this::damage);
               }
@@ -65,7 +65,7 @@ class NoMoreHistorySimulationTest {
               private List<Commit> lost = List.of();
 
               @Override
-              void strike(long goneAt) {
+              void strike() {
                 lost = cluster.goBackTo(goneAt, null).stream().filter(Commit::isTransfer).toList();
               }
 
@@ -92,6 +92,7 @@ class NoMoreHistorySimulationTest {
 
   private static class Gone extends RunSchedule {
     private boolean gone;
+    long goneAt;
 
     Gone(long seed) {
       super(seed, false);
@@ -124,12 +125,12 @@ class NoMoreHistorySimulationTest {
           2000,
           () -> {
             gone = true;
-            long goneAt = cluster.version();
-            world.after(300 * World.MILLISECOND, () -> strike(goneAt));
+            goneAt = cluster.version();
+            world.after(300 * World.MILLISECOND, this::strike);
           });
     }
 
-    void strike(long goneAt) {}
+    void strike() {}
 
     @Override
     void judge(RunState report) {

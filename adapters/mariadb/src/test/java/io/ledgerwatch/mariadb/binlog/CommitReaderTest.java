@@ -242,7 +242,7 @@ class CommitReaderTest {
   void aDomainIsUnsigned() {
     domain = 3_000_000_000L;
     open(0, file("log.1", 1, NONE));
-    commit((int) domain, 1, "account", 10);
+    commit(domain - (1L << 32), 1, "account", 10);
 
     assertThat(delivered).containsExactly("1=10");
   }
