@@ -152,7 +152,8 @@ final class ChangeFeed implements Feed {
                   event.get("fullDocument") instanceof BsonDocument row
                       ? Documents.value(row)
                       : null,
-                  operation.equals("update")));
+                  operation.equals("update")
+                      || (operation.equals("replace") && !event.containsKey("txnNumber"))));
         }
       }
       // One event stands for every row that went or came, and then the server ends the stream.

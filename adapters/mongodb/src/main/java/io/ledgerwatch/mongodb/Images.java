@@ -27,7 +27,8 @@ final class Images {
   /**
    * A row's net change in one commit.
    *
-   * @param patched whether the event gave only a difference, so that {@code after} must be read
+   * @param patched whether it edits a row as no run does. The event may then give only a
+   *     difference, so {@code after} must be read
    * @param reinserted whether the commit deleted the row first. With its old value, it has not
    *     changed
    */
@@ -95,8 +96,13 @@ final class Images {
   }
 
   private static Changes changes(Member member, Commit commit, boolean withBefore) {
+    // The server logs an update that gives a balance another type, though its value stays.
+    boolean editsAccounts =
+        commit.writes.stream()
+            .allMatch(
+                write -> write.patched && Keys.table(Keys.parse(write.name)) == Keys.ACCOUNTS);
     Map<String, byte[]> before =
-        withBefore
+        withBefore || editsAccounts
             ? read(member, commit.version - 1, commit.writes.stream().map(Write::name).toList())
             : Map.of();
     Map<String, byte[]> patched =
@@ -108,7 +114,7 @@ final class Images {
     for (Write write : commit.writes) {
       byte[] was = before.get(write.name);
       byte[] is = write.patched ? patched.get(write.name) : write.after;
-      if (!write.reinserted || was == null || !Arrays.equals(was, is)) {
+      if (!(write.reinserted || editsAccounts) || was == null || !Arrays.equals(was, is)) {
         changes.add(commit.version, Keys.parse(write.name), was, is);
       }
     }

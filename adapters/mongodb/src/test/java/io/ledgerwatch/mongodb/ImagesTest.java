@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ImagesTest {
   private record Versions(List<Map<String, String>> rows) implements Member {
@@ -60,6 +62,28 @@ class ImagesTest {
       Images.add(member, reads, List.of(new Images.Commit(1, writes)), true, changes);
     }
     assertThat(changes.keys().toArray()).containsExactly(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void norHasABalanceThatIsGivenAnotherType(boolean withBefore) {
+    Member member =
+        new Versions(
+            List.of(
+                Map.of(Keys.name(1), "5"), Map.of(Keys.name(1), "5"), Map.of(Keys.name(1), "6")));
+    List<Images.Write> edit = List.of(new Images.Write(Keys.name(1), null, true));
+    Changes changes = new Changes(2);
+
+    try (Pool reads = new Pool("images", 1, Duration.ofMinutes(1))) {
+      Images.add(
+          member,
+          reads,
+          List.of(new Images.Commit(1, edit), new Images.Commit(2, edit)),
+          withBefore,
+          changes);
+    }
+
+    assertThat(changes.versions().toArray()).containsExactly(2);
   }
 
   private static Images.Write reinserted(long key, String value) {

@@ -172,7 +172,9 @@ class GaleraNeighboursIT {
 
   @Test
   void anAddedColumnChangesNoRow() throws Exception {
-    sql("ALTER TABLE account ADD note bigint FIRST;" + EDIT.formatted(5));
+    sql(
+        "ALTER TABLE account ADD note bigint FIRST; UPDATE account SET note = 1;"
+            + EDIT.formatted(5));
     long end = beat();
     patiently(() -> assertThat(history("primary", end)).containsExactly((end - 1) + ": 3 100>105"));
     patiently(() -> store.fill(new KeyRange(10, 11), "100".getBytes(UTF_8)).join());

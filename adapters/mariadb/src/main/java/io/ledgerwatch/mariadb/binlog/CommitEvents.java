@@ -10,6 +10,7 @@ import io.ledgerwatch.mariadb.binlog.CommitReader.Change;
 import io.ledgerwatch.mariadb.server.Database;
 import io.ledgerwatch.sql.SqlTable;
 import java.io.Serializable;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -96,8 +97,11 @@ final class CommitEvents {
     return !hasStatements && !undecoded && Set.of(SqlTable.MARKER).containsAll(writes.reach());
   }
 
+  /** None for a commit that has changed only columns of the user's own. */
   List<Change> changes() {
-    return List.copyOf(changes.values());
+    boolean any =
+        changes.values().stream().anyMatch(one -> !Arrays.equals(one.before(), one.after()));
+    return any ? List.copyOf(changes.values()) : List.of();
   }
 
   private void map(SqlTable table, TableMapEventData map) {
