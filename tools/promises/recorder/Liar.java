@@ -1,5 +1,6 @@
 package io.ledgerwatch.promises;
 
+import io.ledgerwatch.api.ForwardingSnapshot;
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.CopyState;

@@ -29,11 +29,24 @@ public interface Snapshots {
 
     /**
      * Reads every table both by key and as it is stored, and gives the first few rows on which the
-     * two differ. A store that has only one way to its rows has none. It may take a minute.
+     * two differ. A store that has only one way to its rows has none. It is a snapshot's last call,
+     * and may move on to a later view. It may take a minute, or longer if it counts its rows.
      */
     default CompletableFuture<List<Mismatch>> comparePaths() {
       return CompletableFuture.completedFuture(List.of());
     }
+
+    /** How many rows {@link #comparePaths} has read so far. It is asked while that call runs. */
+    default long rowsCompared() {
+      return 0;
+    }
+
+    /**
+     * Says that no answer is wanted any more, so a long call should fail soon, and free the server.
+     * It may come at any time and from any thread, and does not block. The snapshot is still
+     * closed.
+     */
+    default void cancel() {}
 
     @Override
     void close();

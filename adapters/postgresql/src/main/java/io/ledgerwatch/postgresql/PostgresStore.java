@@ -45,6 +45,7 @@ final class PostgresStore implements Store {
   private final Members members;
   private final Map<String, Copy> copies = new LinkedHashMap<>();
   private final PrimaryWriter writer;
+  private final Filler filler;
   private final WalHistory history;
   private final SlotPins pins;
   private final ApplyErrors applyErrors;
@@ -67,6 +68,7 @@ final class PostgresStore implements Store {
     }
     applyErrors = new ApplyErrors(members.servers().get(0));
     writer = new PrimaryWriter(members, options, settings.style());
+    filler = new Filler(members);
     history = new WalHistory(members, !settings.owned());
     pins = new SlotPins(members, options.walBudgetBytes(), settings.owned());
   }
@@ -104,7 +106,7 @@ final class PostgresStore implements Store {
 
   @Override
   public CompletableFuture<Void> fill(KeyRange range, byte[] value) {
-    return writer.fill(range, value);
+    return filler.fill(range, value);
   }
 
   @Override
@@ -177,7 +179,8 @@ final class PostgresStore implements Store {
                 PostgresServer.limit(connection, PostgresServer.USUAL);
                 Position at = members.requireCurrent(copy.server, Position.on(connection));
                 return kind.downstream() ? kind.atomic() : !at.writable();
-              });
+              },
+              snapshot -> StandbyShelter.over(snapshot, members));
         });
   }
 
@@ -194,6 +197,7 @@ final class PostgresStore implements Store {
   @Override
   public void close() {
     writer.close();
+    filler.close();
     history.close();
     pins.close();
     for (Copy copy : copies.values()) {

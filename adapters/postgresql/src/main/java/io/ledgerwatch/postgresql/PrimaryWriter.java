@@ -1,10 +1,6 @@
 package io.ledgerwatch.postgresql;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.ledgerwatch.api.Commits;
-import io.ledgerwatch.api.KeyRange;
-import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.LatestRows;
 import io.ledgerwatch.api.Longs;
 import io.ledgerwatch.api.Rows;
@@ -20,7 +16,6 @@ import io.ledgerwatch.postgresql.client.PostgresServer;
 import io.ledgerwatch.postgresql.client.Room;
 import io.ledgerwatch.postgresql.client.SchemaNames;
 import io.ledgerwatch.postgresql.client.Seats;
-import io.ledgerwatch.postgresql.history.Slot;
 import io.ledgerwatch.sql.Connections;
 import io.ledgerwatch.sql.Reads;
 import io.ledgerwatch.sql.Sql;
@@ -29,16 +24,13 @@ import io.ledgerwatch.sql.Writers;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/** Reads for writing, commits and fills, all on whichever member is the primary. */
+/** Reads for writing, and commits, on whichever member is the primary. */
 final class PrimaryWriter implements AutoCloseable {
-  private static final int FILL_ROWS = 20_000;
-  private static final int FILLERS = 4;
 
   /** What has not been sent this long after it was handed in is refused. */
   private static final Duration MAX_WAIT = Duration.ofSeconds(1);
@@ -52,19 +44,16 @@ final class PrimaryWriter implements AutoCloseable {
   private final Writers commits;
   private final AtomicInteger lastPrimary = new AtomicInteger();
   private final Pool reads;
-  private final Pool fills = new Pool("fill", FILLERS, Duration.ofMinutes(1));
 
   /** For each server, in order. */
   private final List<Seats> commitSeats;
-
-  private final List<Seats> fillSeats;
 
   PrimaryWriter(Members members, PostgresOptions options, Style style) {
     this.members = members;
     this.options = options;
     this.style = style;
     commitSeats = members.servers().stream().map(one -> new Seats(one, one.writes())).toList();
-    fillSeats = members.servers().stream().map(one -> new Seats(one, one.reads())).toList();
+
     commits = new Writers(options.inFlight(), this::moreWriters, MAX_WAIT);
     reads = new Pool("read-latest", Math.max(2, options.inFlight() / 4), PostgresServer.QUICK);
   }
@@ -102,33 +91,10 @@ final class PrimaryWriter implements AutoCloseable {
         .handle((done, failure) -> answers);
   }
 
-  CompletableFuture<Void> fill(KeyRange range, byte[] value) {
-    List<CompletableFuture<Void>> parts = new ArrayList<>();
-    for (long from = range.from(); from < range.to(); from += FILL_ROWS) {
-      KeyRange part = new KeyRange(from, Math.min(range.to(), from + FILL_ROWS));
-      parts.add(fills.run(() -> fillPart(part, new String(value, UTF_8))));
-    }
-    CompletableFuture<Void> filled =
-        CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new));
-    return range.to() - range.from() >= FILL_ROWS
-        ? filled.thenRun(this::spareFeedsTheFill)
-        : filled;
-  }
-
-  /** Otherwise every feed in the next half minute would first decode all the rows of the fill. */
-  private void spareFeedsTheFill() {
-    try {
-      PostgresServer primary = members.primary();
-      primary.run(PostgresServer.QUICK, Slot.of(primary.layout())::noteRestartPoint);
-    } catch (StoreException ignored) {
-      // It only saves time.
-    }
-  }
-
   @Override
   public void close() {
     commits.close();
-    List.of(reads, fills).forEach(Pool::close);
+    reads.close();
   }
 
   private int moreWriters(int added) {
@@ -174,26 +140,5 @@ final class PrimaryWriter implements AutoCloseable {
     long accounts = schema.mark(connection).map(Mark::accounts).orElse(Mark.ANY_SIZE);
     schema.mark(connection, new Mark(true, accounts));
     Sql.execute(connection, "COMMIT");
-  }
-
-  private void fillPart(KeyRange part, String value) {
-    int index = members.primaryIndex();
-    PostgresServer primary = members.servers().get(index);
-    SqlTable table = SqlTable.of(part.from());
-    String insert =
-        "INSERT INTO %s (id, %s) SELECT generate_series(?, ?), ?::%s ON CONFLICT DO NOTHING"
-            .formatted(
-                primary.layout().name(table),
-                table.column(),
-                table == SqlTable.ACCOUNT ? "bigint" : "text");
-    fillSeats
-        .get(index)
-        .run(
-            FILLERS,
-            connection -> {
-              PostgresServer.limit(connection, PostgresServer.USUAL);
-              Sql.update(
-                  connection, insert, Keys.index(part.from()), Keys.index(part.to() - 1), value);
-            });
   }
 }

@@ -1,14 +1,12 @@
 package io.ledgerwatch.sql;
 
 import io.ledgerwatch.api.Snapshots.Mismatch;
-import java.nio.ByteBuffer;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * only one of the two finds, and a user's {@code SELECT sum(balance)} takes the heap. Every row of
  * each path is fetched and hashed here. The server is asked only which rows explain a difference.
  */
-record BothPaths(Dialect dialect) {
+record BothPaths(Dialect dialect, Runnable eachRow) {
   private static final int MAX_ROWS = 4;
   private static final int MAX_CHARACTERS = 100;
   private static final int WHOLE_TABLE_MILLIS = 60_000;
@@ -45,18 +43,20 @@ record BothPaths(Dialect dialect) {
     String name = dialect.name(table);
     String byIndex = dialect.indexed(connection, table) + BY_INDEX;
     String select = "SELECT id, " + table.column() + " FROM ";
-    String indexed = digest(connection, select + byIndex);
-    String stored = digest(connection, select + name);
-    if (indexed.equals(stored)) {
+    long key = ThreadLocalRandom.current().nextLong();
+    PathDigest indexed = digest(connection, select + byIndex, key);
+    PathDigest stored = digest(connection, select + name, key);
+    String block = indexed.difference(stored);
+    if (block.isEmpty()) {
       return List.of();
     }
     String uneven =
         """
         SELECT DISTINCT id FROM (
-          SELECT id, %1$s AS held, 1 AS side FROM %3$s
-          UNION ALL SELECT id + 0, %1$s, -1 FROM %2$s) AS paths
+          SELECT id, %1$s AS held, 1 AS side FROM %3$s AND %5$s
+          UNION ALL SELECT id + 0, %1$s, -1 FROM %2$s WHERE %5$s) AS paths
         GROUP BY id, held HAVING sum(side) <> 0 ORDER BY id LIMIT %4$d"""
-            .formatted(table.column(), name, byIndex, MAX_ROWS);
+            .formatted(table.column(), name, byIndex, MAX_ROWS, block);
     List<Mismatch> rows = new ArrayList<>();
     for (long id : Sql.list(connection, row -> row.getLong(1), uneven)) {
       String value = "SELECT " + table.column() + " FROM ";
@@ -69,27 +69,20 @@ record BothPaths(Dialect dialect) {
     rows.removeIf(row -> Objects.equals(row.indexed(), row.stored()));
     // If no single row shows it again, the two sums are the evidence, if they are of one moment.
     return rows.isEmpty() && dialect.hasSnapshots(connection, table)
-        ? List.of(new Mismatch(table.key(-1), indexed, stored))
+        ? List.of(new Mismatch(table.key(-1), indexed.toString(), stored.toString()))
         : rows;
   }
 
-  /** The count of a query's rows and the sum of their hashes, which no order changes. */
-  private String digest(Connection connection, String select) throws SQLException {
-    MessageDigest hash;
-    try {
-      hash = MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("every JDK has it", e);
-    }
-    long[] countAndSum = new long[2];
+  private PathDigest digest(Connection connection, String select, long key) throws SQLException {
+    PathDigest digest = new PathDigest(key);
     dialect.eachRow(
         connection,
         select,
         row -> {
-          countAndSum[0]++;
-          countAndSum[1] += ByteBuffer.wrap(hash.digest(row)).getLong();
+          digest.add(row);
+          eachRow.run();
         });
-    return countAndSum[0] + " rows, hash " + countAndSum[1];
+    return digest;
   }
 
   /** The first column of every row, as in {@code "95 and 100"}. */

@@ -159,6 +159,15 @@ public final class Connections implements AutoCloseable {
     return taken;
   }
 
+  /** Closes a connection that another thread may be using. */
+  public static void abort(Connection connection) {
+    try {
+      connection.abort(Runnable::run);
+    } catch (SQLException ignored) {
+      // The server ends its side, and drops a temporary slot, when the socket closes.
+    }
+  }
+
   /** Closes a connection that may be broken. */
   public static void discard(Connection connection) {
     try {

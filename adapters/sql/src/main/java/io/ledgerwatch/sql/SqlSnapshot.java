@@ -9,19 +9,29 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A read-only transaction, which keeps its connection until it is closed or a call fails. */
 public final class SqlSnapshot implements Snapshots.Snapshot {
+  private static final int ROWS_BETWEEN_RENEWALS = 1 << 18;
+
   private final Connections connections;
   private final Pool threads;
   private final Reads reads;
+  private final Shelter.Maker shelters;
   private final Connection connection;
   private boolean isPrefix;
   private boolean ended;
+  private long rows;
+  private volatile long rowsCompared;
 
-  private SqlSnapshot(Connections connections, Pool threads, Reads reads) {
+  /** Set by whichever comes first: the snapshot's end, or its cancellation. */
+  private final AtomicBoolean decided = new AtomicBoolean();
+
+  private SqlSnapshot(Connections connections, Pool threads, Reads reads, Shelter.Maker shelters) {
+    this.shelters = shelters;
     this.connections = connections;
     this.threads = threads;
     this.reads = reads;
@@ -31,9 +41,19 @@ public final class SqlSnapshot implements Snapshots.Snapshot {
   /** {@code isPrefix} is asked just before the snapshot is taken and just after: both must hold. */
   public static CompletableFuture<Snapshots.Snapshot> open(
       Connections connections, Pool threads, Reads reads, Connections.Work<Boolean> isPrefix) {
+    return open(connections, threads, reads, isPrefix, snapshot -> Shelter.NONE);
+  }
+
+  /** The same, on a server that minds a snapshot which is read for long. */
+  public static CompletableFuture<Snapshots.Snapshot> open(
+      Connections connections,
+      Pool threads,
+      Reads reads,
+      Connections.Work<Boolean> isPrefix,
+      Shelter.Maker shelters) {
     return threads.call(
         () -> {
-          SqlSnapshot snapshot = new SqlSnapshot(connections, threads, reads);
+          SqlSnapshot snapshot = new SqlSnapshot(connections, threads, reads, shelters);
           snapshot.isPrefix =
               snapshot.use(
                   connection -> {
@@ -68,7 +88,27 @@ public final class SqlSnapshot implements Snapshots.Snapshot {
 
   @Override
   public CompletableFuture<List<Snapshots.Mismatch>> comparePaths() {
-    return threads.call(() -> use(new BothPaths(reads.dialect())::compare));
+    return threads.call(
+        () ->
+            use(
+                connection -> {
+                  try (Shelter shelter = shelters.over(connection)) {
+                    return new BothPaths(reads.dialect(), () -> count(shelter)).compare(connection);
+                  }
+                }));
+  }
+
+  @Override
+  public long rowsCompared() {
+    return rowsCompared;
+  }
+
+  /** The server ends a statement whose rows it cannot send. */
+  @Override
+  public void cancel() {
+    if (decided.compareAndSet(false, true)) {
+      var unused = threads.run(() -> Connections.abort(connection));
+    }
   }
 
   @Override
@@ -86,6 +126,13 @@ public final class SqlSnapshot implements Snapshots.Snapshot {
         .whenComplete((done, failure) -> end(false));
   }
 
+  private void count(Shelter shelter) {
+    if (++rows % ROWS_BETWEEN_RENEWALS == 0) {
+      rowsCompared = rows;
+      shelter.renew();
+    }
+  }
+
   private synchronized <T extends @Nullable Object> T use(Connections.Work<T> work) {
     if (ended) {
       throw new StoreException(StoreException.Kind.UNAVAILABLE, "the snapshot has ended");
@@ -93,15 +140,18 @@ public final class SqlSnapshot implements Snapshots.Snapshot {
     try {
       return work.on(connection);
     } catch (SQLException e) {
+      boolean cancelled = decided.get();
       end(false);
-      throw connections.failed(e);
+      throw cancelled
+          ? new StoreException(StoreException.Kind.UNAVAILABLE, "the snapshot was cancelled", e)
+          : connections.failed(e);
     }
   }
 
   private synchronized void end(boolean sound) {
     if (!ended) {
       ended = true;
-      connections.giveBack(connection, sound);
+      connections.giveBack(connection, decided.compareAndSet(false, true) && sound);
     }
   }
 }

@@ -16,12 +16,12 @@ class BothPathsTest {
 
   @Test
   void inOneSnapshotThatIsDamage() throws SQLException {
-    assertThat(new BothPaths(new Uneven(true)).compare(findsNoRow)).isNotEmpty();
+    assertThat(new BothPaths(new Uneven(true), () -> {}).compare(findsNoRow)).isNotEmpty();
   }
 
   @Test
   void withNoSnapshotAWriteMayHaveComeBetween() throws SQLException {
-    assertThat(new BothPaths(new Uneven(false)).compare(findsNoRow)).isEmpty();
+    assertThat(new BothPaths(new Uneven(false), () -> {}).compare(findsNoRow)).isEmpty();
   }
 
   private static <T> T empty(Class<T> type) {

@@ -4,6 +4,7 @@ import io.ledgerwatch.api.ChangeStream;
 import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.api.Drops;
+import io.ledgerwatch.api.ForwardingSnapshot;
 import io.ledgerwatch.api.ForwardingStore;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.LatestRows;
@@ -234,16 +235,12 @@ final class CutOffStore extends ForwardingStore {
     }
   }
 
-  private final class CutOffSnapshot implements Snapshots.Snapshot {
+  private final class CutOffSnapshot extends ForwardingSnapshot {
     private final Snapshots.Snapshot inner;
 
     CutOffSnapshot(Snapshots.Snapshot inner) {
+      super(inner);
       this.inner = inner;
-    }
-
-    @Override
-    public boolean isPrefix() {
-      return inner.isPrefix();
     }
 
     @Override
@@ -259,11 +256,6 @@ final class CutOffStore extends ForwardingStore {
     @Override
     public CompletableFuture<Void> scan(KeyRange range, Consumer<Rows> pages) {
       return call(() -> inner.scan(range, pages));
-    }
-
-    @Override
-    public void close() {
-      inner.close();
     }
   }
 }

@@ -93,12 +93,16 @@ public record SchemaNames(String database, String schema) implements Dialect {
     return quote(schema) + "." + table.label();
   }
 
-  /** A large bitmap holds whole pages, and would find rows that the index does not. */
+  /**
+   * A large bitmap holds whole pages, and would find rows that the index does not. The timeout ends
+   * a scan whose reader is paused or cut off.
+   */
   @Override
   public String indexed(Connection connection, SqlTable table) throws SQLException {
     Sql.execute(
         connection,
-        "SET LOCAL enable_bitmapscan = off; SET LOCAL enable_indexscan = on; SET LOCAL enable_indexonlyscan = off");
+        "SET LOCAL enable_bitmapscan = off; SET LOCAL enable_indexscan = on; SET LOCAL enable_indexonlyscan = off"
+            + "; SET LOCAL tcp_user_timeout = '20s'");
     return name(table);
   }
 

@@ -77,10 +77,6 @@ final class Sender implements AutoCloseable {
 
   @Override
   public void close() {
-    try {
-      connection.abort(Runnable::run);
-    } catch (SQLException ignored) {
-      // The server ends its side, and drops a temporary slot, when the socket closes.
-    }
+    Connections.abort(connection);
   }
 }

@@ -1,17 +1,14 @@
-package io.ledgerwatch.promises;
+package io.ledgerwatch.api;
 
-import io.ledgerwatch.api.KeyRange;
-import io.ledgerwatch.api.Rows;
-import io.ledgerwatch.api.Snapshots;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
-/** Passes every call on. */
-class ForwardingSnapshot implements Snapshots.Snapshot {
+/** Passes every call on to another snapshot. A wrapper overrides the calls that it changes. */
+public class ForwardingSnapshot implements Snapshots.Snapshot {
   private final Snapshots.Snapshot snapshot;
 
-  ForwardingSnapshot(Snapshots.Snapshot snapshot) {
+  public ForwardingSnapshot(Snapshots.Snapshot snapshot) {
     this.snapshot = snapshot;
   }
 
@@ -33,6 +30,16 @@ class ForwardingSnapshot implements Snapshots.Snapshot {
   @Override
   public CompletableFuture<Void> scan(KeyRange range, Consumer<Rows> pages) {
     return snapshot.scan(range, pages);
+  }
+
+  @Override
+  public long rowsCompared() {
+    return snapshot.rowsCompared();
+  }
+
+  @Override
+  public void cancel() {
+    snapshot.cancel();
   }
 
   @Override
