@@ -21,12 +21,12 @@ DECODERS = "SELECT pid FROM pg_stat_replication WHERE application_name ~ '^ledge
 class Cluster:
     """A run of the plan, and the servers that it starts."""
 
-    def __init__(self, folder: Path, *arguments: str) -> None:
+    def __init__(self, folder: Path, *arguments: str, plan: str = PLAN) -> None:
         self.folder = folder / "run"
         self.log = folder / "log"
         with self.log.open("w") as log:
             self.process = subprocess.Popen(
-                ["./ledgerwatch", "run", PLAN, f"--out={self.folder}", *arguments],
+                ["./ledgerwatch", "run", plan, f"--out={self.folder}", *arguments],
                 stdout=log,
                 stderr=log,
             )
