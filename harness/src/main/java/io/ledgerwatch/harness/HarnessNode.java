@@ -14,18 +14,26 @@ import io.ledgerwatch.harness.worker.ReplyFile;
 import io.ledgerwatch.harness.worker.Workers;
 import io.ledgerwatch.wire.Network;
 import io.ledgerwatch.wire.ThreadLoop;
+import io.ledgerwatch.wire.Threads;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Clock;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 
 /** Puts together the parts of one harness process: a worker node, a log node or an auditor. */
 public final class HarnessNode implements AutoCloseable {
+  private static final int TALLYING_THREADS =
+      Math.min(4, 1 + Runtime.getRuntime().availableProcessors());
+
   private final RunSpec spec;
   private final Network network;
   private final Store store;
   private final Path dataDir;
+  private final ExecutorService tallying =
+      Executors.newFixedThreadPool(TALLYING_THREADS, Threads.daemons("tally"));
   private final List<ThreadLoop> loops = new ArrayList<>();
 
   private HarnessNode(RunSpec spec, Network network, Store store, Path dataDir) {
@@ -54,6 +62,7 @@ public final class HarnessNode implements AutoCloseable {
   @Override
   public void close() {
     loops.forEach(ThreadLoop::close);
+    tallying.shutdownNow();
   }
 
   private void startWorkers() {
@@ -83,7 +92,14 @@ public final class HarnessNode implements AutoCloseable {
     ledgerLoop.execute(() -> new Deputy(spec, network, ledgerLoop, ledger, new SecureRandom()));
     AuditorNode.Tools tools =
         new AuditorNode.Tools(
-            store, ledger, shelf, searches, loop("pulse"), Clock.systemUTC(), new SecureRandom());
+            store,
+            ledger,
+            shelf,
+            searches,
+            tallying,
+            loop("pulse"),
+            Clock.systemUTC(),
+            new SecureRandom());
     ThreadLoop reads = loop("reads");
     loop.execute(() -> new AuditorNode(spec, network, loop, tools).startReading(reads));
   }

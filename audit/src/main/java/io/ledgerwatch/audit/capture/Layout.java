@@ -2,10 +2,12 @@ package io.ledgerwatch.audit.capture;
 
 import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Promise;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.copy.Copies;
+import io.ledgerwatch.audit.copy.LentScans;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -110,6 +112,19 @@ public final class Layout {
 
   public List<String> notChecked() {
     return Copies.notChecked(store);
+  }
+
+  /**
+   * Whether any auditor may scan this piece, though one alone has its copy's feed. That holds for a
+   * member's accounts, if they are more pieces than one snapshot takes.
+   */
+  public boolean isSpread(Piece piece) {
+    KeyRange accountKeys = KeyRange.table(Keys.ACCOUNTS);
+    return piece.snapshot()
+        && accountKeys.contains(piece.range().from())
+        && piece.range().to() - piece.range().from() > 1
+        && LentScans.canRead(kind(piece.copy()))
+        && split(piece.within(accountKeys)).size() > Copies.READS_IN_A_SNAPSHOT;
   }
 
   /** Splits work into the pieces that it is read in. The same work, the same pieces. */

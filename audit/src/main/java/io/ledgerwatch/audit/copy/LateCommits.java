@@ -51,6 +51,13 @@ final class LateCommits {
     }
   }
 
+  /** For a node that reads no history for the audit, and is told how far that has got. */
+  synchronized void settledThrough(long position) {
+    if (!looked || position > known.settled().position()) {
+      known = new Known(new SeenHeartbeat(position, ""), known.overdue());
+    }
+  }
+
   /** Holds for a snapshot that is opened after this call. */
   synchronized Known known() {
     return known;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.CopyKind.History;
+import io.ledgerwatch.api.ForwardingStore;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Store;
@@ -69,6 +70,35 @@ class RolledBackReadsTest {
         }
       }
       assertThat(model.openSnapshots).isZero();
+    }
+  }
+
+  @Test
+  void aNodeThatIsLentTheHistoryWaitsForTheCommitsThatShowLate() {
+    for (int seed : new int[] {3, 4, 9, 10, 15, 16, 21, 22}) {
+      Model model = model(seed);
+      model.clock.pass(600);
+      for (int round = 0; round < 8; round++) {
+        LentScans fresh =
+            new LentScans(
+                model,
+                model.history().orElseThrow(),
+                model.source,
+                model.source.ring,
+                model.clock::timer);
+        Store lent =
+            new ForwardingStore(model) {
+              @Override
+              public CompletableFuture<Void> scan(
+                  String copy, long version, KeyRange range, Consumer<Rows> pages) {
+                return fresh.scan(copy, 1, version, range, pages);
+              }
+            };
+        long heartbeat = model.source.lastHeartbeat();
+        assertThat(model.scanned(lent, heartbeat))
+            .as("seed %d", seed)
+            .contains(model.source.at(heartbeat));
+      }
     }
   }
 

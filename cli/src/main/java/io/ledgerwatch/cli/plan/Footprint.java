@@ -23,6 +23,12 @@ public record Footprint(long maxHeapBytes, long youngBytes, long liveBytes, long
   private static final long CAPTURED_BYTES_PER_TRANSFER = 400;
   private static final int COPIES = 4;
 
+  /** An auditor keeps about three snapshots of each copy, at a byte or two for a row. */
+  private static final long KEPT_BYTES_PER_ROW = 5;
+
+  /** The rows that one auditor has in hand as they came, of all copies together. */
+  private static final long MOST_ROWS_IN_HAND = 12_000_000;
+
   /** How hard a plan drives its nodes. */
   public enum Effort {
     LIGHT,
@@ -70,12 +76,18 @@ public record Footprint(long maxHeapBytes, long youngBytes, long liveBytes, long
       case WORKER -> sized(plan, young, unverified * workerBytes, 2 * GB, 0);
       case LOG ->
           sized(plan, young, unverified * logBytes, 2 * GB, Math.min(logLimit, logged * logBytes));
-      case AUDITOR -> sized(plan, young, rows * COPIES / readers + captured, 2 * GB, 0);
+      case AUDITOR -> sized(plan, young, snapshots(plan, readers) + captured, 2 * GB, 0);
       case COMMIT -> sized(plan, young, Math.min(256 * MB, rate(plan) * 2000), GB, GB);
       case GATEWAY -> sized(plan, young, 0, GB, 0);
       case STORAGE, FOLLOWER, MEMBER ->
           sized(plan, young, rows + history, 2 * budget, 2 * (rows + history));
     };
+  }
+
+  private static long snapshots(Plan plan, int readers) {
+    long rows = plan.bank().accounts() * COPIES / readers;
+    return rows * KEPT_BYTES_PER_ROW
+        + Math.min(rows, MOST_ROWS_IN_HAND) * (ACCOUNT_BYTES - KEPT_BYTES_PER_ROW);
   }
 
   /** The heap starts at what a healthy run holds, since it grows only by full collections. */

@@ -16,6 +16,7 @@ import java.util.stream.Collectors;
 /** Command lines that start this same program in a new JVM. */
 public final class Jvm {
   private static final int MANY_HOSTS = 50;
+  private static final long LARGE_BANK = 5_000_000;
 
   /**
    * Most code runs once a message, so at the usual thresholds it would stay interpreted for many
@@ -86,9 +87,13 @@ public final class Jvm {
     boolean lasts = plan.fleet() != null || plan.duration().toMinutes() >= 2;
     return switch (Footprint.effort(plan, node)) {
       case LIGHT -> false;
-      case HEAVY -> lasts && !isLightlyLoaded(plan, node);
+      case HEAVY -> (lasts || scansMuch(plan, node)) && !isLightlyLoaded(plan, node);
       case FLAT_OUT -> lasts || cores(plan) >= 8;
     };
+  }
+
+  private static boolean scansMuch(Plan plan, Node node) {
+    return node.role() == Node.Role.AUDITOR && plan.bank().accounts() >= LARGE_BANK;
   }
 
   /**

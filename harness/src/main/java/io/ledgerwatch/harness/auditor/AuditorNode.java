@@ -15,6 +15,7 @@ import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.capture.CaptureServer;
 import io.ledgerwatch.harness.capture.Released;
+import io.ledgerwatch.harness.capture.SpreadScans;
 import io.ledgerwatch.harness.check.WindowEnd;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
@@ -39,6 +40,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
+import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -64,6 +66,7 @@ public final class AuditorNode {
    * What an auditor needs from outside its loop.
    *
    * @param slowWork runs what takes long, one task at a time
+   * @param tallying runs the work on rows, a few tasks at a time
    * @param pulse a loop that does nothing else
    * @param random must differ between the lives of a process
    */
@@ -72,6 +75,7 @@ public final class AuditorNode {
       LedgerKeeper ledger,
       FactKeeper.Shelf shelf,
       Executor slowWork,
+      Executor tallying,
       Loop pulse,
       Clock wallClock,
       RandomGenerator random) {}
@@ -119,6 +123,8 @@ public final class AuditorNode {
             plain.copies().stream().filter(copy -> plain.kind(copy).downstream()).toList());
     keeper = new FactKeeper(loop, setting, given.shelf(), given.wallClock());
     reads = new ReadLink(loop, given.store(), keeper);
+    LongFunction<CompletableFuture<Void>> timer =
+        millis -> Futures.after(loop, Duration.ofMillis(millis));
     Store store =
         Copies.uniform(
             reads.storeForTheAudit(),
@@ -126,13 +132,16 @@ public final class AuditorNode {
             spec.bank(),
             spec.slots(),
             new FactNotebook(loop, keeper),
-            millis -> Futures.after(loop, Duration.ofMillis(millis)));
+            timer);
     tools = new Leader.Tools(store, given.ledger(), given.slowWork(), this::patienceNanos);
     Map<String, Watched> watched = new HashMap<>();
     store
         .copies()
         .forEach(copy -> watched.put(copy, Readers.watched(spec.bank(), given.store(), copy)));
-    captures = new CaptureServer(spec, store, watched, network);
+    SpreadScans spread =
+        new SpreadScans(
+            plain, store, given.ledger(), spec.slots(), network, given.tallying(), timer);
+    captures = new CaptureServer(spec, store, watched, spread, network, given.tallying());
     heartbeats = new Heartbeats(loop, store, keeper, rank, given.random());
     election = new Election(loop, rank);
     pulse = new Pulse(given.pulse(), network, roster.candidates());
@@ -428,6 +437,7 @@ public final class AuditorNode {
   private void stepDown(String why) {
     if (term != null) {
       LOG.info("No longer leading: {}", why);
+      term.leader.stop();
       term.scope.close();
       term = null;
       pulse.claimed(null);

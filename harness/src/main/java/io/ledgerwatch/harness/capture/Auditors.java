@@ -13,6 +13,7 @@ import io.ledgerwatch.audit.capture.Layout;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.capture.PieceTally;
 import io.ledgerwatch.audit.capture.Versions;
+import io.ledgerwatch.audit.copy.Copies;
 import io.ledgerwatch.harness.Cells;
 import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.Patience;
@@ -44,6 +45,11 @@ import java.util.function.Function;
  */
 public final class Auditors {
   private static final int SNAPSHOT_PIECES_EACH = 4;
+
+  /** The snapshots that one copy has open for a spread reading: for each reader, and in all. */
+  private static final int SPREAD_EACH = 3;
+
+  private static final int SPREAD_IN_ALL = 16;
   private static final Duration KEPT_TIMEOUT = Duration.ofSeconds(5);
 
   private record Reading(String copy, boolean snapshots) {}
@@ -164,10 +170,23 @@ public final class Auditors {
 
   /** The calls in which one reading's pieces are to be tallied. */
   public List<PieceSet> sets(List<Piece> pieces) {
-    return pieces.isEmpty()
-        ? List.of()
-        : PieceSet.of(
-            pieces, cells, layout.copies().indexOf(pieces.get(0).copy()), layout.copies().size());
+    if (pieces.isEmpty()) {
+      return List.of();
+    }
+    int copy = layout.copies().indexOf(pieces.get(0).copy());
+    return layout.isSpread(pieces.get(0))
+        ? PieceSet.spread(pieces, copy)
+        : PieceSet.of(pieces, cells, copy, layout.copies().size());
+  }
+
+  /** How many calls of a snapshot may be under way, for a copy that is due so many. */
+  public int callsAtOnce(Piece snapshot, int due) {
+    if (layout.isSpread(snapshot)) {
+      return Math.min(SPREAD_IN_ALL, SPREAD_EACH * Math.max(1, readers().size()));
+    }
+    return layout.kind(snapshot.copy()).oldReads()
+        ? due
+        : Math.max(due, Copies.READS_IN_A_SNAPSHOT);
   }
 
   /**
@@ -188,6 +207,25 @@ public final class Auditors {
               snapshotsRunning--;
               startSnapshots();
             });
+  }
+
+  /**
+   * The tally of a snapshot's pieces as the auditors have them now. Those whose auditor is gone are
+   * read again, and kept.
+   */
+  public CompletableFuture<PieceTally> retally(List<Piece> pieces) {
+    Map<String, List<Piece>> byHolder = new TreeMap<>();
+    for (Piece piece : pieces) {
+      byHolder
+          .computeIfAbsent(holders.getOrDefault(piece, ""), none -> new ArrayList<>())
+          .add(piece);
+    }
+    return Futures.all(
+            byHolder.values().stream()
+                .flatMap(its -> sets(its).stream())
+                .map(this::tallyNow)
+                .toList())
+        .thenApply(tallies -> tallies.stream().reduce(PieceTally.ZERO, PieceTally::plus));
   }
 
   /** Whom to ask for the receipts that some streams have in some pieces. */
@@ -313,9 +351,12 @@ public final class Auditors {
 
   /**
    * A store with no shards has one feed for a copy's history, which only one auditor should open. A
-   * copy that cannot read the past needs that feed for its snapshots too.
+   * copy that cannot read the past needs that feed for its snapshots too, unless they are spread.
    */
   private boolean comesFromAFeed(Piece piece) {
+    if (layout.isSpread(piece)) {
+      return false;
+    }
     return !layout.kind(piece.copy()).oldReads()
         || !layout.source(piece.copy()).equals(piece.copy())
         || (layout.partitions() == 1 && !piece.snapshot());
@@ -340,21 +381,29 @@ public final class Auditors {
     // A history that is worked out from reads is worked out once for all pieces of a window.
     boolean whole = !piece.snapshot() && !layout.listsCommits(piece.copy());
     int turn = whole ? layout.copies().indexOf(piece.copy()) : set.turn();
+    boolean spread = layout.isSpread(piece);
     return new Dispatcher.Call(
         method,
-        body,
-        method.name() + piece.snapshot(),
+        () -> spread ? terms(piece.copy()).after(body) : body,
+        method.name() + piece.snapshot() + (spread && holders.containsKey(piece) ? " kept" : ""),
         whole ? 0 : set.cell(),
         turn,
         (int) (Hash.mix(0, piece.through()) >>> 34),
         holders.get(piece),
-        feed);
+        feed,
+        spread);
+  }
+
+  private SpreadScans.Terms terms(String copy) {
+    return new SpreadScans.Terms(
+        owners.of(layout.source(copy), readers()), verified.getOrDefault(copy, 0L));
   }
 
   private CompletableFuture<Dispatcher.Answer> send(Method method, PieceSet set, Out body) {
     Piece piece = set.first();
     Activity activity = activity(piece.copy(), piece.snapshot());
     activity.began(loop.nanoTime());
+
     return dispatcher
         .send(call(method, set, body))
         .whenComplete(

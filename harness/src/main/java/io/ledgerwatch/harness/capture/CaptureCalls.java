@@ -10,15 +10,22 @@ import io.ledgerwatch.audit.capture.Receipts;
 import io.ledgerwatch.audit.capture.SlotTally;
 import io.ledgerwatch.audit.capture.Versions;
 import io.ledgerwatch.harness.log.format.Codec;
+import io.ledgerwatch.wire.CallException;
 import io.ledgerwatch.wire.Columns;
 import io.ledgerwatch.wire.In;
 import io.ledgerwatch.wire.Method;
+import io.ledgerwatch.wire.Network;
 import io.ledgerwatch.wire.Out;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** The calls that hand out audit work. A refusal's code is the kind of the store's exception. */
+/**
+ * The calls that hand out audit work. A refusal's code is the kind of the store's exception. A call
+ * about spread pieces ends with their {@link SpreadScans.Terms}.
+ */
 final class CaptureCalls {
   /** A copy; answered with its newest position. */
   static final Method NEWEST = new Method("audit.newest");
@@ -47,9 +54,35 @@ final class CaptureCalls {
    */
   static final Method ROWS = new Method("audit.rows");
 
+  /** A piece of history; answered with its first changes, and the version that they reach. */
+  static final Method LEND = new Method("audit.lend");
+
   static final List<StoreException.Kind> KINDS = List.of(StoreException.Kind.values());
 
   private CaptureCalls() {}
+
+  static void serve(Network network, Method method, Function<In, CompletableFuture<Out>> answer) {
+    network.serve(
+        method,
+        (caller, body) ->
+            answer
+                .apply(body)
+                .exceptionally(
+                    failure -> {
+                      StoreException cause = StoreException.of(failure);
+                      throw CallException.refusal(
+                          KINDS.indexOf(cause.kind()), String.valueOf(cause.getMessage()));
+                    }));
+  }
+
+  /** What the store said, or "unavailable" if the auditor did not answer. */
+  static StoreException failure(CallException call) {
+    return new StoreException(
+        call.kind() == CallException.Kind.REFUSED
+            ? KINDS.get(call.code())
+            : StoreException.Kind.UNAVAILABLE,
+        String.valueOf(call.getMessage()));
+  }
 
   static Out encode(Piece piece) {
     return write(new Out(), piece);

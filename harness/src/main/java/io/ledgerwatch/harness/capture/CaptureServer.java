@@ -1,5 +1,7 @@
 package io.ledgerwatch.harness.capture;
 
+import static io.ledgerwatch.harness.capture.CaptureCalls.serve;
+
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
@@ -11,6 +13,7 @@ import io.ledgerwatch.audit.Hash;
 import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.Tally;
 import io.ledgerwatch.audit.capture.Capture;
+import io.ledgerwatch.audit.capture.Layout;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.capture.PieceTally;
 import io.ledgerwatch.audit.capture.Receipts;
@@ -23,10 +26,8 @@ import io.ledgerwatch.audit.judge.Text;
 import io.ledgerwatch.harness.Cells;
 import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.RunSpec;
-import io.ledgerwatch.wire.CallException;
 import io.ledgerwatch.wire.Columns;
 import io.ledgerwatch.wire.In;
-import io.ledgerwatch.wire.Method;
 import io.ledgerwatch.wire.Network;
 import io.ledgerwatch.wire.Out;
 import java.util.Arrays;
@@ -34,8 +35,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -43,7 +44,8 @@ import java.util.stream.IntStream;
 /**
  * Reads and tallies the pieces that a leader hands to this node. The store's first answer to a
  * piece is kept until the leader releases it, and it is what any leader gets who asks for that
- * piece again. Thread-safe.
+ * piece again. No row is tallied on a network thread, or the node would be taken for dead.
+ * Thread-safe.
  */
 public final class CaptureServer {
 
@@ -58,11 +60,23 @@ public final class CaptureServer {
   private final Cells cells;
   private final Map<String, ConcurrencyLimit> scans = new ConcurrentHashMap<>();
   private final Store store;
+  private final Layout layout;
+  private final SpreadScans spread;
+  private final Executor tallying;
   private final Map<String, Watched> watched;
   private final Captures kept = new Captures(Runtime.getRuntime().maxMemory() / 3);
 
   /** {@code watched} gives the accounts of a copy whose history the tallies spell out. */
-  public CaptureServer(RunSpec spec, Store store, Map<String, Watched> watched, Network network) {
+  public CaptureServer(
+      RunSpec spec,
+      Store store,
+      Map<String, Watched> watched,
+      SpreadScans spread,
+      Network network,
+      Executor tallying) {
+    this.spread = spread;
+    this.tallying = tallying;
+    layout = new Layout(store, spec.bank());
     this.watched = watched;
     bank = spec.bank();
     intents = new Intents(bank);
@@ -80,7 +94,11 @@ public final class CaptureServer {
     serve(
         network,
         CaptureCalls.TALLY,
-        in -> tally(CaptureCalls.pieces(in)).thenApply(CaptureCalls::encode));
+        in -> {
+          List<Piece> pieces = CaptureCalls.pieces(in);
+          hearTerms(pieces.get(0), in);
+          return tally(pieces).thenApply(CaptureCalls::encode);
+        });
     serve(
         network,
         CaptureCalls.KEPT,
@@ -89,16 +107,24 @@ public final class CaptureServer {
     serve(
         network,
         CaptureCalls.PARTS,
-        in -> parts(CaptureCalls.piece(in), CaptureCalls.range(in), Columns.longs(in).toArray()));
+        in -> {
+          Piece piece = CaptureCalls.piece(in);
+          KeyRange range = CaptureCalls.range(in);
+          long[] starts = Columns.longs(in).toArray();
+          hearTerms(piece, in);
+          return parts(piece, range, starts);
+        });
     serve(
         network,
         CaptureCalls.ROWS,
-        in ->
-            rows(
-                CaptureCalls.piece(in),
-                CaptureCalls.range(in),
-                in.flag(),
-                CaptureCalls.versions(in)));
+        in -> {
+          Piece piece = CaptureCalls.piece(in);
+          KeyRange range = CaptureCalls.range(in);
+          boolean again = in.flag();
+          Versions versions = CaptureCalls.versions(in);
+          hearTerms(piece, in);
+          return rows(piece, range, again, versions);
+        });
     serve(
         network,
         CaptureCalls.SLICES,
@@ -109,20 +135,11 @@ public final class CaptureServer {
     kept.release(released);
   }
 
-  private static void serve(
-      Network network, Method method, Function<In, CompletableFuture<Out>> answer) {
-    network.serve(
-        method,
-        (caller, body) ->
-            answer
-                .apply(body)
-                .exceptionally(
-                    failure -> {
-                      StoreException cause = StoreException.of(failure);
-                      throw CallException.refusal(
-                          CaptureCalls.KINDS.indexOf(cause.kind()),
-                          String.valueOf(cause.getMessage()));
-                    }));
+  /** Takes the rest of a call about a piece. */
+  private void hearTerms(Piece piece, In rest) {
+    if (layout.isSpread(piece)) {
+      spread.hear(piece.copy(), rest);
+    }
   }
 
   private CompletableFuture<PieceTally> tally(List<Piece> pieces) {
@@ -132,13 +149,22 @@ public final class CaptureServer {
   }
 
   private CompletableFuture<Captures.Reading> readAndTally(Piece piece) {
+    return read(piece, layout.isSpread(piece))
+        .thenApplyAsync(capture -> tallied(piece, capture), tallying);
+  }
+
+  private Captures.Reading tallied(Piece piece, Capture capture) {
     Tallier tallier = new Tallier(bank, watched.getOrDefault(piece.copy(), Watched.NONE));
     SlotTallier others = new SlotTallier(bank, intents);
-    Consumer<Rows> rows = Text.isAccount(piece.range().from()) ? tallier::add : others::add;
-    Consumer<Changes> changes = tallier::add;
-    return read(piece, rows, changes.andThen(others::add))
-        .thenApply(
-            capture -> new Captures.Reading(capture, tallier.result().with(others.result())));
+    boolean accounts = piece.snapshot() && Text.isAccount(piece.range().from());
+    capture.rows().forEach(accounts ? tallier::add : others::add);
+    for (Changes page : capture.changes()) {
+      tallier.add(page);
+      others.add(page);
+    }
+    return new Captures.Reading(
+        accounts ? new PackedCapture(capture) : new Captures.Whole(capture),
+        tallier.result().with(others.result()));
   }
 
   private CompletableFuture<Out> receipts(List<Piece> pieces, long cell) {
@@ -149,9 +175,10 @@ public final class CaptureServer {
                 .map(
                     piece ->
                         captured(piece, KeyRange.table(Keys.RECEIPTS))
-                            .thenApply(
+                            .thenApplyAsync(
                                 capture ->
-                                    Receipts.of(capture, Hash.key(bank.seed()), slots, wanted)))
+                                    Receipts.of(capture, Hash.key(bank.seed()), slots, wanted),
+                                tallying))
                 .toList())
         .thenApply(CaptureCalls::encodeReceipts);
   }
@@ -161,7 +188,8 @@ public final class CaptureServer {
     List<Tally> known = whole == null ? List.of() : inOnePart(piece, whole, starts, range.to());
     return (known.isEmpty()
             ? captured(piece, range)
-                .thenApply(capture -> Tallier.parts(bank, capture, starts, range.to()))
+                .thenApplyAsync(
+                    capture -> Tallier.parts(bank, capture, starts, range.to()), tallying)
             : CompletableFuture.completedFuture(known))
         .thenApply(
             parts -> {
@@ -184,26 +212,27 @@ public final class CaptureServer {
 
   private CompletableFuture<Out> slices(List<Piece> pieces, Versions versions) {
     return Futures.all(pieces.stream().map(piece -> captured(piece, KeyRange.ALL)).toList())
-        .thenApply(
+        .thenApplyAsync(
             captures -> {
               Out out = new Out();
               Tallier.slices(bank, Capture.join(captures), versions)
                   .forEach(slice -> CaptureCalls.write(out, slice));
               return out;
-            });
+            },
+            tallying);
   }
 
   private CompletableFuture<Out> rows(
       Piece piece, KeyRange range, boolean again, Versions versions) {
     return (again ? read(piece, range) : captured(piece, range))
-        .thenApply(capture -> CaptureCalls.encode(capture, range, versions));
+        .thenApplyAsync(capture -> CaptureCalls.encode(capture, range, versions), tallying);
   }
 
   /** The first answer if this node has it, and otherwise a new one for the range. */
   private CompletableFuture<Capture> captured(Piece piece, KeyRange range) {
-    Capture first = kept.rows(piece);
+    Captures.Kept first = kept.rows(piece);
     if (first != null) {
-      return CompletableFuture.completedFuture(first);
+      return CompletableFuture.supplyAsync(() -> first.including(range), tallying);
     }
     return read(piece, range)
         .whenComplete(
@@ -219,16 +248,17 @@ public final class CaptureServer {
     return piece
         .range()
         .intersect(range)
-        .map(part -> read(piece.within(part), page -> {}, page -> {}))
+        .map(part -> read(piece.within(part), layout.isSpread(piece)))
         .orElseGet(() -> CompletableFuture.completedFuture(new Capture()));
   }
 
-  private CompletableFuture<Capture> read(
-      Piece piece, Consumer<Rows> rows, Consumer<Changes> changes) {
+  private CompletableFuture<Capture> read(Piece piece, boolean isSpread) {
     Capture capture = new Capture();
     CompletableFuture<Void> done =
         piece.snapshot()
-            ? scan(piece, rows.andThen(capture.rows()::add))
+            ? (isSpread
+                ? spread.scan(piece, capture.rows()::add)
+                : scan(piece, capture.rows()::add))
             : store
                 .history()
                 .orElseThrow()
@@ -237,7 +267,7 @@ public final class CaptureServer {
                     piece.range(),
                     piece.after(),
                     piece.through(),
-                    changes.andThen(capture.changes()::add));
+                    capture.changes()::add);
     return done.thenApply(
         nothing -> {
           if (capture.rows().stream().anyMatch(page -> page.version() != piece.through())) {

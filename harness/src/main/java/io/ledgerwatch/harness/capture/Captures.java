@@ -1,5 +1,6 @@
 package io.ledgerwatch.harness.capture;
 
+import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.capture.PieceTally;
@@ -17,11 +18,32 @@ import org.jspecify.annotations.Nullable;
  */
 final class Captures {
   /** The store's first answer to a piece. */
-  record Reading(Capture capture, PieceTally tally) {}
+  record Reading(Kept capture, PieceTally tally) {}
+
+  /** A capture, in the form in which it is held. */
+  interface Kept {
+    long bytes();
+
+    /** It may have other keys too. */
+    Capture including(KeyRange range);
+  }
+
+  /** A capture as it came. */
+  record Whole(Capture capture) implements Kept {
+    @Override
+    public long bytes() {
+      return capture.bytes();
+    }
+
+    @Override
+    public Capture including(KeyRange range) {
+      return capture;
+    }
+  }
 
   private final long budgetBytes;
   private final Map<Piece, CompletableFuture<PieceTally>> tallies = new HashMap<>();
-  private final Map<Piece, Capture> rows = new HashMap<>();
+  private final Map<Piece, Kept> rows = new HashMap<>();
   private long bytes;
 
   Captures(long budgetBytes) {
@@ -52,7 +74,7 @@ final class Captures {
     return tally;
   }
 
-  synchronized @Nullable Capture rows(Piece piece) {
+  synchronized @Nullable Kept rows(Piece piece) {
     return rows.get(piece);
   }
 
@@ -74,11 +96,11 @@ final class Captures {
   synchronized void release(Map<String, Released> released) {
     tallies.keySet().removeIf(piece -> Released.coversTally(released, piece));
     rows.keySet().removeIf(piece -> Released.coversRows(released, piece));
-    bytes = rows.values().stream().mapToLong(Capture::bytes).sum();
+    bytes = rows.values().stream().mapToLong(Kept::bytes).sum();
   }
 
   /** When full it drops the new, not the old: the first rows that went wrong matter most. */
-  private synchronized void keep(Piece piece, Capture capture) {
+  private synchronized void keep(Piece piece, Kept capture) {
     if (bytes + capture.bytes() <= budgetBytes && rows.putIfAbsent(piece, capture) == null) {
       bytes += capture.bytes();
     }

@@ -1,6 +1,5 @@
 package io.ledgerwatch.harness.capture;
 
-import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.harness.Cells;
 import io.ledgerwatch.wire.CallException;
 import io.ledgerwatch.wire.In;
@@ -10,12 +9,14 @@ import io.ledgerwatch.wire.Network;
 import io.ledgerwatch.wire.Out;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,21 +35,24 @@ final class Dispatcher {
   /**
    * One call.
    *
+   * @param body is made anew for each try
    * @param kind calls of one kind take about equally long
    * @param turn decides which auditor of the cell, unless there is a feed
    * @param spin is added to that where auditors are few, so that they share all work evenly
    * @param holder the node to ask first, if it is up
    * @param feed the history that it needs, if only that history's owner may read it
+   * @param spread whether it goes to the reader that has the fewest such calls
    */
   record Call(
       Method method,
-      Out body,
+      Supplier<Out> body,
       String kind,
       int cell,
       int turn,
       int spin,
       @Nullable String holder,
-      @Nullable String feed) {}
+      @Nullable String feed,
+      boolean spread) {}
 
   record Answer(String node, In body) {}
 
@@ -120,7 +124,7 @@ final class Dispatcher {
     job.holders.add(node);
     job.issuedAt = issuedAt;
     loop.when(
-        network.call(node, job.call.method, job.call.body, TIMEOUT),
+        network.call(node, job.call.method, job.call.body.get(), TIMEOUT),
         (reply, failure) -> {
           job.holders.remove(node);
           if (failure != null) {
@@ -140,10 +144,7 @@ final class Dispatcher {
       retries.note(job.call.method.name(), node + ": " + failure.getMessage());
     }
     if ((byStore || ++job.failures > MAX_FAILURES) && running.remove(job)) {
-      StoreException.Kind kind =
-          byStore ? CaptureCalls.KINDS.get(failure.code()) : StoreException.Kind.UNAVAILABLE;
-      job.result.completeExceptionally(
-          new StoreException(kind, String.valueOf(failure.getMessage())));
+      job.result.completeExceptionally(CaptureCalls.failure(failure));
     }
   }
 
@@ -156,19 +157,26 @@ final class Dispatcher {
       return same != null ? same : holder.findFirst().orElseGet(() -> owners.of(feed, readers));
     }
     Stream<String> ofCell =
-        cells.areMany()
+        cells.areMany() && !job.call.spread
             ? cells.helpers(job.call.cell, job.call.turn).filter(reading::contains)
             : Stream.empty();
     long first = (long) job.call.turn + job.call.spin;
     Stream<String> any =
         IntStream.range(0, readers.size())
             .mapToObj(i -> readers.get(Math.floorMod(first + i, readers.size())));
+    if (job.call.spread) {
+      any = any.sorted(Comparator.comparingLong(this::spreadCalls));
+    }
     return Stream.concat(Stream.concat(holder, ofCell), any)
         .filter(
             node ->
                 !job.holders.contains(node) && (readers.size() == 1 || !node.equals(job.failedOn)))
         .findFirst()
         .orElse(same);
+  }
+
+  private long spreadCalls(String node) {
+    return running.stream().filter(job -> job.call.spread && job.holders.contains(node)).count();
   }
 
   private static final class Job {

@@ -1,12 +1,14 @@
 package io.ledgerwatch.harness.capture;
 
 import io.ledgerwatch.audit.capture.Piece;
+import io.ledgerwatch.audit.copy.Copies;
 import io.ledgerwatch.harness.Cells;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Pieces of one copy and one cell that a single call has tallied.
@@ -48,6 +50,19 @@ public record PieceSet(List<Piece> pieces, int cell, int turn) {
           }
         });
     return sets;
+  }
+
+  /** Deals out pieces that any auditor may scan, so that each call takes one snapshot. */
+  static List<PieceSet> spread(List<Piece> pieces, int copy) {
+    int calls = 1 + (pieces.size() - 1) / Copies.READS_IN_A_SNAPSHOT;
+    return IntStream.range(0, calls)
+        .mapToObj(
+            i ->
+                new PieceSet(
+                    pieces.subList(i * pieces.size() / calls, (i + 1) * pieces.size() / calls),
+                    0,
+                    copy + i))
+        .toList();
   }
 
   /** The same work, with a call for each piece. */

@@ -115,12 +115,8 @@ public final class AuditStatus {
   public long headway(long window) {
     long done = Math.min(window, ledger.cleared()) + Math.min(window, ledger.joined());
     return done
-        + copies.values().stream()
-            .mapToLong(
-                copy ->
-                    Math.min(window, copy.checkedThrough())
-                        + Math.min(window, copy.historyThrough()))
-            .sum();
+        + paths.headway()
+        + copies.values().stream().mapToLong(copy -> copy.headway(window)).sum();
   }
 
   /** How old the last verified heartbeat is. */

@@ -99,6 +99,13 @@ final class CopyAudit {
     return snapshotNanos;
   }
 
+  /** A number that grows with each step towards a window, and stands still from there. */
+  long headway(long window) {
+    return Math.min(window, checkedThrough())
+        + Math.min(window, historyThrough())
+        + (checkedThrough() < window ? reader.scanned() : 0);
+  }
+
   boolean owesSnapshot() {
     return !unsnapped.isEmpty();
   }

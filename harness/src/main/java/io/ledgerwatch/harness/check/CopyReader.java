@@ -10,7 +10,6 @@ import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.capture.PieceTally;
-import io.ledgerwatch.audit.copy.Copies;
 import io.ledgerwatch.harness.ClosableLoop;
 import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.capture.Auditors;
@@ -54,6 +53,7 @@ public final class CopyReader {
   private String history = "";
 
   private long answers;
+  private long scanned;
   private int openReads;
   private String trouble = "no answer yet";
 
@@ -83,6 +83,11 @@ public final class CopyReader {
   /** How many answers have come; it grows while the copy makes headway. */
   public long answers() {
     return answers;
+  }
+
+  /** How many pieces of snapshots have been tallied. */
+  long scanned() {
+    return scanned;
   }
 
   /** The last thing that went wrong. */
@@ -168,9 +173,8 @@ public final class CopyReader {
 
     void start() {
       attempt.execute(this::finishIfRead);
-      boolean oldReads = auditors.layout().kind(copy).oldReads();
-      int share = oldReads ? snapshotPieces : Math.max(snapshotPieces, Copies.READS_IN_A_SNAPSHOT);
-      for (int i = 0; i < (whole.snapshot() ? share : pieces.size()); i++) {
+      int share = whole.snapshot() ? auditors.callsAtOnce(whole, snapshotPieces) : pieces.size();
+      for (int i = 0; i < share; i++) {
         readNext();
       }
     }
@@ -192,6 +196,7 @@ public final class CopyReader {
           tally -> {
             total = total.plus(tally);
             tallied += set.pieces().size();
+            scanned += whole.snapshot() ? set.pieces().size() : 0;
             readNext();
             finishIfRead();
           },

@@ -13,10 +13,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Has each copy that is read in snapshots compare its index with its stored rows: now and then
- * under load, and in a snapshot that shows the closing heartbeat. The store does the work.
+ * under load, and in a snapshot that shows the closing heartbeat. The adapter does the work.
  */
 final class PathAudit {
   private static final Duration PERIOD = Duration.ofMillis(100);
@@ -53,6 +54,12 @@ final class PathAudit {
   /** Every copy must be compared in a snapshot that shows this heartbeat, or a later one. */
   void owe(long window) {
     owed = window;
+    copies.forEach(Copy::dropIfLong);
+  }
+
+  /** Grows while the comparisons that are owed read more rows than any earlier try of them has. */
+  long headway() {
+    return copies.stream().mapToLong(copy -> copy.mostRows).sum();
   }
 
   /** The last window that may be called verified. */
@@ -75,6 +82,9 @@ final class PathAudit {
     private long restsUntil = loop.nanoTime() + LEAST_REST_NANOS;
     private boolean busy;
     private String trouble = "";
+    private long startedAt;
+    private long mostRows;
+    private volatile Snapshots.@Nullable Snapshot comparing;
 
     Copy(String name) {
       this.name = name;
@@ -84,11 +94,25 @@ final class PathAudit {
       return compared.ordinal() < owed;
     }
 
+    /** A comparison that began too early to count would only delay the one that does. */
+    void dropIfLong() {
+      Snapshots.Snapshot open = comparing;
+      mostRows = 0;
+      if (open != null && loop.nanoTime() - startedAt > LEAST_REST_NANOS) {
+        comparing = null;
+        open.cancel();
+      }
+    }
+
     void tick() {
-      long startedAt = loop.nanoTime();
-      if (busy || (!owes() && startedAt - restsUntil < 0)) {
+      Snapshots.Snapshot open = comparing;
+      if (open != null && owes()) {
+        mostRows = Math.max(mostRows, open.rowsCompared());
+      }
+      if (busy || (!owes() && loop.nanoTime() - restsUntil < 0)) {
         return;
       }
+      startedAt = loop.nanoTime();
       busy = true;
       long least = owed;
       loop.when(
@@ -100,6 +124,7 @@ final class PathAudit {
                   snapshot -> compare(snapshot, least).whenComplete((any, or) -> snapshot.close())),
           (comparison, failure) -> {
             busy = false;
+            comparing = null;
             long now = loop.nanoTime();
             if (failure == null) {
               restsUntil = now + Math.max(LEAST_REST_NANOS, REST_FACTOR * (now - startedAt));
@@ -122,6 +147,7 @@ final class PathAudit {
                   throw new StoreException(
                       StoreException.Kind.NOT_YET, "it does not show the last heartbeat yet");
                 }
+                comparing = snapshot;
                 return snapshot.comparePaths().thenApply(rows -> new Comparison(shown, rows));
               });
     }

@@ -67,7 +67,12 @@ public final class Leader {
       Store store, LedgerKeeper ledger, Executor slowWork, LongSupplier patienceNanos) {}
 
   /** {@code resumed} if it goes on along the history that the store went back to. */
-  private record Work(Audit audit, Searches searches, boolean resumed) {}
+  private record Work(Audit audit, Searches searches, OwnSnapshots store, boolean resumed) {
+    void close() {
+      audit.close();
+      store.cancel();
+    }
+  }
 
   private final ClosableLoop scope;
   private final RunSpec spec;
@@ -166,6 +171,13 @@ public final class Leader {
       tick(0);
     } else {
       tick(Math.max(0, Math.min(gapMillis, Load.LEASE.toMillis()) - countedMillis));
+    }
+  }
+
+  /** Ends the scans that this leader has under way. Nobody else would use their answers. */
+  public void stop() {
+    if (work != null) {
+      work.close();
     }
   }
 
@@ -403,29 +415,21 @@ public final class Leader {
         || resume
         || work.audit.progress().window() < progress.window()
         || (work.audit.ledger().isStranded() && keeper.facts().clean())) {
+      OwnSnapshots store = new OwnSnapshots(tools.store());
       Audit audit =
           new Audit(
-              scope,
-              spec,
-              tools.store(),
-              tools.ledger(),
-              auditors,
-              keeper,
-              progress,
-              heartbeats::sent);
+              scope, spec, store, tools.ledger(), auditors, keeper, progress, heartbeats::sent);
       Exhibit.Fork fork = resume ? heartbeats.fork() : null;
       audit.inherit(
           marks().stream()
               .filter(mark -> fork == null || !fork.builtOn().lacks(mark.heartbeat()))
               .toList());
-      if (work != null) {
-        work.audit.close();
-      }
+      stop();
       work =
           new Work(
               audit,
               new Searches(
-                  tools.store(),
+                  store,
                   auditors,
                   tools.ledger(),
                   audit,
@@ -433,6 +437,7 @@ public final class Leader {
                   spec.slots(),
                   tools.slowWork(),
                   resume),
+              store,
               resume);
       if (closing != null) {
         closing.forgetLastHeartbeat();
@@ -463,8 +468,6 @@ public final class Leader {
   private void end(Ending ending) {
     look(keeper.view().leader());
     keeper.learn(Facts.of(ending));
-    if (work != null) {
-      work.audit.close();
-    }
+    stop();
   }
 }

@@ -3,10 +3,12 @@ package io.ledgerwatch.harness.search;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.capture.PieceTally;
 import io.ledgerwatch.audit.judge.Anomaly;
 import io.ledgerwatch.audit.judge.Exhibit;
+import io.ledgerwatch.audit.search.Mending;
 import io.ledgerwatch.audit.search.RowSearch;
 import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.capture.Auditors;
@@ -190,8 +192,46 @@ final class SnapshotExaminer {
 
   private CompletableFuture<List<Exhibit.Row>> search(Window end, String copy, Base base) {
     List<Piece> snapshot = Objects.requireNonNull(end.snapshots().get(copy)).pieces();
-    KeyRange all = KeyRange.table(Keys.ACCOUNTS);
     // A base that nobody kept is read again, and may have been damaged since it passed.
+    return auditors
+        .retally(base.snapshot.pieces())
+        .thenCompose(
+            again ->
+                again.rows().equals(base.snapshot.total().rows())
+                    ? bisect(end, copy, base, snapshot)
+                    : mend(end, copy, base, snapshot, again))
+        .thenComposeAsync(rows -> acrossGap(end, copy, base, rows), loop);
+  }
+
+  /** The base's tally is kept with the progress, and gives back one row that is lost. */
+  private CompletableFuture<List<Exhibit.Row>> mend(
+      Window end, String copy, Base base, List<Piece> snapshot, PieceTally again) {
+    Mending mending = new Mending(keeper.judge().setting().bank(), base.snapshot.total(), again);
+    CompletableFuture<List<Exhibit.Row>> none = CompletableFuture.completedFuture(List.of());
+    return CompletableFuture.supplyAsync(mending::account, slowWork)
+        .thenComposeAsync(
+            account -> {
+              if (account.isEmpty()) {
+                return none;
+              }
+              KeyRange key = KeyRange.single(account.getAsLong());
+              return auditors
+                  .captured(base.snapshot.pieces(), key)
+                  .thenCompose(
+                      read ->
+                          mending
+                              .row(key.from(), read)
+                              .map(CompletableFuture::completedFuture)
+                              .map(was -> rows(end, copy, base, was, snapshot, key))
+                              .orElse(none));
+            },
+            loop);
+  }
+
+  private CompletableFuture<List<Exhibit.Row>> bisect(
+      Window end, String copy, Base base, List<Piece> snapshot) {
+    KeyRange all = KeyRange.table(Keys.ACCOUNTS);
+    // An auditor with no room for the rows has kept only their tally, and reads them again.
     return auditors
         .parts(base.snapshot.pieces(), all, new long[] {0})
         .thenCompose(
@@ -203,8 +243,7 @@ final class SnapshotExaminer {
             ranges ->
                 Futures.all(
                     ranges.stream().map(range -> rows(end, copy, base, snapshot, range)).toList()))
-        .thenApply(lists -> lists.stream().flatMap(List::stream).toList())
-        .thenComposeAsync(rows -> acrossGap(end, copy, base, rows), loop);
+        .thenApply(lists -> lists.stream().flatMap(List::stream).toList());
   }
 
   private CompletableFuture<List<Exhibit.Row>> acrossGap(
@@ -234,13 +273,7 @@ final class SnapshotExaminer {
 
   private CompletableFuture<List<KeyRange>> differingParts(
       Base base, List<Piece> snapshot, KeyRange range) {
-    long step = Math.max(1, (width(range) + WAYS - 1) / WAYS);
-    long[] starts =
-        LongStream.iterate(
-                range.from(),
-                key -> key == range.from() || key < range.from() + width(range),
-                key -> key + step)
-            .toArray();
+    long[] starts = starts(snapshot, range);
     List<Piece> expected =
         Stream.concat(base.snapshot.pieces().stream(), base.history.stream()).toList();
     return auditors
@@ -257,6 +290,31 @@ final class SnapshotExaminer {
                     .toList());
   }
 
+  /** A range of many pieces is cut between them, where their tallies answer and no row is read. */
+  private long[] starts(List<Piece> snapshot, KeyRange range) {
+    long[] edges =
+        snapshot.stream()
+            .mapToLong(piece -> piece.range().from())
+            .filter(key -> key > range.from() && key < range.from() + width(range))
+            .sorted()
+            .toArray();
+    if (edges.length >= MAX_RANGES) {
+      int stride = 1 + edges.length / WAYS;
+      return LongStream.concat(
+              LongStream.of(range.from()),
+              IntStream.range(0, edges.length)
+                  .filter(i -> (i + 1) % stride == 0)
+                  .mapToLong(i -> edges[i]))
+          .toArray();
+    }
+    long step = Math.max(1, (width(range) + WAYS - 1) / WAYS);
+    return LongStream.iterate(
+            range.from(),
+            key -> key == range.from() || key < range.from() + width(range),
+            key -> key + step)
+        .toArray();
+  }
+
   /** How many accounts a range has. The last range also takes in the keys beyond them. */
   private long width(KeyRange range) {
     return Math.min(range.to(), keeper.judge().setting().bank().accounts()) - range.from();
@@ -264,12 +322,21 @@ final class SnapshotExaminer {
 
   private CompletableFuture<List<Exhibit.Row>> rows(
       Window end, String copy, Base base, List<Piece> snapshot, KeyRange range) {
+    return rows(end, copy, base, auditors.captured(base.snapshot.pieces(), range), snapshot, range);
+  }
+
+  private CompletableFuture<List<Exhibit.Row>> rows(
+      Window end,
+      String copy,
+      Base base,
+      CompletableFuture<Capture> was,
+      List<Piece> snapshot,
+      KeyRange range) {
     RowSearch.Scale scale = windows.scale(copy);
     long position = windows.position(base.window);
     return Futures.all(
-            Stream.of(base.snapshot.pieces(), base.history, snapshot)
-                .map(pieces -> auditors.captured(pieces, range))
-                .toList())
+            List.of(
+                was, auditors.captured(base.history, range), auditors.captured(snapshot, range)))
         .thenApplyAsync(
             raw ->
                 RowSearch.wrongRows(

@@ -19,14 +19,19 @@ import io.ledgerwatch.harness.sim.SimStore;
 import io.ledgerwatch.harness.sim.Specs;
 import io.ledgerwatch.harness.sim.World;
 import io.ledgerwatch.wire.In;
+import io.ledgerwatch.wire.Out;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class CaptureServerTest {
@@ -39,6 +44,8 @@ class CaptureServerTest {
   private final SimNode leader = world.start("leader");
   private final List<CompletableFuture<Void>> scans = new ArrayList<>();
   private final Changes history = new Changes(4);
+  private final SpreadScans spread;
+  private Executor tallying = Runnable::run;
 
   CaptureServerTest() {
     SimNode node = world.start("auditor");
@@ -55,10 +62,10 @@ class CaptureServerTest {
           public Optional<RowHistory> history() {
             return Optional.of(
                 (copy, range, after, through, pages) ->
-                    CompletableFuture.runAsync(() -> pages.accept(history), node));
+                    CompletableFuture.runAsync(() -> pages.accept(between(after, through)), node));
           }
         };
-    new CaptureServer(SPEC, store, Map.of(), node);
+    spread = CaptureServers.start(SPEC, store, node, task -> tallying.execute(task));
   }
 
   @Test
@@ -90,6 +97,54 @@ class CaptureServerTest {
     CompletableFuture<ReceiptSource.Lack> lack =
         receipts(0, 2).handle((answer, failure) -> ReceiptSource.Lack.of(failure));
     assertThat(await(lack)).isEqualTo(ReceiptSource.Lack.UNREAD);
+  }
+
+  @Test
+  void noRowIsTalliedOnTheThreadThatTakesTheCall() {
+    commit(Streams.id(1, 1));
+    Queue<Runnable> held = new ArrayDeque<>();
+    tallying = held::add;
+    Out question =
+        CaptureCalls.write(CaptureCalls.encode(WINDOW), KeyRange.ALL).unsigned(1).signed(0);
+
+    for (CompletableFuture<?> answer :
+        List.of(
+            tally(WINDOW),
+            receipts(0, 1),
+            leader.call("auditor", CaptureCalls.PARTS, question, Duration.ofSeconds(9)))) {
+      world.run(Duration.ofSeconds(1));
+      assertThat(answer).isNotDone();
+    }
+    assertThat(held).hasSize(3);
+  }
+
+  @Test
+  void aHistoryThatIsTooLongForOneReplyIsLentWholeAndEachChangeOnce() {
+    int changes = 2 * SpreadScans.REPLY_CHANGES + 10;
+    for (int i = 0; i < changes; i++) {
+      history.add(1 + (changes - i) / 3, i, null, null);
+    }
+    List<Changes> pages = new ArrayList<>();
+
+    await(spread.borrow("primary", KeyRange.ALL, 0, changes, pages::add));
+
+    assertThat(pages).hasSizeGreaterThan(1);
+    assertThat(
+            pages.stream()
+                .flatMapToLong(page -> LongStream.of(page.keys().toArray()))
+                .sorted()
+                .toArray())
+        .isEqualTo(LongStream.range(0, changes).toArray());
+  }
+
+  private Changes between(long after, long through) {
+    Changes some = new Changes(4);
+    for (int i = 0; i < history.size(); i++) {
+      if (history.versions().get(i) > after && history.versions().get(i) <= through) {
+        some.add(history, i);
+      }
+    }
+    return some;
   }
 
   private void commit(long stream) {

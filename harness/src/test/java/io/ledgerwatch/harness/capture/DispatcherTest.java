@@ -95,7 +95,8 @@ class DispatcherTest {
 
   private CompletableFuture<Dispatcher.Answer> send(String holder, boolean alone) {
     return dispatcher.send(
-        new Dispatcher.Call(WORK, new Out(), "kind", 0, 0, 0, holder, alone ? "primary" : null));
+        new Dispatcher.Call(
+            WORK, Out::new, "kind", 0, 0, 0, holder, alone ? "primary" : null, false));
   }
 
   private <T> T await(CompletableFuture<T> future, int simulatedSeconds) {

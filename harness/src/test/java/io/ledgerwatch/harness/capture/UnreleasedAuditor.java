@@ -63,7 +63,7 @@ final class UnreleasedAuditor implements Network {
   }
 
   private void audit() {
-    new CaptureServer(Specs.of(BANK, 1, 0, 1, 1, 1), store(), Map.of(), this);
+    CaptureServers.start(Specs.of(BANK, 1, 0, 1, 1, 1), store(), this, Runnable::run);
     RecentReceipts remembered = RecentReceipts.withinTheHeap(true);
     for (long window = 0; window < WINDOWS; window++) {
       long after = window * TRANSFERS_IN_A_WINDOW;

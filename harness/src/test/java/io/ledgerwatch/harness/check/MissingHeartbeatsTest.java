@@ -14,7 +14,7 @@ import io.ledgerwatch.audit.join.Join;
 import io.ledgerwatch.harness.Cells;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.capture.Auditors;
-import io.ledgerwatch.harness.capture.CaptureServer;
+import io.ledgerwatch.harness.capture.CaptureServers;
 import io.ledgerwatch.harness.facts.Progress;
 import io.ledgerwatch.harness.sim.SimNode;
 import io.ledgerwatch.harness.sim.Specs;
@@ -36,7 +36,7 @@ class MissingHeartbeatsTest {
   @Test
   void aCopyThatSharesTheOthersTransfersIsPlacedThoughLoadHasStopped() {
     RunSpec spec = Specs.of(bank, 1, 0, 1, 1, 1);
-    new CaptureServer(spec, store, Map.of(), node);
+    CaptureServers.start(spec, store, node, Runnable::run);
     Auditors auditors = new Auditors(node, node, new Layout(store, bank), new Cells(spec));
     auditors.review(List.of(node.self()), Set.of(node.self()));
     Progress from = new Progress(Heartbeat.NONE, 0, Map.of(), Tally.ZERO, Join.State.opening(0));

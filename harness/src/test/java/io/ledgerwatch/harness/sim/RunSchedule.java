@@ -232,6 +232,7 @@ abstract class RunSchedule extends Schedule {
               log,
               new Shelf(node),
               node,
+              Runnable::run,
               node.otherThread(),
               time.withZone(ZoneOffset.UTC),
               world.random());

@@ -1,0 +1,75 @@
+package io.ledgerwatch.harness.capture;
+
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.Rows;
+import io.ledgerwatch.api.Values;
+import io.ledgerwatch.audit.Decimal;
+import io.ledgerwatch.audit.capture.Capture;
+import io.ledgerwatch.wire.In;
+import io.ledgerwatch.wire.Out;
+import java.util.List;
+
+/**
+ * A snapshot's rows, exactly as they came, in a byte or two each. A balance under the next key is
+ * its distance from the last one. Any other row is spelled out.
+ */
+final class PackedCapture implements Captures.Kept {
+  private static final long SPELLED_OUT = 0;
+
+  private final long version;
+  private final byte[] packed;
+
+  PackedCapture(Capture capture) {
+    version = capture.rows().isEmpty() ? 0 : capture.rows().get(0).version();
+    Out out = new Out(capture.rows().stream().mapToInt(Rows::size).sum() + 64);
+    long next = 0;
+    long last = 0;
+    for (Rows page : capture.rows()) {
+      Values values = page.values();
+      for (int i = 0; i < page.size(); i++) {
+        long key = page.keys().get(i);
+        long balance = Decimal.read(values, i);
+        if (key == next && balance != Decimal.MALFORMED && balance < Long.MAX_VALUE) {
+          out.signed(balance >= last ? balance - last + 1 : balance - last);
+          last = balance;
+        } else {
+          out.signed(SPELLED_OUT).signed(key - next).flag(values.isAbsent(i));
+          out.unsigned(values.length(i)).raw(values.array(), values.offset(i), values.length(i));
+        }
+        next = key + 1;
+      }
+    }
+    packed = out.toArray();
+  }
+
+  @Override
+  public long bytes() {
+    return packed.length;
+  }
+
+  @Override
+  public Capture including(KeyRange range) {
+    Rows rows = new Rows(version, 64);
+    byte[] digits = new byte[Decimal.MAX_LENGTH];
+    In in = new In(packed);
+    long last = 0;
+    for (long key = 0; in.remaining() > 0; key++) {
+      long step = in.signed();
+      if (step == SPELLED_OUT) {
+        key += in.signed();
+        boolean absent = in.flag();
+        byte[] value = in.bytes();
+        if (range.contains(key)) {
+          rows.add(key, absent ? null : value);
+        }
+      } else {
+        last += step > 0 ? step - 1 : step;
+        if (range.contains(key)) {
+          rows.keys().add(key);
+          rows.values().add(digits, 0, Decimal.write(last, digits, 0));
+        }
+      }
+    }
+    return new Capture(List.of(rows), List.of());
+  }
+}
