@@ -1,5 +1,7 @@
 # A stall that began with a killed harness passed
 
+**Replaced** by [dating commits](dating-commits.md), which also ends what was left here.
+
 **Found by** a model tester of the fixes. The whole harness was killed for 20 s, and a lock kept transfers from committing for 75 s. With `max_pause` at 60 s the run passed, and listed one pause of 28 s.
 
 ## The cause

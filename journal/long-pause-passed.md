@@ -1,5 +1,7 @@
 # A pause far longer than `max_pause` passed
 
+**Replaced** by [dating commits](dating-commits.md), which also ends what was left here.
+
 Two model testers found it, one of the core and one of the audit. With the workers paused for 20 s and the store standing still for most
 of that time, the report listed a pause of 17 s, the limit was 6 s, and the run passed.
 

@@ -1,5 +1,7 @@
 # Time in which no transfer committed counted as load
 
+**Replaced** by [dating commits](dating-commits.md), which also ends what was left here.
+
 A model tester of the core took a `SHARE` lock on PostgreSQL's `account` table, as `CREATE INDEX` does. Nothing committed for 37 s of 40, and at
 `rate = "max"` the run passed with no pause listed. A worker counted as able if the store answered its reads, and at that rate a pass needs one commit.
 

@@ -14,7 +14,7 @@ The first guess was the new scans of slots. Leaving them out under overload only
 
 ## What is left
 
-About 1 in 100 overloads on shared cores has a backlog of over 5 s for a moment, as before. Seed 50 shows it. No verdict is wrong.
+About 1 in 100 overloads had a backlog of over 5 s for a moment. That was [fixed later](fast-start.md#the-long-backlogs).
 
 ## Test
 

@@ -1,5 +1,7 @@
 # Time with no leader was in no pause
 
+**Replaced** by [dating commits](dating-commits.md), which also ends what was left here.
+
 A model tester of the core paused the whole harness for 18 s, and the workers for 18 s more. With `max_pause` at 20 s the run passed, and listed one pause of 12 s.
 The project's own journal had recorded the other side of it: such time counted as load, up to the workers' lease.
 

@@ -1,5 +1,7 @@
 # A fleet passed after an outage longer than `max_pause`
 
+**Replaced** by [dating commits](dating-commits.md), which also ends what was left here.
+
 **Found by** a model tester of fleets. All three hosts crashed, and came back 70 s later. No transfer committed for 99 s, with a limit of 40 s, and the run passed.
 
 ## The cause

@@ -42,7 +42,8 @@ public final class OpenEnded {
     RunFolder folder = new RunFolder(run);
     Wiring wiring = Wiring.read(folder);
     try (RunConnection connection = RunConnection.client(folder, wiring)) {
-      RunObserver observer = new RunObserver(wiring.spec(), connection.network(), true);
+      RunObserver observer =
+          new RunObserver(wiring.spec(), connection.network(), true, System::nanoTime);
       Facts closing = Facts.of(Phase.CLOSING, RunClock.ZERO);
       await()
           .atMost(Program.PATIENCE)

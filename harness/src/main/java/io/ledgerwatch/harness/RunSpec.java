@@ -14,7 +14,7 @@ import java.util.Objects;
  * The part of a plan that harness nodes are told. It has nothing about bugs or faults.
  *
  * @param rate committed transfers a second over all workers, or 0 for as many as possible
- * @param likelyRate a guess at what such a store carries on these machines, if that is less
+ * @param likelyRate a guess at what such a store carries on these machines at best
  * @param startUp how long the opening waits for nodes that have not started
  * @param workerNodes node names; worker {@code w} runs on node {@code w % workerNodes.size()}
  * @param logGroups three node names each

@@ -149,8 +149,12 @@ public final class Reporter {
     if (next.loadStartedAt() != null) {
       timeline.add(next, nodesDown.size(), resources);
     }
-    // A pause that a former leader left open is not one that lasts.
-    pauses.replaceAll((at, p) -> new RunState.Pause(at, p.millis(), p.reason(), false));
+    // Late word may take a pause back. Only those that a state has no room for are kept from
+    // before.
+    if (next.loadStartedAt() != null) {
+      boolean full = next.pauses().size() >= RunState.MAX_PAUSES;
+      pauses.tailMap(full ? next.pauses().get(0).atMillis() : 0, true).clear();
+    }
     next.pauses().forEach(pause -> keep(pauses, pause.atMillis(), pause));
     // A leader that has not yet heard of a finding does not take it back.
     if (!next.findings().isEmpty()) {

@@ -225,7 +225,8 @@ public final class Launcher {
         new RunObserver(
             deployment.topology().spec(plan),
             deployment.connection().network(),
-            deployment.site().first());
+            deployment.site().first(),
+            System::nanoTime);
     deployment.start(node -> true);
     watch = new Watch(deployment, observer, reporter(), interrupt, deeds, keepStore);
     keepsEarlier = false;

@@ -23,7 +23,6 @@ import io.ledgerwatch.harness.auditor.Hearing;
 import io.ledgerwatch.harness.auditor.RunObserver;
 import io.ledgerwatch.harness.auditor.RunObserver.Known;
 import io.ledgerwatch.harness.facts.Deeds;
-import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.Saved;
 import io.ledgerwatch.harness.log.writer.Courier;
 import io.ledgerwatch.hosted.Strike;
@@ -32,7 +31,7 @@ import io.ledgerwatch.wire.ThreadLoop;
 import io.ledgerwatch.wire.Threads;
 import java.io.IOException;
 import java.time.Duration;
-import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -62,7 +61,7 @@ final class Watch {
   private final BugPlanter planter;
   private final EvidenceWriter evidence;
   private final Watchdog watchdog;
-  private final Outages outages;
+  private final TimeNote timeNote;
   private final ViolationHook hook;
   private final StoreCrashes crashes;
   private final boolean keepStore;
@@ -127,13 +126,7 @@ final class Watch {
             site.pollPeriod(),
             state().map(RunState::loadStartedAt).isPresent(),
             awake.nanoTime());
-    outages =
-        new Outages(
-            deployment.folder(),
-            plan.pass().maxPause(),
-            Watchdog.recent(site.pollPeriod()),
-            Instant.now(),
-            awakeMillis());
+    timeNote = new TimeNote(deployment.folder(), observer.time(), InstantSource.system());
     polls = new Pace(site.pollPeriod());
   }
 
@@ -287,17 +280,6 @@ final class Watch {
     reporter.cause(reason);
   }
 
-  /** The auditors may prove the run before they hear of it, so it is kept among the deeds too. */
-  private void pausedTooLong(Reason reason) {
-    observer.learn(Facts.obstacle(reason));
-    book.keep(Deeds.of(reason));
-    reporter.cause(reason);
-  }
-
-  private long awakeMillis() {
-    return TimeUnit.NANOSECONDS.toMillis(awake.nanoTime());
-  }
-
   private Optional<Reason> step(Injector injector, Hearing hearing) {
     if (poll == null && polls.due()) {
       poll = exchange.poll();
@@ -352,14 +334,11 @@ final class Watch {
     long now = System.nanoTime();
     RunState polled = latest.state();
     watchdog.saw(polled, awake.nanoTime());
-    outages.saw(polled, awakeMillis()).ifPresent(this::pausedTooLong);
-    boolean countsFromHere = site.host() != null && outages.loadGoesOn();
-    Instant heardAt = Instant.now();
     Runnable save =
         () -> {
           Survivors.keep(deployment.folder(), latest.saved());
-          if (countsFromHere) {
-            outages.keep(polled, heardAt);
+          if (site.host() != null) {
+            timeNote.keep();
           }
         };
     if (state().map(RunState::phase).orElse(null) != polled.phase()
@@ -373,9 +352,11 @@ final class Watch {
     exchange.hear(latest);
     tookPart |= polled.loadStartedAt() != null && polled.ending() == null;
     if (polled.loadStartedAt() != null && (originNanos != null || polled.reachesStore())) {
-      long origin = now - TimeUnit.MILLISECONDS.toNanos(polled.elapsedMillis());
+      // Faults that fell due while every host was down are still to come.
+      long millis = polled.elapsedMillis() - latest.saved().facts().clock().deadMillis();
+      long origin = now - TimeUnit.MILLISECONDS.toNanos(millis);
       if (originNanos == null && site.host() != null && !ended()) {
-        injector.joinAt(polled.elapsedMillis() - site.linger().toMillis(), polled.elapsedMillis());
+        injector.joinAt(millis - site.linger().toMillis(), millis);
       }
       // Every answer is a little old, so the earliest origin that one implies is the truest.
       originNanos = originNanos == null || origin - originNanos < 0 ? origin : originNanos;

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Ends a run that the harness cannot end, because it has no leader that reaches the store, or none
- * that has seen the whole of a pause.
+ * that stays for long enough to judge a pause.
  */
 final class Watchdog {
   /** Lets a leader that does reach the store be the one to say that a pause was too long. */
@@ -29,8 +29,7 @@ final class Watchdog {
   private Duration silenceLimit;
   private long workingAtNanos;
   private long movedAtNanos;
-  private long loadMillis = -1;
-  private long committed;
+  private @Nullable RunState worked;
   private List<Object> position = List.of();
 
   /** The last answer in which the run's clock had moved. Only a leader moves it. */
@@ -57,21 +56,18 @@ final class Watchdog {
   }
 
   /** How long a host that asks so often may go without news of a working leader. */
-  static Duration recent(Duration pollPeriod) {
+  private static Duration recent(Duration pollPeriod) {
     return GRACE.plus(pollPeriod.multipliedBy(2));
   }
 
   void saw(RunState state, long nowNanos) {
-    // A new leader counts some seconds with no commit as load, so only a commit ends a stall.
-    boolean barren =
-        loadMillis >= 0
-            && nowNanos - workingAtNanos > recent.toNanos()
-            && state.counts().committed() == committed;
-    committed = state.counts().committed();
     boolean stands =
-        state.phase() == RunState.Phase.LOAD && (barren || state.loadMillis() <= loadMillis);
+        state.phase() == RunState.Phase.LOAD
+            && worked != null
+            && worked.phase() == RunState.Phase.LOAD
+            && (state.elapsedMillis() <= worked.elapsedMillis() || isInOnePause(worked, state));
     if (state.reachesStore() && !stands) {
-      loadMillis = state.loadStartedAt() == null ? -1 : state.loadMillis();
+      worked = state;
       workingAtNanos = nowNanos;
       if (state.loadStartedAt() != null) {
         silenceLimit = silenceUnderLoad;
@@ -86,6 +82,11 @@ final class Watchdog {
       position = reached;
       movedAtNanos = nowNanos;
     }
+  }
+
+  private static boolean isInOnePause(RunState before, RunState now) {
+    return now.pauses().stream()
+        .anyMatch(pause -> pause.ongoing() && pause.atMillis() <= before.elapsedMillis());
   }
 
   /** Why the run must end now, if it must. */

@@ -117,22 +117,22 @@ public record Footprint(long maxHeapBytes, long youngBytes, long liveBytes, long
    * are sized for, and their slack covers that.
    */
   static long likelyRate(Plan plan) {
-    boolean outgrows =
-        plan.load().rate() == 0
-            && plan.fleet() == null
-            && plan.store().traits().speed().scalesOut();
-    return rate(plan) * (outgrows ? 2 : 1);
+    boolean outgrows = plan.fleet() == null && plan.store().traits().speed().scalesOut();
+    return topRate(plan) * (outgrows ? 2 : 1);
   }
 
   /** A run is sized for no more than its cores could do at best. */
   static long rate(Plan plan) {
+    return plan.load().rate() == 0 ? topRate(plan) : Math.min(topRate(plan), plan.load().rate());
+  }
+
+  private static long topRate(Plan plan) {
     Plan.Fleet fleet = plan.fleet();
     long cores =
         fleet == null
             ? Runtime.getRuntime().availableProcessors()
             : (long) fleet.cores() * fleet.hosts().size();
     StoreKind.Speed speed = plan.store().traits().speed();
-    long max = Math.min(speed.topRate(), cores * speed.topRatePerCore());
-    return plan.load().rate() == 0 ? max : Math.min(max, plan.load().rate());
+    return Math.min(speed.topRate(), cores * speed.topRatePerCore());
   }
 }

@@ -25,12 +25,20 @@ class WatchdogTest {
   }
 
   @Test
-  void loadWithNoCommitDoesNotEndAStall() {
-    watchdog.saw(States.loading(1000, 1000, 50, List.of()), TimeUnit.SECONDS.toNanos(10));
-    watchdog.saw(States.loading(2000, 2000, 50, List.of()), TimeUnit.SECONDS.toNanos(16));
+  void aPauseThatNoLeaderJudgesEndsTheRun() {
+    see(10, States.loading(1000, 1000, 50, List.of()));
+    see(16, States.loading(7000, 2000, 60, List.of(pause(900, 6100))));
     assertThat(at(19)).isPresent();
-    watchdog.saw(States.loading(3000, 3000, 51, List.of()), TimeUnit.SECONDS.toNanos(19));
-    assertThat(at(19)).isEmpty();
+    see(19, States.loading(10_000, 2000, 60, List.of(pause(8000, 2000))));
+    assertThat(at(19)).as("a commit lies between that pause and this").isEmpty();
+  }
+
+  private void see(long second, RunState state) {
+    watchdog.saw(state, TimeUnit.SECONDS.toNanos(second));
+  }
+
+  private static RunState.Pause pause(long atMillis, long millis) {
+    return new RunState.Pause(atMillis, millis, new Reason(ReasonCode.LOAD_LOST, ""), true);
   }
 
   @Test

@@ -25,6 +25,7 @@ import io.ledgerwatch.harness.lead.Heartbeats;
 import io.ledgerwatch.harness.lead.Leader;
 import io.ledgerwatch.harness.log.LedgerKeeper;
 import io.ledgerwatch.harness.reads.Readers;
+import io.ledgerwatch.harness.time.RunTime;
 import io.ledgerwatch.harness.worker.Load;
 import io.ledgerwatch.wire.CallException;
 import io.ledgerwatch.wire.In;
@@ -96,7 +97,7 @@ public final class AuditorNode {
   private final Election election;
   private final Pulse pulse;
   private final CheckIns checkIns;
-  private final HeardClock clock;
+  private final RunTime time;
   private @Nullable Term term;
   private @Nullable LeaderUpdate heard;
   private boolean leaderIsGone;
@@ -133,7 +134,8 @@ public final class AuditorNode {
             spec.slots(),
             new FactNotebook(loop, keeper),
             timer);
-    tools = new Leader.Tools(store, given.ledger(), given.slowWork(), this::patienceNanos);
+    time = new RunTime(loop::nanoTime);
+    tools = new Leader.Tools(store, given.ledger(), given.slowWork(), this::patienceNanos, time);
     Map<String, Watched> watched = new HashMap<>();
     store
         .copies()
@@ -146,7 +148,6 @@ public final class AuditorNode {
     election = new Election(loop, rank);
     pulse = new Pulse(given.pulse(), network, roster.candidates());
     checkIns = new CheckIns(loop);
-    clock = new HeardClock(loop);
     tickedAt = loop.nanoTime();
     serve(LeaderUpdate.METHOD, (from, body) -> hear(from, body.json(LeaderUpdate.class)));
     serve(Pulse.METHOD, (from, body) -> election.hearPulse(body.json(LeadClaim.class)));
@@ -177,6 +178,7 @@ public final class AuditorNode {
 
   private RunObserver.Answer answer(RunObserver.Question question) {
     keeper.learn(question.facts(), question.lastView());
+    time.suggest(question.runMillis());
     Facts mine = keeper.facts();
     return new RunObserver.Answer(
         network.self(),
@@ -216,8 +218,9 @@ public final class AuditorNode {
     if (heard == null || heard.claim().term() != beat.claim().term()) {
       checkIns.dropOldStatuses();
     }
-    if (beat.cargo() != LeaderUpdate.Cargo.NONE) {
-      clock.hear(beat.facts().clock().ageMillis(), beat.claim().term());
+    time.hear(beat.facts().clock().time());
+    if (beat.order().mode() == Load.Mode.RUN && beat.facts().clock().loadStartedAt() != null) {
+      time.confirm();
     }
     heard = beat;
     leaderIsGone = false;
@@ -312,7 +315,7 @@ public final class AuditorNode {
     }
     // A leader that has just restarted may not have heard yet that the load is over.
     return keeper.facts().phase().compareTo(Phase.CLOSING) < 0
-        ? heard.order().within(RunEpochs.of(tools.store(), keeper.facts()))
+        ? heard.order().within(RunEpochs.of(tools.store(), keeper.facts())).at(time.now())
         : new Load.Order(Load.Mode.STOP, 0);
   }
 
@@ -398,10 +401,8 @@ public final class AuditorNode {
             new HeardAuditors(scope, network, roster, pulse),
             auditors);
     term = begun;
-    // A leader that was only cut off has counted part of it, and launchers may have passed that on.
-    long counted = keeper.facts().clock().ageMillis() - clock.ageMillis();
     begun.auditors.review(begun.heard.readers(), begun.heard.up());
-    begun.leader.takeOver(clock.millisSince(), Math.max(0, counted));
+    begun.leader.tick(0);
     scope.every(LeaderUpdate.PERIOD, () -> beat(begun));
   }
 

@@ -5,8 +5,10 @@ import io.ledgerwatch.harness.Roster;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.LeaderView;
+import io.ledgerwatch.harness.facts.RunClock;
 import io.ledgerwatch.harness.facts.Saved;
 import io.ledgerwatch.harness.log.Testimony;
+import io.ledgerwatch.harness.time.RunTime;
 import io.ledgerwatch.wire.Method;
 import io.ledgerwatch.wire.Network;
 import io.ledgerwatch.wire.Out;
@@ -16,6 +18,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +41,9 @@ public final class RunObserver {
   /** By then it has tried all of its own, and a change of leader is over. */
   private static final int POLLS_BEFORE_LAST_RESORT = 3;
 
+  /** With so much load before its eyes, a launcher goes by the leader's time alone. */
+  private static final long GOES_ON_MILLIS = 5000;
+
   private static final Comparator<Answer> FURTHER =
       Comparator.<Answer, Boolean>comparing(answer -> answer.saved().facts().ending() != null)
           .thenComparing(Answer::reachesStore)
@@ -48,8 +54,10 @@ public final class RunObserver {
    * What the observer knows. It is a witness too, and may outlive the disks of all the auditors.
    *
    * @param lastView null until the run has ended
+   * @param runMillis its {@link RunTime}, which goes on while every node is dead
    */
-  record Question(Facts facts, Facts.Digest digest, @Nullable LeaderView lastView) {}
+  record Question(
+      Facts facts, Facts.Digest digest, @Nullable LeaderView lastView, long runMillis) {}
 
   /** What an auditor knows, less the large fields that the observer has. */
   record Answer(String auditor, Saved saved, Facts.Digest digest, boolean reachesStore) {}
@@ -60,6 +68,7 @@ public final class RunObserver {
   private final Network network;
   private final boolean first;
   private final Roster roster;
+  private final RunTime time;
   private final List<String> contacts;
 
   /** That of the contact. It stands for the others too, as in {@link RelayLink}. */
@@ -69,12 +78,14 @@ public final class RunObserver {
   private volatile int pollsWithNoLeader;
   private volatile Duration timeout = TIMEOUT;
   private volatile @Nullable Saved known;
+  private long firstLoadMillis = Long.MAX_VALUE;
 
   /**
    * While no leader works, the {@code first} launcher of a run asks all of its contacts, and any
    * other a few. A whole fleet that asked them all would keep every new leader too busy to work.
    */
-  public RunObserver(RunSpec spec, Network network, boolean first) {
+  public RunObserver(RunSpec spec, Network network, boolean first, LongSupplier nanoTime) {
+    time = new RunTime(nanoTime);
     this.network = network;
     this.first = first;
     roster = Roster.of(spec);
@@ -100,6 +111,10 @@ public final class RunObserver {
             });
   }
 
+  public RunTime time() {
+    return time;
+  }
+
   /** Adds what was read from disks, which may be older than any answer. */
   public synchronized Known recall(Saved kept) {
     Saved before = known;
@@ -122,6 +137,9 @@ public final class RunObserver {
     contact = next.auditor();
     theirs = next.digest();
     Saved before = known;
+    if (best.reachesStore()) {
+      keepTime(best.saved().facts().clock());
+    }
     // An auditor that has just restarted may tell of an earlier stage than the run has reached.
     Saved stage =
         before != null
@@ -133,6 +151,14 @@ public final class RunObserver {
         Stream.concat(Stream.ofNullable(before), all.stream().map(Answer::saved))
             .reduce(stage, Saved::withFactsOf),
         best.reachesStore());
+  }
+
+  private void keepTime(RunClock clock) {
+    time.hear(clock.time());
+    firstLoadMillis = Math.min(firstLoadMillis, clock.loadMillis());
+    if (clock.loadMillis() - firstLoadMillis > GOES_ON_MILLIS) {
+      time.confirm();
+    }
   }
 
   private boolean isGood(Answer answer) {
@@ -162,7 +188,8 @@ public final class RunObserver {
         new Question(
             (first ? facts : facts.brief()).beyond(theirs),
             facts.digest(),
-            before == null || facts.ending() == null ? null : before.view());
+            before == null || facts.ending() == null ? null : before.view(),
+            time.best());
     return network
         .call(auditor, STATE, new Out().json(question), timeout)
         .handle((reply, failure) -> Optional.ofNullable(reply).map(in -> in.json(Answer.class)));

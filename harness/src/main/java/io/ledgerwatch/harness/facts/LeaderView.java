@@ -66,7 +66,7 @@ public record LeaderView(
         verifiedTransfers,
         loadStartedAt == null ? reads : reads.plus(facts.part(Reading.NONE).counts(loadStartedAt)),
         findings,
-        facts.clock().pauses(),
+        Stoppages.of(facts),
         Stream.of(notChecked.stream(), facts.skipped().stream(), unread.stream(), unexamined)
             .flatMap(some -> some)
             .toList(),

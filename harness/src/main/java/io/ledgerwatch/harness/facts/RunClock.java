@@ -1,127 +1,140 @@
 package io.ledgerwatch.harness.facts;
 
-import io.ledgerwatch.audit.Reason;
-import io.ledgerwatch.audit.RunState;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.ledgerwatch.audit.RunState.Pause;
+import io.ledgerwatch.harness.time.Effort;
+import io.ledgerwatch.harness.time.PauseFinder;
+import io.ledgerwatch.harness.time.RunTime;
+import io.ledgerwatch.harness.time.Unsettled;
 import java.time.Instant;
-import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A run's time. It is handed from leader to leader as lengths, so no two machines' clocks are ever
- * compared.
+ * A run's time, as its leader last told it. Every node hears it several times a second, so it holds
+ * only the last few seconds in any detail.
  *
- * @param ageMillis since the first leader began
+ * @param ageMillis for how long leaders have led
+ * @param elapsedMillis the {@link RunTime}
+ * @param deadMillis the part of it that no node lived through, which faults do not go by
  * @param stalledMillis how long the run has stood still, counting only the time in which its leader
  *     reached the store
  * @param waitedMillis the length of the opening, and later of the closing, counted the same way
- * @param barren the load since a transfer last committed
+ * @param pauses those that are not among the {@link Stoppages} yet
+ * @param recent null in the folder of an older release
  */
 public record RunClock(
     long ageMillis,
     @Nullable Instant loadStartedAt,
     long elapsedMillis,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) long deadMillis,
     long loadMillis,
     long stalledMillis,
     long waitedMillis,
     List<Pause> pauses,
-    Barren barren) {
-  public static final RunClock ZERO = new RunClock(0, null, 0, 0, 0, 0, List.of(), Barren.NONE);
+    @Nullable Unsettled recent) {
+  public static final RunClock ZERO = new RunClock(0, null, 0, 0, 0, 0, 0, List.of(), null);
 
-  /**
-   * So much load has run since a commit was last seen, when the log had counted so many.
-   *
-   * @param paused whether there has been a pause since then, which the next one continues
-   */
-  public record Barren(long millis, long committed, boolean paused) {
-    static final Barren NONE = new Barren(0, 0, false);
+  private static final Comparator<RunClock> FURTHER =
+      Comparator.<RunClock, Boolean>comparing(clock -> clock.loadStartedAt != null)
+          .thenComparingLong(RunClock::loadMillis)
+          .thenComparingLong(RunClock::elapsedMillis)
+          .thenComparingLong(RunClock::ageMillis);
+
+  /** Whether it saw load start, or saw as much of it as the other. */
+  boolean isAsFarAs(RunClock other) {
+    return FURTHER.compare(this, other) >= 0;
   }
 
-  /** The folder of an older release lacks the barren time. */
-  public RunClock {
-    barren = Objects.requireNonNullElse(barren, Barren.NONE);
-  }
-
-  /** Of two leaders' clocks, the one that saw load start, or saw more of it, is the truer. */
+  /** The one that got further, with all the time and all the commits that either has seen. */
   RunClock later(RunClock other) {
-    if ((loadStartedAt == null) != (other.loadStartedAt == null)) {
-      return loadStartedAt == null ? other : this;
+    if (!isAsFarAs(other)) {
+      return other.later(this);
     }
-    boolean mine =
-        loadMillis != other.loadMillis
-            ? loadMillis > other.loadMillis
-            : ageMillis >= other.ageMillis;
-    return mine ? this : other;
+    if (other.loadStartedAt == null || equals(other)) {
+      return this;
+    }
+    return new RunClock(
+        ageMillis,
+        loadStartedAt,
+        Math.max(elapsedMillis, other.elapsedMillis),
+        Math.max(deadMillis, other.deadMillis),
+        loadMillis,
+        stalledMillis,
+        waitedMillis,
+        pauses,
+        recent == null || other.recent == null ? recent : recent.merge(other.recent));
+  }
+
+  /** The run's time, or {@link RunTime#UNKNOWN} before load. */
+  public long time() {
+    return loadStartedAt == null ? RunTime.UNKNOWN : elapsedMillis;
   }
 
   public boolean paused() {
     return !pauses.isEmpty() && pauses.get(pauses.size() - 1).ongoing();
   }
 
+  /** What workers have done, with more of their word. */
+  public Unsettled told(Effort more) {
+    return (recent == null
+            ? new Unsettled(elapsedMillis, elapsedMillis - loadMillis, Effort.until(elapsedMillis))
+            : recent)
+        .plus(more);
+  }
+
   public RunClock started(Instant now) {
-    return new RunClock(ageMillis + 1, now, 0, 0, 0, 0, pauses, barren);
-  }
-
-  /** Time under load, which counts up to the plan's duration. */
-  public RunClock loaded(long millis, long durationMillis) {
-    return next(millis, Math.min(loadMillis + millis, durationMillis), 0, 0, resumed())
-        .with(new Barren(barren.millis + millis, barren.committed, barren.paused));
-  }
-
-  /**
-   * Ends the barren time if a transfer has committed.
-   *
-   * @param committed the most commits that the log has counted
-   * @param acknowledged whether a worker has told of one since the last call
-   */
-  public RunClock sawCommits(long committed, boolean acknowledged) {
-    return acknowledged || committed > barren.committed
-        ? with(new Barren(0, committed, false))
-        : this;
-  }
-
-  /** Time in a pause; {@code stalled} is the part in which the leader reached the store. */
-  public RunClock paused(long millis, long stalled, Reason reason) {
-    List<Pause> all = new ArrayList<>(pauses);
-    Pause last =
-        paused() || barren.paused
-            ? all.remove(all.size() - 1)
-            : new Pause(elapsedMillis, 0, reason, true);
-    all.add(new Pause(last.atMillis(), last.millis() + millis, last.reason(), true));
-    List<Pause> latest = all.subList(Math.max(0, all.size() - RunState.MAX_PAUSES), all.size());
-    return next(millis, loadMillis, stalledMillis + stalled, 0, List.copyOf(latest))
-        .with(new Barren(barren.millis, barren.committed, true));
-  }
-
-  /** Time in the opening or the closing, where any step forward ends a stall. */
-  public RunClock waited(long millis, long stalled, boolean moved) {
-    return next(
-        millis, loadMillis, moved ? 0 : stalledMillis + stalled, waitedMillis + stalled, resumed());
-  }
-
-  private RunClock next(long millis, long load, long stalled, long waited, List<Pause> all) {
-    long elapsed = loadStartedAt == null ? 0 : elapsedMillis + millis;
     return new RunClock(
-        ageMillis + millis, loadStartedAt, elapsed, load, stalled, waited, all, barren);
+        ageMillis + 1, now, 0, 0, 0, 0, 0, pauses, new Unsettled(0, 0, Effort.until(0)));
   }
 
-  private RunClock with(Barren other) {
+  /** The same at a later time, of which so much was dead. */
+  public RunClock at(long time, long dead) {
     return new RunClock(
         ageMillis,
         loadStartedAt,
-        elapsedMillis,
+        Math.max(elapsedMillis, time),
+        deadMillis + dead,
         loadMillis,
         stalledMillis,
         waitedMillis,
         pauses,
-        other);
+        recent);
   }
 
-  private List<Pause> resumed() {
-    return paused()
-        ? pauses.stream().map(p -> new Pause(p.atMillis(), p.millis(), p.reason(), false)).toList()
-        : pauses;
+  /**
+   * Time in the phase of load, which counts up to the plan's duration. What was counted before it
+   * turned out to be a pause is not taken back, but made up.
+   *
+   * @param stalled the part in which the leader reached the store, and could order no load
+   */
+  public RunClock loaded(long millis, long stalled, PauseFinder.Found found, long durationMillis) {
+    boolean stands = found.unsettled().stream().anyMatch(Pause::ongoing);
+    return new RunClock(
+        ageMillis + millis,
+        loadStartedAt,
+        elapsedMillis,
+        deadMillis,
+        Math.max(loadMillis, Math.min(found.loadMillis(), durationMillis)),
+        stands ? stalledMillis + stalled : 0,
+        0,
+        found.unsettled(),
+        found.recent());
+  }
+
+  /** Time in the opening or the closing, where any step forward ends a stall. */
+  public RunClock waited(long millis, long stalled, boolean moved) {
+    return new RunClock(
+        ageMillis + millis,
+        loadStartedAt,
+        elapsedMillis,
+        deadMillis,
+        loadMillis,
+        moved ? 0 : stalledMillis + stalled,
+        waitedMillis + stalled,
+        pauses.stream().map(p -> new Pause(p.atMillis(), p.millis(), p.reason(), false)).toList(),
+        recent);
   }
 }

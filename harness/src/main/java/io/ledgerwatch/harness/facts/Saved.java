@@ -22,7 +22,7 @@ public record Saved(Setting setting, Facts facts, LeaderView view, Instant at) {
     boolean further =
         facts.phase() != other.facts.phase()
             ? facts.phase().compareTo(other.facts.phase()) > 0
-            : facts.clock().later(other.facts.clock()).equals(facts.clock());
+            : facts.clock().isAsFarAs(other.facts.clock());
     return (further ? this : other).with(factsOfBoth(other));
   }
 

@@ -1,6 +1,7 @@
 package io.ledgerwatch.harness.lead;
 
 import io.ledgerwatch.audit.RunState.Waits;
+import io.ledgerwatch.harness.time.Effort;
 import io.ledgerwatch.harness.worker.Load;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
@@ -21,7 +22,7 @@ final class HeardWorkers {
 
   private final Map<String, Heard> nodes = new HashMap<>();
   private long committed;
-  private boolean acknowledged;
+  private Effort told = Effort.NONE;
   private long acknowledgedAt;
 
   HeardWorkers(Loop loop, LongSupplier patienceNanos) {
@@ -35,9 +36,9 @@ final class HeardWorkers {
     // A lower count is from a new life of the node, or has come late through another auditor.
     committed += before == null ? 0 : Math.max(0, status.committed() - before.status().committed());
     if (before != null && status.acknowledged() > before.status().acknowledged()) {
-      acknowledged = true;
       acknowledgedAt = loop.nanoTime();
     }
+    told = told.plus(status.effort());
   }
 
   /** Whether some node has just told of a transfer that the store acknowledged. */
@@ -45,20 +46,16 @@ final class HeardWorkers {
     return loop.nanoTime() - acknowledgedAt < SILENCE_NANOS;
   }
 
-  /** Whether the store has acknowledged a transfer to some node since the last call. */
-  boolean takeAcknowledged() {
-    boolean heard = acknowledged;
-    acknowledged = false;
-    return heard;
+  /** What the nodes have told of since the last call. */
+  Effort takeEffort() {
+    Effort taken = told;
+    told = Effort.NONE;
+    return taken;
   }
 
   /** About how many transfers have committed since this leader first heard each node. */
   long committed() {
     return committed;
-  }
-
-  Stream<Load.Standstill> standstills() {
-    return recent().map(Load.Status::standstill);
   }
 
   int up() {

@@ -18,10 +18,10 @@ import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.Progress;
 import io.ledgerwatch.harness.facts.RunClock;
-import io.ledgerwatch.harness.facts.Witnesses;
 import io.ledgerwatch.harness.log.LedgerKeeper;
 import io.ledgerwatch.harness.reads.BalanceChange;
 import io.ledgerwatch.harness.search.Searches;
+import io.ledgerwatch.harness.time.RunTime;
 import io.ledgerwatch.harness.worker.Load;
 import java.time.Duration;
 import java.util.List;
@@ -56,15 +56,13 @@ public final class Leader {
    */
   private static final Duration SETTLING_IN = Duration.ofMillis(600);
 
-  /**
-   * A leader that was cut off has counted a pause while another may have led the load. After this
-   * long with the store in reach again, it has that one's clock in place of its own.
-   */
-  private static final long HEARS_RIVAL_MILLIS = 3000;
-
   /** What a leader needs from outside its loop. {@code slowWork} runs one long task at a time. */
   public record Tools(
-      Store store, LedgerKeeper ledger, Executor slowWork, LongSupplier patienceNanos) {}
+      Store store,
+      LedgerKeeper ledger,
+      Executor slowWork,
+      LongSupplier patienceNanos,
+      RunTime time) {}
 
   /** {@code resumed} if it goes on along the history that the store went back to. */
   private record Work(Audit audit, Searches searches, OwnSnapshots store, boolean resumed) {
@@ -86,7 +84,7 @@ public final class Leader {
   private final Pin pin;
   private final Pacing pacing;
   private final Viewer viewer;
-  private @Nullable Interregnum interregnum;
+  private final LoadTimer timer;
   private @Nullable Opening opening;
   private @Nullable Work work;
   private @Nullable Closing closing;
@@ -94,7 +92,6 @@ public final class Leader {
   private boolean running;
   private long headway;
   private long savedTwice;
-  private long reachedMillis;
 
   /** Takes over, with the unverified heartbeats of the last update that this node heard. */
   public Leader(
@@ -138,6 +135,7 @@ public final class Leader {
     }
     pin = new Pin(scope, tools.store().pins(), keeper);
     pacing = new Pacing(scope, spec, heartbeats, pin, workers, keeper.view().gauges().pace());
+    timer = new LoadTimer(spec, keeper, tools.time());
     viewer = new Viewer(spec, auditors.layout(), pin, pacing, workers, log);
     scope.schedule(SETTLING_IN, () -> settledIn = true);
     int slowdown = auditors.layout().partitions() > WIDE_PARTITIONS ? 2 : 1;
@@ -162,18 +160,6 @@ public final class Leader {
     }
   }
 
-  /** Makes the first step, after so long with no leader, of which the clock has a part. */
-  public void takeOver(long gapMillis, long countedMillis) {
-    Facts facts = keeper.facts();
-    if (facts.phase() == Phase.LOAD) {
-      long age = facts.clock().ageMillis() + Math.max(0, gapMillis - countedMillis);
-      interregnum = new Interregnum(spec, workers, age);
-      tick(0);
-    } else {
-      tick(Math.max(0, Math.min(gapMillis, Load.LEASE.toMillis()) - countedMillis));
-    }
-  }
-
   /** Ends the scans that this leader has under way. Nobody else would use their answers. */
   public void stop() {
     if (work != null) {
@@ -190,7 +176,6 @@ public final class Leader {
     }
     // A node that is cut off from the store cannot tell whether the run stands still.
     long stalled = heartbeats.reachesStore() ? millis : 0;
-    reachedMillis = heartbeats.reachesStore() ? reachedMillis + millis : 0;
     Progress progress = facts.progress();
     if (progress == null) {
       open(millis, stalled);
@@ -201,13 +186,10 @@ public final class Leader {
     if (facts.phase() == Phase.CLOSING
         || !facts.clean()
         || facts.clock().loadMillis() >= spec.duration().toMillis()) {
-      judgePauses(current.audit);
+      timer.judge(true, current.audit.progress().position());
       close(current, millis, stalled);
-    } else if (facts.phase() == Phase.LOAD && interregnum != null) {
-      running = pause(current.audit, facts.clock()) == null;
-      interregnum.end(facts.clock(), millis).ifPresent(this::resume);
     } else if (facts.phase() == Phase.LOAD) {
-      load(current.audit, millis, stalled);
+      load(current.audit, millis);
     } else {
       start(millis, stalled);
     }
@@ -313,63 +295,24 @@ public final class Leader {
     RunClock clock = waited(millis, stalled, able);
     if (able == spec.workerNodes().size()
         || (able > 0 && clock.stalledMillis() > STRAGGLER_MILLIS)) {
-      keeper.learn(Facts.of(Phase.LOAD, clock.started(keeper.now())));
+      timer.start();
       running = true;
     } else if (clock.stalledMillis() > openingLimitMillis()) {
       endUnopened("Load never started: no worker node could open a stream and reach the store.");
     }
   }
 
-  private void load(Audit audit, long millis, long stalled) {
-    RunClock clock =
-        keeper
-            .facts()
-            .clock()
-            .sawCommits(
-                keeper.facts().part(Witnesses.NONE).committed(), workers.takeAcknowledged());
+  private void load(Audit audit, long millis) {
+    boolean paused = keeper.facts().clock().paused();
     if (settledIn) {
-      pacing.see(audit, running ? millis : 0);
+      pacing.see(audit, running && !paused ? millis : 0);
+      pacing.seeReaders(keeper.facts(), log.counts().committed());
     }
-    Reason pause = pause(audit, clock);
-    running = pause == null;
-    RunClock next =
-        set(
-            pause == null
-                ? clock.loaded(millis, spec.duration().toMillis())
-                : clock.paused(millis, stalled, pause));
-    if (pause != null && next.stalledMillis() > spec.maxPause().toMillis()) {
-      pausedTooLong(pause, audit);
-    } else if (reachedMillis > HEARS_RIVAL_MILLIS) {
-      judgePauses(audit);
-    }
-  }
-
-  private void resume(RunClock clock) {
-    interregnum = null;
-    set(clock);
-  }
-
-  private @Nullable Reason pause(Audit audit, RunClock clock) {
-    return pacing.pause(
-        audit.standing(), log.counts().committed() - audit.progress().join().transfers(), clock);
-  }
-
-  /** A pause counts whole, whatever became of the store meanwhile, and though it is over. */
-  private void judgePauses(Audit audit) {
-    if (keeper.facts().clean()) {
-      keeper.facts().clock().pauses().stream()
-          .filter(pause -> pause.millis() > spec.maxPause().toMillis())
-          .findFirst()
-          .ifPresent(pause -> pausedTooLong(pause.reason(), audit));
-    }
-  }
-
-  private void pausedTooLong(Reason pause, Audit audit) {
-    keeper.ruleOutPass(
-        new Reason(
-            pause.code(),
-            "Load was paused for longer than the plan allows. %s Every check had passed through version %d."
-                .formatted(pause.text(), audit.progress().position())));
+    long unverified = log.counts().committed() - audit.progress().join().transfers();
+    Reason hindrance = pacing.hindrance(audit.standing(), unverified, paused);
+    running = hindrance == null && timer.knowsTheTime();
+    timer.tick(millis, workers, hindrance, heartbeats.reachesStore());
+    timer.judge(false, audit.progress().position());
   }
 
   private void close(Work current, long millis, long stalled) {
@@ -453,10 +396,7 @@ public final class Leader {
   private RunClock waited(long millis, long stalled, long headwayNow) {
     boolean moved = headwayNow != headway;
     headway = headwayNow;
-    return set(keeper.facts().clock().waited(millis, stalled, moved));
-  }
-
-  private RunClock set(RunClock clock) {
+    RunClock clock = timer.clock().waited(millis, stalled, moved);
     keeper.learn(Facts.of(Phase.OPENING, clock));
     return clock;
   }

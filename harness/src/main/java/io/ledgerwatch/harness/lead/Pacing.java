@@ -7,7 +7,8 @@ import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.check.Audit;
 import io.ledgerwatch.harness.check.AuditStatus;
 import io.ledgerwatch.harness.check.SnapshotPeriod;
-import io.ledgerwatch.harness.facts.RunClock;
+import io.ledgerwatch.harness.facts.Facts;
+import io.ledgerwatch.harness.reads.Reading;
 import io.ledgerwatch.harness.worker.Load;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
@@ -32,14 +33,6 @@ final class Pacing {
    */
   private static final long SEARCH_UNDER_LOAD_NANOS = Duration.ofSeconds(4).toNanos();
 
-  /** Load under which nothing commits for this long, and for some turns of each node, is none. */
-  private static final long BARREN_MILLIS = 5000;
-
-  private static final int BARREN_TURNS = 3;
-
-  private static final Reason BARREN =
-      new Reason(ReasonCode.LOAD_LOST, "The store commits heartbeats, but no transfer.");
-
   /** What a log node holds in memory for a commit, until that is verified. */
   private static final long LOGGED_BYTES_PER_TRANSFER = 32;
 
@@ -53,9 +46,6 @@ final class Pacing {
   private long spacedMillis;
   private long uncontradictedAt;
   private long seenAt;
-
-  /** Whether the workers go on during the pause, as only a commit of theirs can end it. */
-  private boolean trying;
 
   Pacing(
       Loop loop, RunSpec spec, Heartbeats heartbeats, Pin pin, HeardWorkers workers, Pace before) {
@@ -84,6 +74,12 @@ final class Pacing {
     spacedMillis = Math.max(spacedMillis, Duration.ofNanos(period.spacedNanos()).toMillis());
   }
 
+  /** Readers may have half of the load that a pass does not need. */
+  void seeReaders(Facts facts, long committed) {
+    double kept = (1 + spec.minLoad()) / 2 * spec.rate() * facts.clock().loadMillis() / 1000;
+    throttle.seeReaders(loop.nanoTime(), facts.part(Reading.NONE).lateSteps(), committed >= kept);
+  }
+
   Pace pace() {
     return throttle.pace(spacedMillis);
   }
@@ -93,25 +89,11 @@ final class Pacing {
     int all = spec.workerNodes().size();
     int able = workers.ableOnTime();
     return new Load.Order(
-        mode == Load.Mode.PAUSE && trying ? Load.Mode.RUN : mode,
-        throttle.rate() / (able == 0 || isNew() ? all : able),
-        throttle.holdsBack());
+        mode, throttle.rate() / (able == 0 || isNew() ? all : able), throttle.holdsBack());
   }
 
   /** Why load must pause, or null. */
-  @Nullable Reason pause(AuditStatus audit, long unverified, RunClock clock) {
-    Reason hindrance = hindrance(audit, unverified, clock.paused());
-    double turnMillis =
-        throttle.rate() == 0 ? 0 : 1000 * spec.workerNodes().size() / throttle.rate();
-    // A leader that has not looked yet does not know what committed while nobody led.
-    trying =
-        hindrance == null
-            && (clock.paused() || seenAt != ledSince)
-            && clock.barren().millis() > BARREN_MILLIS + BARREN_TURNS * turnMillis;
-    return trying ? BARREN : hindrance;
-  }
-
-  private @Nullable Reason hindrance(AuditStatus audit, long unverified, boolean pausedAlready) {
+  @Nullable Reason hindrance(AuditStatus audit, long unverified, boolean pausedAlready) {
     // A store that is out of room for history commits nothing either, and that is the cause.
     if (pin.full()) {
       return new Reason(
@@ -155,7 +137,7 @@ final class Pacing {
             / 2
             / LOGGED_BYTES_PER_TRANSFER
             * spec.logGroups().size()
-        + spec.likelyRate() * spec.auditDelay().toSeconds();
+        + (spec.rate() == 0 ? spec.likelyRate() : spec.rate()) * spec.auditDelay().toSeconds();
   }
 
   private static String heldBy(AuditStatus audit) {

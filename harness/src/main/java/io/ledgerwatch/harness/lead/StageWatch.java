@@ -41,6 +41,12 @@ final class StageWatch {
   /** It may vary up to this many times the longest that was seen. */
   private static final double LEEWAY = 1.4;
 
+  /** The lag of code that is not compiled yet, and of connections that are not open. */
+  private static final double COLD_SECONDS = 3;
+
+  /** A cut reaches a delayed audit too late for a queue of this share of the delay. */
+  private static final double DELAY_SHARE = 1.0 / 8;
+
   private record Step(long at, long transfers) {}
 
   private final CommitCurve commits;
@@ -52,6 +58,7 @@ final class StageWatch {
   private boolean stepping;
   private long stepBegunAt;
   private double excused;
+  private double cold;
   private double fixed = TARGET_SECONDS / 2;
   private double stepSeconds;
   private final CommitCurve delivered = new CommitCurve(Duration.ofMinutes(1));
@@ -71,9 +78,14 @@ final class StageWatch {
   private Wait latest = Wait.NONE;
   private double allowed = Double.POSITIVE_INFINITY;
 
-  /** What a stage lags by when a leader first sees it is not that leader's backlog. */
-  StageWatch(Stage first, CommitCurve commits, long delayNanos, long now) {
+  /**
+   * What a stage lags by when a leader first sees it is not that leader's backlog.
+   *
+   * @param trusted whether it is taken to carry the plan, so that its first lag is a cold start
+   */
+  StageWatch(Stage first, CommitCurve commits, long delayNanos, boolean trusted, long now) {
     this.commits = commits;
+    cold = trusted ? COLD_SECONDS : 0;
     this.delayNanos = delayNanos;
     stage = first;
     seenAt = now;
@@ -93,6 +105,7 @@ final class StageWatch {
     peak *= Math.exp(-seconds(now - seenAt) / memory);
     longest *= Math.exp(-seconds(now - seenAt) / WAIT_MEMORY_SECONDS);
     uncutPeak *= Math.exp(-seconds(now - seenAt) / PEAK_MEMORY_SECONDS);
+    cold = Math.max(0, cold - (peak > 0 ? CATCHING_UP * seconds(now - seenAt) : 0));
     seenAt = now;
     // The parts of one answer arrive in quick steps, and count as one.
     stepBegunAt = stepping ? stepBegunAt : now;
@@ -220,7 +233,8 @@ final class StageWatch {
   }
 
   private double queueIn(double lag) {
-    return lag - fixed - Math.max(excused, learned);
+    double allowance = cold + DELAY_SHARE * seconds(delayNanos);
+    return lag - fixed - Math.max(Math.max(excused, learned), allowance);
   }
 
   private long lastStepAt() {

@@ -11,13 +11,15 @@ import java.util.Map;
 
 /**
  * Grants load by the audit's progress: the least that any stage allows, under a ceiling that
- * follows it slowly and rises when no stage has a queue. A high rate starts low, since one second
- * of it may be many seconds of the audit's work. A short cut is made up afterwards.
+ * follows it slowly and rises when no stage has a queue. A rate that is high for the machines
+ * starts low, since one second of it may be many seconds of the audit's work. A short cut is made
+ * up afterwards.
  */
 final class Throttle {
   private static final double UNLIMITED = Double.POSITIVE_INFINITY;
   private static final double LEAST_FIRST_RATE = 1000;
 
+  /** Of what the machines carry at best. */
   private static final double FIRST_SHARE = 1.0 / 8;
 
   /** While a stage stalls, load falls to this share of what the audit has carried. */
@@ -64,14 +66,20 @@ final class Throttle {
 
   private final double planned;
   private final long delayNanos;
+  private final boolean startsTrusted;
   private final CommitCurve commits = new CommitCurve(OLDEST_WORK);
   private final Map<String, StageWatch> watches = new HashMap<>();
   private final SnapshotWatch snapshots = new SnapshotWatch(commits);
+  private final ReadPace reads = new ReadPace(commits);
   private final Map<String, CopyPace> copies = new HashMap<>();
   private final Map<String, Long> lagMillis = new LinkedHashMap<>();
   private final Map<String, Long> heldMillis = new HashMap<>();
   private final Map<Pace.Setter, Long> setMillis = new HashMap<>();
   private double ceiling;
+
+  /** A rate that the audit is taken to carry with no proof, until it has a queue at less. */
+  private double presumed;
+
   private double brake = UNLIMITED;
   private double granted;
   private double best;
@@ -79,7 +87,7 @@ final class Throttle {
   /** The time since a stage last had a queue. */
   private double calmSeconds = UNLIMITED;
 
-  /** What the audit had carried when it did. */
+  /** The load when it did, and at least well above what the audit had carried by then. */
   private double queuedAtRate;
 
   private String slowest = "";
@@ -97,14 +105,32 @@ final class Throttle {
     setMillis.put(Pace.Setter.STORE, before.storeMillis());
     setMillis.put(Pace.Setter.AUDIT, before.auditMillis());
     heldMillis.put(before.slowestStage(), before.auditMillis());
-    if (before.planMillis() + before.storeMillis() + before.auditMillis() == 0) {
-
-      ceiling = Math.max(LEAST_FIRST_RATE, spec.likelyRate() * FIRST_SHARE);
-    } else {
-      ceiling = before.grantedPerSecond() == 0 ? UNLIMITED : before.grantedPerSecond();
-    }
+    ceiling = firstCeiling(spec, before);
+    presumed = Math.min(ceiling, planned < UNLIMITED ? planned : firstRate(spec));
+    startsTrusted = isFirst(before) && presumed >= planned;
     granted = ceiling;
-    best = ceiling == UNLIMITED ? 0 : ceiling;
+    best = ceiling == UNLIMITED ? 0 : presumed;
+  }
+
+  private static boolean isFirst(Pace before) {
+    return before.planMillis() + before.storeMillis() + before.auditMillis() == 0;
+  }
+
+  private static double firstCeiling(RunSpec spec, Pace before) {
+    if (isFirst(before)) {
+      return firstRate(spec);
+    }
+    // The last thing that a leader does may be to brake, for the trouble that then unseats it.
+    boolean met = before.setBy() == Pace.Setter.PLAN && before.planMillis() > REACHED_MILLIS;
+    return met || before.grantedPerSecond() == 0 ? UNLIMITED : before.grantedPerSecond();
+  }
+
+  /** A delayed audit proves nothing for longer than can be made up, so the plan is believed. */
+  private static double firstRate(RunSpec spec) {
+    boolean blind = spec.auditDelay().toMillis() > MADE_UP_SECONDS * 1000;
+    return blind && spec.rate() > 0 && spec.rate() <= spec.likelyRate()
+        ? UNLIMITED
+        : Math.max(LEAST_FIRST_RATE, spec.likelyRate() * FIRST_SHARE);
   }
 
   /**
@@ -125,7 +151,7 @@ final class Throttle {
       }
       StageWatch watch =
           watches.computeIfAbsent(
-              stage.name(), name -> new StageWatch(stage, commits, delayNanos, now));
+              stage.name(), name -> new StageWatch(stage, commits, delayNanos, startsTrusted, now));
       watch.see(stage, now);
       slowest = watch.allowed() < allowed || watch.isStalled() ? stage.name() : slowest;
       allowed = Math.min(allowed, watch.allowed());
@@ -146,8 +172,16 @@ final class Throttle {
     if (loadMillis > 0) {
       double byCopies = allowedByCopies();
       grant(Math.min(allowed, byCopies), stalled, loadMillis / 1e3);
+      // What the readers cost is not made up, as that would leave them behind again.
+      slowest = reads.allowed() < granted ? ReadPace.STAGE : slowest;
+      granted = Math.min(granted, reads.allowed());
       account(loadMillis, byCopies < allowed && !stalled);
     }
+  }
+
+  /** Takes the readers of single rows, as {@link ReadPace#see} does. */
+  void seeReaders(long now, long lateSteps, boolean maySpare) {
+    reads.see(now, lateSteps, maySpare);
   }
 
   /** Transfers a second for all workers; 0 is as many as possible. */
@@ -158,7 +192,8 @@ final class Throttle {
 
   /** Whether the rate is less than the plan's, because the audit has a queue. */
   boolean holdsBack() {
-    return granted < planned && (brake < UNLIMITED || calmSeconds < 2 * WARY_SECONDS);
+    return granted < planned
+        && (Math.min(brake, reads.allowed()) < UNLIMITED || calmSeconds < 2 * WARY_SECONDS);
   }
 
   /** Whether the load is below the plan's rate, or the audit would not allow that. */
@@ -206,10 +241,14 @@ final class Throttle {
     if (queued) {
       ceiling = Math.min(ceiling, highest);
       ceiling += (Math.min(allowed, ceiling) - ceiling) * (1 - Math.exp(-seconds / FOLLOWING));
-      queuedAtRate = calmSeconds < WARY_SECONDS ? Math.max(queuedAtRate, proven) : proven;
+    }
+    // A stage that answers in batches shows its queue only by standing still.
+    if (queued || stalled) {
+      double rate = Math.max(WARY_HEADROOM * proven, commits.perSecond(Duration.ofSeconds(1)));
+      queuedAtRate = calmSeconds < WARY_SECONDS ? Math.max(queuedAtRate, rate) : rate;
       calmSeconds = 0;
       unusedSeconds = 0;
-    } else if (!stalled) {
+    } else {
       rise(proven, seconds);
     }
     // A stall says nothing of what the audit can carry, so it leaves the ceiling alone.
@@ -221,9 +260,10 @@ final class Throttle {
             : UNLIMITED;
     double floor = Math.max(1, best * FLOOR_SHARE);
     ceiling = Math.max(floor, ceiling);
+    presumed = Math.min(presumed, ceiling);
     double most = Math.min(Math.min(allowed, brake), ceiling);
     if (watches.values().stream().anyMatch(StageWatch::isStrained)) {
-      most = Math.min(most, Math.max(LEAST_FIRST_RATE, WARY_HEADROOM * proven));
+      most = Math.min(most, Math.max(presumed, WARY_HEADROOM * proven));
     }
     granted = Math.max(floor, most);
     if (planned < UNLIMITED) {
@@ -233,8 +273,8 @@ final class Throttle {
 
   /** It never rises far beyond what every stage has got through, and slowly after a queue. */
   private void rise(double proven, double seconds) {
-    // A queue at a rate that has since been far exceeded was a cold start.
-    calmSeconds = proven > WARY_HEADROOM * queuedAtRate ? UNLIMITED : calmSeconds + seconds;
+    // A queue at a rate that the audit has since carried was a cold start.
+    calmSeconds = proven > queuedAtRate ? UNLIMITED : calmSeconds + seconds;
     boolean wary = calmSeconds < WARY_SECONDS;
     if (ceiling < (wary ? WARY_HEADROOM : HEADROOM) * Math.max(proven, 1)) {
       ceiling *=

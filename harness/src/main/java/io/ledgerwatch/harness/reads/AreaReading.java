@@ -17,6 +17,7 @@ import java.util.stream.Stream;
  * @param askedAt the last time at which a reader was asking
  * @param notJudged answers that looked wrong, where the copy then gave no way to tell
  * @param changes balances that changed between two reads, which only the audit can judge
+ * @param lateSteps steps in which its reader was behind the load
  */
 @JsonInclude(JsonInclude.Include.NON_DEFAULT)
 public record AreaReading(
@@ -27,7 +28,8 @@ public record AreaReading(
     long sweeps,
     long checked,
     long notJudged,
-    long changes) {
+    long changes,
+    long lateSteps) {
   private static final int MAX_STRETCHES = 6;
 
   /** From one sweep to another, in milliseconds of the readers' wall clocks. */
@@ -39,7 +41,7 @@ public record AreaReading(
   }
 
   static AreaReading none(String copy) {
-    return new AreaReading(copy, List.of(), 0, 0, 0, 0, 0, 0);
+    return new AreaReading(copy, List.of(), 0, 0, 0, 0, 0, 0, 0);
   }
 
   AreaReading merge(AreaReading other) {
@@ -74,7 +76,8 @@ public record AreaReading(
         Math.max(sweeps, other.sweeps),
         Math.max(checked, other.checked),
         Math.max(notJudged, other.notJudged),
-        Math.max(changes, other.changes));
+        Math.max(changes, other.changes),
+        Math.max(lateSteps, other.lateSteps));
   }
 
   /** The longest time with no sweep, from when reading was due until the last question. */

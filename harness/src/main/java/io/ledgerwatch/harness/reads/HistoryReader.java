@@ -160,6 +160,9 @@ final class HistoryReader implements Reader {
       }
     }
     slices.stepped(count, ofAccounts, all - ofAccounts, startedAt);
+    if (slices.isBehind()) {
+      sweeps.late();
+    }
     if (count > 1) {
       listener.sliced(area.copy());
     }

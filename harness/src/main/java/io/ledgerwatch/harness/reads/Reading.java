@@ -66,6 +66,11 @@ public record Reading(List<AreaReading> areas, long judged) implements Part<Read
     return areas.stream().mapToLong(area -> Math.min(area.sweeps(), needed(facts))).sum();
   }
 
+  /** A number that grows while some reader is behind the load. */
+  public long lateSteps() {
+    return areas.stream().mapToLong(AreaReading::lateSteps).sum();
+  }
+
   /** Adds changes that the audit has judged. */
   public Reading judging(long changes) {
     return new Reading(List.of(), judged + changes);

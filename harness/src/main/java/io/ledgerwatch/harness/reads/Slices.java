@@ -24,6 +24,13 @@ final class Slices {
 
   private static final int LEAST_IN_A_LIST = 1 << 18;
   private static final long SLOW_NANOS = TimeUnit.MILLISECONDS.toNanos(120);
+
+  /** With the thinnest slices a step may take longer, and still find a fault of a second. */
+  private static final long SLOW_AT_MOST_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
+  /** The time that the leader has to lower the load, before a reader that is behind reads less. */
+  private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(8);
+
   private static final long FIRST_REST_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long LONGEST_REST_NANOS = TimeUnit.SECONDS.toNanos(16);
 
@@ -39,6 +46,7 @@ final class Slices {
   private long measured;
   private long measuredFrom;
   private int slowSteps;
+  private long keptUpAt;
   private long restNanos;
   private long restsUntil;
 
@@ -47,15 +55,22 @@ final class Slices {
     this.nanoTime = nanoTime;
     measuredFrom = nanoTime.getAsLong();
     restsUntil = measuredFrom;
+    keptUpAt = measuredFrom;
   }
 
   /**
-   * Into how many slices the accounts are cut now. A reader that cannot keep up takes the thinnest
-   * for a while, because the load and the audit need the same cores.
+   * Into how many slices the accounts are cut now. A reader that cannot keep up, though it has
+   * asked for less load, takes the thinnest for a while: the load and the audit need the same
+   * cores.
    */
   int count() {
     long wanted = Math.max(0, rate - 1) / FULL_RATE + 1;
     return nanoTime.getAsLong() - restsUntil < 0 ? MOST : (int) Math.min(wanted * wanted, MOST);
+  }
+
+  /** Whether its steps are slow, and less load might quicken them. */
+  boolean isBehind() {
+    return slowSteps >= SLOW_STEPS;
   }
 
   /** Where a list of changes is cut. A copy that catches up lists more than is worth reading. */
@@ -88,10 +103,14 @@ final class Slices {
       measured = 0;
       measuredFrom = now;
     }
-    boolean slow = ofAccounts > MANY_CHANGES && now - startedAt > SLOW_NANOS && count < MOST;
+    boolean slow =
+        count < MOST
+            ? ofAccounts > MANY_CHANGES && now - startedAt > SLOW_NANOS
+            : ofAccounts + others > MANY_CHANGES && now - startedAt > SLOW_AT_MOST_NANOS;
     slowSteps = slow ? slowSteps + 1 : 0;
-    if (slowSteps >= SLOW_STEPS) {
-      boolean again = now - restsUntil < LONGEST_REST_NANOS / 4;
+    keptUpAt = slow ? keptUpAt : now;
+    boolean again = restNanos > 0 && now - restsUntil < LONGEST_REST_NANOS / 4;
+    if (isBehind() && count < MOST && (again || now - keptUpAt > PATIENCE_NANOS)) {
       restNanos =
           Math.max(FIRST_REST_NANOS, again ? Math.min(2 * restNanos, LONGEST_REST_NANOS) : 0);
       restsUntil = now + restNanos;

@@ -31,20 +31,24 @@ final class Sweeps {
     if (whole) {
       answered.clear();
     }
-    add(whole, rows, 0, 0);
+    add(whole, rows, 0, 0, 0);
   }
 
   void asked() {
     askedHere = true;
-    add(false, 0, 0, 0);
+    add(false, 0, 0, 0, 0);
   }
 
   void notJudged() {
-    add(false, 0, 1, 0);
+    add(false, 0, 1, 0, 0);
   }
 
   void changed() {
-    add(false, 0, 0, 1);
+    add(false, 0, 0, 1, 0);
+  }
+
+  void late() {
+    add(false, 0, 0, 0, 1);
   }
 
   void learn(AreaReading other) {
@@ -67,7 +71,7 @@ final class Sweeps {
     return had;
   }
 
-  private void add(boolean sweep, int rows, int notJudged, int changes) {
+  private void add(boolean sweep, int rows, int notJudged, int changes, int lateSteps) {
     long now = wallClock.millis();
     learn(
         new AreaReading(
@@ -78,6 +82,7 @@ final class Sweeps {
             known.sweeps() + (sweep ? 1 : 0),
             known.checked() + rows,
             known.notJudged() + notJudged,
-            known.changes() + changes));
+            known.changes() + changes,
+            known.lateSteps() + lateSteps));
   }
 }

@@ -6,6 +6,8 @@ import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.WrongReads;
 import io.ledgerwatch.harness.reads.ReadDoubt;
+import io.ledgerwatch.harness.time.Effort;
+import io.ledgerwatch.harness.time.RunTime;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -35,26 +37,24 @@ public interface Load {
    * @param rate committed transfers a second for this node, or 0 for as many as possible
    * @param heldBack whether the audit has lowered the rate, so that no stall may be made up
    * @param epochs those that new streams may have; null while that is not known, and none may open
+   * @param runMillis the {@link RunTime} of the node that passed it on
    */
-  record Order(Mode mode, double rate, boolean heldBack, @Nullable EpochRange epochs) {
+  record Order(
+      Mode mode, double rate, boolean heldBack, @Nullable EpochRange epochs, long runMillis) {
     public Order(Mode mode, double rate) {
       this(mode, rate, false);
     }
 
     public Order(Mode mode, double rate, boolean heldBack) {
-      this(mode, rate, heldBack, EpochRange.ALL);
+      this(mode, rate, heldBack, EpochRange.ALL, RunTime.UNKNOWN);
     }
 
     public Order within(@Nullable EpochRange others) {
-      return new Order(mode, rate, heldBack, others);
+      return new Order(mode, rate, heldBack, others, runMillis);
     }
-  }
 
-  /** A time in which a node's workers had no order to run, or could not. It may still last. */
-  record Standstill(long millis, long endedMillisAgo) {
-    /** How much of it lies within so long before now. */
-    public long within(long spanMillis) {
-      return Math.max(0, Math.min(millis, spanMillis - endedMillisAgo));
+    public Order at(long millis) {
+      return new Order(mode, rate, heldBack, epochs, millis);
     }
   }
 
@@ -64,7 +64,7 @@ public interface Load {
    * @param able whether they have open streams and reach the store, so they could carry load
    * @param committed transfers in this life of the node, with those that were in doubt
    * @param acknowledged the same, without those
-   * @param standstill the latest time in which they carried no load
+   * @param effort the last few spans of this life of the node
    * @param waits over the last second or so
    * @param handingIn whether it has replies on its disk that the log has not taken yet, or has
    *     stopped and is still reading its last commits back
@@ -80,7 +80,7 @@ public interface Load {
       boolean able,
       long committed,
       long acknowledged,
-      Standstill standstill,
+      Effort effort,
       RunState.Waits waits,
       boolean handingIn,
       boolean stopped,

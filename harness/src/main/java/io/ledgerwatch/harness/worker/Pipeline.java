@@ -170,6 +170,9 @@ final class Pipeline {
           round.note(answers.join(), sentAt, acknowledgements);
           reads.answered(batch, answers.join(), sentAt);
           finish(round, replies, readAt);
+          if (round.committed() > 0) {
+            health.committed(sentAt);
+          }
         });
   }
 

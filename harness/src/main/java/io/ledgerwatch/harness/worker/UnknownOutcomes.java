@@ -115,6 +115,8 @@ final class UnknownOutcomes {
     health.waited(loop.nanoTime() - unknown.drawnAt(), 1);
     if (settlement.outcome() == Outcome.ABORTED) {
       pacer.abortedAfterAll();
+    } else {
+      health.committed(unknown.drawnAt());
     }
   }
 }

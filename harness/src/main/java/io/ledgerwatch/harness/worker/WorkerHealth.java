@@ -1,6 +1,9 @@
 package io.ledgerwatch.harness.worker;
 
 import io.ledgerwatch.audit.RunState;
+import io.ledgerwatch.harness.time.Effort;
+import io.ledgerwatch.harness.time.RunTime;
+import io.ledgerwatch.harness.time.Spans;
 import io.ledgerwatch.wire.Loop;
 import java.util.concurrent.TimeUnit;
 import org.HdrHistogram.Histogram;
@@ -12,41 +15,43 @@ final class WorkerHealth {
   /** A store that keeps every read waiting for this long is as good as out of reach. */
   private static final long MAX_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-  /** A shorter time between two ticks under load is only a busy machine's. */
-  private static final long LEAST_STANDSTILL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  /** Each status repeats so many, since statuses get lost, and so do leaders. */
+  private static final int SPANS_TOLD = 8;
 
   private final Loop loop;
+  private final RunTime time;
   private final Histogram waitMicros = new Histogram(SIGNIFICANT_DIGITS);
   private RunState.Waits waits = RunState.Waits.NONE;
   private long answeredAt;
-  private long ranAt;
-  private long stoodNanos;
-  private long stoodUntil;
+  private Effort effort = Effort.NONE;
 
   WorkerHealth(Loop loop) {
     this.loop = loop;
     answeredAt = loop.nanoTime() - MAX_SILENCE_NANOS;
-    // What an earlier life of the node did is not known.
-    ranAt = loop.nanoTime() - Long.MAX_VALUE / 2;
+    time = new RunTime(loop::nanoTime);
+  }
+
+  void hearTime(long runMillis) {
+    time.hear(runMillis);
   }
 
   /** Notes that the workers carry load now. */
   void running() {
-    long now = loop.nanoTime();
-    if (now - ranAt > LEAST_STANDSTILL_NANOS) {
-      stoodNanos = now - ranAt;
-      stoodUntil = now;
-    }
-    ranAt = now;
+    long now = time.now();
+    note(new Effort(Spans.NONE, Spans.of(now, now)));
   }
 
-  Load.Standstill standstill() {
-    long now = loop.nanoTime();
-    return now - ranAt > LEAST_STANDSTILL_NANOS
-        ? new Load.Standstill(TimeUnit.NANOSECONDS.toMillis(now - ranAt), 0)
-        : new Load.Standstill(
-            TimeUnit.NANOSECONDS.toMillis(stoodNanos),
-            TimeUnit.NANOSECONDS.toMillis(now - stoodUntil));
+  /** Notes word of a commit, whose transfer was not sent before that moment. */
+  void committed(long sentAt) {
+    note(new Effort(Spans.of(time.at(sentAt), time.now()), Spans.NONE));
+  }
+
+  Effort effort() {
+    return effort;
+  }
+
+  private void note(Effort more) {
+    effort = effort.plus(more).latest(SPANS_TOLD);
   }
 
   void waited(long nanos, int transfers) {

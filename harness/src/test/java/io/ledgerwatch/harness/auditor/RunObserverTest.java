@@ -36,7 +36,8 @@ class RunObserverTest {
   private final World world = new World(1);
   private final SimNode auditor = world.start("auditor-1");
   private final RunObserver observer =
-      new RunObserver(Specs.of(BANK, 1, 1, 1, 1, 1), world.start("launcher"), true);
+      new RunObserver(
+          Specs.of(BANK, 1, 1, 1, 1, 1), world.start("launcher"), true, world::nowNanos);
   private int folders;
 
   @TempDir Path dir;

@@ -28,6 +28,7 @@ import io.ledgerwatch.harness.log.format.Closure;
 import io.ledgerwatch.harness.sim.SimNode;
 import io.ledgerwatch.harness.sim.Specs;
 import io.ledgerwatch.harness.sim.World;
+import io.ledgerwatch.harness.time.Effort;
 import io.ledgerwatch.harness.worker.Load;
 import java.time.Clock;
 import java.time.Duration;
@@ -165,7 +166,7 @@ final class Close implements LedgerKeeper, FactKeeper.Shelf {
               false,
               0,
               0,
-              new Load.Standstill(0, 0),
+              Effort.NONE,
               RunState.Waits.NONE,
               handingIn,
               stopped,

@@ -39,7 +39,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three auditors and a stand-in read a store that takes 500 transfers a second. */
 class ReadersTest {
@@ -433,17 +432,26 @@ class ReadersTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a wrong read of a second is missed if every reader of its copy is starved meanwhile",
-      withExceptions = AssertionError.class)
-  void aHiddenCommitIsCaughtThoughAllReadersStandStill() {
+  void aSecondInWhichEveryReaderStandsStillIsReportedAsUnread() {
     start(1, CopyKind.MEMBER, false);
     for (String name : NODES) {
       world.node(name).pause();
       world.after(1100 * World.MILLISECOND, world.node(name)::resume);
     }
     strike("hidden", 2, 1000);
-    assertThat(found).isNotEmpty();
+    run(1000);
+    assertThat(counts("auditor-1").longestUnreadMillis()).isGreaterThanOrEqualTo(1100);
+  }
+
+  @Test
+  void readersThatFallBehindAHeavyLoadSaySo() {
+    start(1, CopyKind.MEMBER, false);
+    store.slowness = Duration.ofMillis(100);
+    run(2000);
+    assertThat(facts.lateSteps()).as("under a light load").isZero();
+    world.start("more load").every(Duration.ofMillis(20), () -> transfer(300));
+    run(2000);
+    assertThat(facts.lateSteps()).isPositive();
   }
 
   @Test

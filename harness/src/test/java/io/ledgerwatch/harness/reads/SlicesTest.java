@@ -36,10 +36,31 @@ class SlicesTest {
   }
 
   @Test
-  void aReaderThatCannotKeepUpTakesSlicesForAWhileButNotOfASlowStore() {
-    assertThat(countUnder(500, 10 * STEP_NANOS)).isOne();
-    assertThat(countUnder(30_000, 10 * STEP_NANOS)).isEqualTo(16);
+  void aReaderThatCannotKeepUpAsksForLessLoadAndOnlyThenTakesSlicesForAWhile() {
+    for (int seconds = 2; seconds <= 6; seconds += 2) {
+      assertThat(countUnder(30_000, 10 * STEP_NANOS)).isOne();
+      assertThat(slices.isBehind()).isTrue();
+    }
+    assertThat(countUnder(30_000, 15 * STEP_NANOS)).isEqualTo(16);
     assertThat(countUnder(30_000, STEP_NANOS)).isOne();
+    assertThat(slices.isBehind()).isFalse();
+  }
+
+  @Test
+  void aSlowStoreIsNotTheLoadsDoing() {
+    for (int seconds = 2; seconds <= 12; seconds += 2) {
+      assertThat(countUnder(500, 10 * STEP_NANOS)).isOne();
+      assertThat(slices.isBehind()).isFalse();
+    }
+  }
+
+  @Test
+  void aReaderMayBeBehindWithTheThinnestSlicesToo() {
+    countUnder(1_000_000, STEP_NANOS);
+    countUnder(1_000_000, 5 * STEP_NANOS);
+    assertThat(slices.isBehind()).isFalse();
+    countUnder(1_000_000, 15 * STEP_NANOS);
+    assertThat(slices.isBehind()).isTrue();
   }
 
   @Test

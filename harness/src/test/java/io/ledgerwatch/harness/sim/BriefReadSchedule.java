@@ -80,7 +80,10 @@ final class BriefReadSchedule extends RunSchedule {
         new Load() {
           @Override
           public void direct(Order order) {
-            workers.direct(new Order(order.mode(), order.rate() * HASTE).within(order.epochs()));
+            workers.direct(
+                new Order(order.mode(), order.rate() * HASTE)
+                    .within(order.epochs())
+                    .at(order.runMillis()));
           }
 
           @Override

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.ForwardingStore;
+import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.api.LatestRows;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.audit.RunState;
@@ -11,11 +13,11 @@ import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.sim.Broken.Invariant;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LongPauseSimulationTest {
   @Test
@@ -51,15 +53,208 @@ class LongPauseSimulationTest {
 
   @Test
   void timeWithNoLeaderIsAPauseAsFarAsTheWorkersStoodStill() {
-    Schedules.requireAllHold(2, seed -> new Frozen(seed, seed % 2 == 0));
+    Schedules.requireAllHold(2, seed -> new Frozen(seed, 6000, seed % 2 == 0 ? 12_000 : 6000));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "an auditor that restarts does not know for how long nobody led",
-      withExceptions = AssertionError.class)
   void timeInWhichEveryNodeWasDeadIsListed() {
     Schedules.requireAllHold(1, Dead::new);
+  }
+
+  @Test
+  void aCommitThatIsSettledMidwayDoesNotSplitAStall() {
+    assertThat(Schedules.requireAllHold(3, seed -> new Stall(seed, Word.LATE_SETTLEMENT)))
+        .containsKey("late word");
+  }
+
+  @Test
+  void norDoesAReplyThatComesMidway() {
+    assertThat(Schedules.requireAllHold(3, seed -> new Stall(seed, Word.LATE_REPLY)))
+        .containsKey("late word");
+  }
+
+  @Test
+  void norDoesATransferThatIsSentMidwayAndWaitsForTheEnd() {
+    assertThat(Schedules.requireAllHold(3, seed -> new Stall(seed, Word.WAITS_FOR_THE_END)))
+        .containsKey("late word");
+  }
+
+  @Test
+  void norDoesADeadHarness() {
+    Schedules.requireAllHold(3, seed -> new Stall(seed, Word.HARNESS_DIES));
+  }
+
+  @Test
+  void aSecondOfCommitsPartsADeadHarnessFromTheNextPause() {
+    Schedules.requireAllHold(3, DeadThenCutOff::new);
+  }
+
+  @Test
+  void aHarnessThatStandsStillTooBrieflyToLoseItsLeaderCarriesNoLoadMeanwhile() {
+    Schedules.requireAllHold(3, seed -> new Frozen(seed, 3000, 3000));
+  }
+
+  /** What is heard in the middle of a stall. */
+  private enum Word {
+    LATE_SETTLEMENT,
+    LATE_REPLY,
+    WAITS_FOR_THE_END,
+    HARNESS_DIES
+  }
+
+  /** No transfer commits for 18 s, and the plan allows 15 s. */
+  private static final class Stall extends RunSchedule {
+    private static final long MILLIS = 18_000;
+
+    private final Word word;
+    private final CompletableFuture<Void> midway = new CompletableFuture<>();
+    private final CompletableFuture<Void> over = new CompletableFuture<>();
+    private boolean armed;
+    private boolean locked;
+
+    Stall(long seed, Word word) {
+      super(seed, false);
+      this.word = word;
+      troubled = false;
+    }
+
+    @Override
+    Duration maxPause(RunSpec drawn) {
+      return Duration.ofSeconds(15);
+    }
+
+    @Override
+    void plan() {
+      new SimLauncher(this);
+      underLoad(1000, 1500, () -> armed = true);
+    }
+
+    private void lock() {
+      armed = false;
+      locked = true;
+      world.after(MILLIS / 2 * World.MILLISECOND, () -> midway.complete(null));
+      world.after(MILLIS * World.MILLISECOND, () -> over.complete(null));
+      if (word == Word.HARNESS_DIES) {
+        world.after(3000 * World.MILLISECOND, () -> killAll(this, 8000));
+      }
+    }
+
+    @Override
+    Store connect(SimNode node) {
+      Store store = super.connect(node);
+      return new ForwardingStore(store) {
+        @Override
+        public CompletableFuture<Commits> commit(Transactions batch) {
+          boolean transfers =
+              IntStream.range(0, batch.keys().size())
+                  .anyMatch(i -> Keys.table(batch.keys().get(i)) == Keys.ACCOUNTS);
+          boolean fences = !transfers && Keys.table(batch.keys().get(0)) == Keys.RECEIPTS;
+          if (!locked || over.isDone() || !(transfers || (fences && !midway.isDone()))) {
+            return store
+                .commit(batch)
+                .thenCompose(
+                    answers ->
+                        transfers ? reply(answers) : CompletableFuture.completedFuture(answers));
+          }
+          if (word == Word.WAITS_FOR_THE_END && midway.isDone()) {
+            world.mark("late word");
+            return over.thenComposeAsync(done -> store.commit(batch), node);
+          }
+          Commits refused = new Commits(batch.size());
+          IntStream.range(0, batch.size()).forEach(i -> refused.set(i, Commits.Status.REFUSED, 0));
+          return CompletableFuture.supplyAsync(() -> refused, node);
+        }
+
+        @Override
+        public CompletableFuture<LatestRows> readLatest(long[] keys) {
+          boolean slots = Arrays.stream(keys).allMatch(key -> Keys.table(key) == Keys.RECEIPTS);
+          return locked && slots
+              ? midway.thenComposeAsync(done -> store.readLatest(keys), node)
+              : store.readLatest(keys);
+        }
+
+        private CompletableFuture<Commits> reply(Commits answers) {
+          boolean commits =
+              IntStream.range(0, answers.size())
+                  .anyMatch(i -> answers.status(i) == Commits.Status.COMMITTED);
+          if (!armed || !commits) {
+            return CompletableFuture.completedFuture(answers);
+          }
+          lock();
+          if (word == Word.LATE_REPLY || word == Word.LATE_SETTLEMENT) {
+            world.mark("late word");
+          }
+          return word == Word.LATE_REPLY
+              ? midway.thenApplyAsync(done -> answers, node)
+              : CompletableFuture.completedFuture(
+                  word == Word.LATE_SETTLEMENT ? new Commits(answers.size()) : answers);
+        }
+      };
+    }
+
+    @Override
+    void judge(RunState report) {
+      require(
+          report.ending().verdict() == Verdict.INCONCLUSIVE
+              && report.ending().reasons().get(0).text().contains("paused for longer")
+              && report.pauses().size() == 1,
+          Invariant.PASS_EARNED,
+          "it was not one pause: " + report.pauses(),
+          report);
+    }
+  }
+
+  /** Two pauses of about 12 s, where the plan allows 20 s. */
+  private static final class DeadThenCutOff extends RunSchedule {
+    DeadThenCutOff(long seed) {
+      super(seed, false, drawn -> Specs.lasting(drawn, Duration.ofSeconds(15)));
+      troubled = false;
+    }
+
+    @Override
+    Duration maxPause(RunSpec drawn) {
+      return Duration.ofSeconds(20);
+    }
+
+    @Override
+    void plan() {
+      new SimLauncher(this);
+      underLoad(
+          1000,
+          1500,
+          () -> {
+            killAll(this, 10_000);
+            world.after(10_000 * World.MILLISECOND, () -> awaitCommit(cluster.transfers()));
+          });
+    }
+
+    private void awaitCommit(long before) {
+      if (cluster.transfers() == before) {
+        world.after(50 * World.MILLISECOND, () -> awaitCommit(before));
+        return;
+      }
+      for (String node : Specs.nodes(spec)) {
+        world.after(1000 * World.MILLISECOND, () -> world.cut(node, SimStore.NAME));
+        world.after(12_000 * World.MILLISECOND, () -> world.heal(node, SimStore.NAME));
+      }
+    }
+
+    @Override
+    void judge(RunState report) {
+      requirePass(report);
+      require(
+          report.pauses().stream().filter(pause -> pause.millis() > 9000).count() == 2,
+          Invariant.PASS_EARNED,
+          "they were not two pauses: " + report.pauses(),
+          report);
+    }
+  }
+
+  private static void killAll(RunSchedule run, long millis) {
+    for (String node : Specs.nodes(run.spec)) {
+      run.world.node(node).kill();
+      run.world.after(millis * World.MILLISECOND, () -> run.boot(node));
+    }
   }
 
   /** Every node is dead for 15 s. */
@@ -73,12 +268,8 @@ class LongPauseSimulationTest {
 
     @Override
     void plan() {
-      underLoad(1000, 1500, () -> Specs.nodes(spec).forEach(this::restart));
-    }
-
-    private void restart(String node) {
-      world.node(node).kill();
-      world.after(MILLIS * World.MILLISECOND, () -> boot(node));
+      new SimLauncher(this);
+      underLoad(1000, 1500, () -> killAll(this, MILLIS));
     }
 
     @Override
@@ -91,13 +282,15 @@ class LongPauseSimulationTest {
     }
   }
 
-  /** Every node stands still for 6 s, and the workers perhaps for 4 s more. */
+  /** Every node stands still for a time, and the workers perhaps for longer. */
   private static final class Frozen extends RunSchedule {
+    private final long othersMillis;
     private final long workersMillis;
 
-    Frozen(long seed, boolean workersLonger) {
+    Frozen(long seed, long othersMillis, long workersMillis) {
       super(seed, false);
-      workersMillis = workersLonger ? 12_000 : 6000;
+      this.othersMillis = othersMillis;
+      this.workersMillis = workersMillis;
       troubled = false;
     }
 
@@ -108,7 +301,7 @@ class LongPauseSimulationTest {
 
     private void freeze(String node) {
       world.node(node).pause();
-      long millis = spec.workerNodes().contains(node) ? workersMillis : 6000;
+      long millis = spec.workerNodes().contains(node) ? workersMillis : othersMillis;
       world.after(millis * World.MILLISECOND, world.node(node)::resume);
     }
 

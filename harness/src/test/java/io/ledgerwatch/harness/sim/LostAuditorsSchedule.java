@@ -32,7 +32,7 @@ final class LostAuditorsSchedule extends RunSchedule {
     world.mark("lost " + tier.getKey());
     underLoad(500, 3000, () -> tier.getValue().forEach(node -> world.node(node).kill()));
     SimNode launcher = world.start("another-launcher");
-    RunObserver observer = new RunObserver(spec, launcher, false);
+    RunObserver observer = new RunObserver(spec, launcher, false, launcher::nanoTime);
     launcher.every(
         Duration.ofSeconds(1),
         () -> launcher.when(observer.poll(), (known, never) -> known.ifPresent(this::see)));

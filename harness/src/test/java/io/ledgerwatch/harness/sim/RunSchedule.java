@@ -118,7 +118,7 @@ abstract class RunSchedule extends Schedule {
     if (troubled) {
       faults.plan(Specs.LOAD.plus(AROUND_LOAD).toMillis());
     }
-    RunObserver launcher = new RunObserver(spec, world.start("launcher"), true);
+    RunObserver launcher = new RunObserver(spec, world.start("launcher"), true, world::nowNanos);
     List<RunState> states = states();
     while (states.stream().allMatch(state -> state.ending() == null)) {
       if (world.nowNanos() > faults.endsAt() + TIME_TO_END.toNanos()) {

@@ -52,7 +52,7 @@ final class SimLauncher {
     this.own = own;
     this.isDown = isDown;
     SimNode node = run.world.start(name);
-    observer = new RunObserver(run.spec, node, name.equals(FIRST));
+    observer = new RunObserver(run.spec, node, name.equals(FIRST), node::nanoTime);
     hearing = new Hearing(new Courier(run.spec, node, node), observer, own, this::testimony);
     node.every(period, this::poll);
   }

@@ -48,25 +48,37 @@ public final class Specs {
     return with(spec, true, spec.maxPause());
   }
 
-  static RunSpec delayed(RunSpec spec, Duration auditDelay) {
-    return with(spec, spec.keepLog(), spec.maxPause(), auditDelay, spec.duration());
+  public static RunSpec delayed(RunSpec spec, Duration auditDelay) {
+    return with(
+        spec, spec.keepLog(), spec.maxPause(), auditDelay, spec.duration(), spec.likelyRate());
+  }
+
+  /** On machines that carry this rate at best. */
+  public static RunSpec on(RunSpec spec, long likelyRate) {
+    return with(
+        spec, spec.keepLog(), spec.maxPause(), spec.auditDelay(), spec.duration(), likelyRate);
   }
 
   static RunSpec lasting(RunSpec spec, Duration load) {
-    return with(spec, spec.keepLog(), spec.maxPause(), spec.auditDelay(), load);
+    return with(spec, spec.keepLog(), spec.maxPause(), spec.auditDelay(), load, spec.likelyRate());
   }
 
   static RunSpec with(RunSpec spec, boolean keepLog, Duration maxPause) {
-    return with(spec, keepLog, maxPause, spec.auditDelay(), spec.duration());
+    return with(spec, keepLog, maxPause, spec.auditDelay(), spec.duration(), spec.likelyRate());
   }
 
   private static RunSpec with(
-      RunSpec spec, boolean keepLog, Duration maxPause, Duration auditDelay, Duration load) {
+      RunSpec spec,
+      boolean keepLog,
+      Duration maxPause,
+      Duration auditDelay,
+      Duration load,
+      long likelyRate) {
     return new RunSpec(
         spec.bank(),
         spec.workers(),
         spec.rate(),
-        spec.likelyRate(),
+        likelyRate,
         load,
         auditDelay,
         keepLog,

@@ -101,7 +101,7 @@ public final class Scope {
   }
 
   private static String reads(ReadCounts reads) {
-    return "%s rows checked%s; the longest that a partition went unread was %s ms, on %s"
+    return "%s rows checked%s; the longest that a partition went unread was at most %s ms, on %s"
         .formatted(
             Words.count(reads.checked()),
             reads.notJudged() == 0 ? "" : ", " + Words.count(reads.notJudged()) + " not judged",

@@ -1,0 +1,45 @@
+package io.ledgerwatch.harness.facts;
+
+import io.ledgerwatch.audit.RunState;
+import io.ledgerwatch.audit.RunState.Pause;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The latest pauses that are settled, in order. The clock has those that are not. */
+public record Stoppages(List<Pause> pauses) implements Part<Stoppages> {
+  public static final Stoppages NONE = new Stoppages(List.of());
+
+  private static final Comparator<Pause> ORDER =
+      Comparator.comparingLong(Pause::atMillis)
+          .thenComparingLong(Pause::millis)
+          .thenComparing(pause -> pause.reason().text());
+
+  /** All that these facts have, settled or not. */
+  public static List<Pause> of(Facts facts) {
+    return inOrder(
+        Stream.concat(facts.part(NONE).pauses.stream(), facts.clock().pauses().stream()));
+  }
+
+  @Override
+  public Stoppages merge(Stoppages other) {
+    return equals(other)
+        ? this
+        : new Stoppages(
+            inOrder(Stream.concat(pauses.stream(), other.pauses.stream()).sorted(ORDER)));
+  }
+
+  /** Two leaders may each have listed the same pause. */
+  private static List<Pause> inOrder(Stream<Pause> pauses) {
+    List<Pause> all = new ArrayList<>();
+    pauses.forEachOrdered(
+        next -> {
+          Pause last = all.isEmpty() ? null : all.get(all.size() - 1);
+          if (last == null || next.atMillis() >= last.atMillis() + last.millis()) {
+            all.add(next);
+          }
+        });
+    return List.copyOf(all.subList(Math.max(0, all.size() - RunState.MAX_PAUSES), all.size()));
+  }
+}

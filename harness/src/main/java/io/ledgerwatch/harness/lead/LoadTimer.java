@@ -1,0 +1,131 @@
+package io.ledgerwatch.harness.lead;
+
+import io.ledgerwatch.audit.Reason;
+import io.ledgerwatch.audit.ReasonCode;
+import io.ledgerwatch.audit.RunState.Pause;
+import io.ledgerwatch.audit.RunState.Phase;
+import io.ledgerwatch.harness.RunSpec;
+import io.ledgerwatch.harness.facts.FactKeeper;
+import io.ledgerwatch.harness.facts.Facts;
+import io.ledgerwatch.harness.facts.RunClock;
+import io.ledgerwatch.harness.facts.Stoppages;
+import io.ledgerwatch.harness.time.Effort;
+import io.ledgerwatch.harness.time.PauseFinder;
+import io.ledgerwatch.harness.time.RunTime;
+import io.ledgerwatch.harness.time.Unsettled;
+import org.jspecify.annotations.Nullable;
+
+/** Moves a leader's clock on by the workers' word, and holds its pauses against the plan. */
+final class LoadTimer {
+  /** A new leader has not heard the workers yet. */
+  private static final long HEARING_MILLIS = 2000;
+
+  /** How long one that has the time only from a disk waits for a launcher to tell it. */
+  private static final long ASKING_MILLIS = 3000;
+
+  /**
+   * A leader that was cut off sees a pause while another may have led the load. After this long
+   * with the store and a worker in reach again, it has heard of that.
+   */
+  private static final long HEARS_RIVAL_MILLIS = 3000;
+
+  /** Short pauses with next to no load between them would never end a run. */
+  private static final int MOST_STRETCH = 10;
+
+  private static final Reason UNLED =
+      new Reason(ReasonCode.LOAD_LOST, "No auditor led, and no worker ran.");
+
+  private final RunSpec spec;
+  private final FactKeeper keeper;
+  private final RunTime time;
+  private final PauseFinder finder;
+  private long ledMillis;
+  private long informedMillis;
+
+  LoadTimer(RunSpec spec, FactKeeper keeper, RunTime time) {
+    this.spec = spec;
+    this.keeper = keeper;
+    this.time = time;
+    finder = new PauseFinder(spec);
+  }
+
+  void start() {
+    keeper.learn(Facts.of(Phase.LOAD, keeper.facts().clock().started(keeper.now())));
+    time.hear(0);
+    time.confirm();
+  }
+
+  /** Commits that were dated by a stale time would hide for how long the harness was dead. */
+  boolean knowsTheTime() {
+    return !time.mayBeStale() || ledMillis > ASKING_MILLIS;
+  }
+
+  /** The clock, brought up to the present. */
+  RunClock clock() {
+    RunClock clock = keeper.facts().clock();
+    if (clock.loadStartedAt() == null) {
+      return clock;
+    }
+    time.hear(clock.time());
+    long best = time.best();
+    long dead = Math.max(0, best - time.now());
+    time.hear(best);
+    return clock.at(best, dead);
+  }
+
+  /**
+   * Lets time pass in the phase of load.
+   *
+   * @param hindrance why no load is ordered, or null
+   * @param reachesStore a node that does not cannot tell whether the run stands still
+   */
+  void tick(long millis, HeardWorkers workers, @Nullable Reason hindrance, boolean reachesStore) {
+    ledMillis += millis;
+    informedMillis = reachesStore && workers.up() > 0 ? informedMillis + millis : 0;
+    Effort told = workers.takeEffort();
+    time.hear(told.end());
+    RunClock clock = clock();
+    Unsettled recent = clock.told(told);
+    boolean unled = clock.elapsedMillis() - ledMillis - recent.effort().end() > HEARING_MILLIS;
+    PauseFinder.Sight sight =
+        new PauseFinder.Sight(
+            clock.elapsedMillis(), unled ? UNLED : hindrance, ledMillis > HEARING_MILLIS);
+    PauseFinder.Found found = finder.find(recent, clock.pauses(), sight);
+    if (!found.settled().isEmpty()) {
+      keeper.learn(Facts.of(new Stoppages(found.settled())));
+    }
+    keeper.learn(
+        Facts.of(
+            Phase.LOAD,
+            clock.loaded(millis, reachesStore ? millis : 0, found, spec.duration().toMillis())));
+  }
+
+  /** Rules out a pass if a pause was too long. Under load, only once this leader can know. */
+  void judge(boolean closing, long verifiedVersion) {
+    RunClock clock = keeper.facts().clock();
+    long limit = spec.maxPause().toMillis();
+    if (!keeper.facts().clean()
+        || !(closing || informedMillis > HEARS_RIVAL_MILLIS || clock.stalledMillis() > limit)) {
+      return;
+    }
+    for (Pause pause : Stoppages.of(keeper.facts())) {
+      if (pause.millis() > limit) {
+        ruleOutPass(pause.reason(), "for longer than the plan allows", verifiedVersion);
+        return;
+      }
+    }
+    long paused = clock.elapsedMillis() - clock.loadMillis();
+    if (!closing && paused > MOST_STRETCH * (spec.duration().toMillis() + limit)) {
+      Reason why = new Reason(ReasonCode.LOAD_LOST, "Transfers commit only now and then.");
+      ruleOutPass(why, "nearly all the time", verifiedVersion);
+    }
+  }
+
+  private void ruleOutPass(Reason why, String howLong, long verifiedVersion) {
+    keeper.ruleOutPass(
+        new Reason(
+            why.code(),
+            "Load was paused %s. %s Every check had passed through version %d."
+                .formatted(howLong, why.text(), verifiedVersion)));
+  }
+}

@@ -1,0 +1,70 @@
+package io.ledgerwatch.harness.lead;
+
+import java.time.Duration;
+
+/**
+ * Lowers the load while readers of single rows fall behind it, which they report well before they
+ * leave anything out. If half the load does not help, it is given back for a while.
+ */
+final class ReadPace {
+  static final String STAGE = "reads of single rows";
+
+  private static final double UNLIMITED = Double.POSITIVE_INFINITY;
+
+  /** The readers' word takes a second or two. */
+  private static final Duration PERIOD = Duration.ofSeconds(2);
+
+  private static final double CUT = 0.7;
+  private static final double RISE = 1.05;
+
+  /** After two cuts, so many periods in a row with a reader behind show that they were in vain. */
+  private static final int MOST_PERIODS = 4;
+
+  private static final double LEAST_SHARE = CUT * CUT;
+  private static final Duration GIVEN_BACK = Duration.ofMinutes(2);
+
+  private final CommitCurve commits;
+  private boolean looked;
+  private long nextAt;
+  private long seen = Long.MAX_VALUE;
+  private int periodsBehind;
+  private double uncut;
+  private double allowed = UNLIMITED;
+
+  ReadPace(CommitCurve commits) {
+    this.commits = commits;
+  }
+
+  /** Transfers a second; infinite if it sets no limit. */
+  double allowed() {
+    return allowed;
+  }
+
+  /**
+   * @param lateSteps a count that grows while some reader is behind
+   * @param maySpare whether the run can lose load and still pass
+   */
+  void see(long now, long lateSteps, boolean maySpare) {
+    if (looked && now - nextAt < 0) {
+      return;
+    }
+    looked = true;
+    nextAt = now + PERIOD.toNanos();
+    periodsBehind = lateSteps > seen && maySpare ? periodsBehind + 1 : 0;
+    seen = lateSteps;
+    double load = commits.perSecond(PERIOD);
+    if (!maySpare || load == 0) {
+      allowed = UNLIMITED;
+    } else if (periodsBehind == 0) {
+      allowed = allowed * RISE < uncut ? allowed * RISE : UNLIMITED;
+    } else if (periodsBehind < MOST_PERIODS) {
+      uncut = allowed == UNLIMITED ? load : uncut;
+      allowed = Math.max(LEAST_SHARE * uncut, CUT * Math.min(allowed, uncut));
+    } else {
+      allowed = UNLIMITED;
+      nextAt = now + GIVEN_BACK.toNanos();
+      periodsBehind = 0;
+      seen = Long.MAX_VALUE;
+    }
+  }
+}

@@ -1,0 +1,183 @@
+package io.ledgerwatch.harness.time;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.Reason;
+import io.ledgerwatch.audit.ReasonCode;
+import io.ledgerwatch.audit.RunState.Pause;
+import io.ledgerwatch.harness.sim.Specs;
+import io.ledgerwatch.wire.Json;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A leader hears the workers each tenth of a second. The plan allows pauses of 60 s. */
+class PauseFinderTest {
+  private static final Reason QUORUM = new Reason(ReasonCode.QUORUM_LOST, "");
+
+  private final List<Pause> settled = new ArrayList<>();
+  private PauseFinder finder = finder(1000, 2);
+  private PauseFinder.Found found =
+      new PauseFinder.Found(new Unsettled(0, 0, Effort.until(0)), List.of(), List.of(), 0);
+  private Effort told = Effort.NONE;
+  private Reason hindrance;
+  private long now;
+
+  private enum Workers {
+    COMMIT,
+    TRY,
+    STAND
+  }
+
+  @Test
+  void aShortStallIsLoadAndALongOneIsAPauseAsAWhole() {
+    pass(2000, Workers.COMMIT).pass(4000, Workers.TRY).pass(2000, Workers.COMMIT);
+    pass(9000, Workers.TRY);
+    assertThat(found.unsettled()).singleElement().matches(Pause::ongoing);
+    pass(20_000, Workers.COMMIT);
+
+    assertThat(pauses()).containsExactly("8000+9100");
+    assertThat(settled).singleElement().matches(pause -> !pause.ongoing());
+    assertThat(found.loadMillis()).isEqualTo(now - 9100);
+  }
+
+  @Test
+  void lateWordOfAnEarlyCommitSplitsNothing() {
+    pass(2000, Workers.COMMIT).pass(17_000, Workers.TRY).commit(2100);
+    pass(19_000, Workers.TRY).pass(20_000, Workers.COMMIT);
+
+    assertThat(pauses()).containsExactly("2100+36000");
+  }
+
+  @Test
+  void norDoTransfersThatWaitedForTheEnd() {
+    pass(2000, Workers.COMMIT).pass(36_000, Workers.TRY).commit(12_000).commit(22_000);
+    pass(20_000, Workers.COMMIT);
+
+    assertThat(pauses()).containsExactly("2000+36000");
+  }
+
+  @Test
+  void aCommitThatCannotBeDatedLeavesTheLongestPauseThatFits() {
+    pass(2000, Workers.COMMIT).pass(25_000, Workers.TRY).commit(8000);
+    pass(19_000, Workers.TRY).pass(20_000, Workers.COMMIT);
+
+    assertThat(pauses()).containsExactly("2000+6000", "8000+38100");
+    assertThat(found.loadMillis()).isEqualTo(now - 44_100);
+  }
+
+  @Test
+  void onePromptCommitPartsTwoPausesAndEachKeepsItsReason() {
+    hindrance = QUORUM;
+    pass(2000, Workers.COMMIT).pass(20_000, Workers.STAND);
+    hindrance = null;
+    pass(200, Workers.TRY).commit(now - 100).pass(20_000, Workers.TRY).pass(20_000, Workers.COMMIT);
+
+    assertThat(pauses()).containsExactly("2000+20200", "22200+20100");
+    assertThat(settled)
+        .extracting(pause -> pause.reason().code())
+        .containsExactly(ReasonCode.QUORUM_LOST, ReasonCode.LOAD_LOST);
+  }
+
+  @Test
+  void aStoreThatAlwaysTakesSecondsToAnswerIsNotPaused() {
+    for (int i = 0; i < 20; i++) {
+      pass(7000, Workers.TRY).commit(now - 7000);
+    }
+
+    assertThat(pauses()).as("until its pace is known").containsExactly("0+14000");
+    assertThat(found.loadMillis()).isEqualTo(now - 14_000);
+  }
+
+  @Test
+  void aShortTimeInWhichNoWorkerRanIsAPause() {
+    pass(2000, Workers.COMMIT).pass(700, Workers.STAND).pass(2000, Workers.COMMIT);
+    assertThat(pauses()).isEmpty();
+    pass(3000, Workers.STAND);
+    assertThat(found.loadMillis()).as("what nobody has told of").isLessThan(now - 1500);
+    pass(100, Workers.COMMIT);
+    assertThat(pauses()).containsExactly("4700+3100");
+  }
+
+  @Test
+  void whatALeaderTookForAPauseIsNoneOnceTheWorkersSayOtherwise() {
+    pass(2000, Workers.COMMIT);
+    hindrance = QUORUM;
+    pass(30_000, Workers.STAND);
+    assertThat(pauses()).containsExactly("2000+30000");
+    hindrance = null;
+    told = Effort.until(now);
+    pass(20_000, Workers.COMMIT);
+
+    assertThat(pauses()).isEmpty();
+    assertThat(found.loadMillis()).isEqualTo(now);
+  }
+
+  @Test
+  void theGapsThatALowRateLeavesAreNoPausesButAStopAmongThemIs() {
+    finder = finder(1, 100);
+    pass(100_000, Workers.TRY).commit(now).pass(50_000, Workers.TRY);
+    pass(3000, Workers.STAND).pass(47_000, Workers.TRY).commit(now);
+
+    assertThat(pauses()).containsExactly("150000+3100");
+  }
+
+  @Test
+  void aNightOfPausesIsCountedWholeAndTakesNoRoom() {
+    Random random = new Random(1);
+    long paused = 0;
+    while (now < 12 * 3_600_000) {
+      long millis = 100L * random.nextInt(10, 100);
+      pass(100L * random.nextInt(1, 100), Workers.COMMIT).pass(millis, Workers.STAND);
+      paused += millis + 100;
+      assertThat(Json.MAPPER.writeValueAsString(found.recent())).hasSizeLessThan(600);
+    }
+    pass(100, Workers.COMMIT);
+
+    assertThat(found.loadMillis()).isEqualTo(now - paused);
+  }
+
+  private static PauseFinder finder(long rate, int nodes) {
+    return new PauseFinder(Specs.of(new Bank(1, 100, 1000, 0, 5), nodes, rate, nodes, 1, 3));
+  }
+
+  private PauseFinderTest pass(long millis, Workers workers) {
+    for (long end = now + millis; now < end; ) {
+      now += 100;
+      Spans moment = Spans.of(now, now);
+      Effort more =
+          new Effort(
+              workers == Workers.COMMIT ? moment : Spans.NONE,
+              workers == Workers.STAND ? Spans.NONE : moment);
+      told = told.plus(more);
+      look();
+    }
+    return this;
+  }
+
+  /** Word comes now that a transfer has committed. */
+  private PauseFinderTest commit(long sentAt) {
+    told = new Effort(Spans.of(sentAt, now), Spans.NONE);
+    look();
+    return this;
+  }
+
+  private void look() {
+    found =
+        finder.find(
+            found.recent().plus(told),
+            found.unsettled(),
+            new PauseFinder.Sight(now, hindrance, true));
+    told = Effort.NONE;
+    settled.addAll(found.settled());
+  }
+
+  private List<String> pauses() {
+    return Stream.concat(settled.stream(), found.unsettled().stream())
+        .map(pause -> pause.atMillis() + "+" + pause.millis())
+        .toList();
+  }
+}
