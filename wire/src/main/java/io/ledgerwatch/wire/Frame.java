@@ -40,7 +40,7 @@ record Frame(long call, int word, In body) {
     buffer.writeInt(length).writeLong(call).writeInt(word).writeBytes(body.array(), 0, body.size());
     channel
         .writeAndFlush(buffer)
-        .addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE)
+        .addListener(ChannelFutureListener.CLOSE_ON_FAILURE)
         .addListener(written -> gone.run());
   }
 
