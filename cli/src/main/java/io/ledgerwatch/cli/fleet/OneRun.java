@@ -17,9 +17,18 @@ public final class OneRun {
   /** Two leaders of one run may each have started its load, a moment apart. */
   private static final Duration SAME_START = Duration.ofSeconds(10);
 
-  private record Host(RunFolder folder, Optional<Identity> identity, Optional<Report> report) {
-    Optional<Instant> loadStart() {
-      return report.map(Report::loadStartedAt);
+  /** It keeps no report, since those of a large fleet do not fit in memory together. */
+  private record Host(
+      RunFolder folder,
+      Optional<Identity> identity,
+      Optional<Instant> loadStart,
+      Optional<Instant> lastWord) {
+    static Host of(RunFolder folder, Optional<Report> report) {
+      return new Host(
+          folder,
+          Identity.read(folder),
+          report.map(Report::loadStartedAt),
+          report.map(Report::updatedAt));
     }
   }
 
@@ -28,8 +37,7 @@ public final class OneRun {
   /** Throws a {@link UsageException} that names a folder which may be of another run. */
   public static void require(
       List<RunFolder> folders, Function<RunFolder, Optional<Report>> reports) {
-    List<Host> hosts =
-        folders.stream().map(one -> new Host(one, Identity.read(one), reports.apply(one))).toList();
+    List<Host> hosts = folders.stream().map(one -> Host.of(one, reports.apply(one))).toList();
     Predicate<Host> tookPart = host -> host.identity().isPresent() || host.loadStart().isPresent();
     List<Host> inside = hosts.stream().filter(tookPart).toList();
     if (inside.isEmpty()) {
@@ -45,10 +53,7 @@ public final class OneRun {
     }
     // A host that never reached the others has no identity. It may as well be of a later night.
     Optional<Instant> lastWord =
-        inside.stream()
-            .flatMap(host -> host.report().stream())
-            .map(Report::updatedAt)
-            .max(Comparator.naturalOrder());
+        inside.stream().flatMap(host -> host.lastWord().stream()).max(Comparator.naturalOrder());
     for (Host host : hosts.stream().filter(tookPart.negate()).toList()) {
       Instant begun = Instant.ofEpochMilli(host.folder().plan().toFile().lastModified());
       if (2 * inside.size() <= hosts.size() || lastWord.filter(begun::isAfter).isPresent()) {

@@ -42,13 +42,23 @@ import org.slf4j.LoggerFactory;
 public final class Collector {
   private static final Logger LOG = LoggerFactory.getLogger(Collector.class);
 
+  /** What counts of each host's report. Those of a large fleet do not fit in memory together. */
+  private record Word(RunFolder folder, boolean ended, long elapsedMillis, List<Reason> reasons) {
+    static Word of(RunFolder folder, Report report) {
+      return new Word(folder, report.ended(), report.progress().elapsedMillis(), report.reasons());
+    }
+  }
+
   private Collector() {}
 
   public static Report collect(List<Path> hostDirs, Path dir, View view) throws IOException {
     List<RunFolder> folders = hostDirs.stream().map(RunFolder::new).toList();
     Plan plan = samePlan(folders);
     OneRun.require(folders, Collector::readReport);
-    List<Report> reports = folders.stream().flatMap(folder -> readReport(folder).stream()).toList();
+    List<Word> reports =
+        folders.stream()
+            .flatMap(folder -> readReport(folder).map(report -> Word.of(folder, report)).stream())
+            .toList();
     RunFolder out = new RunFolder(dir);
     FolderClaim.take(out, plan, null);
 
@@ -58,7 +68,9 @@ public final class Collector {
     Optional<RunState> state = saved.map(all -> all.state(false));
     List<Finding> findings = state.map(RunState::findings).orElse(List.of());
     Optional<Report> fullest =
-        reports.stream().max(Comparator.comparingLong(r -> r.progress().elapsedMillis()));
+        reports.stream()
+            .max(Comparator.comparingLong(Word::elapsedMillis))
+            .flatMap(word -> readReport(word.folder()));
     Reporter.Setup setup =
         new Reporter.Setup(
             plan.toTree(),
@@ -102,7 +114,7 @@ public final class Collector {
     boolean finished =
         deeds
             .map(known -> known.steps().contains(Deeds.Step.FINISHED))
-            .orElseGet(() -> reports.stream().anyMatch(Report::ended));
+            .orElseGet(() -> reports.stream().anyMatch(Word::ended));
     if (deeds.isPresent()) {
       Dues dues = new Dues(plan, folders.get(0).root(), deeds.get());
       objections.addAll(deeds.get().reasons());
@@ -111,7 +123,7 @@ public final class Collector {
     }
     if (verdict.isEmpty()) {
       // No proof has discharged what made these launchers give up.
-      reports.stream().filter(Report::ended).map(Report::reasons).forEach(objections::addAll);
+      reports.stream().filter(Word::ended).map(Word::reasons).forEach(objections::addAll);
       objections.add(
           new Reason(ReasonCode.UNFINISHED, "None of these folders holds the end of the run."));
     } else if (!finished) {

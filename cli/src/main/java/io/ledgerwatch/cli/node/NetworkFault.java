@@ -2,6 +2,7 @@ package io.ledgerwatch.cli.node;
 
 import io.ledgerwatch.cli.plan.Effect;
 import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.stream.Collectors;
 
@@ -11,7 +12,12 @@ import java.util.stream.Collectors;
  *
  * @param kind the direction of a partition, or {@link Effect#NETWORK} for a delay
  */
-public record NetworkFault(List<String> nodes, String kind, long delayMillis) {
+public record NetworkFault(Collection<String> nodes, String kind, long delayMillis) {
+  /** Every message is held against the nodes, and a cut may have hundreds. */
+  public NetworkFault {
+    nodes = new LinkedHashSet<>(nodes);
+  }
+
   /** A partition that drops traffic both ways. */
   public static NetworkFault around(List<String> nodes) {
     return new NetworkFault(nodes, Effect.BOTH, 0);
