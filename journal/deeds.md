@@ -10,7 +10,7 @@ faults left in force came from that. One design replaces both.
 because a plan may fill the disk on purpose. Faults on the run's own processes are not synced: they die with the machine, and a sync
 would delay a kill.
 
-**Between hosts.** `Deeds` is a part of the facts, so it travels with the polls. The auditors do not judge it, since faults are ended after
+**Between hosts.** `Deeds` is a part of the facts, so it travels with the polls, [as one record for each application](facts-cost-what-changed.md). The auditors do not judge it, since faults are ended after
 their close. `Dues` does, for `run` and `collect`: each fault applied once by somebody's word, and no undo owed. Hosts linger while
 another is still at work.
 

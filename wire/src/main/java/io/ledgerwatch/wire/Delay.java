@@ -14,15 +14,15 @@ import java.util.concurrent.TimeUnit;
 final class Delay extends ChannelInboundHandlerAdapter {
   private final String peer;
   private final Gate gate;
-  private final Backlog.Share room;
+  private final QueuedBytes.Share room;
   private final Queue<Held> held = new ArrayDeque<>();
 
   private record Held(Object frame, long dueNanos, Runnable gone) {}
 
-  Delay(String peer, Gate gate, Backlog backlog) {
+  Delay(String peer, Gate gate, QueuedBytes queued) {
     this.peer = peer;
     this.gate = gate;
-    room = backlog.new Share();
+    room = queued.new Share();
   }
 
   @Override

@@ -28,7 +28,7 @@ final class Link {
 
   private final String peer;
   private final Gate gate;
-  private final Backlog.Share unsent;
+  private final QueuedBytes.Share unsent;
   private final EventLoop loop;
   private final Function<ChannelHandler, ChannelFuture> dial;
   private final Map<Long, Call> calls = new LinkedHashMap<>();
@@ -41,12 +41,12 @@ final class Link {
   Link(
       String peer,
       Gate gate,
-      Backlog backlog,
+      QueuedBytes queued,
       EventLoop loop,
       Function<ChannelHandler, ChannelFuture> dial) {
     this.peer = peer;
     this.gate = gate;
-    unsent = backlog.new Share();
+    unsent = queued.new Share();
     this.loop = loop;
     this.dial = dial;
   }

@@ -16,15 +16,15 @@ final class Responder extends SimpleChannelInboundHandler<ByteBuf> {
   private final String caller;
   private final Gate gate;
   private final Map<Integer, Network.Handler> handlers;
-  private final Backlog.Share unanswered;
-  private final Backlog.Share unsent;
+  private final QueuedBytes.Share unanswered;
+  private final QueuedBytes.Share unsent;
 
-  Responder(String caller, Gate gate, Backlog backlog, Map<Integer, Network.Handler> handlers) {
+  Responder(String caller, Gate gate, QueuedBytes queued, Map<Integer, Network.Handler> handlers) {
     this.caller = caller;
     this.gate = gate;
     this.handlers = handlers;
-    unanswered = backlog.new Share();
-    unsent = backlog.new Share();
+    unanswered = queued.new Share();
+    unsent = queued.new Share();
   }
 
   @Override

@@ -36,7 +36,7 @@ public final class SocketNetwork implements Network, AutoCloseable {
 
   private final Settings settings;
   private final Gate gate;
-  private final Backlog backlog;
+  private final QueuedBytes queued;
   private final EventLoopGroup group;
   private final @Nullable SslContext serverTls;
   private final @Nullable SslContext clientTls;
@@ -67,17 +67,17 @@ public final class SocketNetwork implements Network, AutoCloseable {
   }
 
   public SocketNetwork(Settings settings, Gate gate) {
-    this(settings, gate, Backlog.OF_PROCESS);
+    this(settings, gate, QueuedBytes.OF_PROCESS);
   }
 
-  SocketNetwork(Settings settings, Gate gate, Backlog backlog) {
+  SocketNetwork(Settings settings, Gate gate, QueuedBytes queued) {
     if (settings.secret().isEmpty()) {
       throw new IllegalArgumentException("the shared secret is empty");
     }
     this.settings = settings;
     this.gate = gate;
-    this.backlog = backlog;
-    waysIn.add(way(settings.secret(), peer -> new Responder(peer, gate, backlog, handlers)));
+    this.queued = queued;
+    waysIn.add(way(settings.secret(), peer -> new Responder(peer, gate, queued, handlers)));
     Tls tls = settings.tls();
     try {
       serverTls = tls == null ? null : tls.server();
@@ -129,7 +129,7 @@ public final class SocketNetwork implements Network, AutoCloseable {
   /** Answers this method, and no other, to callers that know another secret than the run's. */
   public void serveVisitors(String secret, Method method, Handler handler) {
     waysIn.add(
-        way(secret, peer -> new Responder(peer, gate, backlog, Map.of(method.id(), handler))));
+        way(secret, peer -> new Responder(peer, gate, queued, Map.of(method.id(), handler))));
   }
 
   @Override
@@ -142,7 +142,7 @@ public final class SocketNetwork implements Network, AutoCloseable {
     return new Link(
         peer,
         gate,
-        backlog,
+        queued,
         loop,
         replies ->
             new Bootstrap()
@@ -158,7 +158,7 @@ public final class SocketNetwork implements Network, AutoCloseable {
 
   private Handshake.Way way(String secret, Function<String, ChannelHandler> frames) {
     return new Handshake.Way(
-        secret, name -> List.of(new Delay(name, gate, backlog), frames.apply(name)));
+        secret, name -> List.of(new Delay(name, gate, queued), frames.apply(name)));
   }
 
   private ChannelInitializer<Channel> pipeline(

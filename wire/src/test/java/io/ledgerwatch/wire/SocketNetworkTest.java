@@ -236,49 +236,50 @@ class SocketNetworkTest {
 
   @Test
   void requestsThatWaitForABusyNodeAreBoundedAndLeaveRoomForOtherCallers() {
-    Backlog backlog = new Backlog(LIMIT);
+    QueuedBytes queued = new QueuedBytes(LIMIT);
     CompletableFuture<Out> busy = new CompletableFuture<>();
-    node("b", backlog).serve(HELD, (caller, body) -> busy);
+    node("b", queued).serve(HELD, (caller, body) -> busy);
     List<CompletableFuture<In>> calls = new ArrayList<>();
     for (String name : List.of("a", "c", "d")) {
-      calls.addAll(flood(node(name, Backlog.OF_PROCESS), "b", HELD, LARGE));
+      calls.addAll(flood(node(name, QueuedBytes.OF_PROCESS), "b", HELD, LARGE));
       assertThat(failure(calls.get(calls.size() - 1)).kind()).isEqualTo(Kind.NOT_DELIVERED);
     }
 
-    assertThat(backlog.bytes()).isBetween(LIMIT / 2L, (long) LIMIT);
-    assertThat(hello(node("e", Backlog.OF_PROCESS), PATIENT).join().text()).isEqualTo("hello");
+    assertThat(queued.bytes()).isBetween(LIMIT / 2L, (long) LIMIT);
+    assertThat(hello(node("e", QueuedBytes.OF_PROCESS), PATIENT).join().text()).isEqualTo("hello");
     busy.complete(new Out());
     calls.get(0).join();
-    await().until(() -> backlog.bytes() == 0);
+    await().until(() -> queued.bytes() == 0);
   }
 
   @Test
   void callsToPeersThatReadNothingAreBoundedAndLeaveRoomForOtherPeers() {
-    Backlog backlog = new Backlog(LIMIT);
-    Network a = node("a", backlog);
-    node("b", Backlog.OF_PROCESS);
+    QueuedBytes queued = new QueuedBytes(LIMIT);
+    Network a = node("a", queued);
+    node("b", QueuedBytes.OF_PROCESS);
     CompletableFuture<Out> woken = new CompletableFuture<>();
     for (String name : List.of("c", "d")) {
-      node(name, Backlog.OF_PROCESS).serve(HELD, (caller, body) -> completedFuture(woken.join()));
+      node(name, QueuedBytes.OF_PROCESS)
+          .serve(HELD, (caller, body) -> completedFuture(woken.join()));
       List<CompletableFuture<In>> calls = flood(a, name, HELD, LARGE);
       assertThat(failure(calls.get(calls.size() - 1))).hasMessageContaining("not keeping up");
     }
 
-    assertThat(backlog.bytes()).isLessThan(LIMIT);
+    assertThat(queued.bytes()).isLessThan(LIMIT);
     assertThat(hello(a, PATIENT).join().text()).isEqualTo("hello");
     woken.complete(new Out());
-    await().until(() -> backlog.bytes() == 0);
+    await().until(() -> queued.bytes() == 0);
   }
 
   @Test
   void repliesThatACallerDoesNotTakeAreBounded() {
-    Backlog backlog = new Backlog(LIMIT);
+    QueuedBytes queued = new QueuedBytes(LIMIT);
     CompletableFuture<Out> reply = new CompletableFuture<>();
     CompletableFuture<Out> woken = new CompletableFuture<>();
     CompletableFuture<Out> asleep = new CompletableFuture<>();
-    SocketNetwork b = node("b", backlog);
+    SocketNetwork b = node("b", queued);
     b.serve(HELD, (caller, body) -> reply);
-    Network a = node("a", Backlog.OF_PROCESS);
+    Network a = node("a", QueuedBytes.OF_PROCESS);
     a.serve(
         HELD,
         (caller, body) -> {
@@ -291,7 +292,7 @@ class SocketNetworkTest {
     asleep.join();
 
     reply.complete(LARGE);
-    assertThat(backlog.bytes()).isLessThan(LIMIT);
+    assertThat(queued.bytes()).isLessThan(LIMIT);
     woken.complete(new Out());
     stall.join();
     assertThat(calls.stream().filter(call -> call.handle((in, lost) -> in == null).join()))
@@ -315,17 +316,17 @@ class SocketNetworkTest {
   }
 
   private SocketNetwork node(String name, String secret, Tls tls, Gate gate) {
-    return node(name, secret, tls, gate, Backlog.OF_PROCESS);
+    return node(name, secret, tls, gate, QueuedBytes.OF_PROCESS);
   }
 
-  private SocketNetwork node(String name, Backlog backlog) {
-    return node(name, "secret", null, Gate.OPEN, backlog);
+  private SocketNetwork node(String name, QueuedBytes queued) {
+    return node(name, "secret", null, Gate.OPEN, queued);
   }
 
-  private SocketNetwork node(String name, String secret, Tls tls, Gate gate, Backlog backlog) {
+  private SocketNetwork node(String name, String secret, Tls tls, Gate gate, QueuedBytes queued) {
     SocketNetwork node =
         new SocketNetwork(
-            new SocketNetwork.Settings(name, addresses::get, secret, true, tls, 1), gate, backlog);
+            new SocketNetwork.Settings(name, addresses::get, secret, true, tls, 1), gate, queued);
     nodes.add(node);
     node.serve(
         ECHO,

@@ -55,7 +55,7 @@ final class HeardAuditors {
   /** Until when each relayed auditor counts as up. */
   private final Map<String, Long> relayedUntil = new HashMap<>();
 
-  private final Underway underway = new Underway();
+  private final OpenExchanges exchanges = new OpenExchanges();
   private long turn;
 
   HeardAuditors(Loop loop, Network network, Roster roster, Pulse pulse) {
@@ -73,7 +73,7 @@ final class HeardAuditors {
     long sentAt = loop.nanoTime();
     for (String auditor : roster.direct()) {
       Heard last = auditors.get(auditor);
-      boolean free = underway.begin(auditor, round);
+      boolean free = exchanges.begin(auditor, round);
       Out body =
           bodies.computeIfAbsent(
               new Audience(
@@ -83,7 +83,7 @@ final class HeardAuditors {
       loop.when(
           network.call(auditor, LeaderUpdate.METHOD, body, TIMEOUT),
           (in, failure) -> {
-            underway.end(auditor, round, failure == null);
+            exchanges.end(auditor, round, failure == null);
             if (failure == null) {
               LeaderUpdate.Reply reply = in.json(LeaderUpdate.Reply.class);
               hear(auditor, reply, loop.nanoTime() - sentAt);

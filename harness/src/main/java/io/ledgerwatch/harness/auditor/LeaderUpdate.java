@@ -42,7 +42,7 @@ record LeaderUpdate(
 
   /** Which facts a message has, of those that its receiver lacks. */
   enum Cargo {
-    /** An earlier exchange is still {@link Underway}. */
+    /** An earlier exchange is still under way; see {@link OpenExchanges}. */
     NONE,
     /** All but what can wait. In a large run no update has more. */
     BRIEF,

@@ -45,7 +45,7 @@ final class Uplink {
   private final Roster roster;
   private final List<String> near;
   private final Listener listener;
-  private final Underway underway = new Underway();
+  private final OpenExchanges exchanges = new OpenExchanges();
   private final long phase;
   private String contact;
   private boolean settled = true;
@@ -84,7 +84,7 @@ final class Uplink {
   /**
    * Calls its contact, and two others as well while that is no good one. Call it each period.
    *
-   * @param question is told whether the call is free to exchange facts; see {@link Underway}
+   * @param question is told whether the call is free to exchange facts; see {@link OpenExchanges}
    */
   void call(Function<Boolean, Out> question) {
     boolean searching = sent > answered || !settled;
@@ -99,7 +99,7 @@ final class Uplink {
     }
     asked.stream()
         .distinct()
-        .forEach(node -> ask(node, question.apply(underway.begin(node, sent))));
+        .forEach(node -> ask(node, question.apply(exchanges.begin(node, sent))));
     if (roster.isLarge() && (sent + phase) % WARMING_ROUNDS == 0) {
       Standby.ping(network, near((sent + phase) / WARMING_ROUNDS));
     }
@@ -117,7 +117,7 @@ final class Uplink {
         (reply, failure) -> {
           boolean heard =
               failure == null || CallException.of(failure).kind() == CallException.Kind.REFUSED;
-          underway.end(node, round, heard);
+          exchanges.end(node, round, heard);
           if (heard) {
             othersHeard = node.equals(network.self()) ? othersHeard : sent;
             nearHeard = isNear ? sent : nearHeard;

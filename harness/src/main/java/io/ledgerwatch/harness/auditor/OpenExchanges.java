@@ -7,7 +7,7 @@ import java.util.Map;
  * Lets one exchange of facts at a time be under way with each peer. The calls in between carry
  * none, and only show that both sides live. So a peer that is slow is sent no more for being slow.
  */
-final class Underway {
+final class OpenExchanges {
   private final Map<String, Long> turns = new HashMap<>();
 
   /** Whether this call may exchange facts. Turns grow from call to call. */

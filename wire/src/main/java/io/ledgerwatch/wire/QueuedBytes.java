@@ -8,10 +8,11 @@ import java.util.concurrent.atomic.AtomicLong;
  * that take nothing leave room for the others, and the total passes the limit by one message at
  * most for each thread. Thread-safe.
  */
-final class Backlog {
+final class QueuedBytes {
   private static final int SHARE_OF_HEAP = 4;
 
-  static final Backlog OF_PROCESS = new Backlog(Runtime.getRuntime().maxMemory() / SHARE_OF_HEAP);
+  static final QueuedBytes OF_PROCESS =
+      new QueuedBytes(Runtime.getRuntime().maxMemory() / SHARE_OF_HEAP);
 
   /** What the objects around a message take. */
   private static final int OVERHEAD_BYTES = 256;
@@ -19,7 +20,7 @@ final class Backlog {
   private final long limit;
   private final AtomicLong total = new AtomicLong();
 
-  Backlog(long limit) {
+  QueuedBytes(long limit) {
     this.limit = limit;
   }
 
