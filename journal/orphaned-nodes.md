@@ -26,13 +26,26 @@ files are how `nodes.json` learns the pid of a node that was restarted from outs
 
 JVM nodes also watch the launcher's pid, for when the reaper is killed along with it. A paused node or a
 real store's member does not, and so outlived that, as this page once admitted. Now the first node to see both gone starts
-the reaper again (`SpareReaper`; `RunIT.noPausedNodeOutlivesALauncherThatIsKilledWithItsReaper`). If every running JVM of the run is killed
-with them, `clean PLAN --out DIR` ends the rest (`RunIT.norIfEveryNodeIsPaused`, expected to fail).
+the reaper again (`SpareReaper`; `RunIT.noPausedNodeOutlivesALauncherThatIsKilledWithItsReaper`). 
+## The kernel as the last resort
+
+If every node was paused, nobody was left to start it. So the parent-death signal, which had lost above, was added after all (`Tether`).
+
+| child | signal | why |
+|---|---|---|
+| a node of our own, and the reaper | `CONT` | It wakes and starts the spare reaper. `KILL` would leave nobody to undo faults or unmount disks. |
+| a member | `KILL` | It would not notice. With all of Ledgerwatch's processes killed at once, none was left of a throwaway PostgreSQL, Galera, etcd or MongoDB. |
+
+The signal fires when the starting *thread* ends, so one lasting thread starts them all. A change of user clears it, so `Confinement` asks `setpriv` to keep it. `TetherTest` has both.
+It is not in `nodes.json`, where it would tie a node to the tool that restarts it.
+
+**The limit.** When every process of the run is dead, nothing can act. A fault that a command applied, a mounted disk, a paused grandchild of a member, and a PostgreSQL slot whose guard
+died with its server then stay until `clean`. A temporary slot would go by itself, but also at each restart of the server, with the history that the run needs.
 
 ## Traps
 
 - `ProcessHandle.isAlive` is true for a zombie, and an outside tool need not wait for its child. Pids
-  are also reused. One test answers both: the command line must mention the run's folder, with a
+  are also reused. `Life` answers both, by the state and start time in `/proc`. A node that registers itself gives only its pid, so there the command line must mention the run's folder, with a
   closing slash, or `seed-1` would match a node of `seed-10`.
 - Java reads only the first page of another process's command line, and our class path can be longer.
   So the folder is also the JVM's first argument.

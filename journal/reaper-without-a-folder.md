@@ -7,6 +7,6 @@
 **Fix.** Each process holds its file open, and `/proc` shows that after the file is gone. The reaper ends those whose file no longer exists, which spares a new run in a folder of the same name.
 A model tester of the fixes found that an old launcher, as it ended, still reaped such a run. It now looks whose folder it is.
 
-**Left.** The old run still writes to that path, and was once seen to replace the new run's report. Each of its processes would have to hold the folder itself, and not its name. No test shows it.
+The old run still wrote to that path, and was once seen to replace the new run's report. [It no longer gets the chance](ownership-outside-the-folder.md).
 
 **Tests.** `ReaperTest`.

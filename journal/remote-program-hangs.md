@@ -9,4 +9,6 @@ Timeouts alone would not do, since a paused store gives those too. A program is 
 
 **Test.** `HungProgramTest`.
 
-**Still open**, with no attempt at a fix. A program that hangs just before its node ends never sees its input close, and outlives the run. A model tester of the followers showed it with `SIGSTOP`. `HungProgramTest.oneThatHangsEndsWithItsNode` is expected to fail.
+**A program that hung just before its node ended** never saw its input close, and outlived the run. A parent-death signal reaches only the shell, and not the program that `cd x && python3 a.py` forks.
+The reaper could find that by a variable, but only at the end of the run, and `check` and `clean` have no reaper. So each program has a process group of its own,
+and a shell that waits on a pipe from the node kills the group. It costs one idle shell for each program.

@@ -1,5 +1,7 @@
 # A secret stayed in a log while its command ran
 
+Replaced: output is now [masked before it is written](mask-before-writing.md).
+
 The manual recorded it. A log was masked only when a command ended, and a command that outlived a killed launcher was never masked.
 
 Now the log of a command or hook is private to the run's user, and what is new in it is masked every few milliseconds. After SIGKILL the reaper

@@ -7,6 +7,6 @@
 **Fix.** A run on one machine now keeps its note in the user's state folder for as long as it holds the prefix. `clean` finds the launcher's lock by that, and refuses.
 A model tester of the fixes deleted the folder, and the lock with it. So the note names the launcher's process too.
 
-**Left.** A `clean` by another user, or on another machine, has no such note. Giving every run a fleet's mark and lease would close that. It was not built: on one machine nobody can outvote a mark that the store under test has damaged.
+A `clean` by another user, or on another machine, has no such note. So [every run now marks its prefix](ownership-outside-the-folder.md).
 
-**Test.** `LeftoversIT.cleanLeavesThePrefixToARunThatIsOnlySuspended`; `soDoesAnotherUsersClean` shows what is left.
+**Test.** `LeftoversIT.cleanLeavesThePrefixToARunThatIsOnlySuspended` and `soDoesAnotherUsersClean`.

@@ -3,11 +3,17 @@ package io.ledgerwatch.cli.command;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.cli.doctor.Signal;
 import io.ledgerwatch.cli.fault.Leftovers;
+import io.ledgerwatch.cli.fault.NotedFaults;
+import io.ledgerwatch.cli.node.Holder;
+import io.ledgerwatch.cli.node.Life;
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.plan.ExitStatus;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.UsageException;
+import io.ledgerwatch.cli.process.OwingRuns;
+import io.ledgerwatch.cli.process.OwingRuns.Note;
 import io.ledgerwatch.cli.process.Reaper;
+import io.ledgerwatch.cli.process.Secrets;
 import io.ledgerwatch.cli.store.ExternalStore;
 import io.ledgerwatch.cli.store.Followers;
 import io.ledgerwatch.report.Words;
@@ -15,8 +21,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -28,7 +34,7 @@ import picocli.CommandLine.Option;
     header = "Removes a run's data from a store that you run.",
     description =
         "Ends the faults that a run left in force, and deletes the rows that Ledgerwatch wrote under the plan's store.prefix, and no others."
-            + " Refuses while a run is using the prefix.")
+            + " Refuses while a run may be using the prefix.")
 public final class CleanCommand implements Callable<Integer> {
   @Mixin private PlanArguments arguments = new PlanArguments();
 
@@ -40,38 +46,100 @@ public final class CleanCommand implements Callable<Integer> {
               + " runs on this machine.")
   private @Nullable Path out;
 
+  @Option(
+      names = "--force",
+      description =
+          "Frees the prefix though it cannot be seen from here that its run is dead, as after a run"
+              + " on another machine. If that run wakes, it spoils the next one.")
+  private boolean force;
+
   @Override
   public Integer call() throws IOException {
     Plan plan = arguments.file().plan();
     Plan.Store store = plan.store();
-    List<RunFolder> runs = out == null ? Leftovers.on(store) : List.of(new RunFolder(out));
+    Secrets.learn(plan);
+    List<Note> notes =
+        OwingRuns.all().stream().filter(note -> note.isOn(store) || isNamed(note)).toList();
+    List<Note> lost = notes.stream().filter(note -> !note.hasFolder()).toList();
+    List<RunFolder> runs = folders(notes);
     boolean hasRows = !store.endpoints().isEmpty() || !plan.followers().isEmpty();
-    if (!hasRows && runs.isEmpty()) {
+    if (!hasRows && runs.isEmpty() && lost.isEmpty()) {
       throw new UsageException(
           "the plan has no store.endpoints, so all of a run's data is in the run's own folder");
+    }
+    for (Note note : notes) {
+      if (note.launcherLives() && !store.endpoints().isEmpty()) {
+        throw underWay(note.pid());
+      }
     }
     // A removal that is cut short may leave the prefix held, so a signal waits for it.
     try (Signal signal = new Signal()) {
       // The faults come first, as the store may answer nothing while they last.
-      List<RunFolder> deleted = Leftovers.takeDeleted(store);
-      deleted.forEach(CleanCommand::warnOf);
-      boolean whole = deleted.isEmpty();
+      boolean whole = true;
+      for (Note note : lost) {
+        whole &= note.launcherLives() || NotedFaults.end(note, store.commands(), CleanCommand::say);
+      }
       for (RunFolder run : runs) {
         whole &= endFaults(run, store);
       }
+      if (!store.endpoints().isEmpty()) {
+        ExternalStore.standingMark(store).ifPresent(mark -> requireDead(mark, runs));
+      }
       if (hasRows) {
         removeRows(plan, signal);
+        // An earlier release's note lists no undos, and must stay while its folder has some.
+        boolean ended = whole;
+        notes.stream()
+            .filter(note -> note.isOn(store) && (ended || note.plan() != null))
+            .forEach(Note::released);
       }
       return whole ? 0 : ExitStatus.INCONCLUSIVE;
     }
   }
 
-  private static void warnOf(RunFolder deleted) {
-    System.out.println(
-        Words.printable(
-            "The run in %s may have left a fault in force, and its record is gone."
-                    .formatted(deleted.root())
-                + " Check each member, and run that plan's undo commands yourself."));
+  private boolean isNamed(Note note) {
+    return out != null && note.folder().equals(new RunFolder(out));
+  }
+
+  private List<RunFolder> folders(List<Note> notes) {
+    if (out == null) {
+      return notes.stream().filter(Note::hasFolder).map(Note::folder).toList();
+    }
+    RunFolder named = new RunFolder(out);
+    boolean deleted = Files.notExists(named.plan()) && notes.stream().anyMatch(this::isNamed);
+    return deleted ? List.of() : List.of(named);
+  }
+
+  /**
+   * A run that is suspended looks dead in the store, and its queued requests go out when it wakes.
+   *
+   * @param free folders whose locks no launcher holds
+   */
+  private void requireDead(String mark, List<RunFolder> free) {
+    Optional<Holder> holder = Holder.parse(mark);
+    Optional<Life> seen = holder.filter(Holder::isInSight).map(Holder::launcher);
+    if (seen.filter(Life::goesOn).isPresent()) {
+      throw underWay(seen.get().pid());
+    }
+    boolean leftItsFolder =
+        holder.isPresent()
+            && free.stream().map(RunFolder::id).anyMatch(holder.get().folder()::equals);
+    if (seen.isEmpty() && !leftItsFolder && !force) {
+      throw new UsageException(
+          "the prefix is held by %s, which may only be suspended; if it is over, add --force"
+              .formatted(
+                  holder.isPresent()
+                      ? "a run on another machine or container, or from before a reboot"
+                      : "a fleet's run"));
+    }
+  }
+
+  private static UsageException underWay(long pid) {
+    return new UsageException("a run is under way, as process " + pid);
+  }
+
+  private static void say(String line) {
+    System.out.println(Words.printable(line));
   }
 
   private static boolean endFaults(RunFolder run, Plan.Store store) throws IOException {
@@ -81,9 +149,8 @@ public final class CleanCommand implements Callable<Integer> {
     if (!Reaper.reapUnlessInUse(run)) {
       throw new UsageException("a run is under way in " + run.root());
     }
-    Consumer<String> say = line -> System.out.println(Words.printable(line));
-    List<Reason> left = Leftovers.end(run, store.commands(), say);
-    left.forEach(reason -> say.accept(reason.text()));
+    List<Reason> left = Leftovers.end(run, store.commands(), CleanCommand::say);
+    left.forEach(reason -> say(reason.text()));
     return left.isEmpty();
   }
 

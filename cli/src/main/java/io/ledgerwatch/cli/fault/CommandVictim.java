@@ -51,6 +51,7 @@ final class CommandVictim implements Victim {
           commands.requireGoingOn();
           Deed deed = episode.deed(target.node(), commands.nowMillis());
           book.intend(commands.has(effect.undoCommand()) ? deed.with(Deed.Undo.OWED) : deed);
+          commands.owe(effect.undoCommand(), target);
           applied.put(effect.command(), effect);
         };
     if (holding.contains(effect.command())) {
@@ -155,6 +156,9 @@ final class CommandVictim implements Victim {
   }
 
   private void undone(Predicate<Effect> which) {
+    applied.values().stream()
+        .filter(which)
+        .forEach(effect -> commands.paid(effect.undoCommand(), target));
     if (applied.values().removeIf(which)) {
       holding.retainAll(applied.keySet());
       book.keep(

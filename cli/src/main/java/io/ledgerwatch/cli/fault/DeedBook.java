@@ -25,8 +25,6 @@ import org.slf4j.LoggerFactory;
 public final class DeedBook implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(DeedBook.class);
 
-  private final RunFolder folder;
-  private final Plan.Store store;
   private final DeedFile file;
   private final FaultHistory history;
   private final List<Deeds> unwritten = new ArrayList<>();
@@ -34,8 +32,6 @@ public final class DeedBook implements Closeable {
 
   /** Waits for whoever else is ending this folder's faults. */
   public DeedBook(RunFolder folder, Plan plan) throws IOException {
-    this.folder = folder;
-    store = plan.store();
     file = new DeedFile(folder);
     history = new FaultHistory(plan);
     file.found().forEach(history::add);
@@ -122,19 +118,9 @@ public final class DeedBook implements Closeable {
     history.tellChanges(listener);
   }
 
-  /** Has `clean` ask this launcher, since a run that is suspended writes no heartbeat. */
-  public void holdPrefix() {
-    if (!store.endpoints().isEmpty()) {
-      OwingRuns.add(folder, store, false);
-    }
-  }
-
   /** Writes down what a command is about to do. If this throws, the command must not run. */
   void intend(Deed deed) throws IOException {
     Deeds record = Deeds.of(List.of(deed));
-    if (deed.undo() == Deed.Undo.OWED) {
-      OwingRuns.add(folder, store, true);
-    }
     try {
       synchronized (this) {
         flush();
@@ -155,11 +141,7 @@ public final class DeedBook implements Closeable {
 
   @Override
   public synchronized void close() throws IOException {
-    try (file) {
-      if (known.inForce().isEmpty()) {
-        OwingRuns.remove(folder);
-      }
-    }
+    file.close();
   }
 
   private synchronized void flush() throws IOException {

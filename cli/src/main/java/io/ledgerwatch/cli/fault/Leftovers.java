@@ -5,7 +5,7 @@ import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.PlanFile;
-import io.ledgerwatch.cli.plan.UsageException;
+import io.ledgerwatch.cli.process.OwingRuns;
 import io.ledgerwatch.cli.process.Reaper;
 import io.ledgerwatch.cli.process.Supervisor;
 import io.ledgerwatch.cli.process.Underway;
@@ -13,7 +13,7 @@ import io.ledgerwatch.harness.facts.Deed;
 import io.ledgerwatch.report.Report;
 import io.ledgerwatch.report.view.ReportFiles;
 import java.io.IOException;
-import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -29,47 +29,25 @@ public final class Leftovers {
   public static void main(String[] args) throws IOException {
     RunFolder folder = new RunFolder(Path.of(args[0]));
     Consumer<String> terminal = line -> System.err.println("ledgerwatch: " + line);
-    if (Reaper.reapUnlessInUse(folder)) {
-      List<Reason> left = end(folder, Map.of(), terminal);
-      try {
-        addToReport(folder, left);
-      } finally {
-        left.forEach(reason -> terminal.accept(reason.text()));
+    try {
+      if (Reaper.reapUnlessInUse(folder)) {
+        List<Reason> left = end(folder, Map.of(), terminal);
+        try {
+          addToReport(folder, left);
+        } finally {
+          left.forEach(reason -> terminal.accept(reason.text()));
+        }
+      }
+    } catch (NoSuchFileException folderDeleted) {
+      // Its note is enough.
+    } finally {
+      for (OwingRuns.Note note : OwingRuns.at(folder)) {
+        if (!note.launcherLives() && !(note.hasFolder() && DeedFile.exists(folder))) {
+          var unused = NotedFaults.end(note, Map.of(), terminal);
+        }
       }
     }
     Underway.hook(folder).awaitEnd();
-  }
-
-  /** The folders of this user's runs that may have left a fault in force on the same store. */
-  public static List<RunFolder> on(Plan.Store store) {
-    return OwingRuns.all().stream()
-        .filter(note -> Files.isReadable(note.folder().plan()))
-        .filter(
-            note ->
-                store.endpoints().isEmpty()
-                    ? store.equals(PlanFile.read(note.folder().plan()).pastPlan().store())
-                    : note.isOn(store))
-        .map(OwingRuns.Note::folder)
-        .toList();
-  }
-
-  /** The same, of those whose folders have been deleted. Each is given only once. */
-  public static List<RunFolder> takeDeleted(Plan.Store store) {
-    List<OwingRuns.Note> gone =
-        OwingRuns.all().stream()
-            .filter(note -> note.isOn(store) || note.endpoints().isEmpty())
-            .filter(note -> Files.notExists(note.folder().plan()))
-            .toList();
-    for (OwingRuns.Note note : gone) {
-      if (note.isOn(store) && note.launcherLives()) {
-        throw new UsageException("a run is under way, as process " + note.pid());
-      }
-    }
-    gone.forEach(note -> OwingRuns.remove(note.folder()));
-    return gone.stream()
-        .filter(note -> note.isOn(store) && note.faults())
-        .map(OwingRuns.Note::folder)
-        .toList();
   }
 
   /**
@@ -125,13 +103,21 @@ public final class Leftovers {
       if (victim != null) {
         try {
           victim.abandon();
-          say.accept("Ended the faults that the run had left in force on " + node + ".");
+          say.accept(ended(node));
         } catch (IOException e) {
-          say.accept("A fault was not ended: on " + node + ", " + e.getMessage() + ".");
+          say.accept(notEnded(node, e));
         }
       }
     }
     return own::containsKey;
+  }
+
+  static String ended(String node) {
+    return "Ended the faults that the run had left in force on " + node + ".";
+  }
+
+  static String notEnded(String node, IOException why) {
+    return "A fault was not ended: on " + node + ", " + why.getMessage() + ".";
   }
 
   /** The reasons are those of an unfinished run, as `clean` may yet discharge them. */

@@ -5,6 +5,7 @@ import io.ledgerwatch.cli.plan.Action;
 import io.ledgerwatch.cli.plan.Effect;
 import io.ledgerwatch.cli.plan.Node;
 import io.ledgerwatch.cli.plan.Plan;
+import io.ledgerwatch.cli.process.OwingRuns;
 import io.ledgerwatch.cli.process.Shell;
 import io.ledgerwatch.cli.process.ToolLogin;
 import io.ledgerwatch.cli.process.Underway;
@@ -28,6 +29,7 @@ final class StoreCommands {
   private final Map<String, String> scripts;
   private final RunFolder folder;
   private final DeedBook book;
+  private final OwingRuns.Note note;
 
   /** Tools such as iptables fail when run twice at once. */
   private final Lock turn = new ReentrantLock(true);
@@ -49,6 +51,7 @@ final class StoreCommands {
     this.scripts = scripts;
     this.folder = folder;
     this.book = book;
+    note = OwingRuns.of(folder, plan);
   }
 
   /** By name, the members of a user's own cluster. */
@@ -87,6 +90,17 @@ final class StoreCommands {
     return scripts.containsKey(name);
   }
 
+  /** Notes outside the run's folder that this command, if the plan has it, must yet be run. */
+  void owe(String undo, Target target) {
+    if (has(undo)) {
+      note.owe(new OwingRuns.Undo(target.node(), undo, target.arguments(), variables(target)));
+    }
+  }
+
+  void paid(String undo, Target target) {
+    note.paid(target.node(), undo);
+  }
+
   /** The time since load first started, as the schedule last had it. */
   long nowMillis() {
     return nowMillis;
@@ -118,25 +132,37 @@ final class StoreCommands {
     lock.lock();
     try {
       prelude.run();
-      Map<String, String> all = new HashMap<>(target.variables().get());
-      all.put("LEDGERWATCH_RUN", folder.root().toString());
-      all.put("LEDGERWATCH_NODE", target.node());
+      Map<String, String> all = variables(target);
       all.putAll(more);
-      Underway underway = Underway.commands(folder);
-      Optional<String> failure =
-          Shell.run(
-              underway.registered(ToolLogin.before(folder, script)),
-              target.arguments(),
-              all,
-              target.log(),
-              underway.limit(),
-              () -> false);
-      if (failure.isPresent()) {
-        throw new IOException(
-            "store.commands.%s %s; see %s".formatted(name, failure.get(), target.log()));
-      }
+      String noted = Underway.commands(note.standIn()).registered(ToolLogin.before(folder, script));
+      run(name, noted, folder, target.arguments(), all, target.log());
     } finally {
       lock.unlock();
     }
+  }
+
+  /** Runs a script, which is known in a folder to be under way. */
+  static void run(
+      String name,
+      String script,
+      RunFolder in,
+      List<String> arguments,
+      Map<String, String> variables,
+      Path log)
+      throws IOException {
+    Underway underway = Underway.commands(in);
+    Optional<String> failure =
+        Shell.run(
+            underway.registered(script), arguments, variables, log, underway.limit(), () -> false);
+    if (failure.isPresent()) {
+      throw new IOException("store.commands.%s %s; see %s".formatted(name, failure.get(), log));
+    }
+  }
+
+  private Map<String, String> variables(Target target) {
+    Map<String, String> all = new HashMap<>(target.variables().get());
+    all.put("LEDGERWATCH_RUN", folder.root().toString());
+    all.put("LEDGERWATCH_NODE", target.node());
+    return all;
   }
 }

@@ -123,6 +123,6 @@ public final class Joining {
         throw new UncheckedIOException(e);
       }
     }
-    return claimedHere.filter(prefix.get().mark()::put);
+    return claimedHere.filter(run -> prefix.get().mark().put(run.run()));
   }
 }

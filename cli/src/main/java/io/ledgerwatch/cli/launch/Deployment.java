@@ -2,6 +2,7 @@ package io.ledgerwatch.cli.launch;
 
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Store;
+import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.kit.Options;
 import io.ledgerwatch.api.kit.Ports;
@@ -9,6 +10,7 @@ import io.ledgerwatch.audit.copy.Copies;
 import io.ledgerwatch.cli.fault.Equipment;
 import io.ledgerwatch.cli.fault.StoreControl;
 import io.ledgerwatch.cli.fleet.Joining;
+import io.ledgerwatch.cli.node.Holder;
 import io.ledgerwatch.cli.node.Identity;
 import io.ledgerwatch.cli.node.RunConnection;
 import io.ledgerwatch.cli.node.RunFolder;
@@ -24,8 +26,10 @@ import io.ledgerwatch.cli.plan.Topology;
 import io.ledgerwatch.cli.plan.UsageException;
 import io.ledgerwatch.cli.process.Jvm;
 import io.ledgerwatch.cli.process.NodeProcess;
+import io.ledgerwatch.cli.process.OwingRuns;
 import io.ledgerwatch.cli.process.Reaper;
 import io.ledgerwatch.cli.process.Secrets;
+import io.ledgerwatch.cli.process.Shell;
 import io.ledgerwatch.cli.process.Supervisor;
 import io.ledgerwatch.cli.process.Tether;
 import io.ledgerwatch.cli.store.Abandoned;
@@ -56,6 +60,9 @@ import org.jspecify.annotations.Nullable;
  * {@link #claim}, {@link #start}. Closing it stops them.
  */
 public final class Deployment implements AutoCloseable {
+  /** Beyond the plan's longest pause. */
+  private static final Duration TO_MARK = Duration.ofSeconds(60);
+
   private final Plan plan;
   private final RunFolder folder;
   private final Ports ports = new Ports();
@@ -65,12 +72,16 @@ public final class Deployment implements AutoCloseable {
   private final Supervisor supervisor;
   private final Equipment equipment;
   private final DiskSpace space;
+  private final OwingRuns.Note note;
   private List<Follower> followers;
   private int storeCopies;
   private Topology topology;
   private List<String> copies = List.of();
   private @Nullable RunConnection connection;
   private boolean releasing;
+
+  /** What the {@link RunMark} says, if this launcher has claimed the prefix. */
+  private @Nullable String mark;
 
   /** Makes every check that needs no node, and only then takes the folder. */
   Deployment(Plan plan, Path dir, @Nullable String host) throws IOException {
@@ -90,6 +101,7 @@ public final class Deployment implements AutoCloseable {
       site.checkPorts();
     }
     rejoined = FolderClaim.take(folder, plan, host);
+    note = OwingRuns.of(folder, plan);
     supervisor = new Supervisor(folder);
   }
 
@@ -207,8 +219,27 @@ public final class Deployment implements AutoCloseable {
     Abandoned.prepare(folder, plan);
     List<String> warnings = store.claim(plan.needs().withAccounts(accounts));
     releasing = true;
+    if (!plan.store().endpoints().isEmpty() || !plan.followers().isEmpty()) {
+      note.hold();
+    }
+    if (plan.fleet() == null && !plan.store().endpoints().isEmpty()) {
+      putMark();
+    }
     followers.forEach(follower -> Followers.claim(plan.store(), follower));
     return warnings;
+  }
+
+  /** A run that is suspended writes no heartbeat, so only this keeps `clean` from its prefix. */
+  private void putMark() {
+    String holder = Holder.current(folder).mark();
+    mark = holder;
+    try (Store real = store.adapter().open(store.settings())) {
+      long deadline = System.nanoTime() + plan.pass().maxPause().plus(TO_MARK).toNanos();
+      if (!Shell.await(() -> new RunMark(real).put(holder), deadline)) {
+        throw new StoreException(
+            StoreException.Kind.UNAVAILABLE, "it took no write after the claim");
+      }
+    }
   }
 
   /**
@@ -323,6 +354,8 @@ public final class Deployment implements AutoCloseable {
         boolean released = store.release();
         if (!Followers.releaseAll(plan.store(), followers) || !released) {
           Reaper.startAbandoning(folder);
+        } else {
+          note.released();
         }
       }
     }
@@ -331,8 +364,10 @@ public final class Deployment implements AutoCloseable {
   /** False if a later run has the prefix, as when this host stood still for a night. */
   private boolean endMark() {
     Optional<String> run =
-        Identity.read(folder).map(Identity::run).or(() -> RunFolder.read(folder.claimed()));
-    if (plan.fleet() == null || !store.needsClaim() || run.isEmpty()) {
+        plan.fleet() == null
+            ? Optional.ofNullable(mark)
+            : Identity.read(folder).map(Identity::run).or(() -> RunFolder.read(folder.claimed()));
+    if (!store.needsClaim() || run.isEmpty()) {
       return true;
     }
     try (Store real = store.adapter().open(store.settings())) {

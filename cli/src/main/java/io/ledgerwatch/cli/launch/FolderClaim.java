@@ -4,6 +4,7 @@ import io.ledgerwatch.cli.node.Identity;
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.UsageException;
+import io.ledgerwatch.cli.process.Occupants;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,11 +24,16 @@ final class FolderClaim {
   static boolean take(RunFolder folder, Plan plan, @Nullable String host) {
     String text = (host == null ? "" : "# On host " + host + "\n") + plan.toToml();
     try {
+      // This comes first, since a node that is about to be killed may write once more.
+      if (Files.notExists(folder.plan())) {
+        Occupants.requireNone(folder);
+      }
       Optional<Path> used = folder.entries().stream().filter(Files::exists).findFirst();
       if (used.isEmpty()) {
         Files.createDirectories(folder.root());
         // Of two runs that start at once, only one can make this.
         Files.createDirectory(folder.state());
+        RunFolder.replaceDurably(folder.idFile(), Identity.drawNumber());
         RunFolder.replaceDurably(folder.plan(), text);
         return false;
       }

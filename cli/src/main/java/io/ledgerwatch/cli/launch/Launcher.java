@@ -12,6 +12,7 @@ import io.ledgerwatch.cli.plan.ExitStatus;
 import io.ledgerwatch.cli.plan.Node;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.UsageException;
+import io.ledgerwatch.cli.process.Supervisor;
 import io.ledgerwatch.cli.store.RunStore;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.auditor.RunObserver;
@@ -32,6 +33,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -54,6 +56,7 @@ public final class Launcher {
   /** A host that comes back leaves its report alone until it has as much to say. */
   private volatile boolean keepsEarlier;
 
+  private volatile BooleanSupplier ownsFolder = () -> true;
   private volatile @Nullable Reporter reporter;
   private @Nullable Watch watch;
   private @Nullable DeedBook book;
@@ -64,7 +67,7 @@ public final class Launcher {
     files = new ReportFiles(dir);
     views.add(
         report -> {
-          if (!keepsEarlier) {
+          if (!keepsEarlier && ownsFolder.getAsBoolean()) {
             files.show(report);
           }
         });
@@ -91,6 +94,7 @@ public final class Launcher {
   private Report run(Path dir, @Nullable String host) throws IOException {
     try (Interrupt interrupt = new Interrupt(this::mustWait, this::interrupted)) {
       Deployment deployment = new Deployment(plan, dir, host);
+      ownsFolder = deployment.supervisor()::ownsFolder;
       try {
         return finish(deployment, interrupt);
       } finally {
@@ -109,10 +113,12 @@ public final class Launcher {
         keep(deployment, objections, interrupt);
       }
     } catch (UsageException refusal) {
-      if (!deployment.rejoined()) {
+      if (!deployment.rejoined() && ownsFolder.getAsBoolean()) {
         FolderClaim.giveBack(deployment.folder());
       }
       throw refusal;
+    } catch (Supervisor.FolderLost lost) {
+      LOG.debug("The run stops", lost);
     } catch (StoreException e) {
       objections.add(
           new Reason(ReasonCode.STORE_UNAVAILABLE, "The store cannot be used: " + e.getMessage()));
@@ -128,9 +134,19 @@ public final class Launcher {
   }
 
   private Report conclude(Deployment deployment, List<Reason> objections, Interrupt interrupt) {
-    deployment.space().giveBack();
+    boolean lost = !ownsFolder.getAsBoolean();
+    if (!lost) {
+      deployment.space().giveBack();
+    }
     if (book != null) {
       account(book, deployment, objections, interrupt);
+    }
+    if (lost) {
+      String text =
+          "The folder %s was deleted, so the run has stopped."
+              .formatted(deployment.folder().root());
+      objections.add(0, new Reason(ReasonCode.INTERRUPTED, text));
+      return reporter().finish(objections);
     }
     Runnable writeEvidence = watch == null ? recall(deployment) : watch::writeEvidence;
     writeEvidence.run();
@@ -279,7 +295,6 @@ public final class Launcher {
     if (plan.fleet() == null) {
       if (deployment.store().needsClaim()) {
         claim.run();
-        Objects.requireNonNull(book).holdPrefix();
       }
       return true;
     }

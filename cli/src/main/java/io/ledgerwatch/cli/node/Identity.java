@@ -19,7 +19,11 @@ import tools.jackson.databind.JsonNode;
  */
 public record Identity(String run, String plan) {
   public static Identity draw(Plan plan) {
-    return new Identity(new BigInteger(63, new SecureRandom()).toString(), digest(plan));
+    return new Identity(drawNumber(), digest(plan));
+  }
+
+  public static String drawNumber() {
+    return new BigInteger(63, new SecureRandom()).toString();
   }
 
   /** Paths are all that may differ from host to host. */

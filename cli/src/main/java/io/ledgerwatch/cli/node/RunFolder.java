@@ -63,6 +63,15 @@ public record RunFolder(Path root) {
     return state().resolve("identity");
   }
 
+  public Path idFile() {
+    return state().resolve("id");
+  }
+
+  /** Tells this folder from any other that has its path before or after it. It may have none. */
+  public String id() {
+    return read(idFile()).orElse("");
+  }
+
   public Path secret() {
     return state().resolve("secret");
   }

@@ -12,8 +12,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
 /**
- * The row of a real store that says which run of a fleet holds the prefix. It is a marker, so every
- * adapter can keep it, and a claim or {@code clean} removes it with the run's other rows.
+ * The row of a real store that says which run holds the prefix: a fleet's {@link Identity}, or else
+ * a {@link Holder}. It is a marker, so every adapter can keep it, and a claim or {@code clean}
+ * removes it with the run's other rows.
  */
 public record RunMark(Store store) {
   private static final long KEY = Keys.of(Keys.MARKERS, 1 << 22);
@@ -40,14 +41,20 @@ public record RunMark(Store store) {
   }
 
   /** Marks a prefix that has just been claimed, and tells whether that is known to be done. */
-  public boolean put(Identity run) {
-    return replace(now -> now.isEmpty() || now.equals(run.run()), run.run());
+  public boolean put(String run) {
+    return replace(now -> now.isEmpty() || now.equals(run), run);
   }
 
   /** Lets no host come back to this run, and tells whether the prefix is still its to release. */
   public boolean end(String run) {
-    Predicate<String> ours = now -> now.isEmpty() || now.equals(run) || now.equals(run + ENDED);
-    return replace(ours, run + ENDED) || read().map(RunMark::text).filter(ours.negate()).isEmpty();
+    String ended = run.split(" ", -1)[0] + ENDED;
+    Predicate<String> ours = now -> now.isEmpty() || now.equals(run) || now.equals(ended);
+    return replace(ours, ended) || standing().filter(ours.negate()).isEmpty();
+  }
+
+  /** The mark of a run that has not ended. A store that has no run's tables does not answer. */
+  public Optional<String> standing() {
+    return read().map(RunMark::text).filter(mark -> mark.matches("[0-9]+(( [0-9]+){3})?"));
   }
 
   private static Word word(String mark, String run) {

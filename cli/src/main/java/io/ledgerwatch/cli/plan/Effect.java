@@ -25,6 +25,9 @@ public record Effect(
   /** The command that takes the copy to which a restore goes back. */
   public static final String BACKUP = "backup";
 
+  /** The command that ends every fault that kills. */
+  public static final String RESTART = "restart";
+
   /** The command {@code undo-X} ends the action {@code X}, unless that has a verb of its own. */
   static final String UNDO = "undo-";
 
@@ -36,7 +39,7 @@ public record Effect(
   /** The key in {@code [store.commands]} that ends it. */
   public String undoCommand() {
     return switch (action) {
-      case KILL, WIPE, POWER_LOSS, RESTORE, CORRUPT -> "restart";
+      case KILL, WIPE, POWER_LOSS, RESTORE, CORRUPT -> RESTART;
       case PAUSE -> "resume";
       case PARTITION -> "heal";
       case SLOW, CLOCK, FAILOVER, NAMED -> UNDO + command();

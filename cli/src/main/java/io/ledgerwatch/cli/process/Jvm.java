@@ -59,7 +59,7 @@ public final class Jvm {
     Footprint footprint = Footprint.of(plan, node);
     List<String> flags = new ArrayList<>();
     // Only the start of another process's command line can be read, and the reaper looks for this.
-    flags.add("-Dledgerwatch.run=" + folder.root() + "/");
+    flags.add(Occupants.flag(folder));
     flags.add("-Xmx" + footprint.maxHeapBytes() / Units.MB + "m");
     flags.add("-Xms" + footprint.firstHeapBytes() / Units.MB + "m");
     flags.add("-Xmn" + footprint.youngBytes() / Units.MB + "m");

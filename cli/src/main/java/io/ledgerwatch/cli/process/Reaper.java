@@ -31,7 +31,7 @@ public final class Reaper implements AutoCloseable {
   /** Among the first words of its command line, for whoever lists the processes. */
   private static final String NAME = "ledgerwatch-reaper";
 
-  private static final String WAIT = "trap '' HUP INT TERM; read -r line; exec \"$@\"";
+  static final String WAIT = "trap '' HUP INT TERM; read -r line; exec \"$@\"";
   private static final String DETACHED = "trap '' HUP INT; exec \"$@\"";
 
   /** Ends the faults that the plan's commands applied. By name, as it uses this package. */
@@ -39,21 +39,23 @@ public final class Reaper implements AutoCloseable {
 
   private static final String ABANDONED = "io.ledgerwatch.cli.store.Abandoned";
 
-  private static final Duration TO_BE_FREE = Duration.ofSeconds(3);
+  static final Duration TO_BE_FREE = Duration.ofSeconds(3);
 
   /** Well beyond the two waits of a reaping. */
-  private static final Duration TO_BE_REAPED = Duration.ofSeconds(60);
+  static final Duration TO_BE_REAPED = Duration.ofSeconds(60);
 
   /** The descriptor on which each process of the run holds its node's registration open. */
   static final int MARK = 9;
 
   private final RunFolder folder;
+  private final String id;
   private final FileChannel lock;
   private final Process shell;
 
   /** Takes the folder for this launcher, and ends whatever a dead one left running in it. */
   Reaper(RunFolder folder) throws IOException {
     this.folder = folder;
+    id = folder.id();
     lock = openLock(folder);
     if (!take(lock, folder)) {
       lock.close();
@@ -61,7 +63,9 @@ public final class Reaper implements AutoCloseable {
     }
     reap(folder);
     List<String> main =
-        Jvm.command(Reaper.class.getName(), List.of("-D" + NAME, "-Xmx32m", "-XX:+UseSerialGC"));
+        Jvm.command(
+            Reaper.class.getName(),
+            List.of("-D" + NAME, Occupants.flag(folder), "-Xmx32m", "-XX:+UseSerialGC"));
     main.add(folder.root().toString());
     List<String> command = new ArrayList<>(List.of("/bin/sh", "-c", WAIT, NAME));
     command.addAll(main);
@@ -86,7 +90,7 @@ public final class Reaper implements AutoCloseable {
     } finally {
       Disks.sweep(folder);
       startAbandoning(folder);
-      if (Underway.any(folder)) {
+      if (Underway.any(folder) || OwingRuns.at(folder).stream().anyMatch(OwingRuns.Note::faults)) {
         helper(LEFTOVERS, folder).inheritIO().start().onExit().join();
       }
     }
@@ -97,7 +101,8 @@ public final class Reaper implements AutoCloseable {
    * for a server, so it neither holds the launcher's terminal or pipes open, nor ends with them.
    */
   public static void startAbandoning(RunFolder folder) throws IOException {
-    if (Files.exists(folder.toAbandon())) {
+    if (Files.exists(folder.toAbandon())
+        || OwingRuns.at(folder).stream().anyMatch(note -> note.holds() && !note.hasFolder())) {
       ProcessBuilder waiter = helper(ABANDONED, folder);
       waiter.command().addAll(0, List.of("/bin/sh", "-c", DETACHED, NAME));
       waiter.redirectErrorStream(true).redirectOutput(ProcessBuilder.Redirect.DISCARD).start();
@@ -151,11 +156,15 @@ public final class Reaper implements AutoCloseable {
     return process.info().commandLine().orElse("").contains(folder.root() + "/");
   }
 
+  /** False once the folder has been deleted, also if another run has made it again. */
+  boolean ownsFolder() {
+    return folder.id().equals(id);
+  }
+
   @Override
   public void close() throws IOException {
-    String self = Long.toString(ProcessHandle.current().pid());
     try (lock) {
-      if (RunFolder.read(folder.running()).orElse(self).equals(self)) {
+      if (ownsFolder()) {
         reap(folder);
       } else {
         endThoseOfADeletedFolder(folder);
@@ -163,7 +172,7 @@ public final class Reaper implements AutoCloseable {
     } catch (NoSuchFileException folderDeleted) {
       endThoseOfADeletedFolder(folder);
     }
-    shell.destroyForcibly();
+    shell.destroyForcibly().onExit().join();
   }
 
   private static void reap(RunFolder folder) throws IOException {

@@ -74,8 +74,24 @@ public final class Supervisor implements AutoCloseable {
     return Optional.ofNullable(nodes.get(name));
   }
 
-  /** Takes in what outside tools have done. A full disk only delays it. */
+  /** The run's folder has been deleted, so nothing more may be written to its path. */
+  public static final class FolderLost extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
+  public boolean ownsFolder() {
+    return reaper.ownsFolder();
+  }
+
+  /**
+   * Takes in what outside tools have done. A full disk only delays it.
+   *
+   * @throws FolderLost if that is what they have done
+   */
   public void refresh() {
+    if (!ownsFolder()) {
+      throw new FolderLost();
+    }
     try {
       for (Reaper.Registered each : Reaper.registered(folder)) {
         Optional<ProcessHandle> process = ProcessHandle.of(each.pid());
@@ -115,7 +131,9 @@ public final class Supervisor implements AutoCloseable {
     some.forEach(node -> node.awaitEnd(deadline));
     some.forEach(NodeProcess::kill);
     some.forEach(NodeProcess::awaitDeath);
-    refresh();
+    if (ownsFolder()) {
+      refresh();
+    }
   }
 
   @Override

@@ -32,7 +32,9 @@ public record Underway(RunFolder folder, String kind, Duration limit) {
 
   /** The script, made to leave its file first. Its lines keep their numbers. */
   public String registered(String script) {
-    dir().mkdirs();
+    // A folder that has been deleted is not made again.
+    root(folder).toFile().mkdir();
+    dir().mkdir();
     files().stream().filter(file -> process(file).isEmpty()).forEach(File::delete);
     return "true 2>/dev/null >%s/%s; %s"
         .formatted(Words.argument(dir().toString()), Life.OF_SHELL, script);

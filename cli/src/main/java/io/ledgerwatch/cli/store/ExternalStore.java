@@ -11,6 +11,7 @@ import io.ledgerwatch.cli.fault.Equipment;
 import io.ledgerwatch.cli.fault.MemberProbe;
 import io.ledgerwatch.cli.fault.StoreControl;
 import io.ledgerwatch.cli.node.RunFolder;
+import io.ledgerwatch.cli.node.RunMark;
 import io.ledgerwatch.cli.plan.Follower;
 import io.ledgerwatch.cli.plan.Node;
 import io.ledgerwatch.cli.plan.Plan;
@@ -72,6 +73,13 @@ public final class ExternalStore implements RunStore, MemberProbe {
   /** Removes a run's rows from a cluster that the user runs. */
   public static void remove(Plan.Store store) {
     Adapters.telling("store", () -> Adapters.of(store).remove(store.settings()));
+  }
+
+  /** The {@link RunMark} on a cluster that the user runs, unless its run has ended. */
+  public static Optional<String> standingMark(Plan.Store store) {
+    try (Store opened = Adapters.asking("store", () -> Adapters.of(store).open(store.settings()))) {
+      return new RunMark(opened).standing();
+    }
   }
 
   /** What a cluster that the user runs keeps of a run even after {@link #remove}. */

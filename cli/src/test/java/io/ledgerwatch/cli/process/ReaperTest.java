@@ -55,6 +55,7 @@ class ReaperTest {
     RunFolder folder = new RunFolder(dir);
     Files.createDirectories(folder.pids());
     Reaper old = new Reaper(folder);
+    Files.writeString(folder.idFile(), "2");
     Files.writeString(folder.running(), "1");
 
     old.close();

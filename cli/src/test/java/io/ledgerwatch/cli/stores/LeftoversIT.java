@@ -17,12 +17,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** However a run on a user's cluster ends, its faults end too. This one is a file, {@code held}. */
 class LeftoversIT {
@@ -95,7 +95,7 @@ class LeftoversIT {
   }
 
   @Test
-  void cleanSaysOnceThatADeletedRunMayHaveLeftAFault() throws Exception {
+  void cleanEndsWhatADeletedRunLeftAndSaysSoUntilItHas() throws Exception {
     plan("touch held", "false");
     try (var launcher = start(dir, "run plan.toml --out run")) {
       awaitFile("held");
@@ -105,24 +105,46 @@ class LeftoversIT {
     PathUtils.deleteDirectory(dir.resolve("run"));
     var first = run(dir, "clean plan.toml");
     assertThat(first.status()).isEqualTo(3);
-    assertThat(first.output()).contains("may have left a fault in force");
-    assertThat(run(dir, "clean plan.toml").status()).isZero();
+    assertThat(first.output()).contains("may still be in force on member-1");
+    plan("touch held", "rm held");
+    assertThat(run(dir, "clean plan.toml --out run").status()).isZero();
+    assertThat(dir.resolve("held")).doesNotExist();
+    assertThat(dir.resolve("user-state/ledgerwatch/owing")).isEmptyDirectory();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the run's folder has the only record of its faults",
-      withExceptions = AssertionError.class)
   void aKilledLaunchersFaultIsEndedThoughItsFolderIsGone() throws Exception {
-    plan("touch held; mv run elsewhere; kill -9 $PPID", "rm held");
+    plan("kill -STOP $PPID; mv run elsewhere; kill -9 $PPID; sleep 3; touch held", "rm held");
+    try (var launcher = start(dir, "run plan.toml --out run")) {
+      await().atMost(PATIENCE).until(() -> launcher.errors().contains("Ended the faults"));
+    }
+    assertThat(dir.resolve("held")).doesNotExist();
+    assertThat(dir.resolve("run/state")).doesNotExist();
+  }
+
+  @Test
+  void noRunGetsThePathOfALiveOneWhichStopsOnceItsFolderIsAnothers() throws Exception {
+    plan("touch held", "rm held");
+    Path run = dir.resolve("run");
     try (var launcher = start(dir, "run plan.toml --out run")) {
       awaitFile("held");
-      launcher.status();
+      signal("STOP", launcher);
+      Files.move(run, dir.resolve("deleted"));
+      Files.createSymbolicLink(dir.resolve("link"), dir);
+      try (var second = start(dir, "run --out link/run", ownState(dir.resolve("other")))) {
+        assertThat(second.status()).isEqualTo(2);
+        assertThat(second.errors()).contains("still uses");
+      }
+      // A run in another container would see none of the first one's processes.
+      Files.writeString(Files.createDirectories(run.resolve("state")).resolve("id"), "1");
+      Files.writeString(run.resolve("report.json"), "the next run's");
+      signal("CONT", launcher);
+      assertThat(launcher.status()).isEqualTo(3);
+      assertThat(launcher.output()).contains("was deleted");
     }
-    Thread.sleep(5000);
-    processesOf(dir.resolve("run")).forEach(ProcessHandle::destroyForcibly);
-    run(dir, "clean plan.toml");
+    assertThat(run.resolve("report.json")).hasContent("the next run's");
     assertThat(dir.resolve("held")).doesNotExist();
+    assertThat(rows()).doesNotContain("in-use");
   }
 
   @Test
@@ -131,30 +153,65 @@ class LeftoversIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only the run's own user has the note that leads to its launcher",
-      withExceptions = AssertionError.class)
   void soDoesAnotherUsersClean() throws Exception {
     assertThat(rowsAfterCleanBesideASuspendedRun(dir.resolve("other"))).contains("in-use");
+  }
+
+  @Test
+  void aKilledRunsPrefixNeedsForceOnlyWhereNeitherItsLauncherNorItsFolderIsInSight()
+      throws Exception {
+    plan("true", "true");
+    try (var launcher = start(dir, "run plan.toml --out run --set faults=[]")) {
+      awaitLoad(dir.resolve("run"));
+      assertThat(launcher.process().isAlive()).isTrue();
+    }
+    await().atMost(PATIENCE).until(() -> processesOf(dir.resolve("run")).isEmpty());
+    String key = "ledgerwatch/marker/0004194304";
+    String here = etcd.ask("get --print-value-only " + key).strip();
+    String elsewhere = here.replaceFirst(" [0-9]+", " 7");
+    Map<String, String> stranger = ownState(dir.resolve("other"));
+
+    hold(key, elsewhere);
+    try (var refused = start(dir, "clean plan.toml", stranger)) {
+      assertThat(refused.status()).isEqualTo(2);
+      assertThat(refused.errors()).contains("--force");
+    }
+    assertThat(rows()).contains("in-use", "account/");
+    assertThat(start(dir, "clean plan.toml --force", stranger).status()).isZero();
+    assertThat(rows()).isEmpty();
+
+    hold(key, here);
+    assertThat(start(dir, "clean plan.toml", stranger).status()).isZero();
+    hold(key, elsewhere);
+    assertThat(run(dir, "clean plan.toml").status()).isZero();
+    assertThat(rows()).isEmpty();
+  }
+
+  private void hold(String key, String mark) throws Exception {
+    etcd.ask("put ledgerwatch/owner ledgerwatch");
+    Program.start(dir, "etcdctl", "--endpoints=" + etcd.address(), "put", key, mark).expect(0);
+  }
+
+  private void signal(String signal, io.ledgerwatch.cli.Program launcher) throws Exception {
+    List<String> kill = new ArrayList<>(List.of("sh", "-c", "kill -s $0 $@", signal));
+    kill.add(Long.toString(launcher.process().pid()));
+    processesOf(dir.resolve("run")).forEach(node -> kill.add(Long.toString(node.pid())));
+    new ProcessBuilder(kill).start().waitFor();
   }
 
   private String rowsAfterCleanBesideASuspendedRun(Path home) throws Exception {
     plan("true", "true");
     try (var launcher = start(dir, "run plan.toml --out run --set faults=[]")) {
       awaitLoad(dir.resolve("run"));
-      List<String> stop = new ArrayList<>(List.of("sh", "-c", "kill -s STOP $0 $@"));
-      stop.add(Long.toString(launcher.process().pid()));
-      processesOf(dir.resolve("run")).forEach(node -> stop.add(Long.toString(node.pid())));
-      assertThat(new ProcessBuilder(stop).start().waitFor()).isZero();
-
+      signal("STOP", launcher);
       start(dir, "clean plan.toml", ownState(home)).status();
       Path away = Files.move(dir.resolve("run"), dir.resolve("away"));
       start(dir, "clean plan.toml", ownState(home)).status();
       Files.move(away, dir.resolve("run"));
       String rows = rows();
 
-      stop.set(2, "kill -s CONT $0 $@; kill $0");
-      assertThat(new ProcessBuilder(stop).start().waitFor()).isZero();
+      signal("CONT", launcher);
+      launcher.process().destroy();
       launcher.status();
       return rows;
     }

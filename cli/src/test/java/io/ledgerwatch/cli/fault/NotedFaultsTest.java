@@ -1,0 +1,54 @@
+package io.ledgerwatch.cli.fault;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ledgerwatch.wire.Json;
+import io.ledgerwatch.cli.node.RunFolder;
+import io.ledgerwatch.cli.plan.PlanFile;
+import io.ledgerwatch.cli.process.OwingRuns;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class NotedFaultsTest {
+  private final List<String> said = new ArrayList<>();
+
+  @Test
+  void aMemberIsResumedBeforeItIsRestartedAndNothingIsUndoneTwice(@TempDir Path dir)
+      throws IOException {
+    String plan =
+        """
+        store.kind = "etcd"
+        store.endpoints = ["a:1"]
+        store.commands = {restart = 'echo restart $1 >>$LOG', resume = 'echo resume >>$LOG', heal = 'false'}
+        """;
+    Path log = dir.resolve("log");
+    OwingRuns.Note note = OwingRuns.of(new RunFolder(dir), PlanFile.of("plan", plan).plan());
+    for (String command : List.of("restart", "heal", "resume", "resume")) {
+      note.owe(new OwingRuns.Undo("member-1", command, List.of("a:1"), Map.of("LOG", log + "")));
+    }
+    note.paid("member-1", "heal");
+    OwingRuns.Note left = note.reread().orElseThrow();
+    assertThat(NotedFaults.end(left, Map.of(), said::add)).isTrue();
+    assertThat(NotedFaults.end(left, Map.of(), said::add)).isTrue();
+    assertThat(log).hasContent("resume\nrestart a:1");
+    assertThat(said).singleElement().asString().startsWith("Ended the faults");
+    assertThat(note.reread()).isEmpty();
+  }
+
+  @Test
+  void anEarlierReleasesNoteCanOnlyWarn() throws IOException {
+    String json =
+        """
+        {"root": "/no/such/run", "prefix": "ledgerwatch", "endpoints": ["a:1"], "faults": true,
+         "pid": 1, "began": "2026-01-01T00:00:00Z"}""";
+    OwingRuns.Note note = Json.MAPPER.readValue(json, OwingRuns.Note.class);
+    assertThat(note.launcherLives()).isFalse();
+    assertThat(NotedFaults.end(note, Map.of(), said::add)).isFalse();
+    assertThat(said).singleElement().asString().contains("may have left a fault in force");
+  }
+}
