@@ -2,10 +2,10 @@ package io.ledgerwatch.cli.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ledgerwatch.wire.Json;
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.plan.PlanFile;
 import io.ledgerwatch.cli.process.OwingRuns;
+import io.ledgerwatch.wire.Json;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreAdapter;
 import io.ledgerwatch.api.StoreSettings;
-import io.ledgerwatch.wire.Json;
 import io.ledgerwatch.cli.Program;
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.process.Jvm;
 import io.ledgerwatch.cli.process.OwingRuns;
+import io.ledgerwatch.wire.Json;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -53,7 +53,8 @@ class AbandonedTest {
     Files.writeString(
         Files.createDirectories(dir.resolve("user-state/ledgerwatch/owing")).resolve("run.note"),
         Json.MAPPER.writeValueAsString(
-            new OwingRuns.Note(root, "p", List.of("a"), false, 0, "0", "1", plan, true, List.of())));
+            new OwingRuns.Note(
+                root, "p", List.of("a"), false, 0, "0", "1", plan, true, List.of())));
     abandon();
     assertThat(slot).doesNotExist();
   }

@@ -95,9 +95,7 @@ class OwnEtcdIT {
     try (var load =
         start(dir, "run plan.toml --set duration=4m --set pass.max_pause=2s --out full")) {
       awaitLoad(dir.resolve("full"));
-      for (int i = 0; usedBytes() < 0.81 * QUOTA; i++) {
-        etcd.ask("put theirs/" + i + " " + "x".repeat(120_000));
-      }
+      fillTo(0.81);
       assertThat(load.status()).isEqualTo(3);
       assertThat(load.output()).contains("of its quota of 8.0 MiB");
     }
@@ -109,9 +107,7 @@ class OwnEtcdIT {
   void loadGoesOnOnceTheQuotaIsRaised() throws Exception {
     try (var load = start(dir, "run plan.toml --set duration=4m --out raised")) {
       awaitLoad(dir.resolve("raised"));
-      for (int i = 0; usedBytes() < 0.91 * QUOTA; i++) {
-        etcd.ask("put theirs/" + i + " " + "x".repeat(120_000));
-      }
+      fillTo(0.91);
       await().atMost(PATIENCE).until(() -> load.output().contains("paused"));
       etcd.restart("--quota-backend-bytes=" + 8 * QUOTA);
       long before = committed("raised");
@@ -186,6 +182,17 @@ class OwnEtcdIT {
         .readTree(dir.resolve(run).resolve("report.json"))
         .at("/transfers/committed")
         .asLong();
+  }
+
+  /**
+   * The quota also counts free pages, and each of the run's commits frees a copy of the last large
+   * values. So the last part is filled with small ones, which take those pages.
+   */
+  private void fillTo(double share) throws Exception {
+    int key = 0;
+    for (long used = 0; used < share * QUOTA; used = usedBytes()) {
+      etcd.ask("put theirs/" + key++ + " " + "x".repeat(used < 0.7 * QUOTA ? 120_000 : 20_000));
+    }
   }
 
   private long usedBytes() throws Exception {
