@@ -12,7 +12,7 @@ look at the slots, because a copy that cannot read the past is rolled back along
 
 - **The adapter begins a new history** (`Renewal`). In one transaction it locks the tables against writers, makes the publication anew, and notes in its comment
   the LSN and the cause. The audit sees an ordinary hole, which is a loss, and goes on after it.
-- **With no new history, the rows are read as they are.** A member is read once no member's history has shown a heartbeat for 6 s, though heartbeats commit.
+- **With no new history, the rows are read as they are.** A member is read once no member's history has shown a heartbeat for 20 s, though heartbeats commit, or for 6 s in a run that can no longer pass.
   The loss count takes the slots from the present if the read at a position fails. This is the usual case: a swap by an administrator leaves a table that the run does not own.
 - **The store's words** for a hole are kept with the coverage, and end the reason.
 

@@ -26,6 +26,10 @@ import org.jspecify.annotations.Nullable;
 final class OffChain {
   private static final long STALLED_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long NO_HISTORY_NANOS = Duration.ofSeconds(6).toNanos();
+
+  /** A run that can still pass may only be overloaded, and reading every row would add to that. */
+  private static final long NO_HISTORY_YET_NANOS = Duration.ofSeconds(20).toNanos();
+
   private static final int MISSED_WINDOWS = 8;
   private static final long STUCK_MILLIS = 3000;
 
@@ -139,11 +143,12 @@ final class OffChain {
    * left to catch up, as the others' checks go on.
    */
   private boolean hasNoHistory(Watch watch) {
+    long limit = keeper.facts().clean() ? NO_HISTORY_YET_NANOS : NO_HISTORY_NANOS;
     return audit.windows().unverified().stream()
             .anyMatch(one -> one.ordinal() > watch.window + MISSED_WINDOWS)
         && source.auditors().layout().members().stream()
             .map(watches::get)
-            .allMatch(one -> one == null || loop.nanoTime() - one.since > NO_HISTORY_NANOS);
+            .allMatch(one -> one == null || loop.nanoTime() - one.since > limit);
   }
 
   private CompletableFuture<Void> look(

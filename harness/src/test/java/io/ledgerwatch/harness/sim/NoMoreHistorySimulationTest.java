@@ -16,6 +16,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A store that cannot read the past goes on committing, and never serves its history again. */
 class NoMoreHistorySimulationTest {
@@ -24,21 +26,28 @@ class NoMoreHistorySimulationTest {
     play(Gone::new);
   }
 
-  @Test
-  void aWrongBalanceIsFoundWithTrueBounds() {
+  /** An adapter may say that the history is gone, or fail as if it might come back. */
+  @ParameterizedTest
+  @EnumSource(names = {"COLLECTED", "UNAVAILABLE"})
+  void aWrongBalanceIsFoundWithTrueBounds(StoreException.Kind kind) {
     play(
         seed ->
             new Gone(seed) {
               private long struckAt;
 
+              {
+                failure = kind;
+              }
+
               @Override
               void strike() {
-                // Load has stopped by then, and no transfer mends the row.
+                // A transfer mends the row here, so it is damaged again once load has stopped.
                 world.after(4000 * World.MILLISECOND, this::damage);
+                world.after(Specs.LOAD.toNanos(), this::damage);
               }
 
               private void damage() {
-                struckAt = cluster.version();
+                struckAt = struckAt == 0 ? cluster.version() : struckAt;
                 Cluster.COPIES.forEach(copy -> cluster.copy(copy).rot(0, "123456"));
               }
 
@@ -93,6 +102,7 @@ class NoMoreHistorySimulationTest {
   private static class Gone extends RunSchedule {
     private boolean gone;
     long goneAt;
+    StoreException.Kind failure = StoreException.Kind.COLLECTED;
 
     Gone(long seed) {
       super(seed, false);
@@ -111,8 +121,7 @@ class NoMoreHistorySimulationTest {
                   kept ->
                       (copy, range, after, through, pages) ->
                           gone
-                              ? CompletableFuture.failedFuture(
-                                  new StoreException(StoreException.Kind.COLLECTED, "gone"))
+                              ? CompletableFuture.failedFuture(new StoreException(failure, "gone"))
                               : kept.changes(copy, range, after, through, pages));
         }
       };
