@@ -1,5 +1,6 @@
 package io.ledgerwatch.api;
 
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,9 +10,21 @@ import org.jspecify.annotations.Nullable;
  *     behind, cut off or paused. Its {@link Snapshots} should still open
  * @param local the first commit to the run's tables that it made by itself, and that its history
  *     leaves out because it has no version
+ * @param unfit a setting that it has now, and that keeps commits out of its history; empty if it
+ *     has none
  */
-public record Mishaps(String halt, @Nullable LocalCommit local) {
+public record Mishaps(String halt, @Nullable LocalCommit local, String unfit) {
   public static final Mishaps NONE = new Mishaps("", null);
+
+  /** An older release stored none. */
+  public Mishaps {
+    unfit = Objects.requireNonNullElse(unfit, "");
+  }
+
+  /** Those of a copy whose settings are fit. */
+  public Mishaps(String halt, @Nullable LocalCommit local) {
+    this(halt, local, "");
+  }
 
   /**
    * A commit with no version.

@@ -2,6 +2,7 @@ package io.ledgerwatch.audit;
 
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
+import java.util.Map;
 
 /**
  * Stream ids, and the keys of their receipt slots. A worker's streams differ in their epoch.
@@ -54,5 +55,14 @@ public final class Streams {
 
   public static long ofSlotKey(long key) {
     return Keys.index(key) >>> 16;
+  }
+
+  /** Notes a number for one slot, under its stream. A row beyond the ring is no slot. */
+  public static void putInRing(Map<Long, long[]> rings, long key, long number, int slots) {
+    long stream = ofSlotKey(key);
+    long slot = key - slotKeys(stream).from();
+    if (slot < slots) {
+      rings.computeIfAbsent(stream, none -> new long[slots])[(int) slot] = number;
+    }
   }
 }

@@ -140,7 +140,10 @@ final class MariaStore implements Store {
         on ->
             kind.history() == CopyKind.History.NONE
                 ? HaltedReplica.mishaps(on, database)
-                : new Mishaps(copy.votedOut.halt(on), copy.binlog.localCommit(on, after));
+                : new Mishaps(
+                    copy.votedOut.halt(on),
+                    copy.binlog.localCommit(on, after),
+                    NodeSettings.unfit(on, database).orElse(""));
     return copy.history.call(() -> copy.connections.call(ask));
   }
 

@@ -11,8 +11,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** What one node says of itself, and whether a run can be audited on it. */
 record NodeSettings(String endpoint, Map<String, String> variables, Map<String, String> status) {
@@ -77,11 +79,7 @@ record NodeSettings(String endpoint, Map<String, String> variables, Map<String, 
       throw new IllegalArgumentException(endpoint + " is not MariaDB; MySQL is not supported");
     }
     Release.in(get("version")).ifPresent(release -> release.require(LOWEST, endpoint));
-    List<String> wrong =
-        NEEDED.entrySet().stream()
-            .filter(needed -> !get(needed.getKey()).equals(needed.getValue()))
-            .map(needed -> needed.getKey() + " = " + needed.getValue())
-            .toList();
+    List<String> wrong = amiss(variables).map(name -> name + " = " + NEEDED.get(name)).toList();
     if (!wrong.isEmpty()) {
       throw new IllegalArgumentException(endpoint + " needs " + String.join(", ", wrong));
     }
@@ -117,6 +115,21 @@ record NodeSettings(String endpoint, Map<String, String> variables, Map<String, 
           "%s would leave the database %s out of replication, by its %s; change that, or choose a store.prefix that it lets through"
               .formatted(endpoint, database.quoted(), filter.get()));
     }
+  }
+
+  /** A setting that a node has now, and that keeps the run's commits out of its binlog. */
+  static Optional<String> unfit(Connection connection, Database database) throws SQLException {
+    Map<String, String> now = MariaServer.variables(connection);
+    return Stream.concat(
+            amiss(now).map(name -> name + " = " + now.get(name)),
+            Filters.on(connection, now).excluding(database.name()).stream()
+                .map(filter -> "a " + filter + " that leaves out " + database.quoted()))
+        .findFirst();
+  }
+
+  private static Stream<String> amiss(Map<String, String> variables) {
+    return NEEDED.keySet().stream()
+        .filter(name -> !Objects.equals(NEEDED.get(name), variables.get(name)));
   }
 
   private String get(String name) {

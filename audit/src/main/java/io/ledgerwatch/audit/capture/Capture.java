@@ -74,12 +74,8 @@ public record Capture(List<Rows> rows, List<Changes> changes) {
     Map<Long, long[]> reached = new HashMap<>();
     Rows held = rowsIn(KeyRange.table(Keys.RECEIPTS));
     for (int i = 0; i < held.size(); i++) {
-      long stream = Streams.ofSlotKey(held.keys().get(i));
-      long slot = held.keys().get(i) - Streams.slotKeys(stream).from();
-      if (slot < slots) {
-        reached.computeIfAbsent(stream, none -> new long[slots])[(int) slot] =
-            Receipt.reached(Receipt.read(held.values(), i));
-      }
+      Streams.putInRing(
+          reached, held.keys().get(i), Receipt.reached(Receipt.read(held.values(), i)), slots);
     }
     return reached;
   }

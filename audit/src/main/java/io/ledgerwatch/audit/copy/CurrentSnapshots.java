@@ -39,6 +39,11 @@ record CurrentSnapshots(Store store, String name) {
             });
   }
 
+  /** The copy's own position for one of its snapshots; 0 unless it reads by position. */
+  static long position(Snapshot snapshot) {
+    return snapshot instanceof At at ? at.position : 0;
+  }
+
   private CompletableFuture<Snapshot> open() {
     return store.kind(name).oldReads()
         ? store.newest(name).thenApply(newest -> new At(new Copy.Plain(store, name), newest))

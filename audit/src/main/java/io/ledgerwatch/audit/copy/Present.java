@@ -4,6 +4,7 @@ import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Store;
+import io.ledgerwatch.api.Values;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Streams;
@@ -20,10 +21,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * One snapshot of a copy as it is now, not rolled to any heartbeat.
  *
+ * @param position the copy's own; 0 unless it reads by position
  * @param reached what each slot that has a row has {@link Receipt#reached}
  * @param accounts empty unless they were asked for
  */
-public record Present(Heartbeat heartbeat, Map<Long, Long> reached, List<Rows> accounts) {
+public record Present(
+    Heartbeat heartbeat, long position, Map<Long, Long> reached, List<Rows> accounts) {
+  /** One row of such a snapshot. */
+  public static CompletableFuture<Values> row(Store store, String copy, long key) {
+    return new CurrentSnapshots(store, copy)
+        .look((snapshot, shown) -> WantedRows.keys(key).from(snapshot))
+        .thenApply(Rows::values);
+  }
+
   public static CompletableFuture<Present> read(Store store, String copy, boolean withAccounts) {
     List<Rows> accounts = new ArrayList<>();
     return read(store, copy, withAccounts ? accounts::add : null, accounts);
@@ -74,6 +84,7 @@ public record Present(Heartbeat heartbeat, Map<Long, Long> reached, List<Rows> a
                                     marker ->
                                         new Present(
                                             Heartbeat.read(marker.values(), 0),
+                                            CurrentSnapshots.position(snapshot),
                                             reached(slots),
                                             accounts))));
   }
@@ -81,6 +92,19 @@ public record Present(Heartbeat heartbeat, Map<Long, Long> reached, List<Rows> a
   /** What the slot of a transfer has reached, in a ring of so many slots. */
   public long reached(TransferId id, int slots) {
     return reached.getOrDefault(Streams.slotKey(id.stream(), id.sequence(), slots), 0L);
+  }
+
+  /** The same for each slot of each stream. */
+  public Map<Long, long[]> rings(int slots) {
+    Map<Long, long[]> rings = new HashMap<>();
+    reached.forEach((key, sequence) -> Streams.putInRing(rings, key, sequence, slots));
+    return rings;
+  }
+
+  /** Whether some slot of another snapshot has got further. */
+  public boolean isBehind(Present other) {
+    return other.reached.entrySet().stream()
+        .anyMatch(slot -> slot.getValue() > reached.getOrDefault(slot.getKey(), 0L));
   }
 
   private static Map<Long, Long> reached(Rows slots) {

@@ -96,6 +96,7 @@ public record Evidence(
       }
       addIfAbsent(tree.path("coverage"), "weighed");
       addWhatMarksAGuess(tree);
+      tree.path("filings").forEach(filing -> addWhatWasNotAsked(filing.path("exhibit")));
       if (tree.path("setting") instanceof ObjectNode setting && !setting.has("slots")) {
         setting.put("slots", 0);
       }
@@ -124,6 +125,17 @@ public record Evidence(
       for (JsonNode shown : exhibit.path("copies")) {
         shown.path("receipts").forEach(write -> addIfAbsent(write, "after"));
       }
+    }
+  }
+
+  /**
+   * Nor did they read a row that a step leaves out, or ask what keeps a commit out of a history.
+   */
+  private static void addWhatWasNotAsked(JsonNode exhibit) {
+    switch (exhibit.path("about").asString("")) {
+      case "step" -> addIfAbsent(exhibit, "held");
+      case "branch" -> addIfAbsent(exhibit, "unlisted");
+      default -> addIfAbsent(exhibit.path("mishaps"), "unfit");
     }
   }
 

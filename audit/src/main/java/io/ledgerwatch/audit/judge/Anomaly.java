@@ -38,6 +38,8 @@ public record Anomaly(
     UNPROVEN,
     /** Only reads say that a row is stored wrong, so it is void if that copy's reads are wrong. */
     BY_READS,
+    /** A row that could not be read would show whether the copies differed already. */
+    UNREAD,
     /** The copies differed already, so it has an earlier cause. */
     INHERITED
   }

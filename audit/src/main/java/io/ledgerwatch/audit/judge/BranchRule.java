@@ -21,6 +21,10 @@ public final class BranchRule {
   static List<Anomaly> anomalies(Exhibit.Branch branch) {
     Exhibit.Side own = side(branch);
     Transfer transfer = branch.transfer();
+    Exhibit.Unlisted unlisted = branch.unlisted();
+    if (unlisted != null) {
+      return isApart(branch) ? List.of(unlisted(branch, unlisted)) : List.of();
+    }
     boolean wrote =
         transfer == null
             ? (own.rival() != null || branch.bookkeeping() != null)
@@ -61,6 +65,35 @@ public final class BranchRule {
             named ? remark + " That version is " + branch.copy() + "'s own." : remark));
   }
 
+  /** No other member can have been given a commit that is in no history, so none has lost it. */
+  private static Anomaly unlisted(Exhibit.Branch branch, Exhibit.Unlisted unlisted) {
+    Finding.Lost stranded = branch.stranded();
+    String remark =
+        String.format(
+            Locale.ROOT,
+            "It made commits with no entry in its own history%s. Among them are %s%,d acknowledged transfers that %s %s, which moved %,d in all.",
+            unlisted.setting().isEmpty()
+                ? ""
+                : ", as it has " + Explanation.printable(unlisted.setting()),
+            stranded.exact() ? "" : "at least ",
+            stranded.transfers(),
+            Explanation.names(apart(branch)),
+            apart(branch).size() == 1 ? "lacks" : "lack",
+            stranded.amount());
+    return new Anomaly(
+        Kind.SPLIT_BRAIN,
+        List.of(branch.copy()),
+        branch.sides().stream().map(Exhibit.Side::copy).toList(),
+        Anomaly.Blame.UNPROVEN,
+        null,
+        unlisted.after(),
+        Math.max(unlisted.after() + 1, unlisted.through()),
+        Stream.ofNullable(branch.transfer()).toList(),
+        List.of(),
+        stranded,
+        remark);
+  }
+
   /** Whether some members are on another history than the branch's, and most are not on its own. */
   public static boolean isApart(Exhibit.Branch branch) {
     int apart = apart(branch).size();
@@ -78,16 +111,19 @@ public final class BranchRule {
     return branch.sides().stream()
         .filter(
             other ->
-                (branch.transfer() == null && branch.bookkeeping() == null)
-                    ? other.rival() != null && !other.rival().equals(own.rival())
-                    : !other.holds()
-                        && (own.shows().lacks(other.shows())
-                            || (other.holdsLacking() && !own.holdsLacking())))
+                branch.unlisted() != null
+                    ? !other.equals(own) && !other.holds()
+                    : (branch.transfer() == null && branch.bookkeeping() == null)
+                        ? other.rival() != null && !other.rival().equals(own.rival())
+                        : !other.holds()
+                            && (own.shows().lacks(other.shows())
+                                || (other.holdsLacking() && !own.holdsLacking())))
         .map(Exhibit.Side::copy)
         .toList();
   }
 
-  private static Exhibit.Side side(Exhibit.Branch branch) {
+  /** What the branch's own member shows. */
+  public static Exhibit.Side side(Exhibit.Branch branch) {
     return branch.sides().stream()
         .filter(side -> side.copy().equals(branch.copy()))
         .findFirst()

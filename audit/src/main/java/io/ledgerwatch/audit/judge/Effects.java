@@ -20,6 +20,7 @@ final class Effects {
             : inAGap(setting, cause, effect)
                 || isHalfOfASwap(cause, effect)
                 || ofWrongSlots(setting, cause, effect)
+                || ofDamagedSlots(cause, effect)
                 || ofALeftOutWrite(setting, cause, effect)
                 || (reaches(cause, effect) && ofAnUnlistedCopy(setting, cause, effect)));
   }
@@ -102,6 +103,17 @@ final class Effects {
         && cause.exhibit() instanceof Exhibit.Placement
         && effect.is(Kind.WRONG_READ)
         && !(effect.exhibit() instanceof Exhibit.Listing)
+        && cause.copies().equals(effect.copies());
+  }
+
+  /**
+   * What changed a copy's accounts at rest may have set its slots back too, which reads then show.
+   */
+  private static boolean ofDamagedSlots(Event cause, Event effect) {
+    return (cause.is(Kind.DAMAGED_ROW) || cause.is(Kind.UNDONE_COMMIT))
+        && cause.exhibit() instanceof Exhibit.Row
+        && effect.exhibit() instanceof Exhibit.Reads read
+        && ReadRule.isOfASlot(read.reads())
         && cause.copies().equals(effect.copies());
   }
 

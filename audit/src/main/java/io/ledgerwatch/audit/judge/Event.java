@@ -60,6 +60,7 @@ record Event(
     Lending.apply(judge.setting(), all);
     SlotEffects.apply(judge.setting(), all);
     LossRule.apply(all);
+    LapseRule.apply(all);
     SurvivorRule.apply(all);
     Precedence.apply(all);
     List<Anomaly> causes = all.stream().map(Map.Entry::getKey).toList();

@@ -37,6 +37,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Exhibit.Remains.class, name = "remains"),
   @JsonSubTypes.Type(value = Exhibit.Branch.class, name = "branch"),
   @JsonSubTypes.Type(value = Exhibit.Loss.class, name = "loss"),
+  @JsonSubTypes.Type(value = Exhibit.Lapse.class, name = "lapse"),
   @JsonSubTypes.Type(value = Exhibit.Survivor.class, name = "survivor"),
   @JsonSubTypes.Type(value = Exhibit.Unkept.class, name = "bookkeeping"),
   @JsonSubTypes.Type(value = Exhibit.Disputed.class, name = "dispute")
@@ -80,6 +81,8 @@ public sealed interface Exhibit {
    * @param commit the same, or the copy's own position if no member shows its transfer
    * @param keys the rows to be judged
    * @param changes every change to those rows in the step, and every receipt that names them
+   * @param held what reads gave for the rows {@link #writtenOnlyByPeers}. Null for a borrower,
+   *     whose history leaves a write out only after such a read, and if an older release stored it
    */
   record Step(
       String copy,
@@ -89,8 +92,37 @@ public sealed interface Exhibit {
       List<Long> keys,
       List<Change> changes,
       List<Peer> peers,
-      List<Transfer> logged)
+      List<Transfer> logged,
+      @Nullable List<Change> held)
       implements Exhibit {
+    /** One for which no row has been asked. */
+    public Step(
+        String copy,
+        Grain grain,
+        long position,
+        long commit,
+        List<Long> keys,
+        List<Change> changes,
+        List<Peer> peers,
+        List<Transfer> logged) {
+      this(copy, grain, position, commit, keys, changes, peers, logged, null);
+    }
+
+    /** The same, with the answers that came when those rows were read. */
+    public Step holding(List<Change> rows) {
+      return new Step(copy, grain, position, commit, keys, changes, peers, logged, rows);
+    }
+
+    /** The accounts that another copy wrote in a commit which this one has too, and it did not. */
+    public List<Long> writtenOnlyByPeers() {
+      return peers.stream()
+          .map(peer -> peer.change().key())
+          .filter(key -> Text.isAccount(key) && !changes.isEmpty())
+          .filter(key -> changes.stream().noneMatch(change -> change.key() == key))
+          .distinct()
+          .toList();
+    }
+
     @Override
     public String subject() {
       return "step " + (changes.isEmpty() ? commit : changes.get(0).own()) + " of " + copy;
@@ -99,7 +131,10 @@ public sealed interface Exhibit {
     @Override
     public long fullness() {
       long known = logged.stream().filter(t -> t.outcome() != Outcome.UNKNOWN).count();
-      return (position == commit ? 1L << 32 : 0) + peers.size() + known;
+      return (position == commit ? 1L << 32 : 0)
+          + peers.size()
+          + known
+          + (held == null ? 0 : held.size());
     }
   }
 
@@ -421,6 +456,43 @@ public sealed interface Exhibit {
   }
 
   /**
+   * One member as it is now, against the commits that it had shown.
+   *
+   * @param shownThrough the position through which its history had agreed with another copy's
+   * @param first the log's record of the first transfer that its slots lack
+   * @param position where that transfer was; 0 if it is known only to have been verified
+   * @param startKnown whether it can lack no earlier one
+   * @param reached what that transfer's slot has reached on each member that answered
+   * @param passed a position that it had passed, by its own or by a heartbeat, marker or fence that
+   *     it shows
+   * @param later a committed transfer that it holds, and that came after the first
+   * @param whole whether its balances were read, and follow from the receipts that it holds
+   */
+  record Lapse(
+      String copy,
+      long shownThrough,
+      Transfer first,
+      long position,
+      boolean startKnown,
+      Map<String, Long> reached,
+      long passed,
+      @Nullable Transfer later,
+      Finding.Lost lost,
+      boolean whole)
+      implements Exhibit {
+    @Override
+    public String subject() {
+      return "lapse of " + copy;
+    }
+
+    @Override
+    public long fullness() {
+      long known = (position > 0 && startKnown ? 4L : 0) | (whole ? 2 : 0) | (lost.exact() ? 1 : 0);
+      return known << 60 | lost.transfers() << 8 | reached.size();
+    }
+  }
+
+  /**
    * A copy's balances after a {@link Loss}, against the transfers that its slots have kept.
    *
    * @param expected the weighted sum of the balances that those transfers leave
@@ -550,6 +622,7 @@ public sealed interface Exhibit {
    * @param missed a heartbeat that the member lacks, and that had been acknowledged before one of
    *     its writes was sent
    * @param wentOn whether it took another write after it had been seen apart from the others
+   * @param unlisted null unless its own history leaves that write out
    */
   record Branch(
       String copy,
@@ -563,8 +636,27 @@ public sealed interface Exhibit {
       long lacked,
       @Nullable Transfer lacking,
       @Nullable Heartbeat missed,
-      boolean wentOn)
+      boolean wentOn,
+      @Nullable Unlisted unlisted)
       implements Exhibit {
+    /** The same, of a write that the member's history leaves out. */
+    public Branch with(Unlisted why) {
+      return new Branch(
+          copy,
+          members,
+          after,
+          own,
+          transfer,
+          bookkeeping,
+          sides,
+          stranded,
+          lacked,
+          lacking,
+          missed,
+          wentOn,
+          why);
+    }
+
     @Override
     public String subject() {
       return "branch of " + copy;
@@ -579,6 +671,15 @@ public sealed interface Exhibit {
           | (stranded.exact() ? 1 : 0);
     }
   }
+
+  /**
+   * A member has committed something with no entry in its history.
+   *
+   * @param setting the one that keeps commits out, if the member tells of any
+   * @param after the position through which its history had agreed with another copy's
+   * @param through a position that the other members have reached since
+   */
+  record Unlisted(String setting, long after, long through) {}
 
   /**
    * One snapshot of a member, as far as it bears on a {@link Branch}.

@@ -45,6 +45,8 @@ public final class Judge {
       return BranchRule.anomalies(branch);
     } else if (exhibit instanceof Exhibit.Unkept unkept) {
       return BookkeepingRule.anomalies(setting, unkept);
+    } else if (exhibit instanceof Exhibit.Lapse lapse) {
+      return LapseRule.anomalies(setting, lapse);
     } else if (exhibit instanceof Exhibit.Survivor survivor) {
       return SurvivorRule.anomalies(survivor);
     } else if (exhibit instanceof Exhibit.Loss loss) {

@@ -69,6 +69,7 @@ final class PlacementRule {
         setting.listsCommits() || transfer.version() == 0 || transfer.version() >= place.position();
     for (Shown shown : exhibit.copies()) {
       if (shown.receipts().isEmpty()
+          && !hadItAlready(shown)
           && (due || Lending.showsLenderToLack(setting, exhibit, shown.copy()))) {
         blame(
             Kind.MISSING_COMMIT,
@@ -92,6 +93,13 @@ final class PlacementRule {
         });
     judgeNumbers(sound, right.getKey(), place.slot().own());
     return anomalies;
+  }
+
+  /** A copy that is loaded again shows a receipt anew, which says nothing against the others. */
+  private boolean hadItAlready(Shown shown) {
+    return shown.rows().stream()
+        .anyMatch(
+            row -> Receipt.reached(Text.receipt(row.key(), row.after())) > transfer.sequence());
   }
 
   /** A settlement is only what one copy's slot said, and that copy may have skipped the commit. */
@@ -235,7 +243,7 @@ final class PlacementRule {
                         shown.rows().stream(), shown.receipts().stream().map(Write::slot)))
             .toList();
     return exhibit.copies().stream()
-        .filter(shown -> shown.receipts().isEmpty())
+        .filter(shown -> shown.numbered() && shown.receipts().isEmpty())
         .flatMap(shown -> shown.rows().stream())
         .anyMatch(
             held ->
@@ -270,8 +278,6 @@ final class PlacementRule {
     if (own == null) {
       return new Finding.Account(key, null, actual);
     }
-    // A copy that lacks the commit is left with what the commit replaced on the others.
-    actual.putIfAbsent(blamed.copy(), own.before());
     long right = Text.balance(owed ? own.after() : own.before());
     // Other transfers belong at that version, so this one's own write does not show it to be right.
     boolean unknown =

@@ -69,6 +69,11 @@ final class Precedence {
             entry ->
                 isSplit(entry.getKey()) && entry.getValue().exhibit() instanceof Exhibit.Remains)) {
       all.removeAll(losses);
+      // A commit that has a label says more than one that is only known to be in no history.
+      all.removeIf(
+          entry ->
+              entry.getValue().exhibit() instanceof Exhibit.Branch branch
+                  && branch.unlisted() != null);
     }
   }
 

@@ -42,9 +42,13 @@ final class ReadRule {
             List.of(),
             accounts,
             null,
-            reads.rows().stream().anyMatch(row -> row.holds() && Text.isSlot(row.key()))
+            isOfASlot(reads)
                 ? "The read was wrong, or else the slot was damaged and then written again."
                 : ""));
+  }
+
+  static boolean isOfASlot(WrongReads reads) {
+    return reads.rows().stream().anyMatch(row -> row.holds() && Text.isSlot(row.key()));
   }
 
   /** Tests for what was worked out from the reads of a copy that is shown to misread. */

@@ -28,8 +28,17 @@ import org.jspecify.annotations.Nullable;
 final class StepRule {
   private StepRule() {}
 
-  /** One row over the whole step. */
-  private record Net(long key, List<Change> changes, long receipted) {
+  /**
+   * One row over the whole step.
+   *
+   * @param held a read of it, if the step lists no change
+   */
+  private record Net(long key, List<Change> changes, List<Change> held, long receipted) {
+    /** What is known of the row on this copy. */
+    List<Change> seen() {
+      return changes.isEmpty() ? held : changes;
+    }
+
     long moved() {
       return changes.stream()
           .mapToLong(c -> Text.balance(c.after()) - Text.balance(c.before()))
@@ -37,7 +46,7 @@ final class StepRule {
     }
 
     @Nullable String left() {
-      return changes.get(changes.size() - 1).after();
+      return seen().get(seen().size() - 1).after();
     }
   }
 
@@ -56,7 +65,10 @@ final class StepRule {
             .map(
                 key ->
                     new Net(
-                        key, byKey.getOrDefault(key, List.of()), receipted.getOrDefault(key, 0L)))
+                        key,
+                        byKey.getOrDefault(key, List.of()),
+                        held(step, key),
+                        receipted.getOrDefault(key, 0L)))
             .filter(
                 net ->
                     isMalformed(bank, net)
@@ -121,7 +133,9 @@ final class StepRule {
     Anomaly.Blame blame =
         inherited
             ? Anomaly.Blame.INHERITED
-            : step.grain() == Grain.POSITION ? Anomaly.Blame.OWN : Anomaly.Blame.UNPROVEN;
+            : wrong.stream().allMatch(net -> isUnread(step, net))
+                ? Anomaly.Blame.UNREAD
+                : step.grain() == Grain.POSITION ? Anomaly.Blame.OWN : Anomaly.Blame.UNPROVEN;
     return List.of(
         Anomaly.at(
             kind,
@@ -181,9 +195,24 @@ final class StepRule {
     return stray ? Kind.STRAY_WRITE : Kind.WRONG_AMOUNT;
   }
 
-  /** Whether another copy wrote the same value over a different one. */
+  private static List<Change> held(Step step, long key) {
+    return Stream.ofNullable(step.held())
+        .flatMap(List::stream)
+        .filter(row -> row.key() == key)
+        .toList();
+  }
+
+  /** Whether the copy did not answer for a row that it may have had no need to write. */
+  private static boolean isUnread(Step step, Net net) {
+    return step.held() != null && net.held.isEmpty() && step.writtenOnlyByPeers().contains(net.key);
+  }
+
+  /**
+   * Whether another copy wrote the same value over a different one. A history may leave out a write
+   * of the value that the row has already.
+   */
   private static boolean isInherited(Net net, List<Peer> peers) {
-    return !net.changes.isEmpty()
+    return !net.seen().isEmpty()
         && peers.stream()
             .map(Peer::change)
             .anyMatch(
@@ -202,9 +231,9 @@ final class StepRule {
             .toList();
     Map<String, @Nullable String> actual = new LinkedHashMap<>();
     List<Change> known =
-        net.changes.isEmpty() ? peers.stream().map(Peer::change).toList() : net.changes;
-    if (!known.isEmpty()) {
-      actual.put(step.copy(), net.changes.isEmpty() ? known.get(0).before() : net.left());
+        net.seen().isEmpty() ? peers.stream().map(Peer::change).toList() : net.seen();
+    if (!known.isEmpty() && !isUnread(step, net)) {
+      actual.put(step.copy(), net.seen().isEmpty() ? known.get(0).before() : net.left());
     }
     peers.forEach(peer -> actual.put(peer.copy(), peer.change().after()));
     long was = known.isEmpty() ? Decimal.MALFORMED : Text.balance(known.get(0).before());

@@ -48,9 +48,10 @@ final class Writeup {
             .mapToLong(event -> event.anomaly().goodThrough())
             .filter(after -> after < anomaly.goodThrough())
             .min();
+    boolean unread = anomaly.blame() == Anomaly.Blame.UNREAD;
     boolean named =
         !mayBeInnocent
-            && (!cause.isInherited()
+            && (!(cause.isInherited() || unread)
                 || (uncovered.isEmpty() && damagedAfter.isEmpty())
                 || cause.showsASwap(setting));
     Long commit = named ? anomaly.commit() : null;
@@ -72,7 +73,8 @@ final class Writeup {
             : mayBeInnocent
                 ? "The transfer may have read a balance that was already wrong on %s, so it is not named as the cause."
                     .formatted(Explanation.names(unexamined))
-                : "The copies differed before that commit, so it is not named as the cause.";
+                : "The copies %s before that commit, so it is not named as the cause."
+                    .formatted(unread ? "may have differed" : "differed");
     // A commit that the first member has not shown is known only to follow a heartbeat.
     boolean unbounded = !anomaly.isPlaced() && isUnseenOn(setting.copies().get(0), entry);
     long beforeASwap =

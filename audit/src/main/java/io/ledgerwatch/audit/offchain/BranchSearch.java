@@ -80,7 +80,8 @@ public record BranchSearch(
             copy ->
                 !stranded(copy).isEmpty()
                     || ownHeartbeat(copy).isPresent()
-                    || (!doubted.isEmpty() && isBehindMost(copy)))
+                    || (!doubted.isEmpty() && isBehindMost(copy))
+                    || mayHaveForkedAlone(copy))
         .filter(copy -> !skipped(copy))
         .toList();
   }
@@ -97,7 +98,8 @@ public record BranchSearch(
   /**
    * What there is to see of a suspect.
    *
-   * @param earlier its tail when it was first seen apart from the others
+   * @param earlier its tail when it was first seen apart from the others. That counts only if it
+   *     had the same write then: others that lag by a moment lack another one each time
    */
   public Exhibit.Branch exhibit(
       String copy, HistoryTail tail, Optional<HistoryTail> earlier, Timeline timeline) {
@@ -158,15 +160,17 @@ public record BranchSearch(
                                 tail.afterItsHeartbeats(Set.of(row.getKey()), shared).isPresent())
                         .flatMap(row -> timeline.missedBy(own.heartbeat(), row.getValue()).stream())
                         .findFirst());
-    return new Exhibit.Branch(
-        copy,
-        members,
-        timeline.lastShared(parted),
+    long began =
         first
             .map(position::applyAsLong)
             .or(() -> beat.map(Map.Entry::getKey))
             .or(() -> bookkeeping.map(Exhibit.Change::own))
-            .orElse(0L),
+            .orElse(0L);
+    return new Exhibit.Branch(
+        copy,
+        members,
+        timeline.lastShared(parted),
+        began,
         first.map(log::transfer).orElse(null),
         bookkeeping.orElse(null),
         sides,
@@ -184,7 +188,10 @@ public record BranchSearch(
                     .filter(at -> at >= shared)
                     .orElse(Long.MAX_VALUE)
             || (bookkeeping.isEmpty()
-                && earlier.filter(then -> tail.end() > then.end()).isPresent()));
+                && earlier
+                    .filter(then -> then.end() >= began && tail.end() > then.end())
+                    .isPresent()),
+        null);
   }
 
   /**
@@ -209,6 +216,16 @@ public record BranchSearch(
                     Collectors.summarizingLong(Unverified.Logged::position)));
     return Objects.requireNonNull(positions.get(true)).getMax()
         > Objects.requireNonNull(positions.get(false)).getMin();
+  }
+
+  /**
+   * Whether no history has a heartbeat that was acknowledged, and this one ends before the rest.
+   */
+  private boolean mayHaveForkedAlone(String copy) {
+    return fork != null
+        && beats.keySet().stream()
+            .noneMatch(one -> heartbeats(one).containsValue(fork.acknowledged()))
+        && most(other -> heartbeats(other).size() > heartbeats(copy).size());
   }
 
   /** If not, a heartbeat that it lacks may be one that the whole store has lost. */

@@ -7,6 +7,7 @@ import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.capture.Capture;
+import io.ledgerwatch.audit.judge.Anomaly;
 import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.audit.judge.Judge;
 import io.ledgerwatch.audit.judge.Text;
@@ -46,24 +47,35 @@ public record HistoryTail(List<Exhibit.Change> changes) {
 
   /**
    * The first commits that are wrong in themselves. A wrong amount is not one of them: with no
-   * other copy to compare, it may only have replaced a damaged row.
+   * other copy to compare, it may only have replaced a damaged row. Nor is a leg that is left out
+   * and whose account is right now, which a damaged row may have had no need of.
    *
    * @param position gives the members' position for one of the copy's own
+   * @param wrong the accounts that do not follow from the copy's slots now
    */
-  public List<Exhibit.Step> wrongSteps(Judge judge, String copy, LongUnaryOperator position) {
+  public List<Exhibit.Step> wrongSteps(
+      Judge judge, String copy, LongUnaryOperator position, List<Exhibit.Balance> wrong) {
     return changes.stream()
         .collect(Collectors.groupingBy(Exhibit.Change::own, TreeMap::new, Collectors.toList()))
         .entrySet()
         .stream()
         .map(at -> step(copy, position.applyAsLong(at.getKey()), at.getKey(), at.getValue()))
-        .filter(
-            step -> judge.anomalies(step).stream().anyMatch(one -> one.kind() != Kind.WRONG_AMOUNT))
+        .filter(step -> judge.anomalies(step).stream().anyMatch(one -> stands(one, wrong)))
         .limit(MAX_STEPS)
         .map(step -> step.changes().size() <= MAX_KEYS ? step : shortened(judge, step))
         .toList();
   }
 
-  long end() {
+  private static boolean stands(Anomaly anomaly, List<Exhibit.Balance> wrong) {
+    boolean lacksALeg = anomaly.kind() == Kind.MISSING_LEG && !anomaly.transfers().isEmpty();
+    return lacksALeg
+        ? anomaly.accounts().stream()
+            .anyMatch(account -> wrong.stream().anyMatch(row -> row.key() == account.account()))
+        : anomaly.kind() != Kind.WRONG_AMOUNT;
+  }
+
+  /** Its last position; 0 if it is empty. */
+  public long end() {
     return changes.isEmpty() ? 0 : changes.get(changes.size() - 1).own();
   }
 
@@ -80,6 +92,14 @@ public record HistoryTail(List<Exhibit.Change> changes) {
       transfer(change).ifPresent(one -> positions.putIfAbsent(TransferId.of(one), change.own()));
     }
     return positions;
+  }
+
+  /** Whether its first heartbeat, if it has any, replaced this one. */
+  public boolean goesOnFrom(Heartbeat heartbeat) {
+    return changes.stream()
+        .filter(change -> change.key() == Heartbeat.KEY)
+        .limit(1)
+        .allMatch(first -> heartbeat.equals(Text.heartbeat(first.before())));
   }
 
   /** Each heartbeat that it wrote, by position. */

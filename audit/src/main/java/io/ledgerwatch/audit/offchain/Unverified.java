@@ -175,6 +175,11 @@ public final class Unverified {
     return all().filter(one -> isIn(copy, one)).map(this::transfer);
   }
 
+  /** Those that a copy has, and that the log has as committed. */
+  public Stream<Transfer> committedOn(Present copy) {
+    return keptBy(copy).filter(one -> one.outcome() == Outcome.COMMITTED);
+  }
+
   Transfer transfer(Logged one) {
     Receipt intent = intents.draw(one.id.stream(), one.id.sequence());
     Outcome outcome =

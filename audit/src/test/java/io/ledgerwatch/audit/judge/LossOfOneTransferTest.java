@@ -5,14 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Finding;
+import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The transfer at version 181 is in no copy's slot, and no heartbeat went with it. */
 class LossOfOneTransferTest {
@@ -39,6 +43,58 @@ class LossOfOneTransferTest {
             List.of(
                 shown("a", true), shown("b", false), shown("c", true), shown("follower", false)));
     assertThat(entries(LOSS, placement)).containsExactly("lost-history-181-a-b-c-follower");
+  }
+
+  /**
+   * The feeds of b and the follower delivered the transfer before a restore. The others' delivered
+   * the next transfer or heartbeat, which took its version afterwards.
+   */
+  @ParameterizedTest
+  @CsvSource({"true, 190", "true, 0", "false, 190", "false, 0"})
+  void aVersionThatIsUsedAgainAfterARestoreIsNoSecondEntry(boolean byATransfer, long heartbeatAt) {
+    Transfer next = new Transfer(0, 0, 7, 8, 5, Outcome.COMMITTED, 181, false);
+    List<String> early = List.of("b", "follower");
+    List<Exhibit> all = new ArrayList<>(List.of(LOSS, placed(TOLD, early, early, heartbeatAt)));
+    if (byATransfer) {
+      all.add(placed(next, List.of("a", "c"), early, heartbeatAt));
+    } else {
+      Exhibit.Change beat = new Exhibit.Change(181, Heartbeat.KEY, null, "9 9 180");
+      List<Exhibit.Peer> peers = List.of(new Exhibit.Peer("a", beat), new Exhibit.Peer("c", beat));
+      for (String copy : early) {
+        all.add(
+            new Exhibit.Step(
+                copy,
+                Exhibit.Grain.POSITION,
+                181,
+                181,
+                List.of(Heartbeat.KEY),
+                List.of(),
+                peers,
+                List.of()));
+      }
+    }
+    assertThat(entries(all.toArray(Exhibit[]::new)))
+        .containsExactly("lost-history-181-a-b-c-follower");
+  }
+
+  private static Exhibit placed(
+      Transfer transfer, List<String> on, List<String> early, long heartbeatAt) {
+    long key = Streams.slotKey(transfer.stream(), 0, 64);
+    Exhibit.Write write =
+        new Exhibit.Write(181, 181, new Exhibit.Change(181, key, null, transfer.receipt().text()));
+    return new Exhibit.Placement(
+        TransferId.of(transfer),
+        transfer,
+        ALL.stream()
+            .map(
+                copy ->
+                    new Exhibit.Shown(
+                        copy,
+                        true,
+                        early.contains(copy) ? heartbeatAt : 190,
+                        on.contains(copy) ? List.of(write) : List.of(),
+                        List.of()))
+            .toList());
   }
 
   @Test

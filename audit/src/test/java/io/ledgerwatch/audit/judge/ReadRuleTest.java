@@ -7,12 +7,14 @@ import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Explanation;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Heartbeat;
+import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.WrongReads;
 import io.ledgerwatch.audit.WrongReads.How;
 import io.ledgerwatch.audit.WrongReads.Row;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -71,6 +73,25 @@ class ReadRuleTest {
     assertThat(findings(byReads, late, reads("c", 10, 1, null)))
         .extracting(Finding::kind)
         .contains("renumbered");
+  }
+
+  @Test
+  void aStaleSlotOnACopyThatIsDamagedAtRestIsNoEntryOfItsOwn() {
+    Row slot = new Row(How.ACKNOWLEDGEMENT, Streams.slotKey(1, 0, 64), 0, "0 3 4 5", "64 1 2 5");
+    Exhibit damaged =
+        new Exhibit.Row(
+            "b",
+            1,
+            List.of(
+                new Exhibit.Observation(Exhibit.Source.CHECKED, "b", 40, true, "100"),
+                new Exhibit.Observation(Exhibit.Source.BEFORE, "b", 70, true, "90")));
+    Function<String, Exhibit> stale =
+        copy -> new Exhibit.Reads(new WrongReads(copy, 1, 0, List.of(slot)), 49, 50, 50L);
+
+    assertThat(findings(damaged, stale.apply("b")))
+        .extracting(Finding::kind)
+        .containsExactly("damaged-row");
+    assertThat(findings(damaged, stale.apply("a"))).hasSize(2);
   }
 
   @Test

@@ -24,6 +24,7 @@ class UndoneTransfersTest {
   private static final Present COPY =
       new Present(
           Heartbeat.NONE,
+          0,
           Map.of(Streams.slotKey(1, 0, 2), 9L, Streams.slotKey(1, 1, 2), 10L),
           List.of());
 

@@ -5,8 +5,12 @@ import static org.awaitility.Awaitility.await;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -95,6 +99,29 @@ class GaleraOffChainIT {
       String before = binlog(3).split("\tGTID " + gtid + " ", -1)[0];
       assertThat(before.substring(before.lastIndexOf("\tGTID ")))
           .startsWith("\tGTID 1-1-" + violation.get("good_through").asString() + " ");
+    }
+  }
+
+  @Test
+  void aNodeThatComesBackWithAFilterIsBlamedForTheTransfersThatItKeepsToItself() throws Exception {
+    try (Run run = Run.light(dir, "mariadb.toml", "duration=2m", "--keep-store")) {
+      run.awaitLoad();
+      List<String> command = new ArrayList<>(Run.texts(run.member(3).get("command")));
+      command.add("--binlog-ignore-db=ledgerwatch");
+      run.stop(3);
+      try (Program unused = new Program(dir, Map.of(), command)) {
+        JsonNode violation = run.awaitOnlyViolation();
+        assertThat(violation.get("kind").asString()).isEqualTo("split-brain");
+        assertThat(Run.texts(violation.get("copies"))).containsExactly("replica-2");
+        assertThat(violation.get("summary").asString()).contains("binlog_ignore_db");
+
+        String receipts = "SELECT id, body FROM ledgerwatch.receipt WHERE body NOT LIKE '% 0'";
+        Set<String> own = new HashSet<>(sql(3, receipts).lines().toList());
+        sql(1, receipts).lines().forEach(own::remove);
+        int unanswered = run.report().at("/transfers/unanswered").asInt();
+        assertThat(violation.at("/lost/transfers").asInt())
+            .isBetween(own.size() - unanswered, own.size());
+      }
     }
   }
 

@@ -284,6 +284,13 @@ public final class Windows {
         window -> window.snapshots.containsKey(copy) && window.snapshots.size() >= witnesses);
   }
 
+  /** The last window through which a copy's history has agreed with another's, and none failed. */
+  public Window lastAgreed(String copy) {
+    return reach(
+        window -> window.failure == null,
+        window -> window.readOn().contains(copy) && window.readOn().size() > 1);
+  }
+
   /** The last window up to which every window is as asked. */
   Window reach(Predicate<Window> passes, Predicate<Window> counts) {
     Window reached = verified();

@@ -8,7 +8,6 @@ import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.copy.Present;
 import io.ledgerwatch.audit.judge.BranchRule;
 import io.ledgerwatch.audit.judge.Exhibit;
-import io.ledgerwatch.audit.judge.Filing;
 import io.ledgerwatch.audit.offchain.BranchSearch;
 import io.ledgerwatch.audit.offchain.HistoryTail;
 import io.ledgerwatch.harness.Futures;
@@ -22,13 +21,13 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +49,7 @@ final class BranchExaminer {
   /** Each suspect's tail when it was first seen apart from the others. */
   private final Map<String, HistoryTail> firstSeen = new HashMap<>();
 
+  private final Set<String> unlistedOnce = new HashSet<>();
   private final Map<String, Stall> stalls = new HashMap<>();
 
   /** The heartbeats that this leader has sent of late, the latest last. */
@@ -63,11 +63,7 @@ final class BranchExaminer {
   BranchExaminer(CopySource source) {
     this.source = source;
     windows = source.audit().windows();
-    // A follower that Ledgerwatch feeds acknowledges nothing.
-    members =
-        source.auditors().layout().members().stream()
-            .filter(copy -> !source.keeper().judge().setting().isStreamFed(copy))
-            .toList();
+    members = source.writers();
   }
 
   /** Whether the last look found no suspect, or blamed each with the log closed. */
@@ -111,8 +107,7 @@ final class BranchExaminer {
     Map<Long, Long> doubted = doubted();
     Instant since = source.keeper().now();
     CompletableFuture<Map<String, HistoryTail>> beats =
-        each(
-            members,
+        source.ofEachWriter(
             copy ->
                 source
                     .tail(
@@ -121,7 +116,8 @@ final class BranchExaminer {
                         List.of(Heartbeat.KEY),
                         verified.own(copy))
                     .thenApply(Optional::of));
-    return each(members, copy -> source.present(copy, false))
+    return source
+        .ofEachWriter(copy -> source.present(copy, false))
         .thenCompose(
             present ->
                 source
@@ -163,16 +159,8 @@ final class BranchExaminer {
     if (source.hasFound(Kind.MISSING_COMMIT)) {
       facts.part(Markers.NONE).byKey().keySet().forEach(key -> doubted.put(key, 0L));
     }
-    unkept().ifPresent(write -> doubted.put(write.key(), write.after()));
+    source.unkept().ifPresent(write -> doubted.put(write.key(), write.after()));
     return doubted;
-  }
-
-  private Optional<Exhibit.Unkept> unkept() {
-    return source.keeper().facts().filings().stream()
-        .map(Filing::exhibit)
-        .filter(Exhibit.Unkept.class::isInstance)
-        .map(Exhibit.Unkept.class::cast)
-        .findFirst();
   }
 
   /** With no row history, it is that of the rows which can show what a member did alone. */
@@ -183,7 +171,7 @@ final class BranchExaminer {
         KeyRange.ALL,
         Stream.of(
                 Stream.of(Heartbeat.KEY),
-                unkept().stream().map(Exhibit.Unkept::key),
+                source.unkept().stream().map(Exhibit.Unkept::key),
                 search.slotsOfStranded(copy).limit(MAX_ROWS),
                 markers.sorted().limit(MAX_ROWS))
             .flatMap(some -> some)
@@ -208,37 +196,40 @@ final class BranchExaminer {
   private CompletableFuture<Boolean> examine(
       BranchSearch search, String copy, Window verified, boolean exact, Instant since) {
     return tail(search, copy, verified.own(copy))
-        .thenApply(
+        .thenCompose(
             tail -> {
               Exhibit.Branch branch =
                   search.exhibit(
                       copy, tail, Optional.ofNullable(firstSeen.get(copy)), new Known(exact));
-              if (search.followsTheOthers(tail, branch.own())) {
-                return true;
-              }
-              if (BranchRule.isApart(branch) && !tail.equals(HistoryTail.NONE)) {
-                firstSeen.putIfAbsent(copy, tail);
-              }
-              source.keeper().file(List.of(branch), Check.LEDGER, since, STEPS);
-              boolean split = !source.keeper().judge().anomalies(branch).isEmpty();
-              awaitsAMember =
-                  split && !BranchRule.isOutvoted(branch) && branch.sides().size() < members.size();
-              return split;
+              return new UnlistedCommits(source)
+                  .of(branch, tail, verified)
+                  .thenApply(
+                      unlisted -> {
+                        // It may have given that write up between the two readings.
+                        if (unlisted.isPresent()) {
+                          return !unlistedOnce.add(copy)
+                              && file(branch.with(unlisted.get()), since);
+                        }
+                        unlistedOnce.remove(copy);
+                        if (search.followsTheOthers(tail, branch.own())) {
+                          return true;
+                        }
+                        if (BranchRule.isApart(branch) && !tail.equals(HistoryTail.NONE)) {
+                          firstSeen.merge(
+                              copy, tail, (then, now) -> then.end() < branch.own() ? now : then);
+                        }
+                        return file(branch, since);
+                      });
             });
   }
 
-  private static <T> CompletableFuture<Map<String, T>> each(
-      List<String> copies, Function<String, CompletableFuture<Optional<T>>> ask) {
-    return Futures.all(copies.stream().map(ask).toList())
-        .thenApply(
-            answers -> {
-              Map<String, T> found = new LinkedHashMap<>();
-              for (int i = 0; i < copies.size(); i++) {
-                String copy = copies.get(i);
-                answers.get(i).ifPresent(answer -> found.put(copy, answer));
-              }
-              return found;
-            });
+  /** Says whether it shows a split. */
+  private boolean file(Exhibit.Branch branch, Instant since) {
+    source.keeper().file(List.of(branch), Check.LEDGER, since, STEPS);
+    boolean split = !source.keeper().judge().anomalies(branch).isEmpty();
+    awaitsAMember =
+        split && !BranchRule.isOutvoted(branch) && branch.sides().size() < members.size();
+    return split;
   }
 
   private final class Known implements BranchSearch.Timeline {

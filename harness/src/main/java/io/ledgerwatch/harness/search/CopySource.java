@@ -5,13 +5,17 @@ import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Mishaps;
 import io.ledgerwatch.api.Store;
+import io.ledgerwatch.api.Values;
 import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.Explanation;
 import io.ledgerwatch.audit.Kind;
 import io.ledgerwatch.audit.Ledger;
 import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.capture.Tallier;
 import io.ledgerwatch.audit.copy.Present;
+import io.ledgerwatch.audit.judge.Exhibit;
+import io.ledgerwatch.audit.judge.Filing;
 import io.ledgerwatch.audit.offchain.HistoryTail;
 import io.ledgerwatch.audit.offchain.Unverified;
 import io.ledgerwatch.harness.Futures;
@@ -23,7 +27,9 @@ import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Progress;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -53,6 +59,38 @@ record CopySource(
     return keeper.judge().setting().bank();
   }
 
+  /** The members that can acknowledge a write, which one that Ledgerwatch feeds cannot. */
+  List<String> writers() {
+    return auditors.layout().members().stream()
+        .filter(copy -> !keeper.judge().setting().isStreamFed(copy))
+        .toList();
+  }
+
+  /** The answers that those members give, in their order. */
+  <T> CompletableFuture<Map<String, T>> ofEachWriter(
+      Function<String, CompletableFuture<Optional<T>>> ask) {
+    List<String> copies = writers();
+    return Futures.all(copies.stream().map(ask).toList())
+        .thenApply(
+            answers -> {
+              Map<String, T> found = new LinkedHashMap<>();
+              for (int i = 0; i < copies.size(); i++) {
+                String copy = copies.get(i);
+                answers.get(i).ifPresent(answer -> found.put(copy, answer));
+              }
+              return found;
+            });
+  }
+
+  /** A marker or a fence that was acknowledged, and then not found. */
+  Optional<Exhibit.Unkept> unkept() {
+    return keeper.facts().filings().stream()
+        .map(Filing::exhibit)
+        .filter(Exhibit.Unkept.class::isInstance)
+        .map(Exhibit.Unkept.class::cast)
+        .findFirst();
+  }
+
   boolean hasFound(Kind kind) {
     return keeper.facts().filings().stream()
         .flatMap(filing -> keeper.judge().anomalies(filing.exhibit()).stream())
@@ -60,7 +98,29 @@ record CopySource(
   }
 
   CompletableFuture<Optional<Mishaps>> mishaps(String copy, long after) {
-    return auditors.patience().within(audit.scope(), QUICK, store.mishaps(copy, after));
+    return auditors
+        .patience()
+        .within(audit.scope(), QUICK, store.mishaps(copy, after))
+        .thenApply(
+            told -> {
+              told.map(Mishaps::unfit)
+                  .filter(why -> !why.isEmpty())
+                  .ifPresent(why -> note(copy, why));
+              return told;
+            });
+  }
+
+  private void note(String copy, String unfit) {
+    String sentence =
+        "The history of %s was not whole once it had %s."
+            .formatted(copy, Explanation.printable(unfit));
+    if (!keeper.facts().skipped().contains(sentence)) {
+      keeper.skipped(sentence);
+    }
+  }
+
+  CompletableFuture<Optional<Values>> row(String copy, long key) {
+    return auditors.patience().within(audit.scope(), QUICK, Present.row(store, copy, key));
   }
 
   CompletableFuture<Optional<Present>> present(String copy, boolean withAccounts) {
@@ -102,16 +162,22 @@ record CopySource(
   }
 
   private CompletableFuture<HistoryTail> read(String copy, KeyRange range, long after) {
+    return history(copy, range, after).thenApply(answer -> answer.orElse(HistoryTail.NONE));
+  }
+
+  /** A copy's history from a position to its end, if it serves all of that. */
+  CompletableFuture<Optional<HistoryTail>> history(String copy, KeyRange range, long after) {
     CompletableFuture<HistoryTail> tail =
         auditors
             .newest(copy)
             .thenCompose(
-                newest -> auditors.read(Piece.history(copy, range, after, Math.max(after, newest))))
-            .thenApplyAsync(HistoryTail::of, slowWork);
-    return auditors
-        .patience()
-        .within(audit.scope(), QUICK, tail)
-        .thenApply(answer -> answer.orElse(HistoryTail.NONE));
+                newest ->
+                    newest < after
+                        ? CompletableFuture.completedFuture(null)
+                        : auditors
+                            .read(Piece.history(copy, range, after, newest))
+                            .thenApplyAsync(HistoryTail::of, slowWork));
+    return auditors.patience().within(audit.scope(), QUICK, tail);
   }
 
   /** The slots of a verified snapshot, from the first copy that gives them; this one is last. */

@@ -9,6 +9,8 @@ import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.audit.judge.Exhibit.Change;
 import io.ledgerwatch.audit.judge.Exhibit.Placement;
 import io.ledgerwatch.audit.judge.Exhibit.Shown;
+import io.ledgerwatch.audit.judge.Exhibit.Step;
+import io.ledgerwatch.audit.judge.Text;
 import io.ledgerwatch.audit.search.RowSearch;
 import io.ledgerwatch.audit.search.WindowSearch;
 import io.ledgerwatch.harness.Futures;
@@ -18,23 +20,56 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.LongUnaryOperator;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /**
- * Reads what a copy held where it lacks a transfer. A member that tests conditions by itself, as
- * etcd's do, refuses the transfer if those rows were wrong already, and the cause is then earlier.
+ * Reads what a copy held where its history lacks a write that another's has. That alone does not
+ * show the write to be missing. A binlog leaves out one that changes nothing, a member of etcd
+ * refuses a transfer whose rows were wrong already, and a follower that is loaded again shows
+ * receipts that the others have had for long.
+ *
+ * <p>A borrower is not read: its past rows are worked out from the lender's.
+ *
+ * @param unanswered is run if an exhibit has to wait for a row, so that the search is made again
  */
 record HeldRows(
     Loop loop,
     Auditors auditors,
     Executor slowWork,
     WindowSearch search,
-    ToLongFunction<String> start) {
+    ToLongFunction<String> start,
+    Runnable unanswered) {
   private static final Duration LIMIT = Duration.ofMillis(1500);
 
+  /** A read that is rolled back also waits for some heartbeats. */
+  private static final Duration ROLLED_BACK_LIMIT = Duration.ofSeconds(4);
+
   CompletableFuture<List<Exhibit>> add(List<Exhibit> exhibits) {
-    return Placements.each(exhibits, this::add);
+    return Futures.all(exhibits.stream().map(this::add).toList());
+  }
+
+  private CompletableFuture<Exhibit> add(Exhibit exhibit) {
+    if (exhibit instanceof Placement placement) {
+      return add(placement);
+    }
+    return exhibit instanceof Step step ? add(step) : completedFuture(exhibit);
+  }
+
+  private CompletableFuture<Exhibit> add(Step step) {
+    List<Long> keys = step.writtenOnlyByPeers();
+    if (keys.isEmpty() || !auditors.layout().hasOwnSlots(step.copy())) {
+      return completedFuture(step);
+    }
+    return read(step.copy(), keys, key -> step.changes().get(0).own())
+        .thenApply(
+            rows -> {
+              if (rows.size() < keys.size()) {
+                unanswered.run();
+              }
+              return step.holding(rows);
+            });
   }
 
   private CompletableFuture<Exhibit> add(Placement placement) {
@@ -48,25 +83,55 @@ record HeldRows(
             .distinct()
             .toList();
     return Futures.all(placement.copies().stream().map(one -> add(placement, one, keys)).toList())
-        .thenApply(copies -> new Placement(placement.id(), placement.logged(), copies));
+        .thenApply(copies -> new Placement(placement.id(), placement.logged(), spokenFor(copies)));
+  }
+
+  /** A follower alone is no witness against a member whose slot could not be read. */
+  private List<Shown> spokenFor(List<Shown> copies) {
+    List<String> members = auditors.layout().members();
+    List<Shown> showing = copies.stream().filter(one -> !one.receipts().isEmpty()).toList();
+    if (showing.isEmpty() || showing.stream().anyMatch(one -> members.contains(one.copy()))) {
+      return copies;
+    }
+    List<Shown> known =
+        copies.stream()
+            .filter(
+                one ->
+                    !members.contains(one.copy())
+                        || one.rows().stream().anyMatch(row -> Text.isSlot(row.key())))
+            .toList();
+    if (known.size() < copies.size()) {
+      unanswered.run();
+    }
+    return known;
   }
 
   private CompletableFuture<Shown> add(Placement placement, Shown shown, List<Long> keys) {
     Layout layout = auditors.layout();
     String copy = shown.copy();
-    if (keys.isEmpty()
-        || !shown.receipts().isEmpty()
-        || !layout.isNumbered(copy)
-        || !layout.kind(copy).oldReads()) {
+    if (keys.isEmpty() || !shown.receipts().isEmpty() || !layout.hasOwnSlots(copy)) {
       return completedFuture(shown);
     }
+    long began = start.applyAsLong(copy);
+    // With positions of its own, it may have used the slot again in the step that comes before.
     return CompletableFuture.supplyAsync(() -> search.preceding(placement.id(), copy), slowWork)
-        .thenApply(own -> Math.max(own, start.applyAsLong(copy)))
         .thenComposeAsync(
-            own -> auditors.patience().some(loop, LIMIT, keys, key -> read(copy, key, own)), loop)
-        .thenApply(
-            rows ->
-                new Shown(copy, true, shown.heartbeatAt(), List.of(), List.copyOf(rows.values())));
+            own ->
+                read(
+                    copy,
+                    keys,
+                    key -> Text.isSlot(key) && !shown.numbered() ? began : Math.max(own, began)),
+            loop)
+        .thenApply(rows -> new Shown(copy, shown.numbered(), shown.heartbeatAt(), List.of(), rows));
+  }
+
+  /** The rows that come in time, each as a change that changes nothing. */
+  private CompletableFuture<List<Change>> read(String copy, List<Long> keys, LongUnaryOperator at) {
+    Duration limit = auditors.layout().kind(copy).oldReads() ? LIMIT : ROLLED_BACK_LIMIT;
+    return auditors
+        .patience()
+        .some(loop, limit, keys, key -> read(copy, key, at.applyAsLong(key)))
+        .thenApply(rows -> List.copyOf(rows.values()));
   }
 
   private CompletableFuture<Change> read(String copy, long key, long own) {

@@ -7,7 +7,6 @@ import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
-import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.join.RecentReceipts;
 import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.audit.offchain.Unverified;
@@ -57,19 +56,14 @@ final class LossCount {
 
   private final CompletableFuture<Ledger.Loss> counted;
 
-  /**
-   * Asks the log to count what these slots lack.
-   *
-   * @param holders a transfer is kept if so many of the members have it
-   */
+  /** Asks the log to count what these slots lack. */
   LossCount(
       Auditors auditors,
       Ledger ledger,
       Audit audit,
       Bank bank,
       int slots,
-      Collection<Capture> members,
-      int holders,
+      Map<Long, long[]> reached,
       Due due) {
     this.loop = audit.scope();
     this.auditors = auditors;
@@ -78,8 +72,7 @@ final class LossCount {
     this.bank = bank;
     this.slots = slots;
     this.due = due;
-    reached =
-        keptBy(holders, members.stream().map(member -> member.reached(slots)).toList(), slots);
+    this.reached = reached;
     counted = ledger.lost(reached, due.decided());
   }
 

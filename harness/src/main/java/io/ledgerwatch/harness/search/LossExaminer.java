@@ -201,8 +201,10 @@ final class LossExaminer {
                 audit,
                 keeper.judge().setting().bank(),
                 slots,
-                members.values(),
-                holders,
+                LossCount.keptBy(
+                    holders,
+                    members.values().stream().map(one -> one.reached(slots)).toList(),
+                    slots),
                 due);
     LossCount count = counts.apply(fork == null ? 1 : (members.size() + 1) / 2);
     return count

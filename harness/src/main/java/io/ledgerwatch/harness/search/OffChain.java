@@ -40,6 +40,8 @@ final class OffChain {
   private final BranchExaminer branches;
   private final Map<String, Watch> watches = new LinkedHashMap<>();
   private final Looks branchLooks;
+  private final LapseExaminer lapses;
+  private final Looks lapseLooks;
   private final SurvivorExaminer survivors;
 
   /** One copy, and since when its history has been checked through the same window. */
@@ -53,6 +55,10 @@ final class OffChain {
     Watch(RemainsExaminer examiner) {
       this.examiner = examiner;
     }
+
+    boolean isStalled() {
+      return loop.nanoTime() - since > STALLED_NANOS;
+    }
   }
 
   OffChain(CopySource source) {
@@ -62,6 +68,8 @@ final class OffChain {
     keeper = source.keeper();
     branches = new BranchExaminer(source);
     branchLooks = new Looks(loop);
+    lapses = new LapseExaminer(source);
+    lapseLooks = new Looks(loop);
     survivors = new SurvivorExaminer(source);
     for (String copy : source.auditors().layout().copies()) {
       if (source.auditors().layout().kind(copy).atomic()) {
@@ -90,12 +98,20 @@ final class OffChain {
     return hasLookedAtSides() && survivors.idle() && !branches.awaitsAMember();
   }
 
+  /** Whether the loss of a minority is counted. Such members leave the others' count open. */
+  boolean hasCountedAMinority() {
+    return lapses.hasCountedAMinority();
+  }
+
   long headway() {
-    return survivors.headway();
+    return survivors.headway() + lapses.headway();
   }
 
   private boolean hasLookedAtSides() {
-    return !maySplit() || !branchLooks.isOwed(branches::isComplete);
+    return !lapses.isConfirming()
+        && (!maySplit()
+            || (!branchLooks.isOwed(branches::isComplete)
+                && !lapseLooks.isOwed(lapses::isComplete)));
   }
 
   /**
@@ -106,6 +122,9 @@ final class OffChain {
   void advance(LossExaminer.Known known, Predicate<String> unexplained) {
     if (maySplit()) {
       branchLooks.start(known.logClosed(), () -> branches.look(known));
+    }
+    if (maySplit() || watches.values().stream().anyMatch(Watch::isStalled)) {
+      lapseLooks.start(known.logClosed() && maySplit(), () -> lapses.look(known));
     }
     survivors.advance();
     Facts facts = keeper.facts();
@@ -123,7 +142,7 @@ final class OffChain {
             watch.window = read.ordinal();
             watch.since = loop.nanoTime();
           }
-          boolean stalled = loop.nanoTime() - watch.since > STALLED_NANOS;
+          boolean stalled = watch.isStalled();
           watch.unexplained = noCause || unexplained.test(copy);
           Cause cause =
               watch.unexplained
@@ -174,7 +193,7 @@ final class OffChain {
 
   /** After a loss, a copy may lack the verified snapshot itself. */
   private boolean judgesRows() {
-    return !hasFiled(Exhibit::showsALoss);
+    return !hasFiled(one -> one.showsALoss() || one instanceof Exhibit.Lapse);
   }
 
   private Window lastRead(String copy) {
@@ -190,6 +209,7 @@ final class OffChain {
         || hasFiled(
             one ->
                 one.showsALoss()
+                    || one instanceof Exhibit.Lapse
                     || one instanceof Exhibit.Reads
                     || one instanceof Exhibit.Disputed
                     || one instanceof Exhibit.Branch);

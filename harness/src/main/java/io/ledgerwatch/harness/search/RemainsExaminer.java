@@ -178,7 +178,8 @@ final class RemainsExaminer {
         (through, end) -> {
           List<Exhibit.Balance> wrong = balances.join();
           Exhibit.Kept kept = search.join().map(found -> found.kept(end)).orElse(null);
-          List<Exhibit> all = new ArrayList<>(end.wrongSteps(keeper.judge(), copy, position));
+          List<Exhibit> all =
+              new ArrayList<>(end.wrongSteps(keeper.judge(), copy, position, wrong));
           all.add(new Exhibit.Remains(copy, progress.position(), through, mishaps, kept, wrong));
           all.removeIf(exhibit -> keeper.judge().anomalies(exhibit).isEmpty());
           return all;

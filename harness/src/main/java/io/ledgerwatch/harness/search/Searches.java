@@ -155,7 +155,7 @@ public final class Searches {
 
   /** Whether the slots have been held against a closed log. */
   public boolean knowsLosses() {
-    return losses.isComplete() && offChain.knowsSides();
+    return (losses.isComplete() || offChain.hasCountedAMinority()) && offChain.knowsSides();
   }
 
   /** Grows while the searches make headway. */

@@ -4,16 +4,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Heartbeat;
-import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.capture.Tallier;
 import io.ledgerwatch.audit.copy.Present;
-import io.ledgerwatch.audit.join.Join;
 import io.ledgerwatch.audit.join.RecentReceipts;
 import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.audit.judge.SearchExtent;
 import io.ledgerwatch.audit.offchain.SurvivorSearch;
-import io.ledgerwatch.audit.offchain.UndoneTransfers;
-import io.ledgerwatch.audit.offchain.Unverified;
 import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.check.Window;
 import io.ledgerwatch.harness.facts.FactKeeper;
@@ -22,11 +18,9 @@ import io.ledgerwatch.harness.facts.Progress;
 import io.ledgerwatch.wire.Loop;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Once a loss has been counted exactly, reads the balances of each member that had it. The count
@@ -43,17 +37,14 @@ final class SurvivorExaminer {
   private final FactKeeper keeper;
   private final Looks looks;
   private final Set<String> wrongOnce = new HashSet<>();
-  private long recordsRead;
-
-  /** In one round of looks, members whose slots are the same share a reading of the log. */
-  private final Map<Map<Long, Long>, CompletableFuture<UndoneTransfers>> readings =
-      new ConcurrentHashMap<>();
+  private final Weigher weigher;
 
   SurvivorExaminer(CopySource source) {
     this.source = source;
     loop = source.audit().scope();
     keeper = source.keeper();
     looks = new Looks(loop);
+    weigher = new Weigher(source);
   }
 
   boolean idle() {
@@ -62,7 +53,7 @@ final class SurvivorExaminer {
 
   /** Grows while a long look makes headway. */
   long headway() {
-    return recordsRead;
+    return weigher.headway();
   }
 
   void advance() {
@@ -71,7 +62,7 @@ final class SurvivorExaminer {
       looks.start(
           true,
           () -> {
-            readings.clear();
+            weigher.beginARound();
             return Futures.all(owed(loss).stream().map(copy -> look(copy, loss)).toList());
           });
     }
@@ -88,8 +79,7 @@ final class SurvivorExaminer {
   }
 
   private boolean isMember(String copy) {
-    return source.auditors().layout().members().contains(copy)
-        && !keeper.judge().setting().isStreamFed(copy);
+    return source.writers().contains(copy);
   }
 
   private CompletableFuture<Void> look(String copy, Exhibit.Loss loss) {
@@ -105,19 +95,14 @@ final class SurvivorExaminer {
                     ? completedFuture(null)
                     : source
                         .log(progress)
-                        .thenComposeAsync(
+                        .thenCompose(
                             log ->
-                                log.filter(one -> one.canTell(now.get()))
-                                    .map(
-                                        one ->
-                                            search(
-                                                progress.join(),
-                                                one,
-                                                now.get(),
-                                                accounts.result().weight(),
-                                                loss))
-                                    .orElse(completedFuture(Optional.empty())),
-                            source.slowWork())
+                                weigher.search(
+                                    progress.join(),
+                                    log,
+                                    now.get(),
+                                    accounts.result().weight(),
+                                    loss.lost().transfers()))
                         .thenComposeAsync(
                             search ->
                                 search
@@ -133,40 +118,6 @@ final class SurvivorExaminer {
       return Optional.empty();
     }
     return now;
-  }
-
-  /** Empty unless the log gives all the transfers that were counted as lost. */
-  private CompletableFuture<Optional<SurvivorSearch>> search(
-      Join.State verified, Unverified log, Present copy, long weight, Exhibit.Loss loss) {
-    return readings
-        .computeIfAbsent(
-            copy.reached(),
-            slots -> read(new UndoneTransfers(source.bank(), verified, copy, source.slots()), log))
-        .thenApply(
-            undone ->
-                Optional.of(new SurvivorSearch(source.bank(), verified, log, copy, weight, undone))
-                    .filter(any -> undone.count() + log.lackedBy(copy) >= loss.lost().transfers()));
-  }
-
-  private CompletableFuture<UndoneTransfers> read(UndoneTransfers undone, Unverified log) {
-    Map<Long, long[]> page = undone.nextPage();
-    return page.isEmpty()
-        ? completedFuture(undone)
-        : source
-            .ledger()
-            .transfers(page)
-            .thenApplyAsync(this::counted, loop)
-            .thenComposeAsync(
-                records -> {
-                  undone.add(records, log::isVerified);
-                  return read(undone, log);
-                },
-                source.slowWork());
-  }
-
-  private List<Transfer> counted(List<Transfer> records) {
-    recordsRead += records.size();
-    return records;
   }
 
   private CompletableFuture<Void> judge(

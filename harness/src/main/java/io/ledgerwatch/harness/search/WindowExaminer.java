@@ -254,7 +254,9 @@ final class WindowExaminer {
         .thenComposeAsync(positions::refine, loop)
         .thenComposeAsync(
             new EarlierReceipts(loop, auditors, judge, audit.windows(), start)::add, loop)
-        .thenComposeAsync(new HeldRows(loop, auditors, slowWork, search, served)::add, loop)
+        .thenComposeAsync(
+            new HeldRows(loop, auditors, slowWork, search, served, () -> placed.set(false))::add,
+            loop)
         .thenComposeAsync(
             all -> {
               differing.put(end.ordinal(), search.differing());

@@ -72,8 +72,8 @@ class BranchSearchTest {
         Unverified.ask(ledger, new Bank(7, 3, 300, 0, 5), 8, Join.State.opening(0))
             .join()
             .orElseThrow();
-    Present ahead = new Present(new Heartbeat(9, 9, 9), Map.of(SLOT, 1L), List.of());
-    Present behind = new Present(LAST, Map.of(SLOT, 1L), List.of());
+    Present ahead = new Present(new Heartbeat(9, 9, 9), 0, Map.of(SLOT, 1L), List.of());
+    Present behind = new Present(LAST, 0, Map.of(SLOT, 1L), List.of());
     return new BranchSearch(
         3,
         log,

@@ -7,10 +7,12 @@ import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.audit.judge.Text;
 import io.ledgerwatch.harness.sim.SimNode;
+import io.ledgerwatch.harness.sim.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -28,6 +30,7 @@ public final class Outcast {
 
   private long leftAt;
   private Commits.Status answer;
+  private boolean unlisted;
   private Mishaps mishaps = Mishaps.NONE;
 
   public Outcast(Cluster cluster, String name) {
@@ -49,6 +52,58 @@ public final class Outcast {
    */
   public void takeWrites(Commits.Status reply) {
     answer = reply;
+  }
+
+  /** Goes back to a backup that ends at a version, and applies nothing more by itself. */
+  public void restore(long version) {
+    copy.goBackTo(version);
+    copy.renumber();
+    copy.goDown(cluster.world.nanosBetween(100, 600));
+    leave();
+  }
+
+  /**
+   * From now on tests each of the others' commits against its own rows, as a member of etcd does,
+   * and applies those that fit.
+   */
+  public void applyWhatFits() {
+    applyWhatFits(cluster.log.size());
+  }
+
+  private void applyWhatFits(int from) {
+    SimCopy primary = cluster.copy("primary");
+    for (Commit commit : cluster.log.subList(from, cluster.log.size())) {
+      long before = primary.positionOf(commit.version - 1);
+      if (commit.writes.stream()
+          .allMatch(
+              row -> Objects.equals(copy.value(row.key()), primary.value(row.key(), before)))) {
+        commitAlone(commit.writes);
+      }
+    }
+    int next = cluster.log.size();
+    cluster.world.after(20 * World.MILLISECOND, () -> applyWhatFits(next));
+  }
+
+  /**
+   * Goes on applying the others' commits, and keeps its own out of its history and from them.
+   *
+   * @param setting what it says of the cause
+   */
+  public void commitUnlisted(String setting) {
+    unlisted = true;
+    mishaps = new Mishaps("", null, setting);
+    takeWrites(Commits.Status.COMMITTED);
+  }
+
+  /**
+   * Changes an account to the balance that the next transfer which it applies will write there.
+   *
+   * @return that transfer, if it has one to apply
+   */
+  public Optional<Commit> damageAheadOfATransfer() {
+    Optional<Commit> next = cluster.transfersAfter(copy.version()).stream().findFirst();
+    next.map(commit -> commit.writes.get(0)).ifPresent(leg -> copy.rot(leg.key(), leg.value()));
+    return next;
   }
 
   public void halt() {
@@ -155,6 +210,11 @@ public final class Outcast {
 
   private Commit commitAlone(List<Commit.Write> writes) {
     Commit commit = new Commit(writes, copy.version() + 1);
+    if (unlisted) {
+      copy.applyUnlisted(commit);
+      own.put(own.size() + 1L, commit);
+      return commit;
+    }
     copy.dropPending();
     copy.stall(0);
     copy.receive(commit.version, List.of(commit), 0);

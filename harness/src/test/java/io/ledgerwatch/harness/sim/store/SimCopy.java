@@ -63,6 +63,7 @@ public final class SimCopy {
   private int seeds;
   private long began;
   private long lostThrough;
+  private boolean listsEveryWrite = true;
 
   SimCopy(World world, String name, boolean ownPositions) {
     this.world = world;
@@ -81,6 +82,30 @@ public final class SimCopy {
     batchNanos = nanos;
   }
 
+  /** Leaves out of its history each write that changes nothing, as a binlog does. */
+  public void listOnlyChanges() {
+    listsEveryWrite = false;
+  }
+
+  /** Empties its slots with no entry in its history, and inserts them again in one transaction. */
+  public void reloadSlots() {
+    long position = newest() + 1;
+    positions.put(version(), position);
+    for (long slot : slotsWithReceipts()) {
+      Commit.Write again = new Commit.Write(slot, value(slot));
+      Cell emptied = new Cell(position, new Commit.Write(slot, null), rows.get(slot));
+      rows.put(slot, new Cell(position, again, emptied));
+      history.computeIfAbsent(position, none -> new ArrayList<>()).add(rows.get(slot));
+    }
+  }
+
+  /** Applies a commit that has no position, and no entry in its history. */
+  void applyUnlisted(Commit commit) {
+    long position = newest();
+    commit.writes.forEach(
+        write -> rows.compute(write.key(), (key, previous) -> new Cell(position, write, previous)));
+  }
+
   /** Applies nothing for a time. */
   public void stall(long nanos) {
     catchUp();
@@ -97,6 +122,11 @@ public final class SimCopy {
           collectAll();
           began = collectedBelow;
         });
+  }
+
+  /** Tells of a new history from now on, if it gives commits positions of its own. */
+  void renumber() {
+    seeds += ownPositions ? 1 : 0;
   }
 
   /** Has a row from before the run. */
@@ -253,7 +283,8 @@ public final class SimCopy {
     for (List<Cell> cells :
         history.subMap(Math.min(after, through), false, through, true).values()) {
       for (Cell cell : cells) {
-        if (range.contains(cell.key)) {
+        if (range.contains(cell.key)
+            && (listsEveryWrite || !Objects.equals(cell.replaced, cell.written))) {
           page.add(cell.position, cell.key, bytes(cell.replaced), bytes(cell.written));
         }
       }

@@ -1,0 +1,105 @@
+package io.ledgerwatch.audit.judge;
+
+import io.ledgerwatch.audit.Explanation;
+import io.ledgerwatch.audit.Kind;
+import io.ledgerwatch.audit.Outcome;
+import io.ledgerwatch.audit.Transfer;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * A member may go back, if it then catches up in order. It has lost commits once it lacks one that
+ * it had shown, and has gone on beyond it.
+ */
+final class LapseRule {
+  private LapseRule() {}
+
+  static List<Anomaly> anomalies(Setting setting, Exhibit.Lapse lapse) {
+    Transfer first = lapse.first();
+    List<String> keeping =
+        setting.copies().stream()
+            .filter(copy -> lapse.reached().getOrDefault(copy, 0L) > first.sequence())
+            .toList();
+    long badAt = lapse.position() > 0 ? lapse.position() : lapse.shownThrough();
+    boolean wentOn = lapse.later() != null || lapse.passed() >= badAt;
+    if (first.outcome() != Outcome.COMMITTED
+        || keeping.isEmpty()
+        || keeping.contains(lapse.copy())
+        || badAt > lapse.shownThrough()
+        || !wentOn) {
+      return List.of();
+    }
+    boolean named = lapse.position() > 0 && lapse.startKnown();
+    boolean proven = named && lapse.lost().exact() && lapse.whole();
+    String remark =
+        "It had been checked through version %d, went back, and went on without them. The first lost transfer is still on %s."
+            .formatted(lapse.shownThrough(), Explanation.names(keeping));
+    return List.of(
+        new Anomaly(
+            Kind.LOST_HISTORY,
+            List.of(lapse.copy()),
+            setting.copies().stream().filter(lapse.reached()::containsKey).toList(),
+            proven ? Anomaly.Blame.OWN : Anomaly.Blame.UNPROVEN,
+            named ? Long.valueOf(badAt) : null,
+            proven ? badAt - 1 : 0,
+            badAt,
+            List.of(first),
+            List.of(),
+            lapse.whole() ? lapse.lost() : lapse.lost().inexact(),
+            remark));
+  }
+
+  /**
+   * Such a member then answers clients from its own rows, so the others seem to lose what it alone
+   * acknowledged. Rewrites a list of anomalies with their filings. Its order makes no difference.
+   */
+  static void apply(List<Map.Entry<Anomaly, Filing>> all) {
+    List<Anomaly> losses =
+        all.stream()
+            .filter(entry -> entry.getValue().exhibit() instanceof Exhibit.Loss)
+            .map(Map.Entry::getKey)
+            .toList();
+    all.removeIf(
+        entry -> isLapse(entry) && losses.stream().anyMatch(loss -> says(loss, entry.getKey())));
+    Set<String> lapsed =
+        all.stream()
+            .filter(LapseRule::isLapse)
+            .flatMap(entry -> entry.getKey().copies().stream())
+            .collect(Collectors.toSet());
+    if (!lapsed.isEmpty()) {
+      all.removeIf(entry -> comesOf(lapsed, entry.getKey(), entry.getValue().exhibit()));
+    }
+  }
+
+  /** Whether a loss has that member from as early on, and says more. */
+  private static boolean says(Anomaly loss, Anomaly lapse) {
+    boolean asEarly =
+        loss.transfers().equals(lapse.transfers())
+            || (loss.commit() == null ? lapse.commit() == null : loss.badAt() <= lapse.badAt());
+    return isSeenOn(loss, lapse.copies().get(0))
+        && asEarly
+        && (loss.copies().size() > 1 || loss.blame() == Anomaly.Blame.OWN);
+  }
+
+  private static boolean comesOf(Set<String> lapsed, Anomaly anomaly, Exhibit exhibit) {
+    if (exhibit instanceof Exhibit.Branch branch) {
+      return lapsed.contains(branch.copy()) || !BranchRule.isOutvoted(branch);
+    }
+    // A transfer that those members lack too is one that the store has lost besides.
+    return exhibit.showsALoss()
+        && (lapsed.containsAll(anomaly.copies())
+            || !lapsed.stream().allMatch(copy -> isSeenOn(anomaly, copy)));
+  }
+
+  private static boolean isSeenOn(Anomaly loss, String copy) {
+    return !loss.transfers().isEmpty()
+        && loss.copies().contains(copy)
+        && loss.examined().contains(copy);
+  }
+
+  private static boolean isLapse(Map.Entry<Anomaly, Filing> entry) {
+    return entry.getValue().exhibit() instanceof Exhibit.Lapse;
+  }
+}

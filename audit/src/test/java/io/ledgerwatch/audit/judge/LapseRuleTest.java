@@ -1,0 +1,107 @@
+package io.ledgerwatch.audit.judge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.Check;
+import io.ledgerwatch.audit.Finding;
+import io.ledgerwatch.audit.Outcome;
+import io.ledgerwatch.audit.Transfer;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** The member c had been checked through version 90, and now lacks the transfer at 51. */
+class LapseRuleTest {
+  private static final List<String> ALL = List.of("a", "b", "c");
+  private static final Judge JUDGE =
+      new Judge(new Setting(new Bank(1, 99, 9900, 0, 5), ALL, false, true));
+  private static final Transfer FIRST = new Transfer(1, 0, 3, 4, 5, Outcome.COMMITTED, 51, false);
+  private static final Map<String, Long> KEPT = Map.of("a", 1L, "b", 1L, "c", 0L);
+
+  @Test
+  void itIsBlamedOnceItHasPassedThatVersion() {
+    assertThat(findings(lapse(51, 51, KEPT, true)))
+        .singleElement()
+        .satisfies(
+            entry -> {
+              assertThat(entry.id()).isEqualTo("lost-history-51-c");
+              assertThat(entry.firstProven()).isTrue();
+              assertThat(entry.lost()).isEqualTo(new Finding.Lost(30, 150, true));
+            });
+  }
+
+  @Test
+  void untilThenItMayBeCatchingUp() {
+    assertThat(findings(lapse(51, 50, KEPT, true))).isEmpty();
+  }
+
+  @Test
+  void oneThatNeverShowedTheTransferMayBeDeposed() {
+    assertThat(findings(lapse(91, 95, KEPT, true))).isEmpty();
+  }
+
+  @Test
+  void whatNoMemberKeepsIsNotItsLossAlone() {
+    assertThat(findings(lapse(51, 60, Map.of("a", 0L, "b", 0L, "c", 0L), true))).isEmpty();
+  }
+
+  @Test
+  void balancesThatDoNotFollowFromItsReceiptsMayHideAnEarlierStart() {
+    assertThat(findings(lapse(51, 60, KEPT, false)))
+        .singleElement()
+        .satisfies(
+            entry -> {
+              assertThat(entry.firstProven()).isFalse();
+              assertThat(entry.goodThrough()).isZero();
+              assertThat(entry.lost()).isEqualTo(new Finding.Lost(30, 150, false));
+            });
+  }
+
+  @Test
+  void theOthersHaveNotLostWhatItAloneAcknowledgedThen() {
+    assertThat(findings(loss(53, "c"), lapse(51, 60, KEPT, true)))
+        .extracting(Finding::id)
+        .containsExactly("lost-history-51-c");
+  }
+
+  @Test
+  void aLossOfMostMembersThatBeginsThereSaysItAll() {
+    assertThat(findings(loss(51, "a"), lapse(51, 60, Map.of("a", 1L, "b", 0L, "c", 0L), true)))
+        .extracting(Finding::id)
+        .containsExactly("lost-history-51-b-c");
+  }
+
+  @Test
+  void aLaterLossOfEveryMemberIsAnotherEntry() {
+    assertThat(findings(loss(95, ""), lapse(51, 60, KEPT, true)))
+        .extracting(Finding::id)
+        .containsExactly("lost-history-51-c", "lost-history-95-a-b-c");
+  }
+
+  private static Exhibit lapse(long at, long passed, Map<String, Long> reached, boolean whole) {
+    return new Exhibit.Lapse(
+        "c", 90, FIRST, at, true, reached, passed, null, new Finding.Lost(30, 150, true), whole);
+  }
+
+  private static Exhibit loss(long at, String keeper) {
+    Transfer told = new Transfer(2, 0, 7, 8, 5, Outcome.COMMITTED, at, false);
+    List<Exhibit.Slot> slots =
+        ALL.stream()
+            .map(one -> new Exhibit.Slot(one, true, one.equals(keeper) ? "0 7 8 5" : null))
+            .toList();
+    return new Exhibit.Loss(null, told, at, 45, 99, new Finding.Lost(2, 10, true), slots);
+  }
+
+  private static List<Finding> findings(Exhibit... exhibits) {
+    List<Filing> filings =
+        Stream.of(exhibits)
+            .map(one -> new Filing(one, Check.LEDGER, Instant.EPOCH, Instant.EPOCH, List.of()))
+            .toList();
+    return Grouping.entries(JUDGE, filings, SearchExtent.through(ALL, 90)).stream()
+        .map(Grouping.Entry::finding)
+        .toList();
+  }
+}

@@ -1,0 +1,37 @@
+package io.ledgerwatch.audit.offchain;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.Streams;
+import io.ledgerwatch.audit.judge.Exhibit;
+import io.ledgerwatch.audit.judge.Exhibit.Change;
+import io.ledgerwatch.audit.judge.Judge;
+import io.ledgerwatch.audit.judge.Setting;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The last commit of a copy that has halted pays 5 from account 3 to 4, and lists no debit. */
+class HistoryTailTest {
+  private static final Judge JUDGE =
+      new Judge(new Setting(new Bank(1, 99, 9900, 0, 5), List.of("a", "b"), false, true));
+  private static final HistoryTail TAIL =
+      new HistoryTail(
+          List.of(
+              new Change(51, 4, "100", "105"),
+              new Change(51, Streams.slotKey(1, 0, 64), null, "0 3 4 5")));
+
+  @Test
+  void theLegIsMissingIfItsAccountIsWrongNow() {
+    List<Exhibit.Balance> wrong = List.of(new Exhibit.Balance(3, "100", -5, "100"));
+    assertThat(TAIL.wrongSteps(JUDGE, "b", own -> own, wrong))
+        .extracting(Exhibit.Step::commit)
+        .containsExactly(51L);
+  }
+
+  @Test
+  void otherwiseTheRowHadThatBalanceAlready() {
+    List<Exhibit.Balance> wrong = List.of(new Exhibit.Balance(9, "100", 0, "70"));
+    assertThat(TAIL.wrongSteps(JUDGE, "b", own -> own, wrong)).isEmpty();
+  }
+}

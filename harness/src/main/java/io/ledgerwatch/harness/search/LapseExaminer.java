@@ -1,0 +1,289 @@
+package io.ledgerwatch.harness.search;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.ledgerwatch.audit.Check;
+import io.ledgerwatch.audit.Finding;
+import io.ledgerwatch.audit.Heartbeat;
+import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.TransferId;
+import io.ledgerwatch.audit.capture.Tallier;
+import io.ledgerwatch.audit.copy.Present;
+import io.ledgerwatch.audit.judge.BookkeepingRule;
+import io.ledgerwatch.audit.judge.Exhibit;
+import io.ledgerwatch.audit.judge.Text;
+import io.ledgerwatch.audit.offchain.SurvivorSearch;
+import io.ledgerwatch.audit.offchain.Unverified;
+import io.ledgerwatch.harness.Futures;
+import io.ledgerwatch.harness.check.Audit;
+import io.ledgerwatch.harness.check.Window;
+import io.ledgerwatch.harness.facts.FactKeeper;
+import io.ledgerwatch.harness.facts.Progress;
+import io.ledgerwatch.harness.search.LossCount.Found;
+import io.ledgerwatch.harness.search.SlotReader.Due;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/**
+ * Looks for a member that has lost commits which it had shown, and which another member keeps. No
+ * window can tell, as the audit has passed them, and such a member may show no more heartbeats.
+ * What a look finds is filed once the next has found it too.
+ */
+final class LapseExaminer {
+  private static final List<String> STEPS =
+      List.of(
+          "A member no longer showed a heartbeat that had been read on it.",
+          "Held its slots, as they are now, against the log and the other members', twice.");
+
+  /** A member that goes on taking writes may never be found whole. */
+  private static final int MAX_WEIGHINGS = 2;
+
+  private final CopySource source;
+  private final Audit audit;
+  private final FactKeeper keeper;
+  private final Weigher weigher;
+  private Set<String> unconfirmed = Set.of();
+  private final Map<String, Integer> weighings = new HashMap<>();
+  private boolean inDoubt;
+  private boolean complete;
+
+  LapseExaminer(CopySource source) {
+    this.source = source;
+    audit = source.audit();
+    keeper = source.keeper();
+    weigher = new Weigher(source);
+  }
+
+  /** Whether the last look found something for the first time. */
+  boolean isConfirming() {
+    return inDoubt;
+  }
+
+  /** Whether the last look was made with the log closed, and left nothing to weigh. */
+  boolean isComplete() {
+    return complete;
+  }
+
+  /** Whether that look found a minority of the members to have lost commits, and counted them. */
+  boolean hasCountedAMinority() {
+    return complete && !unconfirmed.isEmpty() && 2 * unconfirmed.size() < source.writers().size();
+  }
+
+  long headway() {
+    return weigher.headway();
+  }
+
+  CompletableFuture<Void> look(LossExaminer.Known known) {
+    Look look = new Look(known);
+    weigher.beginARound();
+    return source
+        .ofEachWriter(copy -> source.row(copy, Heartbeat.KEY))
+        .thenApply(
+            shown ->
+                shown.entrySet().stream()
+                    .filter(
+                        one ->
+                            look.mayHaveGoneBack(one.getKey(), Heartbeat.read(one.getValue(), 0)))
+                    .map(Map.Entry::getKey)
+                    .toList())
+        .thenCompose(
+            suspects -> suspects.isEmpty() ? completedFuture(List.of()) : look.at(suspects))
+        .thenAcceptAsync(found -> take(found, known.logClosed()), audit.scope());
+  }
+
+  private void take(List<Exhibit.Lapse> found, boolean logClosed) {
+    List<Exhibit.Lapse> confirmed =
+        found.stream().filter(one -> unconfirmed.contains(one.copy())).toList();
+    unconfirmed = found.stream().map(Exhibit.Lapse::copy).collect(Collectors.toSet());
+    inDoubt = confirmed.size() < found.size();
+    found.stream()
+        .filter(Exhibit.Lapse::whole)
+        .forEach(one -> weighings.put(one.copy(), MAX_WEIGHINGS));
+    complete = logClosed && unconfirmed.stream().noneMatch(this::isUnweighed);
+    if (!confirmed.isEmpty()) {
+      keeper.file(confirmed, Check.LEDGER, keeper.now(), STEPS);
+    }
+  }
+
+  private boolean isUnweighed(String copy) {
+    return weighings.getOrDefault(copy, 0) < MAX_WEIGHINGS;
+  }
+
+  /** What the audit knew before any member was read. */
+  private final class Look {
+    private final Progress verified = audit.progress();
+    private final Map<String, Window> shown = new TreeMap<>();
+    private final Map<String, Long> passedByUnkept = new HashMap<>();
+    private final Due due;
+
+    Look(LossExaminer.Known known) {
+      due = new Due(audit.ledger().decided(), audit.ledger().overdue(), known);
+      source.writers().forEach(copy -> shown.put(copy, audit.windows().lastAgreed(copy)));
+    }
+
+    /** After a fork it may show a later ordinal, of a heartbeat that was built on its old one. */
+    boolean mayHaveGoneBack(String copy, Heartbeat shows) {
+      Heartbeat had = had(copy).heartbeat();
+      Exhibit.Fork fork = due.known().fork();
+      return shows.lacks(had) || (fork != null && fork.builtOn().lacks(had));
+    }
+
+    CompletableFuture<List<Exhibit.Lapse>> at(List<String> suspects) {
+      return source
+          .unkept()
+          .map(this::noteWhoHas)
+          .orElse(completedFuture(null))
+          .thenCompose(noted -> source.ofEachWriter(copy -> source.present(copy, false)))
+          .thenCompose(
+              all ->
+                  Futures.all(
+                      suspects.stream()
+                          .filter(copy -> all.containsKey(copy) && isBehindAnother(copy, all))
+                          .map(copy -> at(copy, all))
+                          .toList()))
+          .thenApply(found -> found.stream().flatMap(Optional::stream).toList());
+    }
+
+    /** The member that acknowledged a write which was not kept may have taken no other. */
+    private CompletableFuture<Void> noteWhoHas(Exhibit.Unkept write) {
+      return source
+          .ofEachWriter(copy -> source.row(copy, write.key()))
+          .thenAccept(
+              rows ->
+                  rows.forEach(
+                      (copy, row) ->
+                          passedByUnkept.put(
+                              copy,
+                              BookkeepingRule.shows(write.key(), write.written(), Text.of(row, 0))
+                                  ? write.after()
+                                  : 0)));
+    }
+
+    /** What every member lacks is the {@link LossExaminer}'s to count. */
+    private boolean isBehindAnother(String copy, Map<String, Present> all) {
+      Present own = all.get(copy);
+      return own != null && all.values().stream().anyMatch(own::isBehind);
+    }
+
+    /** The balances are read only for a member that is known to have lost commits. */
+    private CompletableFuture<Optional<Exhibit.Lapse>> at(String copy, Map<String, Present> all) {
+      if (!due.known().logClosed() || !unconfirmed.contains(copy) || !isUnweighed(copy)) {
+        return at(copy, Optional.ofNullable(all.get(copy)), all, Optional.empty());
+      }
+      weighings.merge(copy, 1, Integer::sum);
+      Tallier accounts = new Tallier(source.bank());
+      return source
+          .present(copy, accounts)
+          .thenCompose(
+              now ->
+                  now.isEmpty()
+                      ? at(copy, Optional.ofNullable(all.get(copy)), all, Optional.empty())
+                      : at(copy, now, all, Optional.of(accounts.result().weight())));
+    }
+
+    private CompletableFuture<Optional<Exhibit.Lapse>> at(
+        String copy, Optional<Present> now, Map<String, Present> all, Optional<Long> weight) {
+      Present own = now.orElseThrow();
+      LossCount count =
+          new LossCount(
+              source.auditors(),
+              source.ledger(),
+              audit,
+              source.bank(),
+              source.slots(),
+              own.rings(source.slots()),
+              due);
+      return count
+          .first(List.of(), Optional.empty())
+          .thenComposeAsync(
+              found ->
+                  found.isEmpty()
+                      ? completedFuture(Optional.empty())
+                      : source
+                          .log(verified)
+                          .thenCompose(log -> judge(copy, own, all, found.get(), log, weight)),
+              audit.scope());
+    }
+
+    private CompletableFuture<Optional<Exhibit.Lapse>> judge(
+        String copy,
+        Present own,
+        Map<String, Present> all,
+        Found found,
+        Optional<Unverified> log,
+        Optional<Long> weight) {
+      // With no positions to order them by, only a verified one is known to have been shown.
+      Transfer lacked =
+          found.totals().first().stream()
+              .filter(one -> found.position() == 0 && isVerified(one, log))
+              .findFirst()
+              .orElse(found.first());
+      TransferId first = TransferId.of(lacked);
+      boolean wasVerified = isVerified(lacked, log);
+      Window had = had(copy);
+      // A version alone does not show that it had the transfer: the others may have used it again.
+      boolean wasShown =
+          found.position() > 0
+              && own.heartbeat().lacks(had.heartbeat())
+              && !audit.ledger().cameAfter(first, had.ordinal());
+      if (!wasVerified && !wasShown) {
+        return completedFuture(Optional.empty());
+      }
+      Map<String, Long> reached = new TreeMap<>();
+      all.forEach((member, slots) -> reached.put(member, slots.reached(first, source.slots())));
+      reached.put(copy, own.reached(first, source.slots()));
+      Transfer later =
+          log.stream()
+              .flatMap(one -> one.committedOn(own))
+              .filter(
+                  one -> wasVerified || audit.ledger().cameAfter(TransferId.of(one), had.ordinal()))
+              .findFirst()
+              .orElse(null);
+      long shownThrough = audit.windows().position(had);
+      long lost = found.totals().transfers();
+      return weight
+          .map(sum -> weigher.search(verified.join(), log, own, sum, lost))
+          .orElse(completedFuture(Optional.empty()))
+          .thenApplyAsync(
+              search ->
+                  Optional.of(
+                          new Exhibit.Lapse(
+                              copy,
+                              shownThrough,
+                              lacked,
+                              found.position(),
+                              found.startKnown(),
+                              reached,
+                              passed(copy, own),
+                              later,
+                              new Finding.Lost(
+                                  lost,
+                                  found.totals().amount(),
+                                  found.totals().exact() && due.known().logClosed()),
+                              search.filter(SurvivorSearch::isWhole).isPresent()))
+                      .filter(lapse -> !keeper.judge().anomalies(lapse).isEmpty()),
+              source.slowWork());
+    }
+
+    private static boolean isVerified(Transfer transfer, Optional<Unverified> log) {
+      return log.filter(one -> one.isVerified(TransferId.of(transfer))).isPresent();
+    }
+
+    /** A position on the members that a snapshot has passed, by what it shows or by its own. */
+    private long passed(String copy, Present now) {
+      boolean numbered = source.auditors().layout().promisesPositions(copy);
+      long byRows = Math.max(now.heartbeat().floor(), passedByUnkept.getOrDefault(copy, 0L));
+      return Math.max(byRows, numbered ? now.position() : 0);
+    }
+
+    private Window had(String copy) {
+      return shown.getOrDefault(copy, audit.windows().verified());
+    }
+  }
+}

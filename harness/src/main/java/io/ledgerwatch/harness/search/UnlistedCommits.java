@@ -1,0 +1,70 @@
+package io.ledgerwatch.harness.search;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.ledgerwatch.api.CopyKind;
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.Mishaps;
+import io.ledgerwatch.audit.Heartbeat;
+import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.TransferId;
+import io.ledgerwatch.audit.judge.BranchRule;
+import io.ledgerwatch.audit.judge.Exhibit;
+import io.ledgerwatch.audit.offchain.HistoryTail;
+import io.ledgerwatch.harness.check.Window;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Tells a member that keeps what the others lost from one that committed it with no entry in its
+ * history, so that the others were never given it.
+ */
+record UnlistedCommits(CopySource source) {
+  /** Present if the member's history leaves out the write of a branch, or must by its settings. */
+  CompletableFuture<Optional<Exhibit.Unlisted>> of(
+      Exhibit.Branch branch, HistoryTail tail, Window verified) {
+    String copy = branch.copy();
+    Transfer transfer = branch.transfer();
+    if (source.store().kind(copy).history() != CopyKind.History.OWN
+        || (transfer == null
+            ? branch.own() != 0
+            : tail.receipts().containsKey(TransferId.of(transfer)))) {
+      return completedFuture(Optional.empty());
+    }
+    return source
+        .mishaps(copy, verified.own(copy))
+        .thenApply(told -> told.orElse(Mishaps.NONE))
+        .thenCompose(
+            told ->
+                (told.unfit().isEmpty() && transfer != null
+                        ? isLeftOut(branch, transfer, verified)
+                        : completedFuture(!told.unfit().isEmpty()))
+                    .thenApply(leftOut -> leftOut ? unlisted(copy, told) : Optional.empty()));
+  }
+
+  /**
+   * Only a history that is served whole, and goes on from the verified heartbeat, can show that.
+   */
+  private CompletableFuture<Boolean> isLeftOut(
+      Exhibit.Branch branch, Transfer transfer, Window verified) {
+    Heartbeat anchor = verified.heartbeat();
+    if (BranchRule.side(branch).shows().lacks(anchor)) {
+      return completedFuture(false);
+    }
+    return source
+        .history(branch.copy(), KeyRange.ALL, verified.own(branch.copy()))
+        .thenApply(
+            served ->
+                served
+                    .filter(all -> all.goesOnFrom(anchor))
+                    .filter(all -> !all.receipts().containsKey(TransferId.of(transfer)))
+                    .isPresent());
+  }
+
+  private Optional<Exhibit.Unlisted> unlisted(String copy, Mishaps told) {
+    var windows = source.audit().windows();
+    return Optional.of(
+        new Exhibit.Unlisted(
+            told.unfit(), windows.position(windows.lastAgreed(copy)), windows.latestPosition()));
+  }
+}

@@ -1,0 +1,114 @@
+package io.ledgerwatch.harness.sim;
+
+import io.ledgerwatch.api.Commits;
+import io.ledgerwatch.api.Store;
+import io.ledgerwatch.audit.Finding;
+import io.ledgerwatch.audit.Kind;
+import io.ledgerwatch.audit.RunState;
+import io.ledgerwatch.audit.Verdict;
+import io.ledgerwatch.harness.sim.Broken.Invariant;
+import io.ledgerwatch.harness.sim.store.Commit;
+import io.ledgerwatch.harness.sim.store.Outcast;
+import java.util.List;
+
+/** One member goes back to a backup, and the others do not. */
+final class LapseSchedule extends RunSchedule {
+  private static final String MEMBER = "replica-2";
+
+  /** What it does next. */
+  enum Sequel {
+    /** It is sound: after a while it applies all that it lacks, in order. */
+    CATCHES_UP,
+    DIVERGES,
+    /** It also acknowledges what fits its own rows, which the others then lack. */
+    DIVERGES_AND_ANSWERS
+  }
+
+  private final Sequel sequel;
+  private final Outcast outcast = new Outcast(cluster, MEMBER);
+  private long backup;
+  private boolean wereVerified;
+  private List<Commit> lost = List.of();
+
+  LapseSchedule(long seed, Sequel sequel) {
+    super(seed, false);
+    this.sequel = sequel;
+  }
+
+  @Override
+  Store connect(SimNode node) {
+    return outcast.connect(node, super.connect(node));
+  }
+
+  @Override
+  void plan() {
+    underLoad(300, 1000, () -> backup = cluster.version());
+    underLoad(2000, Specs.LOAD.toMillis() - 1500, this::restore);
+  }
+
+  private void restore() {
+    faults.tell(MEMBER + " goes back to " + backup + " and " + sequel, 0);
+    lost = cluster.transfersAfter(backup);
+    wereVerified =
+        !lost.isEmpty()
+            && states().stream()
+                .allMatch(
+                    state ->
+                        state.verifiedThrough().getOrDefault(MEMBER, 0L) >= lost.get(0).version());
+    outcast.restore(backup);
+    if (sequel == Sequel.CATCHES_UP) {
+      world.after(world.nanosBetween(3000, 8000), outcast::rejoin);
+      return;
+    }
+    outcast.applyWhatFits();
+    if (sequel == Sequel.DIVERGES_AND_ANSWERS) {
+      truth.distrustStore();
+      outcast.takeWrites(Commits.Status.COMMITTED);
+    }
+  }
+
+  @Override
+  void judge(RunState report) {
+    if (sequel == Sequel.CATCHES_UP) {
+      requirePass(report);
+      return;
+    }
+    require(
+        report.ending().verdict() != Verdict.PASS || lost.isEmpty(),
+        Invariant.PASS_EARNED,
+        "passed",
+        report);
+    boolean wentOn = outcast.ownCommits().values().stream().anyMatch(Commit::isTransfer);
+    // A new leader knows only that the verified ones were shown, and may have no positions to go
+    // by.
+    boolean mayNotKnow = troubled && !wereVerified && modes.contains(Mode.OWN_POSITIONS);
+    if (lost.isEmpty() || mayNotKnow || (!wentOn && report.findings().isEmpty())) {
+      return;
+    }
+    require(
+        report.findings().size() == 1 && report.findings().get(0).copies().equals(List.of(MEMBER)),
+        Invariant.RIGHT_FINDING,
+        "not one entry on " + MEMBER,
+        report);
+    Finding entry = report.findings().get(0);
+    long first = lost.get(0).version();
+    Long named = entry.firstBadCommit();
+    world.mark(
+        entry.kind()
+            + (named == null ? " with bounds" : entry.firstProven() ? " proven" : " named"));
+    if (entry.kind().equals(Kind.LOST_HISTORY.label())) {
+      require(
+          named == null ? entry.goodThrough() < first && first <= entry.badAt() : named == first,
+          Invariant.RIGHT_FINDING,
+          "the first lost commit is " + first,
+          report);
+    } else {
+      // The audit had not compared it with the others there, so it has skipped commits or left.
+      require(
+          troubled && entry.goodThrough() < first,
+          Invariant.RIGHT_FINDING,
+          "it lost " + first,
+          report);
+    }
+  }
+}

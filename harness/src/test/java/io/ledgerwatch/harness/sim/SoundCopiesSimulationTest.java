@@ -1,0 +1,52 @@
+package io.ledgerwatch.harness.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ledgerwatch.harness.sim.LapseSchedule.Sequel;
+import io.ledgerwatch.harness.sim.OmittedWriteSchedule.Mishap;
+import io.ledgerwatch.harness.sim.store.Mode;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** When one copy goes wrong, the others and the commits that come later are not blamed for it. */
+class SoundCopiesSimulationTest {
+  @Test
+  void aMemberThatGoesBackAndDivergesIsBlamedAtItsFirstLostTransfer() {
+    assertThat(Schedules.requireAllHold(12, seed -> new LapseSchedule(seed, Sequel.DIVERGES)))
+        .containsKeys("lost-history proven", "replayed");
+  }
+
+  @Test
+  void theOthersAreNotBlamedForWhatItAcknowledgesThen() {
+    assertThat(
+            Schedules.requireAllHold(
+                12, seed -> new LapseSchedule(seed, Sequel.DIVERGES_AND_ANSWERS)))
+        .containsKey("lost-history proven");
+  }
+
+  @Test
+  void aMemberThatGoesBackAndCatchesUpIsSound() {
+    Schedules.requireAllHold(8, seed -> new LapseSchedule(seed, Sequel.CATCHES_UP));
+  }
+
+  @Test
+  void aLegThatADamagedRowHadNoNeedOfIsNotMissing() {
+    assertThat(play(12, Mishap.DAMAGE_HIDES_A_LEG)).containsKey("damaged-row");
+  }
+
+  @Test
+  void receiptsThatAFollowerShowsAnewAccuseNoMember() {
+    assertThat(play(12, Mishap.SLOTS_ARE_RELOADED, Mode.DOWNSTREAM)).containsKey("missing-leg");
+  }
+
+  @Test
+  void commitsThatAreInNoHistoryAreBlamedOnTheMemberThatMadeThem() {
+    assertThat(play(12, Mishap.COMMITS_ALONE, Mode.OWN_POSITIONS, Mode.NO_OLD_READS))
+        .containsKeys("split-brain", "split-brain by a setting", "replayed");
+  }
+
+  private static Map<String, Integer> play(int count, Mishap mishap, Mode... modes) {
+    return Schedules.requireAllHold(
+        count, Schedules.withModes(seed -> new OmittedWriteSchedule(seed, mishap), modes));
+  }
+}

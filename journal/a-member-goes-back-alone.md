@@ -1,0 +1,30 @@
+# One member goes back, and then diverges
+
+**The problem.** An etcd cluster was rebuilt from snapshots, and one member was given an older one. It lacked about 450 transfers for good, refused every later heartbeat, and answered some clients from its own rows.
+Of three runs on 0.3.0, one blamed the two sound members as proven, for 60 transfers that only the restored member had acknowledged. One called it a split brain at a later commit, and one was right.
+
+The audit had passed the lost commits, so no window could fail on them. The reading off the chain dropped a copy that had gone back, as it may be a joiner.
+The count of losses takes only members that show a recent heartbeat, so the verdict went by which member the heartbeats happened to reach.
+
+| option | verdict |
+|---|---|
+| Let the count of losses take each member in turn, and keep the earliest | No. A run keeps one `loss`, the fullest, and the sound members' later count can be the larger. |
+| Blame a member whose heartbeat has gone back | No. One that is restored and then catches up is sound, and looks the same for seconds. |
+| An exhibit for each member: it lacks a transfer that it had shown, another keeps it, and it has gone on | Chosen. No prefix of one order has a later commit and lacks an earlier one. |
+
+"Gone on" is any of: its own position where members share positions, the floor of its heartbeat, a committed transfer that came later, or a marker that it alone acknowledged.
+"Had shown" sets it apart from a split brain, whose members never had what they lack. The count, and the check that the balances follow from the slots, are those of any loss.
+What the others lack of its later answers is dropped as an effect.
+
+## Wrong guesses
+
+- A version was taken to say that the member had shown a transfer. Versions are used again after a restore. The simulation blamed the one copy that had kept the old history, and a real run blamed the sound members
+  for transfers that the restored one had numbered low. Now the transfer must be verified, or the member's own heartbeat must have gone back.
+- The balances were read again at every look. Each reading counted as headway, so the close never ended. They are read twice at most.
+- The close waited 60 s for the count of the whole store, which a member on a heartbeat of its own keeps open. It ends once a minority's loss is counted.
+
+**Not covered.** Where members have positions of their own, a new leader knows only of verified transfers that they were shown. If the member lost none of those, and shows no more heartbeats, it is not convicted.
+
+**Cost.** One read of a row on each member every 0.7 s while some copy's history stands still. Slots are read only if a heartbeat has gone back.
+
+**Tests.** `SoundCopiesSimulationTest`, `LapseRuleTest`.

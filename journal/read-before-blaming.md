@@ -1,0 +1,35 @@
+# A history is not the rows
+
+Three wrong answers had one cause. The judge took "this copy's history lacks a write" to mean "this copy lacks it".
+
+| case, on real servers | on 0.3.0 | why the history misled |
+|---|---|---|
+| A Galera node is loaded from an older dump | an innocent transfer was the proven first bad commit in 1 of 3 runs, with a balance that nobody had read | A binlog leaves out an update that changes nothing, and the damaged row had the new balance already. |
+| A PostgreSQL subscriber is emptied, and subscribes again | a proven `missing-commit` on the primary | The table copy inserts old receipts, which the primary had in earlier windows. |
+| A Galera node comes back with `binlog_ignore_db` | three entries, all on the sound nodes | Its own commits were in no binlog, so it looked like a member that keeps what the others lost. |
+
+## A write that is lacking
+
+| option | verdict |
+|---|---|
+| Let each adapter say whether its history omits such writes | No. One that does not say would be wrong by default, and the balance in the finding would still be a guess. |
+| Pass over receipts below the verified floor | No. In the run that was examined 286 of 2,788 transfers were verified, and the copy had the rest too. |
+| Read the rows on that copy, at that position | Chosen. One reading answers both cases, and it is evidence that replays. |
+
+A leg whose row cannot be read names no commit until a snapshot has ruled out damage. A follower alone does not accuse a member whose slot cannot be read.
+A borrower is not read, as its past rows are worked out from the lender's, so the finding of its skipped commit has no balance for it.
+The reading delays such a finding by one read: up to three heartbeats on a copy with no old reads. A sound run makes none.
+
+The next real run of the dump still had a wrong first entry. A read had met a slot that the dump set back, and named the commit that it lacked. A stale slot on a copy that is damaged at rest now joins that entry.
+
+## A commit with no entry
+
+A member that keeps what the others lost has it in its own history. If that history is served whole and lacks it, the others were never given it, and the member is blamed.
+It must be seen twice, as a deposed member may roll back between the two readings. Where the history is not served, only the adapter can tell, so MariaDB's reads the node's settings again.
+Refusing such a node in mid-run was rejected: the loss is real for any client that reaches it, and the run should fail.
+
+If the member took only a heartbeat, and tells of no setting, the next heartbeat writes over it. Nothing then shows who took it, and the fork is reported of all members.
+
+The new reads shifted one seed into an older fault: a member that had skipped commits was also called a split brain, because the others lagged by two transfers at each look. It must now keep the same write in both.
+
+**Tests.** `SoundCopiesSimulationTest`, `UnlistedLegTest`, `HistoryTailTest`, `ReadRuleTest`, `GaleraOffChainIT`.
