@@ -311,8 +311,15 @@ public final class CopyReader {
     if (anchor == null
         || !mayHaveMoved
         || auditors.layout().isNumbered(copy)
-        || after <= state.historyStart()
+        || after < state.historyStart()
         || !holes.in(last).isEmpty()) {
+      return completedFuture(null);
+    }
+    if (after == state.historyStart()) {
+      // The pin has let the anchor go, so nothing shows that a new history has it there.
+      if (holes.isNew(state)) {
+        holes.renumbered(state, after + 1);
+      }
       return completedFuture(null);
     }
     return changesIn(last)

@@ -88,6 +88,11 @@ final class Holes {
     keeper.learn(Facts.of(HistoryCoverage.of(copy, seen)));
   }
 
+  /** Whether the copy has served another history, and none of this one yet. */
+  boolean isNew(CopyState state) {
+    return !coverage().served().isEmpty() && !coverage().served().containsKey(state.history());
+  }
+
   /** Gives up the positions up to one, which the copy now uses for other commits. */
   void renumbered(CopyState state, long through) {
     add(

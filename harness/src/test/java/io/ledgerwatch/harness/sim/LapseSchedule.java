@@ -1,5 +1,6 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.Finding;

@@ -27,6 +27,7 @@ class SoundCopiesSimulationTest {
   @Test
   void aMemberThatGoesBackAndCatchesUpIsSound() {
     Schedules.requireAllHold(8, seed -> new LapseSchedule(seed, Sequel.CATCHES_UP));
+    Schedules.requireStillHold(seed -> new LapseSchedule(seed, Sequel.CATCHES_UP), 20);
   }
 
   @Test
