@@ -1,6 +1,5 @@
 package io.ledgerwatch.harness.sim;
 
-import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.Finding;
@@ -9,6 +8,7 @@ import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.harness.sim.Broken.Invariant;
 import io.ledgerwatch.harness.sim.store.Commit;
+import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.Outcast;
 import java.util.List;
 

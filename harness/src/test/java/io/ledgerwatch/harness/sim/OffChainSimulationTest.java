@@ -14,13 +14,24 @@ class OffChainSimulationTest {
             "DEPOSED_AND_BACK with transfers of its own",
             "DEPOSED_FOR_GOOD with transfers of its own",
             "HALTS_SOUND",
-            "HALTS_WITH_UNDONE_COMMITS named",
             "HALTS_AFTER_A_WRONG_COMMIT named",
             "HALTS_AFTER_AN_UNLISTED_COMMIT named",
             "ROTS_IN_SILENCE named by the slots",
             "SPLITS named",
             "GAP named by the slots",
             "replayed");
+  }
+
+  /** It has a transfer to keep in only some schedules, so four of them may not show one. */
+  @Test
+  void aCopyThatHaltsWithUndoneCommitsIsBlamedForTheFirst() {
+    assertThat(
+            Schedules.requireAllHold(
+                12,
+                seed ->
+                    new OffChainSchedule(
+                        seed, OffChainSchedule.Fate.HALTS_WITH_UNDONE_COMMITS, Duration.ZERO)))
+        .containsKey("HALTS_WITH_UNDONE_COMMITS named");
   }
 
   @Test
