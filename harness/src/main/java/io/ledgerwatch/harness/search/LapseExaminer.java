@@ -245,7 +245,8 @@ final class LapseExaminer {
                   one -> wasVerified || audit.ledger().cameAfter(TransferId.of(one), had.ordinal()))
               .findFirst()
               .orElse(null);
-      long shownThrough = audit.windows().position(had);
+      long shownThrough =
+          found.position() == 0 ? verified.position() : audit.windows().position(had);
       long lost = found.totals().transfers();
       return weight
           .map(sum -> weigher.search(verified.join(), log, own, sum, lost))

@@ -8,7 +8,6 @@ import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.harness.sim.Broken.Invariant;
 import io.ledgerwatch.harness.sim.store.Commit;
-import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.Outcast;
 import java.util.List;
 
@@ -28,7 +27,6 @@ final class LapseSchedule extends RunSchedule {
   private final Sequel sequel;
   private final Outcast outcast = new Outcast(cluster, MEMBER);
   private long backup;
-  private boolean wereVerified;
   private List<Commit> lost = List.of();
 
   LapseSchedule(long seed, Sequel sequel) {
@@ -48,14 +46,13 @@ final class LapseSchedule extends RunSchedule {
   }
 
   private void restore() {
+    List<Commit> since = cluster.transfersAfter(backup);
+    // An audit that is in trouble may not have seen the member with those transfers.
+    if (troubled && !since.stream().limit(1).allMatch(this::isVerified)) {
+      return;
+    }
     faults.tell(MEMBER + " goes back to " + backup + " and " + sequel, 0);
-    lost = cluster.transfersAfter(backup);
-    wereVerified =
-        !lost.isEmpty()
-            && states().stream()
-                .allMatch(
-                    state ->
-                        state.verifiedThrough().getOrDefault(MEMBER, 0L) >= lost.get(0).version());
+    lost = since;
     outcast.restore(backup);
     if (sequel == Sequel.CATCHES_UP) {
       world.after(world.nanosBetween(3000, 8000), outcast::rejoin);
@@ -66,6 +63,11 @@ final class LapseSchedule extends RunSchedule {
       truth.distrustStore();
       outcast.takeWrites(Commits.Status.COMMITTED);
     }
+  }
+
+  private boolean isVerified(Commit commit) {
+    return states().stream()
+        .allMatch(state -> state.verifiedThrough().getOrDefault(MEMBER, 0L) >= commit.version());
   }
 
   @Override
@@ -80,10 +82,7 @@ final class LapseSchedule extends RunSchedule {
         "passed",
         report);
     boolean wentOn = outcast.ownCommits().values().stream().anyMatch(Commit::isTransfer);
-    // A new leader knows only that the verified ones were shown, and may have no positions to go
-    // by.
-    boolean mayNotKnow = troubled && !wereVerified && modes.contains(Mode.OWN_POSITIONS);
-    if (lost.isEmpty() || mayNotKnow || (!wentOn && report.findings().isEmpty())) {
+    if (lost.isEmpty() || (!wentOn && report.findings().isEmpty())) {
       return;
     }
     require(
@@ -97,19 +96,13 @@ final class LapseSchedule extends RunSchedule {
     world.mark(
         entry.kind()
             + (named == null ? " with bounds" : entry.firstProven() ? " proven" : " named"));
-    if (entry.kind().equals(Kind.LOST_HISTORY.label())) {
-      require(
-          named == null ? entry.goodThrough() < first && first <= entry.badAt() : named == first,
-          Invariant.RIGHT_FINDING,
-          "the first lost commit is " + first,
-          report);
-    } else {
-      // The audit had not compared it with the others there, so it has skipped commits or left.
-      require(
-          troubled && entry.goodThrough() < first,
-          Invariant.RIGHT_FINDING,
-          "it lost " + first,
-          report);
-    }
+    require(
+        entry.kind().equals(Kind.LOST_HISTORY.label())
+            && (named == null
+                ? entry.goodThrough() < first && first <= entry.badAt()
+                : named == first),
+        Invariant.RIGHT_FINDING,
+        "the first lost commit is " + first,
+        report);
   }
 }
