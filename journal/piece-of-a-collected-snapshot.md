@@ -10,6 +10,6 @@
 Only if those are gone does it ask the other copies, for the piece alone. If none has it either, the pass is barred.
 The first test of this struck one position on all copies, so with own positions it never served the wrong row. It now strikes each copy's next snapshot, and requires that the row was served.
 
-**Left.** A difference gives `unexplained` and no finding, as the search needs a whole snapshot.
+A wrong piece is searched like a whole snapshot, within its own keys, so the run fails with the row.
 
 **Test.** `PartSnapshotSimulationTest`.

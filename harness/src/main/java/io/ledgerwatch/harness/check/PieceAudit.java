@@ -8,7 +8,9 @@ import io.ledgerwatch.audit.Tally;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Judges what a copy served of a snapshot that it then called collected. Such a piece must be the
@@ -16,7 +18,11 @@ import java.util.List;
  * another copy has there. Until it is judged its window is not sound.
  */
 final class PieceAudit {
-  private record Served(String copy, Window window, KeyRange range, Tally rows) {}
+  private record Served(String copy, Window window, TalliedRead piece) {
+    KeyRange range() {
+      return piece.pieces().get(0).range();
+    }
+  }
 
   private final Windows windows;
   private final PartAudit parts;
@@ -26,6 +32,9 @@ final class PieceAudit {
   /** Those with no past, until every copy has come to their window. */
   private final List<Served> waiting = new ArrayList<>();
 
+  /** Those that failed, until the history that a search needs has been read. */
+  private final Map<Served, Window.Failure> wrong = new LinkedHashMap<>();
+
   PieceAudit(Windows windows, PartAudit parts, FactKeeper keeper, Runnable moved) {
     this.windows = windows;
     this.parts = parts;
@@ -34,14 +43,14 @@ final class PieceAudit {
   }
 
   void judge(String copy, Window window, TalliedRead piece) {
-    Served served = new Served(copy, window, piece.pieces().get(0).range(), piece.total().rows());
+    Served served = new Served(copy, window, piece);
     long start = windows.lastSnapshot(window, copy).own(copy);
     window.partsOwed++;
     parts.tally(
-        Piece.snapshot(copy, served.range, start),
+        Piece.snapshot(copy, served.range(), start),
         was ->
             parts.tally(
-                Piece.history(copy, served.range, start, window.own(copy)),
+                Piece.history(copy, served.range(), start, window.own(copy)),
                 since -> {
                   if (was.isGap() || since.isGap()) {
                     waiting.add(served);
@@ -54,6 +63,13 @@ final class PieceAudit {
 
   /** Takes the window through which every copy has been read. */
   void advance(long readThrough) {
+    for (Served served : List.copyOf(wrong.keySet())) {
+      if (served.window.readOn().contains(served.copy)) {
+        served.window.wrongPieces.putIfAbsent(served.copy, served.piece);
+        served.window.failedSnapshots.putIfAbsent(served.copy, wrong.remove(served));
+        served.window.partsOwed--;
+      }
+    }
     List<Served> due =
         waiting.stream().filter(served -> served.window.ordinal() <= readThrough).toList();
     waiting.removeAll(due);
@@ -79,7 +95,7 @@ final class PieceAudit {
     }
     String peer = peers.get(0);
     parts.tally(
-        Piece.snapshot(peer, served.range, served.window.own(peer)),
+        Piece.snapshot(peer, served.range(), served.window.own(peer)),
         theirs -> {
           if (theirs.isGap()) {
             ask(served, peers.subList(1, peers.size()));
@@ -90,10 +106,13 @@ final class PieceAudit {
   }
 
   private void require(Served served, Tally right, Check check) {
-    if (!served.rows.equals(right)) {
+    if (served.piece.total().rows().equals(right)) {
+      done(served);
+    } else {
       keeper.suspect(check, windows.position(served.window));
+      wrong.put(served, new Window.Failure(check, keeper.now()));
+      moved.run();
     }
-    done(served);
   }
 
   private void done(Served served) {

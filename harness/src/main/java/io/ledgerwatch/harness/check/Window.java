@@ -2,9 +2,11 @@ package io.ledgerwatch.harness.check;
 
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Heartbeat;
+import io.ledgerwatch.audit.capture.Piece;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -52,6 +54,9 @@ public final class Window {
   final Map<String, Failure> failedSnapshots = new LinkedHashMap<>();
   @Nullable Failure failure;
 
+  /** Of a failed snapshot that its copy served only in part, the piece that is wrong. */
+  final Map<String, TalliedRead> wrongPieces = new HashMap<>();
+
   /** Whether a check failed on its own history, and not only on what came after it. */
   boolean contradicted;
 
@@ -87,6 +92,11 @@ public final class Window {
 
   public Map<String, TalliedRead> snapshots() {
     return snapshots;
+  }
+
+  /** The pieces of a copy's failed snapshot. They are all of it, or else one that is wrong. */
+  public List<Piece> failedPieces(String copy) {
+    return Objects.requireNonNull(snapshots.getOrDefault(copy, wrongPieces.get(copy))).pieces();
   }
 
   /** The copies whose history has been checked up to this heartbeat. */

@@ -191,7 +191,7 @@ final class SnapshotExaminer {
   }
 
   private CompletableFuture<List<Exhibit.Row>> search(Window end, String copy, Base base) {
-    List<Piece> snapshot = Objects.requireNonNull(end.snapshots().get(copy)).pieces();
+    List<Piece> snapshot = end.failedPieces(copy);
     // A base that nobody kept is read again, and may have been damaged since it passed.
     return auditors
         .retally(base.snapshot.pieces())
@@ -211,7 +211,7 @@ final class SnapshotExaminer {
     return CompletableFuture.supplyAsync(mending::account, slowWork)
         .thenComposeAsync(
             account -> {
-              if (account.isEmpty()) {
+              if (account.isEmpty() || !served(end, copy).contains(account.getAsLong())) {
                 return none;
               }
               KeyRange key = KeyRange.single(account.getAsLong());
@@ -237,13 +237,20 @@ final class SnapshotExaminer {
         .thenCompose(
             sum ->
                 sum.get(0).equals(base.snapshot.total().rows())
-                    ? narrow(base, snapshot, List.of(all))
+                    ? narrow(base, snapshot, List.of(served(end, copy)))
                     : CompletableFuture.completedFuture(List.<KeyRange>of()))
         .thenCompose(
             ranges ->
                 Futures.all(
                     ranges.stream().map(range -> rows(end, copy, base, snapshot, range)).toList()))
         .thenApply(lists -> lists.stream().flatMap(List::stream).toList());
+  }
+
+  /** The keys of a failed snapshot, of which the copy may have served only a piece. */
+  private static KeyRange served(Window end, String copy) {
+    return end.snapshots().containsKey(copy)
+        ? KeyRange.table(Keys.ACCOUNTS)
+        : end.failedPieces(copy).get(0).range();
   }
 
   private CompletableFuture<List<Exhibit.Row>> acrossGap(

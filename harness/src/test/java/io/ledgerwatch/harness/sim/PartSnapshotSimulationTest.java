@@ -13,6 +13,7 @@ import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.harness.sim.store.Mode;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -100,6 +101,14 @@ class PartSnapshotSimulationTest {
       if (wrong) {
         boolean passed = report.ending().verdict() == Verdict.PASS;
         require(!passed, Broken.Invariant.PASS_EARNED, "a wrong row was read", report);
+        require(
+            report.findings().stream()
+                .map(one -> one.kind() + " on " + one.copies())
+                .toList()
+                .equals(List.of("wrong-read on [replica-1]")),
+            Broken.Invariant.RIGHT_FINDING,
+            "not one wrong read",
+            report);
       } else {
         requirePass(report);
       }
