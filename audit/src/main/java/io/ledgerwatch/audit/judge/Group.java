@@ -47,14 +47,26 @@ final class Group {
     events.add(later);
   }
 
-  /** Each copy shows a damaged row at its own time, so two entries can grow to the same copies. */
+  /**
+   * Whether two entries have grown into one. Each copy shows a damaged row at its own time. And
+   * what a copy lacks at one version is one fault, whichever commits the others have there.
+   */
   boolean isRepeatedBy(Group later) {
-    return cause().is(Kind.DAMAGED_ROW)
-        && later.cause().is(Kind.DAMAGED_ROW)
-        && blamed.equals(later.blamed);
+    Anomaly mine = cause().anomaly();
+    Anomaly theirs = later.cause().anomaly();
+    return mine.kind() == theirs.kind()
+        && switch (mine.kind()) {
+          case DAMAGED_ROW -> blamed.equals(later.blamed);
+          case MISSING_COMMIT ->
+              mine.commit() != null
+                  && mine.commit().equals(theirs.commit())
+                  && !Collections.disjoint(blamed, later.blamed);
+          default -> false;
+        };
   }
 
   void addAll(Group later) {
+    blamed.addAll(later.blamed);
     events.addAll(later.events);
     carried.addAll(later.carried);
     presumed.addAll(later.presumed);

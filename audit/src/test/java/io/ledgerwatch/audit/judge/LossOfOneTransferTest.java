@@ -2,6 +2,7 @@ package io.ledgerwatch.audit.judge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Finding;
@@ -100,6 +101,37 @@ class LossOfOneTransferTest {
   @Test
   void otherwiseItMayNeverHaveBeenApplied() {
     assertThat(entries(LOSS)).containsExactly("missing-commit-181-a-b-c-follower");
+  }
+
+  /** Each feed has delivered another commit at that version, from before the restore or after. */
+  @Test
+  void whatTheCopiesLackAtThatVersionIsOneEntryBeforeTheSlotsAreRead() {
+    List<String> fed = List.of("a", "c");
+    List<Exhibit> exhibits = new ArrayList<>();
+    exhibits.add(
+        new Exhibit.Placement(
+            TransferId.of(TOLD),
+            TOLD,
+            ALL.stream().map(copy -> shown(copy, fed.contains(copy))).toList()));
+    for (String copy : ALL) {
+      exhibits.add(lacksAMarker(copy, fed.contains(copy) ? List.of("b", "follower") : fed));
+    }
+    assertThat(entries(exhibits.toArray(Exhibit[]::new)))
+        .containsExactly("missing-commit-181-a-b-c-follower");
+  }
+
+  private static Exhibit lacksAMarker(String copy, List<String> peers) {
+    long key = Keys.of(Keys.MARKERS, 1 + ALL.indexOf(peers.get(0)));
+    Exhibit.Change write = new Exhibit.Change(181, key, null, "7");
+    return new Exhibit.Step(
+        copy,
+        Exhibit.Grain.POSITION,
+        181,
+        181,
+        List.of(key),
+        List.of(),
+        peers.stream().map(peer -> new Exhibit.Peer(peer, write)).toList(),
+        List.of());
   }
 
   /** The store gave that version to a heartbeat, which a feed that had the transfer passed over. */

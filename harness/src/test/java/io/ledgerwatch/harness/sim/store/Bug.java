@@ -96,7 +96,15 @@ public enum Bug {
     } else if (this == REORDERED_ENTRY) {
       cluster.copy(plant.copy).stall(1000 * World.MILLISECOND);
     } else if (this == BIT_ROT) {
-      long key = cluster.world.random().nextLong(cluster.bank.accounts());
+      // The same damage to one account of two copies is one fault, replicated.
+      long key =
+          LongStream.generate(() -> cluster.world.random().nextLong(cluster.bank.accounts()))
+              .filter(
+                  one ->
+                      cluster.plants.stream()
+                          .noneMatch(other -> other.bug == BIT_ROT && other.accounts.contains(one)))
+              .findFirst()
+              .orElseThrow();
       SimCopy copy = cluster.copy(plant.copy);
       copy.rot(key, plus(copy.value(key), ROT));
       plant.accounts.add(key);
