@@ -33,7 +33,10 @@ final class LossRule {
     }
     boolean wentBack = forked || !keeping.isEmpty() || loss.lost().transfers() > 1;
     boolean named = told && loss.knowsItsStart();
-    long goodThrough = named && loss.lost().exact() ? loss.position() - 1 : loss.after();
+    // What was verified has not survived if the loss reaches below it.
+    boolean reachesBelow = told && !named && loss.position() > 0 && loss.position() <= loss.after();
+    long goodThrough =
+        named && loss.lost().exact() ? loss.position() - 1 : reachesBelow ? 0 : loss.after();
     long badAt =
         told && loss.position() > 0 ? loss.position() : Math.max(loss.after() + 1, loss.through());
     StringBuilder remark = new StringBuilder();

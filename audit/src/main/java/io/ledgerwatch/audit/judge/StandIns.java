@@ -16,13 +16,20 @@ final class StandIns {
   private StandIns() {}
 
   /** The anomaly that speaks for an event, with bounds in place of such a position. */
-  static Anomaly takenOut(Event event, SearchExtent extent) {
+  static Anomaly takenOut(Event event, Setting setting, SearchExtent extent) {
     Anomaly anomaly = event.anomaly();
     Long commit = anomaly.commit();
     if (commit == null) {
       return anomaly.lost() == null && extent.standIns().contains(anomaly.badAt())
           ? bounded(anomaly, anomaly.goodThrough(), Finding.UNBOUNDED, anomaly.remark())
           : anomaly;
+    }
+    // The audit has verified that commit, and no heartbeat is gone. Its money may still be there.
+    if (event.exhibit() instanceof Exhibit.Loss loss
+        && loss.fork() == null
+        && commit <= loss.after()
+        && !extent.unweighed(setting, loss).isEmpty()) {
+      return bounded(anomaly, 0, anomaly.badAt(), anomaly.remark());
     }
     List<Exhibit.Write> writes =
         event.filings().stream()

@@ -31,7 +31,7 @@ final class Writeup {
     SearchExtent coverage = entry.coverage;
     List<Event> group = entry.events();
     Event cause = entry.cause();
-    Anomaly anomaly = StandIns.takenOut(cause, coverage);
+    Anomaly anomaly = StandIns.takenOut(cause, setting, coverage);
     List<String> copies = setting.copies().stream().filter(entry.blamed()::contains).toList();
     boolean bySlots = anomaly.lost() != null;
     List<String> uncovered =

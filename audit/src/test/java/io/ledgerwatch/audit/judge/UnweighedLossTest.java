@@ -17,7 +17,7 @@ class UnweighedLossTest {
   private static final List<String> ALL = List.of("a", "b");
   private static final Judge JUDGE =
       new Judge(new Setting(new Bank(1, 99, 9900, 0, 5), ALL, false, true));
-  private static final Exhibit LOSS =
+  private static final Exhibit.Loss LOSS =
       new Exhibit.Loss(
           null,
           new Transfer(1, 0, 3, 4, 5, Outcome.COMMITTED, 181, false),
@@ -52,13 +52,26 @@ class UnweighedLossTest {
   }
 
   @Test
+  void aVerifiedCommitIsNamedOnlyOnceItsMoneyIsSeenToBeGone() {
+    Exhibit verified = LOSS.after(185);
+    Finding unread = finding(verified, SearchExtent.NONE);
+    assertThat(unread.firstBadCommit()).isNull();
+    assertThat(unread.badAt()).isEqualTo(181);
+    assertThat(finding(verified, SearchExtent.weighing(ALL, 9)).firstBadCommit()).isEqualTo(181);
+  }
+
+  @Test
   void whatAnOlderReleaseConcludedStands() {
     assertThat(finding(new SearchExtent(Map.of(), List.of(), 0L, null, null)))
         .isEqualTo(finding(SearchExtent.weighing(ALL, 9)));
   }
 
   private static Finding finding(SearchExtent read) {
-    Filing filing = new Filing(LOSS, Check.LEDGER, Instant.EPOCH, Instant.EPOCH, List.of());
+    return finding(LOSS, read);
+  }
+
+  private static Finding finding(Exhibit loss, SearchExtent read) {
+    Filing filing = new Filing(loss, Check.LEDGER, Instant.EPOCH, Instant.EPOCH, List.of());
     return Grouping.entries(JUDGE, List.of(filing), SearchExtent.through(ALL, 200).merge(read))
         .get(0)
         .finding();

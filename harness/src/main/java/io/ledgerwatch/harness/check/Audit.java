@@ -8,6 +8,7 @@ import io.ledgerwatch.audit.Tally;
 import io.ledgerwatch.audit.capture.Layout;
 import io.ledgerwatch.audit.join.Join;
 import io.ledgerwatch.audit.judge.Exhibit;
+import io.ledgerwatch.audit.judge.Filing;
 import io.ledgerwatch.harness.ClosableLoop;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.capture.Auditors;
@@ -181,6 +182,15 @@ public final class Audit {
     return slots.isExamining() && isQuiet();
   }
 
+  /** Whether every copy's slots have been scanned, and no such scan could be judged yet. */
+  public boolean owesAJudgementOfSlots() {
+    return isQuiet()
+        && slots
+            .firstWholeScan()
+            .filter(scan -> scan.ordinal() > verifiable().ordinal())
+            .isPresent();
+  }
+
   /** Stops waiting out the plan's audit delay, once the load is over. */
   public void hurry() {
     delayNanos = 0;
@@ -291,7 +301,12 @@ public final class Audit {
    */
   private boolean isQuiet() {
     return keeper.facts().filings().stream()
-            .allMatch(one -> one.exhibit() instanceof Exhibit.Loss loss && loss.fork() == null)
+            .map(Filing::exhibit)
+            .allMatch(
+                one ->
+                    one instanceof Exhibit.Loss loss
+                        ? loss.fork() == null
+                        : one instanceof Exhibit.Survivor)
         && ledger.overdue().isEmpty()
         && windows.unverified().stream().allMatch(Window::isSound);
   }

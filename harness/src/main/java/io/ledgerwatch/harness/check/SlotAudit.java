@@ -120,6 +120,12 @@ final class SlotAudit {
     return Optional.of(last.totals).filter(totals -> !closing || totals.unprovenSince() == null);
   }
 
+  Optional<Window> firstWholeScan() {
+    return windows.unverified().stream()
+        .filter(one -> one.slots.size() == copies.size())
+        .findFirst();
+  }
+
   /** Whether a scan has failed, and may yet be explained. */
   boolean isExamining() {
     return examiner.isAtWork();

@@ -133,10 +133,17 @@ public final class Searches {
         && missed.idle()
         && secondAnswers.idle()
         && !losses.isConfirming()
-        && !audit.isExaminingSlots()
+        && !mayShowDamagedSlots()
         && offChain.idle()
         && (kept == null || losses.hasLooked())
         && owed().isEmpty();
+  }
+
+  /** Slots that seem to have lost transfers may yet turn out to have lost only their receipts. */
+  private boolean mayShowDamagedSlots() {
+    Facts facts = keeper.facts();
+    return audit.isExaminingSlots()
+        || (facts.loss().isPresent() && facts.canCountLosses() && audit.owesAJudgementOfSlots());
   }
 
   /**

@@ -54,6 +54,60 @@ class SlotsAfterAGapSimulationTest {
         });
   }
 
+  @Test
+  void receiptsOfALiveStreamThatEveryMemberLosesAreNoMissingCommit() {
+    assertThat(Schedules.requireAllHold(12, AtRest::new)).containsKey("lost");
+    Schedules.requireStillHold(AtRest::new, 35, 7200031);
+  }
+
+  /** One receipt that the audit has seen, on the members and half the time on the follower too. */
+  private static final class AtRest extends RunSchedule {
+    private final List<String> victims =
+        world.chance(0.5) ? Cluster.COPIES : Cluster.COPIES.subList(0, 3);
+    private boolean struck;
+
+    AtRest(long seed) {
+      super(seed, false, spec -> Specs.lasting(spec, Duration.ofSeconds(12)));
+      troubled = false;
+      truth.distrustStore();
+    }
+
+    @Override
+    void plan() {
+      underLoad(1000, 5000, this::choose);
+    }
+
+    private void choose() {
+      SimCopy primary = cluster.copy("primary");
+      long key = oneOf(primary.slotsWithReceipts());
+      String held = primary.value(key);
+      world.after(
+          world.nanosBetween(1500, 4000),
+          () -> {
+            struck = victims.stream().allMatch(copy -> held.equals(cluster.copy(copy).value(key)));
+            if (struck) {
+              victims.forEach(copy -> cluster.copy(copy).rot(key, null));
+            }
+          });
+    }
+
+    @Override
+    void judge(RunState report) {
+      if (!struck) {
+        requirePass(report);
+        return;
+      }
+      world.mark("lost");
+      require(report.ending().verdict() == Verdict.FAIL, Invariant.PASS_EARNED, "no fail", report);
+      require(
+          report.findings().stream()
+              .allMatch(one -> one.firstBadCommit() == null && one.lost() == null),
+          Invariant.RIGHT_FINDING,
+          "a sound commit is blamed",
+          report);
+    }
+  }
+
   private enum Lost {
     NOTHING,
     FIRST_RECEIPT,

@@ -244,7 +244,7 @@ public final class SimCopy {
     rows.get(key).stored = value;
   }
 
-  String value(long key) {
+  public String value(long key) {
     return value(key, newest());
   }
 
