@@ -429,6 +429,11 @@ public sealed interface Exhibit {
       return new Loss(seen, first, position, after, through, lost, slots, mayBeginEarlier);
     }
 
+    /** The same, with what more copies show. */
+    public Loss seenIn(List<Slot> more) {
+      return new Loss(fork, first, position, after, through, lost, more, mayBeginEarlier);
+    }
+
     /** The same, with a later position that has survived. */
     public Loss after(long survived) {
       return new Loss(fork, first, position, survived, through, lost, slots, mayBeginEarlier);

@@ -332,19 +332,25 @@ final class LossExaminer {
                   .filter(slot -> slot.current() && layout.members().contains(slot.copy()))
                   .count()
               > members.size();
-      if (!fromFewer || keeper.facts().loss().filter(last -> last.lost().exact()).isEmpty()) {
-        file(
-            new Exhibit.Loss(
-                fork,
-                first,
-                found.position(),
-                after,
-                through,
-                new Finding.Lost(totals.transfers(), totals.amount(), exact),
-                seen,
-                !found.startKnown()),
-            since);
-      }
+      Exhibit.Loss counted =
+          new Exhibit.Loss(
+              fork,
+              first,
+              found.position(),
+              after,
+              through,
+              new Finding.Lost(totals.transfers(), totals.amount(), exact),
+              seen,
+              !found.startKnown());
+      // The earlier count then stands, but these members lack the transfer too.
+      file(
+          keeper
+              .facts()
+              .loss()
+              .filter(last -> fromFewer && last.lost().exact())
+              .map(last -> last.seenIn(seen))
+              .orElse(counted),
+          since);
       boolean everyCopy =
           seen.stream().filter(slot -> slot.current() || holds.test(slot)).count()
               == layout.copies().size();
