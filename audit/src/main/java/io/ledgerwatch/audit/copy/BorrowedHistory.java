@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 final class BorrowedHistory implements Copy {
   private static final int MAX_BEATS_IN_A_LOOK = 40;
 
+  /** A history that is worked out from reads takes two of every slot for each window. */
+  private static final int MAX_DERIVED_IN_A_LOOK = 8;
+
   private final Copy lender;
   private final Copy rows;
   private final CurrentSnapshots present;
@@ -171,10 +174,10 @@ final class BorrowedHistory implements Copy {
         ahead.stream()
             .mapToLong(SeenHeartbeat::position)
             .filter(at -> at <= shown.position())
-            .limit(MAX_BEATS_IN_A_LOOK)
+            .limit(exact ? MAX_BEATS_IN_A_LOOK : MAX_DERIVED_IN_A_LOOK)
             .toArray();
     long now = patience.look(shown.text());
-    return TransferColumns.in(lender, after, LongStream.of(ends).max().orElse(after))
+    return receipts(after, ends)
         .thenCompose(
             receipts -> {
               boolean[] held = new boolean[receipts.size()];
@@ -192,6 +195,16 @@ final class BorrowedHistory implements Copy {
                                   inventions.get().check(slots, ahead, after)));
             })
         .thenApply(awaited -> LongStream.of(ends).filter(at -> at < awaited).max().orElse(after));
+  }
+
+  /**
+   * A derived history puts transfers at the end of what is asked for. Asked for several windows at
+   * once, it would let the look pass the one in which a receipt is lacking.
+   */
+  private CompletableFuture<TransferColumns> receipts(long after, long[] ends) {
+    return exact
+        ? TransferColumns.in(lender, after, LongStream.of(ends).max().orElse(after))
+        : TransferColumns.inWindows(lender, after, ends);
   }
 
   /** A row that may never come must not hide one that is wrong. */

@@ -61,22 +61,32 @@ record TransferColumns(Longs positions, Longs slots, Longs sequences, Longs text
   }
 
   static CompletableFuture<TransferColumns> in(Copy history, long after, long through) {
-    return read(history, after, through, false);
+    return of(new Changes(0)).read(history, after, through, false);
+  }
+
+  /** The same, with history asked for one window at a time. */
+  static CompletableFuture<TransferColumns> inWindows(Copy history, long after, long[] ends) {
+    TransferColumns all = of(new Changes(0));
+    CompletableFuture<Long> reached = completedFuture(after);
+    for (long end : ends) {
+      reached =
+          reached.thenCompose(from -> all.read(history, from, end, false)).thenApply(done -> end);
+    }
+    return reached.thenApply(done -> all);
   }
 
   /** The same, with each fence as a transfer of its sequence number. */
   static CompletableFuture<TransferColumns> withFences(Copy history, long after, long through) {
-    return read(history, after, through, true);
+    return of(new Changes(0)).read(history, after, through, true);
   }
 
-  private static CompletableFuture<TransferColumns> read(
-      Copy history, long after, long through, boolean fences) {
-    TransferColumns all = of(new Changes(0));
+  private CompletableFuture<TransferColumns> read(
+      Copy history, long after, long through, boolean withFences) {
     return after >= through
-        ? completedFuture(all)
+        ? completedFuture(this)
         : history
-            .changes(WantedRows.SLOTS.range(), after, through, page -> all.add(page, fences))
-            .thenApply(done -> all);
+            .changes(WantedRows.SLOTS.range(), after, through, page -> add(page, withFences))
+            .thenApply(done -> this);
   }
 
   /** What the log has of some transfers. Those out of its reach are left out. */

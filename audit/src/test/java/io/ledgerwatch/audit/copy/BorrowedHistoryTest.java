@@ -235,6 +235,26 @@ class BorrowedHistoryTest {
   }
 
   @Test
+  void soIsOneSomeWindowsBeforeTheLookIfTheLendersHistoryIsDerived() {
+    for (CopyKind kind : List.of(ATOMIC, ROWS)) {
+      Model model = new Model(1, 4096, kind);
+      model.primary = CopyKind.MEMBER.with(History.NONE);
+      List<Source.Commit> victim = new ArrayList<>();
+      model.skips = commit -> victim.isEmpty() && commit.transfer() != null && victim.add(commit);
+      model.feedInOrder(0);
+      model.clock.pass(1200);
+      Store store = model.uniform();
+      long heartbeat = model.source.lastHeartbeat();
+      follow(model, store, heartbeat);
+      Changes lent =
+          model.clock.await(
+              new Copy.Plain(store, "primary").changes(WantedRows.SLOTS, 1, heartbeat));
+      assertThat(model.listed(store, SLOTS, 1, heartbeat).orElseThrow().size())
+          .isEqualTo(lent.size() - 1);
+    }
+  }
+
+  @Test
   void aRowThatStaysWrongIsShownUnlessItMayOnlyBeLate() {
     for (int seed = 0; seed < 6; seed++) {
       boolean ordered = seed % 2 == 0;
