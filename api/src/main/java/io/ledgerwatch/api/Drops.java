@@ -17,6 +17,11 @@ public interface Drops {
     return CompletableFuture.completedFuture(true);
   }
 
+  /** A way in which it can leave changes out uncounted, as words after the follower's name. */
+  default CompletableFuture<Optional<String>> blindSpot() {
+    return CompletableFuture.completedFuture(Optional.empty());
+  }
+
   /** Where not {@link #countsOnlyTheRun}: what a rise shows, as words after the follower's name. */
   default CompletableFuture<Optional<String>> doubt() {
     return CompletableFuture.completedFuture(Optional.empty());

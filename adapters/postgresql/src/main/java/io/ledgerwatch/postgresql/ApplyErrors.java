@@ -61,6 +61,23 @@ final class ApplyErrors {
         FROM pg_subscription_rel JOIN pg_class ON oid = srrelid)
       SELECT count(*) FROM fed WHERE NOT ours AND srsubid IN (SELECT srsubid FROM fed WHERE ours)""";
 
+  /** What the subscription's own writes set off, on the run's tables and their partitions. */
+  private static final String HOOKS =
+      """
+      WITH ours AS (
+        SELECT c.oid FROM pg_class c JOIN pg_class root ON root.oid = coalesce(pg_partition_root(c.oid), c.oid)
+        WHERE root.relnamespace = to_regnamespace(?) AND root.relname IN ('account', 'receipt', 'marker'))
+      SELECT format('the trigger %I on %s', tgname, tgrelid::regclass) FROM pg_trigger
+        WHERE tgrelid IN (TABLE ours) AND tgenabled IN ('R', 'A') AND NOT tgisinternal
+      UNION ALL SELECT format('the rule %I on %s', rulename, ev_class::regclass) FROM pg_rewrite
+        WHERE ev_class IN (TABLE ours) AND ev_enabled IN ('R', 'A')
+      ORDER BY 1""";
+
+  private static final String HOOKED =
+      "has %s, enabled for replication. An update that is left out or changed that way is in no"
+          + " count, and was missed if the next one mended the row. With history = true every write"
+          + " is checked.";
+
   private record Errors(String subscription, long count, boolean disabled) {}
 
   private final PostgresServer server;
@@ -109,10 +126,25 @@ final class ApplyErrors {
       }
 
       @Override
+      public CompletableFuture<Optional<String>> blindSpot() {
+        return questions.call(ApplyErrors.this::hooks);
+      }
+
+      @Override
       public CompletableFuture<Optional<String>> doubt() {
         return questions.call(() -> countsMisses() ? Optional.empty() : Optional.of(UNCOUNTED));
       }
     };
+  }
+
+  private Optional<String> hooks() {
+    String schema = SchemaNames.quote(server.layout().schema());
+    List<String> hooks =
+        server.call(
+            PostgresServer.QUICK, on -> Sql.list(on, row -> row.getString(1), HOOKS, schema));
+    return hooks.isEmpty()
+        ? Optional.empty()
+        : Optional.of(HOOKED.formatted(String.join(" and ", hooks)));
   }
 
   /** The middle one of three readings, as one may fall between the two tables' counts. */

@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a subscriber with no history tells of the updates that it may have left out. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -80,10 +79,13 @@ class MissedUpdatesTest {
 
   @Test
   @Order(2)
-  @ExpectedToFail(
-      value = "the server does not count an update that a trigger skips",
-      withExceptions = AssertionError.class)
-  void anUpdateThatIsLeftOutInAnotherWayRaisesTheCount() throws SQLException {
+  void aTriggerCanLeaveAnUpdateOutUncountedSoItIsNamed() throws SQLException {
+    Sql.execute(
+        subscriber,
+        """
+        CREATE TRIGGER local BEFORE UPDATE ON ledgerwatch.account
+          FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger()""");
+    assertThat(drops.blindSpot().join()).isEmpty();
     Sql.execute(
         subscriber,
         """
@@ -92,7 +94,18 @@ class MissedUpdatesTest {
         ALTER TABLE ledgerwatch.account ENABLE REPLICA TRIGGER skip""");
     long before = drops.count().join();
     transfer();
-    assertThat(drops.count().join()).isGreaterThan(before);
+    assertThat(drops.count().join()).isLessThanOrEqualTo(before);
+    assertThat(drops.blindSpot().join())
+        .get()
+        .asString()
+        .contains("has the trigger skip on ", "account, enabled", "history = true");
+
+    Sql.execute(
+        subscriber,
+        """
+        CREATE RULE keep AS ON DELETE TO ledgerwatch.receipt DO INSTEAD NOTHING;
+        ALTER TABLE ledgerwatch.receipt ENABLE ALWAYS RULE keep""");
+    assertThat(drops.blindSpot().join()).get().asString().contains("rule keep", "trigger skip");
   }
 
   private static void updateLocally() throws SQLException {

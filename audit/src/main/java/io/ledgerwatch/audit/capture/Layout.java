@@ -110,10 +110,6 @@ public final class Layout {
     return store.partitions().size();
   }
 
-  public List<String> notChecked() {
-    return Copies.notChecked(store);
-  }
-
   /**
    * Whether any auditor may scan this piece, though one alone has its copy's feed. That holds for a
    * member's accounts, if they are more pieces than one snapshot takes.

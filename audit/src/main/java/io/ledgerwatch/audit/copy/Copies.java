@@ -7,13 +7,12 @@ import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.Ledger;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 
@@ -89,50 +88,58 @@ public final class Copies {
             .toList();
     boolean shared = store.kind(lenders(store).get(0)).history() == History.SHARED;
     Copy lender = members.size() == 1 ? members.get(0) : new Lenders(members, shared, waits);
+    Map<String, Copy> own = Map.copyOf(standIns);
     for (String name : borrowers(store)) {
-      CurrentSnapshots present = new CurrentSnapshots(store, name);
-      CopyKind kind = store.kind(name);
-      boolean exact = exactPositions(store, name);
-      Departures departures = new Departures();
-      StorePast past =
-          new StorePast(
-              store,
-              ledger,
-              lender,
-              exact,
-              kind.ordered(),
-              bank,
-              slots,
-              waits,
-              () -> notebook.mark(name),
-              notebook::mayBeLeftOver);
-      Copy rows =
-          kind.atomic() && exact
-              ? new RolledBackReads(lender, present, waits, new LateCommits(ledger, slots))
-              : new RowByRowReads(lender, present, waits, exact, past);
-      Copy.Plain own = new Copy.Plain(store, name);
-      Optional<OrderedWrites> ordered =
-          Optional.of(new OrderedWrites(own, lender, past, departures))
-              .filter(any -> exact && kind.ordered());
-      Optional<OwnWrites> writes =
-          Optional.of(new OwnWrites(own, past, departures, notebook, ordered))
-              .filter(any -> hasOwnWrites(kind));
-      Optional<Inventions> inventions =
-          Optional.of(new Inventions(name, past, departures, notebook, writes))
-              .filter(any -> !kind.atomic());
-      standIns.put(
-          name,
-          new BorrowedHistory(
-              lender,
-              rows,
-              present,
-              waits,
-              exact,
-              departures,
-              inventions,
-              notebook::mayBeLeftOver));
+      standIns.put(name, borrowed(name, lender, given, notebook, hasOwnWrites(store.kind(name))));
     }
-    return standIns.isEmpty() ? store : new UniformStore(store, standIns, notebook);
+    // Its own writes stay in its history, for when the first member is back.
+    BiFunction<String, String, Copy> lent =
+        (name, member) ->
+            borrowed(
+                name,
+                own.getOrDefault(member, new Copy.Plain(store, member)),
+                given,
+                new Unmarked(notebook),
+                false);
+    return standIns.isEmpty() ? store : new UniformStore(store, standIns, notebook, lent);
+  }
+
+  /**
+   * A {@link #uniform} store on which one borrower has the history and the positions of one of the
+   * {@link #spareLenders}. What is read there moves no mark, so two numberings never meet.
+   */
+  public static Store lentBy(Store uniform, String borrower, String member) {
+    return ((UniformStore) uniform).lentBy(borrower, member);
+  }
+
+  private static Copy borrowed(
+      String name, Copy lender, Given given, Notebook notebook, boolean readsOwnWrites) {
+    Store store = given.store;
+    Waits waits = given.waits;
+    CurrentSnapshots present = new CurrentSnapshots(store, name);
+    CopyKind kind = store.kind(name);
+    boolean exact = exactPositions(store, name);
+    Departures departures = new Departures();
+    StorePast past =
+        new StorePast(
+            store, given.ledger, lender, exact, name, given.bank, given.slots, waits, notebook);
+    Copy rows =
+        kind.atomic() && exact
+            ? new RolledBackReads(
+                lender, present, waits, new LateCommits(given.ledger, given.slots))
+            : new RowByRowReads(lender, present, waits, exact, past);
+    Copy.Plain own = new Copy.Plain(store, name);
+    Optional<OrderedWrites> ordered =
+        Optional.of(new OrderedWrites(own, lender, past, departures))
+            .filter(any -> exact && kind.ordered());
+    Optional<OwnWrites> writes =
+        Optional.of(new OwnWrites(own, past, departures, notebook, ordered))
+            .filter(any -> readsOwnWrites);
+    Optional<Inventions> inventions =
+        Optional.of(new Inventions(name, past, departures, notebook, writes))
+            .filter(any -> !kind.atomic());
+    return new BorrowedHistory(
+        lender, rows, present, waits, exact, departures, inventions, notebook::mayBeLeftOver);
   }
 
   private record Given(Store store, Ledger ledger, Bank bank, int slots, Waits waits) {}
@@ -190,13 +197,22 @@ public final class Copies {
 
   /** The members that can lend their history, in the order in which they are asked. */
   public static List<String> lenders(Store store) {
+    List<String> alike = likeTheFirstMember(store);
+    boolean sameHistory =
+        store.promises().contains(Promise.SAME_POSITIONS)
+            && store.kind(alike.get(0)).history() != History.NONE;
+    return sameHistory ? alike : alike.subList(0, 1);
+  }
+
+  /** The other members like them, which can lend only in positions or steps of their own. */
+  public static List<String> spareLenders(Store store) {
+    return likeTheFirstMember(store).stream().skip(lenders(store).size()).toList();
+  }
+
+  private static List<String> likeTheFirstMember(Store store) {
     CopyKind first = store.kind(lender(store).orElseThrow());
     return names(store, first::equals).stream()
         .filter(copy -> !(copy.equals("follower") && hasStreamFed(store)))
-        .limit(
-            store.promises().contains(Promise.SAME_POSITIONS) && first.history() != History.NONE
-                ? Long.MAX_VALUE
-                : 1)
         .toList();
   }
 
@@ -217,75 +233,6 @@ public final class Copies {
     return !names(store, kind -> !borrows(kind) && kind.history() == History.NONE).isEmpty();
   }
 
-  /** Sentences for the report, on what the audit cannot see on these copies. */
-  public static List<String> notChecked(Store store) {
-    List<String> notes = new ArrayList<>();
-    BiConsumer<Predicate<CopyKind>, String> note =
-        (kinds, text) -> {
-          List<String> copies = names(store, kinds);
-          if (!copies.isEmpty()) {
-            notes.add("On " + String.join(", ", copies) + " " + text);
-          }
-        };
-    note.accept(
-        kind -> !borrows(kind) && kind.history() == History.NONE,
-        "there is no row history. Every account that a transfer touched was read at both ends of"
-            + " each window, and up to "
-            + DerivedHistory.SAMPLES
-            + " commits in each window just before and at their position."
-            + " A wrong row that healed within one window can have been missed, so a bad commit is"
-            + " not proven to be the first.");
-    note.accept(
-        kind -> kind.atomic() && kind.history() == History.SHARED,
-        "one log gives the history, and only snapshots tell the copies apart. A wrong row that"
-            + " healed between two snapshots can have been missed.");
-    note.accept(
-        kind -> kind.atomic() && borrows(kind),
-        "the history is borrowed from a member. Each receipt was looked for in its slot, and rows"
-            + " were checked in snapshots. A fault that healed before it was read can have been missed.");
-    note.accept(
-        kind -> !kind.atomic(),
-        "rows may arrive one at a time or again, so commits were not checked to be atomic. Each"
-            + " receipt was looked for in its slot, and each row had to hold a value that the store"
-            + " had.");
-    boolean exact = lender(store).filter(member -> exactPositions(store, member)).isPresent();
-    Predicate<CopyKind> followed =
-        kind -> hasOwnWrites(kind) && kind.ordered() && kind.oldReads() && exact;
-    note.accept(
-        followed,
-        "each of the store's writes was looked for in its history. A skipped one can have been"
-            + " missed if it was overwritten before the copy showed three more heartbeats, or took"
-            + " back the row's change of a moment before. A row that was absent, or was behind"
-            + " while rows came again, can have been missed if it healed between two snapshots.");
-    note.accept(
-        kind -> hasOwnWrites(kind) && !followed.test(kind),
-        "an old or missing row can have been missed if it healed between two snapshots, and a"
-            + " skipped commit if it was overwritten before it was looked for.");
-    note.accept(
-        kind -> !kind.atomic() && !hasOwnWrites(kind),
-        "rows were read only in snapshots. A wrong row that healed between two of them can have"
-            + " been missed, as can a skipped commit that was overwritten before it was looked for.");
-    note.accept(
-        kind -> !kind.atomic() && !kind.ordered(),
-        "rows are not known to arrive in order, so a missing or old row cannot be told from a late"
-            + " one. It holds up the audit until it is right, and is no violation. If they do"
-            + " arrive in order, say ordered = true.");
-    lender(store)
-        .filter(
-            first ->
-                lenders(store).size() == 1
-                    && names(store, kind -> !kind.downstream()).size()
-                        > (hasStreamFed(store) ? 2 : 1))
-        .ifPresent(
-            first ->
-                note.accept(
-                    Copies::borrows,
-                    "rows were not read while "
-                        + first
-                        + " was away. A wrong row that healed in such a time can have been missed."));
-    return notes;
-  }
-
   /** Whether a borrower has a history of its own, in which each write is checked. */
   static boolean hasOwnWrites(CopyKind kind) {
     return !kind.atomic() && kind.history() != History.NONE;
@@ -300,7 +247,7 @@ public final class Copies {
     return !kind.atomic() || (kind.history() == History.NONE && !kind.oldReads());
   }
 
-  private static Optional<String> lender(Store store) {
+  static Optional<String> lender(Store store) {
     return member(store, History.SHARED)
         .or(() -> member(store, History.OWN))
         .or(() -> member(store, History.NONE));
@@ -312,7 +259,7 @@ public final class Copies {
         .findFirst();
   }
 
-  private static List<String> names(Store store, Predicate<CopyKind> kinds) {
+  static List<String> names(Store store, Predicate<CopyKind> kinds) {
     return store.copies().stream().filter(copy -> kinds.test(store.kind(copy))).toList();
   }
 }

@@ -28,6 +28,9 @@ public interface Notebook {
 
   void note(String follower, Mark mark);
 
+  /** The follower has a receipt that is made up, unless a run with another seed wrote it. */
+  void stranger(String follower, long slot, String receipt);
+
   /** The follower no longer has writes that were still to be checked. */
   void writesLost(String follower, boolean wasReplaced);
 }

@@ -156,7 +156,7 @@ record OrderedWrites(Copy.Plain own, Copy lender, StorePast past, Departures dep
           stays
               || past.isUnknown(key, written.after(), i)
               || (!replays && past.isNotRecent(key, written.after(), i));
-      if (wrong && !past.mayBeLeftOver(key)) {
+      if (wrong && !past.excusesAsLeftOver(key, written.after(), i)) {
         departures.wrote(
             place(written, i, stretch.made, stretch.due, run.get(end - 1), run.get(end)),
             written,

@@ -181,7 +181,8 @@ final class RowByRowReads implements Copy {
                     .removeIf(
                         one ->
                             one.getValue().values().isAbsent(0)
-                                && past.mayBeLeftOver(one.getKey()));
+                                && past.excusesAsLeftOver(
+                                    one.getKey(), one.getValue().values(), 1));
               });
     }
 
@@ -190,7 +191,8 @@ final class RowByRowReads implements Copy {
       if (first) {
         Changes differences = Differences.between(due, rows, wanted.isScan());
         for (int i = 0; i < differences.size(); i++) {
-          if (differences.before().isAbsent(i) && past.mayBeLeftOver(differences.keys().get(i))) {
+          if (differences.before().isAbsent(i)
+              && past.excusesAsLeftOver(differences.keys().get(i), differences.after(), i)) {
             continue;
           }
           Mismatch mismatch = new Mismatch(new Values(4));

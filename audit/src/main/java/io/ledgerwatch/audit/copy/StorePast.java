@@ -22,11 +22,9 @@ import io.ledgerwatch.audit.judge.Text;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -51,8 +49,8 @@ final class StorePast {
   private final Bank bank;
   private final boolean exact;
   private final boolean ordered;
-  private final Supplier<Optional<Notebook.Mark>> handedOn;
-  private final LongPredicate leftOver;
+  private final String follower;
+  private final Notebook notebook;
   private final PastReceipts receipts;
   private final RecentBalances recent = new RecentBalances();
   private @Nullable PastBalances balances;
@@ -60,7 +58,7 @@ final class StorePast {
   /** Hashes of the store's values that no sound store has. Those are the members' fault. */
   private final Set<Long> odd = new HashSet<>();
 
-  /** The streams of an earlier run whose receipts have come since the opening. */
+  /** The streams of no node of this run, whose receipts have come since the opening. */
   private final Set<Long> earlier = new HashSet<>();
 
   /** History is read again from here, as a failover may take back what follows. */
@@ -78,31 +76,27 @@ final class StorePast {
   private long lastHeartbeat;
   private long heartbeatBefore;
 
-  /**
-   * {@code exact} says whether the lender lists every value. If not, any balance may have been.
-   * {@code ordered} says whether the follower gets its rows in order.
-   */
+  /** {@code exact} says whether the lender lists every value. If not, any balance may have been. */
   StorePast(
       Store store,
       Ledger ledger,
       Copy lender,
       boolean exact,
-      boolean ordered,
+      String follower,
       Bank bank,
       int slots,
       Waits waits,
-      Supplier<Optional<Notebook.Mark>> handedOn,
-      LongPredicate leftOver) {
+      Notebook notebook) {
     this.store = store;
     this.ledger = ledger;
     this.slots = slots;
     this.lender = lender;
     this.exact = exact;
-    this.ordered = ordered;
+    this.follower = follower;
+    ordered = store.kind(follower).ordered();
     this.bank = bank;
     this.waits = waits;
-    this.handedOn = handedOn;
-    this.leftOver = leftOver;
+    this.notebook = notebook;
     receipts = new PastReceipts(bank, slots);
   }
 
@@ -135,7 +129,7 @@ final class StorePast {
       long key = keys.get(i);
       Receipt receipt = Text.isSlot(key) ? Receipt.read(values, i) : null;
       if (receipt != null
-          && (ordered ? receipts.isAsDrawn(key, receipt) : PastReceipts.fitsSomeRun(key, receipt))
+          && isOfSomeRun(key, receipt)
           && !receipts.hasCommitOf(Streams.ofSlotKey(key))) {
         strangers.add(new TransferColumns.Id(key, receipt.sequence()));
       }
@@ -152,6 +146,10 @@ final class StorePast {
               }
               return all;
             });
+  }
+
+  private boolean isOfSomeRun(long slot, Receipt receipt) {
+    return ordered ? receipts.isAsDrawn(slot, receipt) : PastReceipts.fitsSomeRun(slot, receipt);
   }
 
   /**
@@ -308,7 +306,7 @@ final class StorePast {
 
   /** Goes on from another auditor's mark, if that is further. */
   private synchronized boolean takeOver() {
-    Notebook.Mark mark = handedOn.get().filter(one -> one.through() > cursor).orElse(null);
+    Notebook.Mark mark = notebook.mark(follower).filter(one -> one.through() > cursor).orElse(null);
     if (mark != null) {
       balances().mayHaveBeen(mark.bounds());
       // If no balance has ever moved, no transfer has committed.
@@ -392,7 +390,7 @@ final class StorePast {
     return isJudged(key, values, i)
         && !mayHaveHad(key, values, i)
         && !odd.contains(Hash.mix(key, values, i))
-        && !mayBeLeftOver(key);
+        && !excusesAsLeftOver(key, values, i);
   }
 
   /** Whether a row is a balance that its account is known not to have had in the recent past. */
@@ -404,9 +402,25 @@ final class StorePast {
         && !recent.mayHaveHad(key, balance);
   }
 
-  /** Whether a row may be an earlier run's slot, which can still come late or again. */
-  synchronized boolean mayBeLeftOver(long key) {
-    return Text.isSlot(key) && (leftOver.test(key) || earlier.contains(Streams.ofSlotKey(key)));
+  /**
+   * Whether a value may be an earlier run's receipt, which can still come late or again. One that
+   * this seed does not draw may as well be made up, so the notebook is told.
+   */
+  synchronized boolean excusesAsLeftOver(long key, Values values, int i) {
+    if (!Text.isSlot(key) || notebook.mayBeLeftOver(key)) {
+      return Text.isSlot(key);
+    }
+    if (!earlier.contains(Streams.ofSlotKey(key))) {
+      return false;
+    }
+    Receipt receipt = Receipt.read(values, i);
+    if (receipt == null || !isOfSomeRun(key, receipt)) {
+      return values.isAbsent(i);
+    }
+    if (!receipts.isAsDrawn(key, receipt)) {
+      notebook.stranger(follower, key, receipt.text());
+    }
+    return true;
   }
 
   private boolean mayHaveHad(long key, Values values, int i) {

@@ -8,10 +8,12 @@ import io.ledgerwatch.api.RowHistory;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Store;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 
 /** Sends each call to what stands in for its copy. A plain member's calls go straight through. */
@@ -21,11 +23,25 @@ final class UniformStore extends ForwardingStore {
 
   private final Notebook notebook;
 
-  UniformStore(Store store, Map<String, Copy> standIns, Notebook notebook) {
+  /** Makes a borrower anew, with the history of a member. */
+  private final BiFunction<String, String, Copy> lent;
+
+  UniformStore(
+      Store store,
+      Map<String, Copy> standIns,
+      Notebook notebook,
+      BiFunction<String, String, Copy> lent) {
     super(store);
+    this.lent = lent;
     this.notebook = notebook;
     this.store = store;
     this.standIns = standIns;
+  }
+
+  UniformStore lentBy(String borrower, String member) {
+    Map<String, Copy> others = new HashMap<>(standIns);
+    others.put(borrower, lent.apply(borrower, member));
+    return new UniformStore(store, others, notebook, lent);
   }
 
   /** The store as its adapters give it. */

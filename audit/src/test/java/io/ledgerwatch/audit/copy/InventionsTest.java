@@ -23,7 +23,6 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Followers whose rows arrive in any order. */
 class InventionsTest {
@@ -207,11 +206,14 @@ class InventionsTest {
       model.source.loaded = false;
       long heartbeat = audit(1500);
       assertThat(model.scanned(store, heartbeat)).contains(model.source.at(heartbeat));
+      assertThat(model.strangers).isEmpty();
+      assertThat(BlindSpots.of(model, 0))
+          .anyMatch(text -> text.contains("exactly as this run's seed draws it"));
     }
   }
 
   @Test
-  void soIsOneOfAnotherSeedAndRingButNotOneThatNoWorkerWrites() {
+  void oneOfAnotherSeedAndRingAccusesNobodyButOneThatNoWorkerWritesDoes() {
     long stream = Streams.id(1, 2026);
     for (CopyKind kind : List.of(MIRROR, ROWS)) {
       start(15, kind);
@@ -229,13 +231,27 @@ class InventionsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "nothing tells it from a late receipt of a run with another seed",
-      withExceptions = AssertionError.class)
-  void aWellFormedReceiptOfAStreamThatNeverWasIsFound() {
+  void aWellFormedReceiptOfAStreamThatNeverWasBarsThePass() {
+    for (CopyKind kind : List.of(MIRROR, ROWS)) {
+      start(15, kind);
+      model.write(Streams.slotKey(Streams.id(1, 2026), 5, 512), "5 1 2 3");
+      model.source.loaded = false;
+      audit(1500);
+      assertThat(found()).isEmpty();
+      assertThat(model.strangers).contains("5 1 2 3");
+    }
+  }
+
+  @Test
+  void aReceiptThatIsAsDrawnExcusesNoOtherOfItsStream() {
+    long stream = Streams.id(1, 2026);
     start(15, MIRROR);
-    model.write(Streams.slotKey(Streams.id(1, 2026), 5, 512), "5 1 2 3");
-    assertThat(found()).singleElement().asString().endsWith(" 5 1 2 3");
+    model.write(Streams.slotKey(stream, 50, 512), new Intents(Source.BANK).draw(stream, 50).text());
+    assertThat(found()).isEmpty();
+    model.write(Streams.slotKey(stream, 5, 512), "5 1 2 3");
+    model.write(Streams.slotKey(stream, 6, 512), "six");
+    assertThat(found()).singleElement().asString().endsWith(" six");
+    assertThat(model.strangers).containsOnly("5 1 2 3");
   }
 
   @Test

@@ -16,7 +16,6 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A follower with borrowed history, beside two members of which the first goes away. */
 class LendersTest {
@@ -124,12 +123,12 @@ class LendersTest {
     assertThat(kind).isEqualTo(StoreException.Kind.NOT_YET);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "where members have positions of their own, only the first can lend",
-      withExceptions = AssertionError.class)
-  void soDoesOneWithPositionsOfItsOwn() {
+  @ParameterizedTest
+  @EnumSource
+  void oneWithPositionsOfItsOwnLendsToASecondReading(Absence how) {
     model.promises = Set.of();
-    assertShowsDamage(storeAfter(Absence.DOWN));
+    Store store = storeAfter(how);
+    assertThat(Copies.spareLenders(store)).containsExactly("second");
+    assertShowsDamage(Copies.lentBy(store, Model.COPY, "second"));
   }
 }

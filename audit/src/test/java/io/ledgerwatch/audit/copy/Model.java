@@ -72,6 +72,7 @@ final class Model extends ForwardingStore implements Notebook {
   Mark mark;
   String token = "first";
   final List<String> losses = new ArrayList<>();
+  final List<String> strangers = new ArrayList<>();
 
   /** Where the histories of the primary and of the copy start, and where the primary's ends. */
   long lentFrom;
@@ -115,6 +116,11 @@ final class Model extends ForwardingStore implements Notebook {
   @Override
   public void note(String follower, Mark latest) {
     mark = latest;
+  }
+
+  @Override
+  public void stranger(String follower, long slot, String receipt) {
+    strangers.add(receipt);
   }
 
   @Override

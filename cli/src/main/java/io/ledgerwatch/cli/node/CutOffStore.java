@@ -197,6 +197,11 @@ final class CutOffStore extends ForwardingStore {
     }
 
     @Override
+    public CompletableFuture<Optional<String>> blindSpot() {
+      return call(inner::blindSpot);
+    }
+
+    @Override
     public CompletableFuture<Optional<String>> doubt() {
       return call(inner::doubt);
     }

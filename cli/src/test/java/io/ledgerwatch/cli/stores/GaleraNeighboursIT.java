@@ -15,6 +15,7 @@ import io.ledgerwatch.api.Snapshots;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreAdapter;
 import io.ledgerwatch.api.StoreSettings;
+import io.ledgerwatch.audit.copy.BlindSpots;
 import io.ledgerwatch.cli.adapter.AdapterLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -151,12 +152,16 @@ class GaleraNeighboursIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a write that is in no binlog and is undone leaves no trace",
-      withExceptions = AssertionError.class)
-  void anEditThatIsInNoBinlogIsNotPassedOver() throws Exception {
+  void anEditThatIsInNoBinlogAndIsUndoneLeavesNoTraceAsTheReportSays() throws Exception {
     sql("SET wsrep_on = OFF, sql_log_bin = 0;" + EDIT.formatted(5) + EDIT.formatted(-5));
-    assertThat(store.mishaps("primary", start).join()).isNotEqualTo(Mishaps.NONE);
+    long end = beat();
+    assertThat(end).isEqualTo(start + 1);
+    patiently(() -> assertThat(history("primary", end)).isEmpty());
+    assertThat(store.mishaps("primary", start).join()).isEqualTo(Mishaps.NONE);
+    assertThat(BlindSpots.of(store, 0))
+        .singleElement()
+        .asString()
+        .contains("primary", "A write that was kept out of that log, and undone");
   }
 
   @Test

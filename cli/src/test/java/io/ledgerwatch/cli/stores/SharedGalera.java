@@ -98,7 +98,11 @@ final class SharedGalera implements AutoCloseable {
   }
 
   List<String> endpoints() {
-    return IntStream.range(0, NODES).mapToObj(node -> "127.0.0.1:" + clients[node]).toList();
+    return IntStream.range(0, NODES).mapToObj(this::endpoint).toList();
+  }
+
+  String endpoint(int server) {
+    return "127.0.0.1:" + clients[server];
   }
 
   String order() throws Exception {

@@ -1,5 +1,6 @@
 package io.ledgerwatch.harness.auditor;
 
+import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.copy.Notebook;
@@ -43,6 +44,14 @@ final class FactNotebook implements Notebook {
   public void note(String follower, Mark mark) {
     FollowerMarks one = new FollowerMarks(new TreeMap<>(Map.of(follower, mark)));
     loop.execute(() -> keeper.learn(Facts.of(one)));
+  }
+
+  @Override
+  public void stranger(String follower, long slot, String receipt) {
+    String text =
+        "%s has \"%s\" in the row %s, which no worker of this run wrote. It made that up, unless its pipeline still delivers the rows of a run with another seed. Let the pipeline drain between runs."
+            .formatted(follower, receipt, Keys.name(slot));
+    loop.execute(() -> keeper.ruleOutPass(new Reason(ReasonCode.UNEXPLAINED, text)));
   }
 
   @Override

@@ -52,7 +52,21 @@ record DropWatch(
   void start() {
     learn(Seen.NOT_YET);
     loop.every(PERIOD, this::readOnceCounted);
+    loop.every(PERIOD, this::askForBlindSpot);
     read(null);
+  }
+
+  private void askForBlindSpot() {
+    loop.when(
+        drops.blindSpot(),
+        (words, failure) -> {
+          if (failure == null) {
+            words
+                .map(some -> copy + " " + some)
+                .filter(sentence -> !keeper.facts().skipped().contains(sentence))
+                .ifPresent(keeper::skipped);
+          }
+        });
   }
 
   private void readOnceCounted() {

@@ -45,6 +45,7 @@ public interface LedgerKeeper extends Ledger {
    * @param whole whether every stream is counted, from enough nodes that have caught up
    * @param counts since the run began, trimmed records included
    * @param unanswered how many transfers were settled with no reply on record
+   * @param fenced the same, with those whose reply was handed in after the settlement
    * @param ends how many intents each stream has
    * @param unheard the closures that {@link Closure#awaitsReplies}
    * @param answered the log nodes that it was made from
@@ -56,6 +57,7 @@ public interface LedgerKeeper extends Ledger {
       Counts counts,
       int openStreams,
       long unanswered,
+      long fenced,
       Map<Long, Long> ends,
       List<Closure> unheard,
       Set<String> answered,
@@ -63,6 +65,6 @@ public interface LedgerKeeper extends Ledger {
       List<Dispute> disputes) {
     public static final LogStatus NONE =
         new LogStatus(
-            false, Counts.ZERO, 0, 0, Map.of(), List.of(), Set.of(), List.of(), List.of());
+            false, Counts.ZERO, 0, 0, 0, Map.of(), List.of(), Set.of(), List.of(), List.of());
   }
 }

@@ -2,12 +2,14 @@ package io.ledgerwatch.harness.search;
 
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.audit.Kind;
+import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.audit.judge.Exhibit.Observation;
 import io.ledgerwatch.audit.judge.Exhibit.Source;
 import io.ledgerwatch.audit.search.RowSearch;
 import io.ledgerwatch.harness.Futures;
+import io.ledgerwatch.harness.Patience;
 import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.check.Windows;
 import io.ledgerwatch.harness.facts.FactKeeper;
@@ -18,7 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** Sees what becomes of a row that a snapshot had wrong, which tells a wrong read from damage. */
-record RowWatcher(Loop loop, Auditors auditors, Windows windows, FactKeeper keeper) {
+record RowWatcher(Loop loop, Patience patience, Reader reader, FactKeeper keeper) {
   private static final Duration LOOK_LIMIT = Duration.ofSeconds(3);
 
   /** A wrong value that lasts this long is called stored. */
@@ -26,6 +28,37 @@ record RowWatcher(Loop loop, Auditors auditors, Windows windows, FactKeeper keep
 
   /** The later read is tried this often while the copy is out of reach. */
   private static final int LATER_LOOKS = 3;
+
+  /** Reads copies at their own positions. Its answers come on the loop. */
+  interface Reader {
+    CompletableFuture<Long> newest(String copy);
+
+    CompletableFuture<Capture> read(Piece piece);
+
+    RowSearch.Scale scale(String copy);
+  }
+
+  /** Reads the copies as the audit does. */
+  record Audited(Auditors auditors, Windows windows) implements Reader {
+    @Override
+    public CompletableFuture<Long> newest(String copy) {
+      return auditors.newest(copy);
+    }
+
+    @Override
+    public CompletableFuture<Capture> read(Piece piece) {
+      return auditors.read(piece);
+    }
+
+    @Override
+    public RowSearch.Scale scale(String copy) {
+      return windows.scale(copy);
+    }
+  }
+
+  RowWatcher(Loop loop, Auditors auditors, Windows windows, FactKeeper keeper) {
+    this(loop, auditors.patience(), new Audited(auditors, windows), keeper);
+  }
 
   /** What is known of a row up to one of its copy's own positions. */
   private record Seen(Exhibit.Row row, long own) {}
@@ -76,17 +109,17 @@ record RowWatcher(Loop loop, Auditors auditors, Windows windows, FactKeeper keep
     String copy = seen.row.copy();
     long key = seen.row.key();
     CompletableFuture<Seen> longer =
-        auditors
+        reader
             .newest(copy)
             .thenApply(newest -> Math.max(seen.own, newest))
             .thenCompose(
                 own ->
-                    auditors
+                    reader
                         .read(Piece.history(copy, KeyRange.single(key), seen.own, own))
                         .thenCombine(
-                            auditors.read(Piece.snapshot(copy, KeyRange.single(key), own)),
+                            reader.read(Piece.snapshot(copy, KeyRange.single(key), own)),
                             (history, read) -> {
-                              RowSearch.Scale scale = windows.scale(copy);
+                              RowSearch.Scale scale = reader.scale(copy);
                               Observation now =
                                   scale.observe(source, own, RowSearch.values(read).get(key));
                               return new Seen(
@@ -97,9 +130,6 @@ record RowWatcher(Loop loop, Auditors auditors, Windows windows, FactKeeper keep
                                       now),
                                   own);
                             }));
-    return auditors
-        .patience()
-        .within(loop, LOOK_LIMIT, longer)
-        .thenApply(some -> some.orElse(seen));
+    return patience.within(loop, LOOK_LIMIT, longer).thenApply(some -> some.orElse(seen));
   }
 }

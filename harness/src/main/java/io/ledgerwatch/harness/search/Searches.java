@@ -82,6 +82,7 @@ public final class Searches {
   private final MissedCommits missed;
   private final SecondAnswers secondAnswers;
   private final OffChain offChain;
+  private final List<SpareReading> spares;
   private final Map<Subject, Done> done = new HashMap<>();
   private final Set<Subject> running = new HashSet<>();
 
@@ -118,8 +119,9 @@ public final class Searches {
     losses = new LossExaminer(store, auditors, ledger, audit, keeper, slots);
     missed = new MissedCommits(auditors, audit, keeper);
     secondAnswers = new SecondAnswers(loop, auditors, keeper);
-    offChain =
-        new OffChain(new CopySource(store, auditors, ledger, audit, keeper, slots, slowWork));
+    CopySource source = new CopySource(store, auditors, ledger, audit, keeper, slots, slowWork);
+    offChain = new OffChain(source);
+    spares = SpareReading.ofBorrowers(source);
   }
 
   /** To be called as a heartbeat is about to be sent. The result takes it once it has its value. */
@@ -131,6 +133,7 @@ public final class Searches {
   public boolean idle() {
     return running.isEmpty()
         && missed.idle()
+        && spares.stream().allMatch(SpareReading::idle)
         && secondAnswers.idle()
         && !losses.isConfirming()
         && !mayShowDamagedSlots()
@@ -190,6 +193,7 @@ public final class Searches {
     LossExaminer.Known known =
         new LossExaminer.Known(
             fork, disputes, keeper.facts().part(Witnesses.NONE).marks(), logClosed(), contradicted);
+    spares.forEach(SpareReading::advance);
     boolean unseen = audit.windows().failedUnseenByMembers();
     offChain.advance(known, copy -> unseen || unexplained(copy).isPresent());
     if (!contradicted && !hint && keeper.facts().clean()) {

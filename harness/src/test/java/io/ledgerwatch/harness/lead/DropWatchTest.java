@@ -20,6 +20,7 @@ class DropWatchTest {
   private boolean answers = true;
   private boolean shared;
   private Optional<String> doubt = Optional.empty();
+  private Optional<String> blindSpot = Optional.empty();
 
   @Test
   void aCountFromBeforeTheRunOrOneThatStartsAgainBarsNothing() {
@@ -27,6 +28,16 @@ class DropWatchTest {
     close.run(1);
     count = 0;
     assertThat(close.finish(5)).contains(Close.PASS);
+  }
+
+  @Test
+  void whatTheCountCannotSeeIsStatedThoughItIsGoneByTheClose() {
+    watch();
+    blindSpot = Optional.of("has a trigger.");
+    close.run(1);
+    blindSpot = Optional.empty();
+    assertThat(close.finish(5)).contains(Close.PASS);
+    assertThat(close.keeper.facts().skipped()).containsExactly("b has a trigger.");
   }
 
   @Test
@@ -119,6 +130,11 @@ class DropWatchTest {
           @Override
           public CompletableFuture<Boolean> countsOnlyTheRun() {
             return CompletableFuture.completedFuture(!shared);
+          }
+
+          @Override
+          public CompletableFuture<Optional<String>> blindSpot() {
+            return CompletableFuture.completedFuture(blindSpot);
           }
 
           @Override

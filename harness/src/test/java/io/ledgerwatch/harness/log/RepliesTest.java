@@ -54,6 +54,7 @@ class RepliesTest {
                 new Counts(4, 0, 0, 0),
                 0,
                 0,
+                0,
                 Map.of(),
                 List.of(),
                 Set.of(),

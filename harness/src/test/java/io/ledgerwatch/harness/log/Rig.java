@@ -174,6 +174,7 @@ final class Rig {
         all.counts(),
         all.openStreams(),
         all.unanswered(),
+        all.unanswered(),
         Map.of(),
         all.unheard().stream().filter(closure -> !closure.unheard().isEmpty()).toList(),
         Set.of(),
@@ -189,7 +190,16 @@ final class Rig {
   /** The log status of a whole log with nothing open, awaited or wrong. */
   static LedgerKeeper.LogStatus closedWith(Counts counts) {
     return new LedgerKeeper.LogStatus(
-        true, counts, 0, counts.wereUnknown(), Map.of(), List.of(), Set.of(), List.of(), List.of());
+        true,
+        counts,
+        0,
+        counts.wereUnknown(),
+        counts.wereUnknown(),
+        Map.of(),
+        List.of(),
+        Set.of(),
+        List.of(),
+        List.of());
   }
 
   Ledger.Page page() {

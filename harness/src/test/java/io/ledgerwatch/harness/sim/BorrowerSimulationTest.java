@@ -5,10 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.harness.sim.Broken.Invariant;
+import io.ledgerwatch.harness.sim.LenderAwaySchedule.Harm;
 import io.ledgerwatch.harness.sim.store.Bug;
+import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.Plant;
 import java.time.Duration;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Whole runs beside a follower that borrows its history, which is what a negative seed draws. */
 class BorrowerSimulationTest {
@@ -38,6 +44,49 @@ class BorrowerSimulationTest {
   @Test
   void suchALagIsOnlyAPauseOfTheLoad() {
     Schedules.requireAllHold(2, seed -> new Burst(-seed, false));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"OWN_POSITIONS", "NO_HISTORY"})
+  void itIsReadWhileTheOnlyMemberThatCanLendInTheRunsPositionsIsAway(Mode mode) {
+    for (Harm harm : Harm.values()) {
+      Schedules.requireAllHold(
+          2, Schedules.withModes(seed -> new LenderAwaySchedule(-seed, harm), mode));
+    }
+  }
+
+  @Test
+  void aSkipThatItsOwnFenceHidesIsCountedInTheReport() {
+    assertThat(Schedules.requireAllHold(4, seed -> new Unanswered(-seed))).containsKey("fenced");
+  }
+
+  /** The replies to some commits are lost, so their receipts last only until their fences. */
+  static final class Unanswered extends SoundSchedule {
+    Unanswered(long seed) {
+      super(seed);
+    }
+
+    @Override
+    void plan() {
+      cluster.unanswered = commit -> commit.isTransfer() && commit.version() % 7 == 0;
+    }
+
+    @Override
+    void judge(RunState report) {
+      super.judge(report);
+      long fenced = cluster.transfersAfter(0).stream().filter(cluster::isFenced).count();
+      Matcher told =
+          Pattern.compile("On follower a fence replaced [^.]* at most (\\d+)")
+              .matcher(String.join(" ", report.notChecked()));
+      if (fenced > 0) {
+        world.mark("fenced");
+        require(
+            told.find() && Long.parseLong(told.group(1)) >= fenced,
+            Invariant.PASS_EARNED,
+            fenced + " were fenced: " + report.notChecked(),
+            report);
+      }
+    }
   }
 
   /** The follower applies nothing for 30 s, and then all at once. */

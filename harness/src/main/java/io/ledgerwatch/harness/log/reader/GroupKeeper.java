@@ -112,7 +112,9 @@ final class GroupKeeper {
     Map<Long, Long> ends = view.ends();
     List<Closure> unheard = new ArrayList<>();
     List<Dispute> disputes = new ArrayList<>();
+    long answeredLate = 0;
     for (Closure closure : lister.closures().all()) {
+      answeredLate += closure.settlements().size() - closure.unheard().size();
       Cursor end = closure.retiredAt();
       if (end != null) {
         counts = counts.plus(closure.counts(end.counts(), end.open()));
@@ -141,6 +143,7 @@ final class GroupKeeper {
         lastCounts,
         view.openStreams(),
         lastCounts.wereUnknown(),
+        lastCounts.wereUnknown() + answeredLate,
         ends,
         unheard,
         view.listings().keySet(),

@@ -92,6 +92,7 @@ public final class LogKeeper implements LedgerKeeper {
                     parts.stream().map(LogStatus::counts).reduce(Counts.ZERO, Counts::plus),
                     parts.stream().mapToInt(LogStatus::openStreams).sum(),
                     parts.stream().mapToLong(LogStatus::unanswered).sum(),
+                    parts.stream().mapToLong(LogStatus::fenced).sum(),
                     all(parts, part -> part.ends().entrySet())
                         .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)),
                     all(parts, LogStatus::unheard).toList(),

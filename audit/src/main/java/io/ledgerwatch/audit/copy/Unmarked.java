@@ -1,0 +1,29 @@
+package io.ledgerwatch.audit.copy;
+
+import java.util.Optional;
+
+/** A notebook without its marks, for a reading in other positions than the run's. */
+record Unmarked(Notebook run) implements Notebook {
+  @Override
+  public Optional<Mark> mark(String follower) {
+    return Optional.empty();
+  }
+
+  @Override
+  public boolean mayBeLeftOver(long slot) {
+    return run.mayBeLeftOver(slot);
+  }
+
+  @Override
+  public void note(String follower, Mark mark) {}
+
+  @Override
+  public void stranger(String follower, long slot, String receipt) {
+    run.stranger(follower, slot, receipt);
+  }
+
+  @Override
+  public void writesLost(String follower, boolean wasReplaced) {
+    run.writesLost(follower, wasReplaced);
+  }
+}
