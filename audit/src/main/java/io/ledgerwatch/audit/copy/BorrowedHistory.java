@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.Longs;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Snapshots.Snapshot;
 import java.util.HashMap;
@@ -40,11 +41,12 @@ final class BorrowedHistory implements Copy {
   private final CopyKind kind;
   private final boolean exact;
 
-  /** One look at a time, which alone uses the two fields below. */
+  /** One look at a time, which alone uses the three fields below. */
   private final ConcurrencyLimit gate = new ConcurrencyLimit(1);
 
   private final LateRows patience;
   private Map<TransferColumns.Id, Long> lackedSince = Map.of();
+  private Longs lookedAt = new Longs(0);
 
   private final Departures departures;
   private final Optional<Inventions> inventions;
@@ -156,7 +158,11 @@ final class BorrowedHistory implements Copy {
                                     .until(() -> beats.from(shown, old.through(), 0))
                                     .thenCompose(
                                         own -> look(snapshot, own.get(0), ahead, old.through())))
-                    .thenCompose(through -> sweep.check(ahead, through).thenApply(done -> through)))
+                    .thenCompose(
+                        through ->
+                            sweep
+                                .check(ahead, through, lastLookedAt(through))
+                                .thenApply(done -> through)))
         .whenComplete(
             (through, failure) -> {
               if (failure == null) {
@@ -165,6 +171,15 @@ final class BorrowedHistory implements Copy {
                 checked = null;
               }
             });
+  }
+
+  /** The position of the last look's last transfer up to a heartbeat, or 0. */
+  private long lastLookedAt(long through) {
+    return IntStream.range(0, lookedAt.size())
+        .mapToLong(lookedAt::get)
+        .filter(at -> at <= through)
+        .max()
+        .orElse(0);
   }
 
   /** Returns the last heartbeat through which every transfer is either held or given up on. */
@@ -180,6 +195,7 @@ final class BorrowedHistory implements Copy {
     return receipts(after, ends)
         .thenCompose(
             receipts -> {
+              lookedAt = receipts.positions();
               boolean[] held = new boolean[receipts.size()];
               return receipts
                   .read(snapshot, i -> true, (i, is) -> held[i] = is)

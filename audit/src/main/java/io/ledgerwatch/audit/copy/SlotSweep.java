@@ -17,25 +17,29 @@ import java.util.stream.IntStream;
  */
 record SlotSweep(Copy lender, Copy rows, LongPredicate leftOver, Departures departures) {
   /**
-   * Puts what differs at the first heartbeat that the audit has not been shown.
+   * Puts what differs at the first heartbeat after the last transfer, which is not later than the
+   * one that closes the run.
    *
-   * @param ahead the heartbeats from that one on
+   * @param ahead the heartbeats that the audit has not been shown
    * @param through the one of them that the audit is about to be shown
+   * @param lastTransfer the position of the last one up to there, or any before them all
    */
-  CompletableFuture<Void> check(List<SeenHeartbeat> ahead, long through) {
+  CompletableFuture<Void> check(List<SeenHeartbeat> ahead, long through, long lastTransfer) {
     int at = ahead.stream().map(SeenHeartbeat::position).toList().lastIndexOf(through);
     if (at < 0 || !Inventions.isOpen(ahead.get(at).text()) || !departures.isEmpty()) {
       return completedFuture(null);
     }
     // The next window is asked first, as all the rest may be minutes of history.
     long next = ahead.get(Math.min(at + 1, ahead.size() - 1)).position();
+    SeenHeartbeat first =
+        ahead.stream().filter(beat -> beat.position() >= lastTransfer).findFirst().orElseThrow();
     return isIdle(through, next)
         .thenCompose(
             idle ->
                 idle
                     ? lender.newest().thenCompose(newest -> isIdle(next, newest))
                     : completedFuture(false))
-        .thenCompose(idle -> idle ? compare(through, ahead.get(0)) : completedFuture(null));
+        .thenCompose(idle -> idle ? compare(through, first) : completedFuture(null));
   }
 
   private CompletableFuture<Boolean> isIdle(long after, long through) {

@@ -52,9 +52,15 @@ final class Lending {
             .anyMatch(one -> setting.borrowers().contains(one.copy()) && !one.receipts().isEmpty());
   }
 
-  /** The copy that gave an answer about another's changes. */
-  static String lister(Setting setting, String copy) {
-    return setting.borrowers().contains(copy) ? setting.copies().get(0) : copy;
+  /**
+   * The copy that gave two answers. What a borrower is seen to have written is added to its
+   * lender's changes, and may differ between auditors. But rows that were only missing were the
+   * lender's.
+   */
+  static String lister(Setting setting, Exhibit.Listing listing) {
+    return setting.borrowers().contains(listing.copy()) && listing.first().isEmpty()
+        ? setting.copies().get(0)
+        : listing.copy();
   }
 
   private static boolean hasAnotherMember(Setting setting, Collection<String> copies) {

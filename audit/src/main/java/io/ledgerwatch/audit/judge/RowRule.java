@@ -68,7 +68,7 @@ final class RowRule {
     return List.of(
         Anomaly.between(
             Kind.WRONG_READ,
-            Lending.lister(setting, listing.copy()),
+            Lending.lister(setting, listing),
             listing.after(),
             listing.through(),
             accounts,

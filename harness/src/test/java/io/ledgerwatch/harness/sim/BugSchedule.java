@@ -186,10 +186,13 @@ class BugSchedule extends RunSchedule {
    * or as the commit that such a row has gone back on.
    */
   private boolean describesOnABorrower(Finding entry, Plant plant) {
-    if (plant.bug() == Bug.SKIPPED_ENTRY && plant.struck().stream().noneMatch(cluster::isFenced)) {
-      return isExact(entry, plant);
-    }
     Long named = entry.firstBadCommit();
+    if (plant.bug() == Bug.SKIPPED_ENTRY && plant.struck().stream().noneMatch(cluster::isFenced)) {
+      // In a position that it shares with a heartbeat, it looks like a write of the copy's own.
+      return (named == null && modes.contains(Mode.SHARED_POSITIONS))
+          ? entry.goodThrough() <= plant.rightThrough() && plant.rightThrough() < entry.badAt()
+          : isExact(entry, plant);
+    }
     return named == null
         ? entry.goodThrough() <= plant.rightThrough()
         : entry.kind().equals(Kind.UNDONE_COMMIT.label())
