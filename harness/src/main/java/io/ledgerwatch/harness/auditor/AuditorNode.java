@@ -302,7 +302,7 @@ public final class AuditorNode {
     Load.Status status = checkIn.status();
     boolean closing = keeper.facts().phase() == Phase.CLOSING;
     if (closing ? checkIn.hearsOthers() : checkIn.hears()) {
-      checkIns.worker(worker, status);
+      checkIns.worker(worker, status.forLeader());
     } else if (closing) {
       keeper.learn(Witnesses.deaf(worker));
     }

@@ -1,5 +1,6 @@
 package io.ledgerwatch.harness.worker;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.ledgerwatch.audit.EpochRange;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Transfer;
@@ -10,6 +11,7 @@ import io.ledgerwatch.harness.time.Effort;
 import io.ledgerwatch.harness.time.RunTime;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The workers of one node, as the lead auditor steers them. It is used on that node's loop. */
@@ -76,6 +78,7 @@ public interface Load {
    * @param readsNotJudged answers to this process that looked wrong, with no way to tell
    * @param wrongReads the first few that this process has found. They are never taken off
    */
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
   record Status(
       boolean able,
       long committed,
@@ -90,5 +93,32 @@ public interface Load {
       boolean awaitsAudit,
       long readsNotJudged,
       List<WrongReads> wrongReads,
-      List<ReadDoubt> readDoubts) {}
+      List<ReadDoubt> readDoubts) {
+    /** A leader reads thousands a second, so what is empty is not sent. */
+    public Status {
+      outlived = Objects.requireNonNullElse(outlived, List.of());
+      marks = Objects.requireNonNullElse(marks, List.of());
+      wrongReads = Objects.requireNonNullElse(wrongReads, List.of());
+      readDoubts = Objects.requireNonNullElse(readDoubts, List.of());
+    }
+
+    /** Less what the first auditor to hear it takes into the facts. */
+    public Status forLeader() {
+      return new Status(
+          able,
+          committed,
+          acknowledged,
+          effort,
+          waits,
+          handingIn,
+          stopped,
+          List.of(),
+          List.of(),
+          slotsBehind,
+          awaitsAudit,
+          readsNotJudged,
+          List.of(),
+          readDoubts);
+    }
+  }
 }
