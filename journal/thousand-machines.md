@@ -11,3 +11,8 @@ and are planted bugs named exactly within 10 s? Does that hold for 200,000,000 a
 
 A smaller fleet does not answer it: 450 machines kept these promises before the deeds came, and what broke on 1,000 grows with the number of nodes that a fault hits.
 The scripts are first rehearsed on 48 machines.
+
+## The question for 500
+
+1,000 machines were asked for, and refused: no more than 500 were to be had. So the question above stays open, and 500 are asked a smaller one. They can show whether the mended facts keep candidates idle
+through faults on 150 nodes, whether bugs are named within 10 s at the full rate, which 450 missed, and what a real cut does. The rehearsal's 61 machines had nine readers, and could not carry the full rate through a fault.
