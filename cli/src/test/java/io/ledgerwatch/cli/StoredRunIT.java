@@ -52,8 +52,11 @@ class StoredRunIT {
       throws Exception {
     Program program = Program.run(dir.resolve(folder), command);
     assertThat(program.status()).as(program.errors()).isEqualTo(status);
-    assertThat(program.output().lines())
-        .containsSubsequence(Files.readAllLines(dir.resolve(folder).resolve(printed)));
+    // That figure always was an upper bound, and is now called one.
+    String before =
+        Files.readString(dir.resolve(folder).resolve(printed))
+            .replace("went unread was ", "went unread was at most ");
+    assertThat(program.output().lines()).containsSubsequence(before.lines().toList());
   }
 
   @ParameterizedTest

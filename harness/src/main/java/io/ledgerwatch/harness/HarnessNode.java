@@ -9,6 +9,7 @@ import io.ledgerwatch.harness.log.disk.FileDisk;
 import io.ledgerwatch.harness.log.node.LogNode;
 import io.ledgerwatch.harness.log.reader.LogKeeper;
 import io.ledgerwatch.harness.log.writer.QuorumLog;
+import io.ledgerwatch.harness.time.TenthsFile;
 import io.ledgerwatch.harness.worker.Fencer;
 import io.ledgerwatch.harness.worker.ReplyFile;
 import io.ledgerwatch.harness.worker.Workers;
@@ -72,6 +73,7 @@ public final class HarnessNode implements AutoCloseable {
           QuorumLog log = new QuorumLog(spec, network, loop);
           Workers workers =
               new Workers(spec, network.self(), loop, store, log, new ReplyFile(dataDir));
+          workers.keepTenths(new TenthsFile(dataDir)::append);
           workers.acknowledgements().serve(network);
           new WorkerLink(spec, network, loop, workers);
         });

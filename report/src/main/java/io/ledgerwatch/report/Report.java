@@ -1,6 +1,8 @@
 package io.ledgerwatch.report;
 
 import io.ledgerwatch.audit.Check;
+import io.ledgerwatch.audit.Latency;
+import io.ledgerwatch.audit.Outage;
 import io.ledgerwatch.audit.Pace;
 import io.ledgerwatch.audit.ReadCounts;
 import io.ledgerwatch.audit.Reason;
@@ -23,6 +25,8 @@ import tools.jackson.databind.node.ObjectNode;
  * @param ended whether the verdict is final
  * @param now the latest readings
  * @param faults the latest, at most {@link Reporter#MAX_EVENTS}, as with {@code pauses}
+ * @param outages null in a report of a release that did not record them
+ * @param latency null until the run has ended
  * @param resources the peak of each reading
  */
 public record Report(
@@ -45,6 +49,8 @@ public record Report(
     int faultsApplied,
     List<AppliedFault> faults,
     List<RunState.Pause> pauses,
+    @Nullable List<Outage> outages,
+    @Nullable Latency latency,
     Story story,
     Resources resources,
     JsonNode plan,
@@ -113,6 +119,8 @@ public record Report(
   private static void addLaterFields(JsonNode report) {
     add(report, "coverage", Coverage.UNKNOWN);
     add(report, "reads", null);
+    add(report, "outages", null);
+    add(report, "latency", null);
     add(report, "story", Story.NONE);
     add(report.path("transfers"), "unanswered", null);
     add(report, "warnings", List.of());

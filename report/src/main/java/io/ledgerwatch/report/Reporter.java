@@ -3,6 +3,8 @@ package io.ledgerwatch.report;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Counts;
 import io.ledgerwatch.audit.Finding;
+import io.ledgerwatch.audit.Latency;
+import io.ledgerwatch.audit.Outage;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState;
@@ -49,6 +51,8 @@ public final class Reporter {
   private final NavigableMap<Integer, AppliedFault> faults = new TreeMap<>();
   private final NavigableMap<Long, RunState.Pause> pauses = new TreeMap<>();
   private final Map<String, Evidence> evidence = new HashMap<>();
+  private @Nullable List<Outage> outages = List.of();
+  private @Nullable Latency latency;
   private @Nullable RunState state;
   private List<Finding> findings = List.of();
   private List<String> nodesDown = List.of();
@@ -93,6 +97,7 @@ public final class Reporter {
     earlier.faults().forEach(this::fault);
     earlier.pauses().forEach(pause -> keep(pauses, pause.atMillis(), pause));
     faultsBefore = earlier.faultsApplied();
+    outages = earlier.outages();
     peaks = earlier.resources();
     coverage = earlier.coverage();
     warnings.addAll(earlier.warnings());
@@ -160,6 +165,14 @@ public final class Reporter {
     if (!next.findings().isEmpty()) {
       findings = next.findings();
     }
+  }
+
+  public synchronized void outages(List<Outage> all) {
+    outages = all;
+  }
+
+  public synchronized void latency(Latency ofTheRun) {
+    latency = ofTheRun;
   }
 
   /** Takes a fault when it is applied, and again under the same number when more is known. */
@@ -271,6 +284,8 @@ public final class Reporter {
         Math.max(faultsBefore, faultNumbers.cardinality()),
         faults(),
         List.copyOf(pauses.values()),
+        outages,
+        latency,
         chronicle.story(known.loadStartedAt(), violations, label),
         peaks,
         setup.plan(),

@@ -18,6 +18,7 @@ import io.ledgerwatch.cli.store.Adapters;
 import io.ledgerwatch.cli.store.BugPlanter;
 import io.ledgerwatch.cli.store.Lookups;
 import io.ledgerwatch.harness.facts.Deeds;
+import io.ledgerwatch.harness.facts.Outages;
 import io.ledgerwatch.harness.facts.Saved;
 import io.ledgerwatch.hosted.Strike;
 import io.ledgerwatch.report.Report;
@@ -89,6 +90,10 @@ public final class Collector {
         new Reporter(setup, InstantSource.system(), List.of(new ReportFiles(dir), lastOnly));
     fullest.ifPresent(reporter::resume);
     state.ifPresent(reporter::state);
+    saved
+        .filter(all -> all.facts().clock().recent() != null)
+        .ifPresent(all -> reporter.outages(Outages.of(all.facts())));
+    Survivors.latency(folders).ifPresent(reporter::latency);
     Optional<Lookups> lookups =
         Optional.of(plan.store())
             .filter(store -> !store.endpoints().isEmpty() && store.missingJar().isEmpty())

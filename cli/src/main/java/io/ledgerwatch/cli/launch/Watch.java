@@ -23,6 +23,7 @@ import io.ledgerwatch.harness.auditor.Hearing;
 import io.ledgerwatch.harness.auditor.RunObserver;
 import io.ledgerwatch.harness.auditor.RunObserver.Known;
 import io.ledgerwatch.harness.facts.Deeds;
+import io.ledgerwatch.harness.facts.Outages;
 import io.ledgerwatch.harness.facts.Saved;
 import io.ledgerwatch.harness.log.writer.Courier;
 import io.ledgerwatch.hosted.Strike;
@@ -190,6 +191,7 @@ final class Watch {
     if (!failed() && BugPlanter.plants(plan)) {
       objections.addAll(unfoundBugs());
     }
+    Survivors.latency(List.of(deployment.folder())).ifPresent(reporter::latency);
     RunState state = state().orElse(null);
     if (state != null && !supervisor.nodes().isEmpty()) {
       UsageTable.lines(meter.byRole(), site.host() == null ? state.verifiedTransfers() : 0)
@@ -369,6 +371,7 @@ final class Watch {
   private void know(Known latest) {
     known = Optional.of(latest);
     reporter.state(latest.state());
+    reporter.outages(Outages.of(latest.saved().facts()));
   }
 
   /** A fact may be on a disk though no poll brought it, if its node died or was cut off. */

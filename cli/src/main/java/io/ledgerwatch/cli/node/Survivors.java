@@ -2,11 +2,14 @@ package io.ledgerwatch.cli.node;
 
 import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Intents;
+import io.ledgerwatch.audit.Latency;
 import io.ledgerwatch.harness.facts.FactFiles;
 import io.ledgerwatch.harness.facts.Saved;
 import io.ledgerwatch.harness.log.Testimony;
 import io.ledgerwatch.harness.log.disk.FileDisk;
 import io.ledgerwatch.harness.log.disk.LogMarks;
+import io.ledgerwatch.harness.time.Tenths;
+import io.ledgerwatch.harness.time.TenthsFile;
 import io.ledgerwatch.harness.worker.ReplyBook;
 import io.ledgerwatch.harness.worker.ReplyFile;
 import java.io.File;
@@ -57,6 +60,14 @@ public final class Survivors {
       LOG.warn("Going on without the intent log in {}: {}", dataDir, e.toString());
     }
     return all;
+  }
+
+  /** Of the answers that the worker nodes of these folders had. */
+  public static Optional<Latency> latency(List<RunFolder> folders) {
+    return Tenths.latency(
+        folders.stream()
+            .flatMap(Survivors::dataFolders)
+            .flatMap(dir -> new TenthsFile(dir).lines()));
   }
 
   private static Stream<Path> dataFolders(RunFolder folder) {

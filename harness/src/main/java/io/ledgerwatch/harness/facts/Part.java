@@ -27,6 +27,7 @@ import java.util.List;
   @JsonSubTypes.Type(value = Unanswered.class, name = "unanswered"),
   @JsonSubTypes.Type(value = HistoryCoverage.class, name = "history"),
   @JsonSubTypes.Type(value = Stoppages.class, name = "stoppages"),
+  @JsonSubTypes.Type(value = Outages.class, name = "outages"),
   @JsonSubTypes.Type(value = Deeds.class, name = "deeds"),
 })
 public interface Part<P extends Part<P>> {

@@ -2,6 +2,7 @@ package io.ledgerwatch.harness.facts;
 
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import io.ledgerwatch.audit.Outage;
 import io.ledgerwatch.audit.RunState.Pause;
 import io.ledgerwatch.harness.time.Effort;
 import io.ledgerwatch.harness.time.PauseFinder;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  *     reached the store
  * @param waitedMillis the length of the opening, and later of the closing, counted the same way
  * @param pauses those that are not among the {@link Stoppages} yet
+ * @param outages those that are not among the {@link Outages} yet
  * @param recent null in the folder of an older release
  */
 public record RunClock(
@@ -34,8 +36,10 @@ public record RunClock(
     long stalledMillis,
     long waitedMillis,
     List<Pause> pauses,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<Outage> outages,
     @Nullable Unsettled recent) {
-  public static final RunClock ZERO = new RunClock(0, null, 0, 0, 0, 0, 0, List.of(), null);
+  public static final RunClock ZERO =
+      new RunClock(0, null, 0, 0, 0, 0, 0, List.of(), List.of(), null);
 
   private static final Comparator<RunClock> FURTHER =
       Comparator.<RunClock, Boolean>comparing(clock -> clock.loadStartedAt != null)
@@ -65,6 +69,7 @@ public record RunClock(
         stalledMillis,
         waitedMillis,
         pauses,
+        outages,
         recent == null || other.recent == null ? recent : recent.merge(other.recent));
   }
 
@@ -87,7 +92,7 @@ public record RunClock(
 
   public RunClock started(Instant now) {
     return new RunClock(
-        ageMillis + 1, now, 0, 0, 0, 0, 0, pauses, new Unsettled(0, 0, Effort.until(0)));
+        ageMillis + 1, now, 0, 0, 0, 0, 0, pauses, outages, new Unsettled(0, 0, Effort.until(0)));
   }
 
   /** The same at a later time, of which so much was dead. */
@@ -101,6 +106,7 @@ public record RunClock(
         stalledMillis,
         waitedMillis,
         pauses,
+        outages,
         recent);
   }
 
@@ -111,7 +117,7 @@ public record RunClock(
    * @param stalled the part in which the leader reached the store, and could order no load
    */
   public RunClock loaded(long millis, long stalled, PauseFinder.Found found, long durationMillis) {
-    boolean stands = found.unsettled().stream().anyMatch(Pause::ongoing);
+    boolean stands = found.unsettled().pauses().stream().anyMatch(Pause::ongoing);
     return new RunClock(
         ageMillis + millis,
         loadStartedAt,
@@ -120,7 +126,8 @@ public record RunClock(
         Math.max(loadMillis, Math.min(found.loadMillis(), durationMillis)),
         stands ? stalledMillis + stalled : 0,
         0,
-        found.unsettled(),
+        List.copyOf(found.unsettled().pauses()),
+        List.copyOf(found.unsettled().outages()),
         found.recent());
   }
 
@@ -135,6 +142,7 @@ public record RunClock(
         moved ? 0 : stalledMillis + stalled,
         waitedMillis + stalled,
         pauses.stream().map(p -> new Pause(p.atMillis(), p.millis(), p.reason(), false)).toList(),
+        outages,
         recent);
   }
 }

@@ -5,6 +5,7 @@ import io.ledgerwatch.audit.RunState.Pause;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /** The latest pauses that are settled, in order. The clock has those that are not. */
@@ -30,16 +31,21 @@ public record Stoppages(List<Pause> pauses) implements Part<Stoppages> {
             inOrder(Stream.concat(pauses.stream(), other.pauses.stream()).sorted(ORDER)));
   }
 
-  /** Two leaders may each have listed the same pause. */
+  /** Two leaders may each have listed the same time, so this drops what overlaps an earlier one. */
+  static <T> List<T> once(Stream<T> inOrder, ToLongFunction<T> start, ToLongFunction<T> millis) {
+    List<T> all = new ArrayList<>();
+    long end = 0;
+    for (T next : inOrder.toList()) {
+      if (start.applyAsLong(next) >= end) {
+        all.add(next);
+        end = start.applyAsLong(next) + millis.applyAsLong(next);
+      }
+    }
+    return all;
+  }
+
   private static List<Pause> inOrder(Stream<Pause> pauses) {
-    List<Pause> all = new ArrayList<>();
-    pauses.forEachOrdered(
-        next -> {
-          Pause last = all.isEmpty() ? null : all.get(all.size() - 1);
-          if (last == null || next.atMillis() >= last.atMillis() + last.millis()) {
-            all.add(next);
-          }
-        });
+    List<Pause> all = once(pauses, Pause::atMillis, Pause::millis);
     return List.copyOf(all.subList(Math.max(0, all.size() - RunState.MAX_PAUSES), all.size()));
   }
 }

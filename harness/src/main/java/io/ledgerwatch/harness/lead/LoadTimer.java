@@ -7,6 +7,7 @@ import io.ledgerwatch.audit.RunState.Phase;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
+import io.ledgerwatch.harness.facts.Outages;
 import io.ledgerwatch.harness.facts.RunClock;
 import io.ledgerwatch.harness.facts.Stoppages;
 import io.ledgerwatch.harness.time.Effort;
@@ -85,14 +86,19 @@ final class LoadTimer {
     Effort told = workers.takeEffort();
     time.hear(told.end());
     RunClock clock = clock();
-    Unsettled recent = clock.told(told);
+    // While load waits for the store, heartbeats keep trying it.
+    boolean waits = hindrance != null && hindrance.code() == ReasonCode.STORE_UNAVAILABLE;
+    Unsettled recent = clock.told(waits ? told.plus(Effort.tried(clock.elapsedMillis())) : told);
     boolean unled = clock.elapsedMillis() - ledMillis - recent.effort().end() > HEARING_MILLIS;
     PauseFinder.Sight sight =
         new PauseFinder.Sight(
             clock.elapsedMillis(), unled ? UNLED : hindrance, ledMillis > HEARING_MILLIS);
     PauseFinder.Found found = finder.find(recent, clock.pauses(), sight);
-    if (!found.settled().isEmpty()) {
-      keeper.learn(Facts.of(new Stoppages(found.settled())));
+    if (!found.settled().pauses().isEmpty()) {
+      keeper.learn(Facts.of(new Stoppages(found.settled().pauses())));
+    }
+    if (!found.settled().outages().isEmpty()) {
+      keeper.learn(Facts.of(new Outages(found.settled().outages())));
     }
     keeper.learn(
         Facts.of(

@@ -7,26 +7,41 @@ import java.util.List;
  *
  * @param commits when transfers committed
  * @param offers when some worker had an order to run, and could
+ * @param tries when the store was being asked to commit, by a worker or by a leader that waited for
+ *     it
  */
-public record Effort(Spans commits, Spans offers) {
-  public static final Effort NONE = new Effort(Spans.NONE, Spans.NONE);
+public record Effort(Spans commits, Spans offers, Spans tries) {
+  public static final Effort NONE = new Effort(Spans.NONE, Spans.NONE, Spans.NONE);
 
   /** The first order takes a moment to reach the workers. */
   private static final long FIRST_ORDER_MILLIS = 1000;
 
   /** As if all had gone well until load starts, or until a moment of it. */
   public static Effort until(long millis) {
+    Spans until = new Spans(List.of(new Spans.Span(0, millis)));
     return new Effort(
-        new Spans(List.of(new Spans.Span(0, millis))),
-        new Spans(List.of(new Spans.Span(0, millis + FIRST_ORDER_MILLIS))));
+        until, new Spans(List.of(new Spans.Span(0, millis + FIRST_ORDER_MILLIS))), until);
+  }
+
+  public static Effort committed(long sentMillis, long heardMillis) {
+    return new Effort(Spans.of(sentMillis, heardMillis), Spans.NONE, Spans.NONE);
+  }
+
+  public static Effort offered(long millis) {
+    return new Effort(Spans.NONE, Spans.of(millis, millis), Spans.NONE);
+  }
+
+  public static Effort tried(long millis) {
+    return new Effort(Spans.NONE, Spans.NONE, Spans.of(millis, millis));
   }
 
   public Effort plus(Effort other) {
-    return new Effort(commits.plus(other.commits), offers.plus(other.offers));
+    return new Effort(
+        commits.plus(other.commits), offers.plus(other.offers), tries.plus(other.tries));
   }
 
   public Effort latest(int spans) {
-    return new Effort(commits.latest(spans), offers.latest(spans));
+    return new Effort(commits.latest(spans), offers.latest(spans), tries.latest(spans));
   }
 
   /** The latest time that a worker has told of. */

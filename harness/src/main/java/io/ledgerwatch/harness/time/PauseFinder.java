@@ -1,10 +1,10 @@
 package io.ledgerwatch.harness.time;
 
+import io.ledgerwatch.audit.Outage;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState.Pause;
 import io.ledgerwatch.harness.RunSpec;
-import io.ledgerwatch.harness.time.Spans.Gap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -39,16 +39,17 @@ public final class PauseFinder {
    */
   public record Sight(long millis, @Nullable Reason hindrance, boolean hasListened) {}
 
+  /** What some gaps between commits amount to. */
+  public record Stops(List<Pause> pauses, List<Outage> outages) {}
+
   /**
-   * The pauses so far.
+   * The pauses and outages so far.
    *
    * @param recent without what has been settled
-   * @param settled the pauses that no word will change any more, since the last time
-   * @param unsettled the later ones
+   * @param settled what no word will change any more, since the last time
    * @param loadMillis the time so far, less the pauses and what no worker has told of yet
    */
-  public record Found(
-      Unsettled recent, List<Pause> settled, List<Pause> unsettled, long loadMillis) {}
+  public record Found(Unsettled recent, Stops settled, Stops unsettled, long loadMillis) {}
 
   private final long turnsMillis;
   private final long maxPauseMillis;
@@ -60,31 +61,53 @@ public final class PauseFinder {
 
   /** {@code before} are the unsettled pauses of the last time, which keep their reasons. */
   public Found find(Unsettled recent, List<Pause> before, Sight sight) {
-    Spans commits = recent.effort().commits();
-    Spans offers = recent.effort().offers();
+    Effort effort = recent.effort();
     boolean informed = sight.hasListened || before.stream().anyMatch(Pause::ongoing);
-    long now = informed ? sight.millis : recent.effort().end();
-    Gap open = commits.openGap(now);
-    Gap untold = offers.openGap(now);
-    List<Gap> idle = new ArrayList<>(offers.gaps());
+    long now = informed ? sight.millis : effort.end();
+    Gap open = effort.commits().openGap(now);
+    List<Gap> gaps =
+        Gap.apart(
+            effort.commits().gapsUntil(now).stream()
+                .filter(
+                    gap -> isLong(gap) || gap.millis() - gap.waitMillis() >= Spans.LEAST_GAP_MILLIS)
+                .map(gap -> gap.within(recent.settledMillis(), gap.to()))
+                .toList());
     // Without a reason, the workers' word may only be on its way.
-    if (isLong(open) || sight.hindrance != null || reasonFor(untold, before).isPresent()) {
-      idle.add(untold);
+    boolean stand =
+        isLong(open)
+            || sight.hindrance != null
+            || reasonFor(effort.offers().openGap(now), before).isPresent();
+    List<Gap> idle = stand ? effort.offers().gapsUntil(now) : effort.offers().gaps();
+    long through = settledThrough(recent, gaps, open);
+    Stops settled = new Stops(new ArrayList<>(), new ArrayList<>());
+    Stops later = new Stops(new ArrayList<>(), new ArrayList<>());
+    for (Gap gap : gaps) {
+      boolean isOpen = gap.to() == now && gap.from() >= open.from();
+      List<Pause> pauses = in(gap, idle, before, isOpen ? sight.hindrance : null, isOpen).toList();
+      Stops into = gap.to() <= through ? settled : later;
+      into.pauses.addAll(pauses);
+      boolean plain = !isOpen && gap.millis() >= Spans.LEAST_GAP_MILLIS + turnsMillis;
+      if (plain || !pauses.isEmpty()) {
+        into.outages.addAll(
+            Causes.of(gap, effort, now, pauses.stream().anyMatch(PauseFinder::wasOrdered)));
+      }
     }
-    List<Pause> found =
-        Stream.concat(
-                commits.gaps().stream().flatMap(gap -> in(gap, offers.gaps(), before, null, false)),
-                in(open, idle, before, sight.hindrance, true))
-            .toList();
-    List<Pause> all = apart(found, recent.settledMillis());
-    long through = settledThrough(recent, all, open);
-    List<Pause> settled = all.stream().filter(pause -> end(pause) <= through).toList();
-    long told = Math.min(sight.millis, recent.effort().end() + IDLE_MILLIS);
+    long told = Math.min(sight.millis, effort.end() + IDLE_MILLIS);
+    long paused = recent.pausedMillis() + until(through, settled.pauses);
     return new Found(
-        new Unsettled(through, recent.pausedMillis() + until(through, settled), recent.effort()),
+        new Unsettled(through, paused, effort),
         settled,
-        all.stream().filter(pause -> end(pause) > through).toList(),
-        told - recent.pausedMillis() - until(told, all));
+        later,
+        told - paused - until(told, later.pauses));
+  }
+
+  /** Whether a leader held the load back for a reason of the harness's own. */
+  private static boolean wasOrdered(Pause pause) {
+    return pause.reason().code() != ReasonCode.STORE_UNAVAILABLE && !isUnexplained(pause.reason());
+  }
+
+  private static boolean isUnexplained(Reason why) {
+    return why.equals(BARREN) || why.equals(IDLE);
   }
 
   private Stream<Pause> in(
@@ -92,14 +115,10 @@ public final class PauseFinder {
     // A leader takes a moment to see why nothing commits.
     Optional<Reason> known =
         reasonFor(gap, before)
-            .filter(why -> gap.millis() > LONG_MILLIS || !(why.equals(BARREN) || why.equals(IDLE)))
+            .filter(why -> gap.millis() > LONG_MILLIS || !isUnexplained(why))
             .or(() -> Optional.ofNullable(hindrance));
     long least = known.isPresent() ? Spans.LEAST_GAP_MILLIS : IDLE_MILLIS;
-    List<Gap> stops =
-        idle.stream()
-            .map(one -> new Gap(Math.max(one.from(), gap.from()), Math.min(one.to(), gap.to()), 0))
-            .filter(one -> one.millis() >= least)
-            .toList();
+    List<Gap> stops = gap.parts(idle, least);
     boolean whole = isLong(gap) || (!stops.isEmpty() && turnsMillis < IDLE_MILLIS);
     Reason reason = known.orElse(stops.isEmpty() ? BARREN : IDLE);
     return (whole ? Stream.of(gap) : stops.stream())
@@ -121,54 +140,23 @@ public final class PauseFinder {
         .findFirst();
   }
 
-  /** Of two that overlap, since the commit between them was slow, the longer stays whole. */
-  private static List<Pause> apart(List<Pause> pauses, long settledMillis) {
-    List<Pause> apart = new ArrayList<>();
-    for (Pause pause : pauses) {
-      Pause next = part(pause, settledMillis, end(pause));
-      while (!apart.isEmpty() && end(apart.get(apart.size() - 1)) > next.atMillis()) {
-        Pause last = apart.remove(apart.size() - 1);
-        if (last.millis() >= next.millis()) {
-          next = part(next, end(last), end(next));
-          apart.add(last);
-        } else {
-          keep(part(last, last.atMillis(), next.atMillis()), apart);
-        }
-      }
-      keep(next, apart);
-    }
-    return apart;
-  }
-
-  private static void keep(Pause pause, List<Pause> kept) {
-    if (pause.millis() >= Spans.LEAST_GAP_MILLIS) {
-      kept.add(pause);
-    }
-  }
-
-  /** The end of the last gap that is old enough, and that no later pause can reach far into. */
-  private static long settledThrough(Unsettled recent, List<Pause> pauses, Gap open) {
+  /** The end of the last gap that is old enough, and that no later one can reach far into. */
+  private static long settledThrough(Unsettled recent, List<Gap> apart, Gap open) {
+    long latest = Math.min(open.to() - SETTLING_MILLIS, open.from() + Spans.LEAST_GAP_MILLIS);
     return recent.effort().commits().gaps().stream()
         .mapToLong(Gap::to)
+        .filter(end -> end < latest)
         .filter(
             end ->
-                end < Math.min(open.to() - SETTLING_MILLIS, open.from() + Spans.LEAST_GAP_MILLIS))
-        .filter(
-            end ->
-                pauses.stream()
-                    .noneMatch(
-                        one -> one.atMillis() + Spans.LEAST_GAP_MILLIS < end && end < end(one)))
+                apart.stream()
+                    .noneMatch(gap -> gap.from() + Spans.LEAST_GAP_MILLIS < end && end < gap.to()))
         .reduce(recent.settledMillis(), Math::max);
   }
 
   private static long until(long millis, List<Pause> pauses) {
-    return pauses.stream().mapToLong(pause -> part(pause, 0, millis).millis()).sum();
-  }
-
-  private static Pause part(Pause pause, long from, long to) {
-    long start = Math.max(from, pause.atMillis());
-    long millis = Math.max(0, Math.min(to, end(pause)) - start);
-    return new Pause(start, millis, pause.reason(), pause.ongoing());
+    return pauses.stream()
+        .mapToLong(pause -> Math.max(0, Math.min(millis, end(pause)) - pause.atMillis()))
+        .sum();
   }
 
   private static long end(Pause pause) {

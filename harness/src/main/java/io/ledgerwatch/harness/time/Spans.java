@@ -41,17 +41,6 @@ public record Spans(@JsonValue List<Span> all) {
     }
   }
 
-  /**
-   * A time in which nothing need have happened.
-   *
-   * @param waitMillis the part of it that slow answers on both sides explain
-   */
-  record Gap(long from, long to, long waitMillis) {
-    long millis() {
-      return to - from;
-    }
-  }
-
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
   public Spans {}
 
@@ -59,8 +48,12 @@ public record Spans(@JsonValue List<Span> all) {
   public static Spans of(long earliest, long latest) {
     return earliest == RunTime.UNKNOWN
         ? NONE
-        : new Spans(
-            List.of(new Span(latest - latest % STEP_MILLIS, earliest - earliest % STEP_MILLIS)));
+        : new Spans(List.of(new Span(tenth(latest), tenth(earliest))));
+  }
+
+  /** The start of the tenth of a second that a moment is in. */
+  static long tenth(long millis) {
+    return millis - millis % STEP_MILLIS;
   }
 
   public Spans plus(Spans other) {
@@ -109,6 +102,11 @@ public record Spans(@JsonValue List<Span> all) {
               return new Gap(before.to, after.from, 2 * Math.min(before.delay(), after.delay()));
             })
         .toList();
+  }
+
+  /** The same, with the one that is still open. */
+  List<Gap> gapsUntil(long now) {
+    return Stream.concat(gaps().stream(), Stream.of(openGap(now))).toList();
   }
 
   /** The time since the last of some spans. */

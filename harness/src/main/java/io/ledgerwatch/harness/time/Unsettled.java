@@ -7,13 +7,17 @@ package io.ledgerwatch.harness.time;
  * @param pausedMillis the length of all pauses until then
  */
 public record Unsettled(long settledMillis, long pausedMillis, Effort effort) {
-  /** More than a stall can leave: it is a pause as a whole, once it has lasted some seconds. */
-  private static final int MOST_OFFERS = 64;
+  /** Bounds what a long stall leaves, in which workers keep starting and stopping. */
+  private static final int MOST_SPANS = 64;
 
   public Unsettled {
     Spans commits = effort.commits().since(settledMillis);
-    Spans offers = effort.offers().since(commits.all().get(0).to()).latest(MOST_OFFERS);
-    effort = new Effort(commits, offers);
+    long from = commits.all().get(0).to();
+    effort =
+        new Effort(
+            commits,
+            effort.offers().since(from).latest(MOST_SPANS),
+            effort.tries().since(from).latest(MOST_SPANS));
   }
 
   public Unsettled plus(Effort more) {

@@ -31,6 +31,7 @@ final class Pipeline {
   private final Long2LongHashMap accounts = new Long2LongHashMap(Batch.NONE);
   private final List<Round> logging = new ArrayList<>();
   private boolean alarmSet;
+  private int roundsAtTheStore;
   private long acknowledged;
 
   Pipeline(
@@ -68,6 +69,9 @@ final class Pipeline {
 
   /** Moves on the rounds that wait for a stream that has stalled, and starts those that are due. */
   void advance() {
+    if (roundsAtTheStore > 0 || unknowns.isAsking()) {
+      health.trying();
+    }
     unknowns.markStuckStreams();
     List.copyOf(logging).forEach(this::readIfLogged);
     startRounds();
@@ -123,11 +127,13 @@ final class Pipeline {
       return;
     }
     long readAt = loop.nanoTime();
+    roundsAtTheStore++;
     long[] keys = round.keysToRead(accounts);
     if (keys.length == 0) {
       abandon(round);
       return;
     }
+    health.trying();
     loop.when(
         store.readLatest(keys),
         (read, failure) -> {
@@ -154,24 +160,27 @@ final class Pipeline {
       return;
     }
     long sentAt = loop.nanoTime();
+    health.sent(count);
     CompletableFuture<Commits> answers =
         store
             .commit(batch)
             .handle(
                 (given, failure) ->
                     failure == null && given.size() == count ? given : new Commits(count));
+    CompletableFuture<Long> answeredAt = answers.thenApply(given -> loop.nanoTime());
     // The replies are written down on the thread that gets them, as the loop may be busy.
     loop.when(
-        answers.thenApply(given -> writeDown(round, given)),
+        answeredAt.thenApply(at -> writeDown(round, answers.join())),
         (replies, failure) -> {
           if (failure != null) {
             throw new IllegalStateException("replies were not written down", failure);
           }
+          health.answered(sentAt, count, answeredAt.join());
           round.note(answers.join(), sentAt, acknowledgements);
           reads.answered(batch, answers.join(), sentAt);
           finish(round, replies, readAt);
           if (round.committed() > 0) {
-            health.committed(sentAt);
+            health.committed(sentAt, round.committed());
           }
         });
   }
@@ -197,6 +206,7 @@ final class Pipeline {
   }
 
   private void logOutcomes(Round round, List<StreamReplies> replies) {
+    roundsAtTheStore--;
     round.logOutcomes(replies, unknowns);
     for (Round.Part part : round.parts()) {
       loop.when(part.stream.sync(), (ignored, failure) -> startRounds());

@@ -60,6 +60,10 @@ final class UnknownOutcomes {
     }
   }
 
+  boolean isAsking() {
+    return busy;
+  }
+
   void markStuckStreams() {
     long now = loop.nanoTime();
     for (Unknown unknown : open) {
@@ -116,7 +120,7 @@ final class UnknownOutcomes {
     if (settlement.outcome() == Outcome.ABORTED) {
       pacer.abortedAfterAll();
     } else {
-      health.committed(unknown.drawnAt());
+      health.committed(unknown.drawnAt(), 1);
     }
   }
 }

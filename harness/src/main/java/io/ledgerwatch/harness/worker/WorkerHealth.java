@@ -3,7 +3,7 @@ package io.ledgerwatch.harness.worker;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.harness.time.Effort;
 import io.ledgerwatch.harness.time.RunTime;
-import io.ledgerwatch.harness.time.Spans;
+import io.ledgerwatch.harness.time.Tenths;
 import io.ledgerwatch.wire.Loop;
 import java.util.concurrent.TimeUnit;
 import org.HdrHistogram.Histogram;
@@ -15,19 +15,26 @@ final class WorkerHealth {
   /** A store that keeps every read waiting for this long is as good as out of reach. */
   private static final long MAX_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+  private static final long ASLEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   /** Each status repeats so many, since statuses get lost, and so do leaders. */
   private static final int SPANS_TOLD = 8;
 
   private final Loop loop;
   private final RunTime time;
+  private final Tenths tenths = new Tenths();
   private final Histogram waitMicros = new Histogram(SIGNIFICANT_DIGITS);
   private RunState.Waits waits = RunState.Waits.NONE;
   private long answeredAt;
+  private long awakeAt;
+  private long wokeAt;
   private Effort effort = Effort.NONE;
 
   WorkerHealth(Loop loop) {
     this.loop = loop;
     answeredAt = loop.nanoTime() - MAX_SILENCE_NANOS;
+    awakeAt = loop.nanoTime();
+    wokeAt = awakeAt;
     time = new RunTime(loop::nanoTime);
   }
 
@@ -37,13 +44,41 @@ final class WorkerHealth {
 
   /** Notes that the workers carry load now. */
   void running() {
-    long now = time.now();
-    note(new Effort(Spans.NONE, Spans.of(now, now)));
+    note(Effort.offered(time.now()));
   }
 
-  /** Notes word of a commit, whose transfer was not sent before that moment. */
-  void committed(long sentAt) {
-    note(new Effort(Spans.of(time.at(sentAt), time.now()), Spans.NONE));
+  /** Notes that the store is being asked for something that a commit needs. */
+  void trying() {
+    note(Effort.tried(time.now()));
+  }
+
+  /** Notes that this process runs. Call it often. */
+  void awake() {
+    long now = loop.nanoTime();
+    wokeAt = now - awakeAt > ASLEEP_NANOS ? now : wokeAt;
+    awakeAt = now;
+  }
+
+  void sent(int transfers) {
+    tenths.sent(time.now(), transfers);
+  }
+
+  /** Notes what the store took to answer, or to fail to, unless this process slept meanwhile. */
+  void answered(long sentAt, int transfers, long answerAt) {
+    awake();
+    if (sentAt - wokeAt >= 0) {
+      tenths.answered(time.at(sentAt), transfers, TimeUnit.NANOSECONDS.toMicros(answerAt - sentAt));
+    }
+  }
+
+  /** Notes word of commits, whose transfers were not sent before that moment. */
+  void committed(long sentAt, int transfers) {
+    note(Effort.committed(time.at(sentAt), time.now()));
+    tenths.committed(time.at(sentAt), transfers);
+  }
+
+  String takeTenths() {
+    return tenths.take();
   }
 
   Effort effort() {

@@ -7,10 +7,12 @@ import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.log.IntentLog;
 import io.ledgerwatch.harness.log.StreamIds;
 import io.ledgerwatch.harness.reads.WorkerReads;
+import io.ledgerwatch.harness.time.Tenths;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /** The workers of one node: takes orders, and keeps streams open. */
 public final class Workers implements Load {
@@ -30,6 +32,7 @@ public final class Workers implements Load {
   private final SlotWatch slots;
   private final WorkerReads reads;
   private final Pipeline pipeline;
+  private Consumer<String> tenths = lines -> {};
   private boolean stopped;
   private boolean probing;
   private boolean hasReadBack;
@@ -55,7 +58,7 @@ public final class Workers implements Load {
     loop.every(TICK, this::tick);
     loop.every(TICK, slots::tick);
     loop.every(KEEP_ALIVE, streams::keepAlive);
-    loop.every(PERIOD, health::endPeriod);
+    loop.every(PERIOD, this::endPeriod);
     loop.every(PERIOD, book::tidy);
   }
 
@@ -104,16 +107,35 @@ public final class Workers implements Load {
     return pipeline.acknowledgements();
   }
 
+  /** Has the lines of {@link Tenths} written there from now on. */
+  public void keepTenths(Consumer<String> where) {
+    tenths = where;
+  }
+
+  private void endPeriod() {
+    health.endPeriod();
+    writeTenths();
+  }
+
+  private void writeTenths() {
+    String lines = health.takeTenths();
+    if (!lines.isEmpty()) {
+      tenths.accept(lines);
+    }
+  }
+
   private boolean isAble() {
     return streams.hasOpenStream() && health.reachesStore();
   }
 
   private void tick() {
+    health.awake();
     if (pacer.runs(loop.nanoTime()) && isAble()) {
       health.running();
     }
     if (stopped) {
       streams.retireAll();
+      writeTenths();
     } else {
       probeStore();
     }

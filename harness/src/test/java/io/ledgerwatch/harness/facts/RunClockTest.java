@@ -2,6 +2,7 @@ package io.ledgerwatch.harness.facts;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ledgerwatch.audit.Outage;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState.Pause;
@@ -18,7 +19,7 @@ class RunClockTest {
   private static final Reason WHY = new Reason(ReasonCode.LOAD_LOST, "");
 
   private static RunClock clock(long elapsed, long dead, long load, Unsettled recent) {
-    return new RunClock(0, Instant.EPOCH, elapsed, dead, load, 0, 0, List.of(), recent);
+    return new RunClock(0, Instant.EPOCH, elapsed, dead, load, 0, 0, List.of(), List.of(), recent);
   }
 
   @Test
@@ -50,6 +51,7 @@ class RunClockTest {
     RunClock clock =
         Json.MAPPER.readValue(
             stored.formatted(Json.MAPPER.writeValueAsString(WHY)), RunClock.class);
+    assertThat(clock.outages()).isEmpty();
     assertThat(Stoppages.of(Facts.of(Phase.LOAD, clock)))
         .containsExactly(new Pause(1000, 3000, WHY, false));
   }
@@ -60,6 +62,18 @@ class RunClockTest {
     Stoppages again = pauses(LongStream.of(1_490_100));
     assertThat(many.merge(again)).isEqualTo(again.merge(many));
     assertThat(many.merge(again).pauses()).isEqualTo(many.pauses().subList(50, 150));
+  }
+
+  @Test
+  void ofANightsOutagesTheLongestAreKeptAndOnlyTheLatestTravelAgain() {
+    List<Outage> all =
+        LongStream.range(0, 600)
+            .mapToObj(i -> new Outage(i * 10_000, i < 100 ? 9000 : 500 + i, Outage.Cause.STORE))
+            .toList();
+    Outages kept = new Outages(all.subList(0, 300)).merge(new Outages(all.subList(300, 600)));
+    assertThat(kept.all()).hasSize(500).startsWith(all.get(0)).doesNotContain(all.get(199));
+    assertThat(kept.slices()).extracting(slice -> slice.all().size()).containsExactly(440, 60);
+    assertThat(kept.slices().stream().reduce(Outages::merge)).contains(kept);
   }
 
   private static Stoppages pauses(LongStream starts) {

@@ -34,7 +34,16 @@ class ReadingTest {
         Facts.of(
             RunState.Phase.CLOSING,
             new RunClock(
-                loadMillis, Instant.EPOCH, loadMillis, 0, loadMillis, 0, 0, List.of(), null));
+                loadMillis,
+                Instant.EPOCH,
+                loadMillis,
+                0,
+                loadMillis,
+                0,
+                0,
+                List.of(),
+                List.of(),
+                null));
     return new Reading(List.of(areas), 0).doubts(null, facts);
   }
 

@@ -8,9 +8,11 @@ import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.LatestRows;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.Transactions;
+import io.ledgerwatch.audit.Outage.Cause;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.harness.RunSpec;
+import io.ledgerwatch.harness.facts.Outages;
 import io.ledgerwatch.harness.sim.Broken.Invariant;
 import java.time.Duration;
 import java.util.Arrays;
@@ -22,13 +24,13 @@ import org.junit.jupiter.api.Test;
 class LongPauseSimulationTest {
   @Test
   void aPauseCountsWholeThoughTheStoreWasOutOfReach() {
-    assertThat(Schedules.requireAllHold(3, seed -> new Outage(seed, true)))
+    assertThat(Schedules.requireAllHold(3, seed -> new CutOff(seed, true)))
         .containsKey("paused: store-unavailable");
   }
 
   @Test
   void aPauseThatOnlyACutOffLeaderCountedIsNone() {
-    assertThat(Schedules.requireAllHold(3, seed -> new Outage(seed, false)))
+    assertThat(Schedules.requireAllHold(3, seed -> new CutOff(seed, false)))
         .containsKeys("paused: load-lost", "new leader");
   }
 
@@ -250,6 +252,13 @@ class LongPauseSimulationTest {
     }
   }
 
+  private static long outageMillis(RunSchedule run, Cause cause) {
+    return Outages.of(run.everSaved.get(run.everSaved.size() - 1).facts()).stream()
+        .filter(one -> one.cause() == cause)
+        .mapToLong(one -> one.millis())
+        .sum();
+  }
+
   private static void killAll(RunSchedule run, long millis) {
     for (String node : Specs.nodes(run.spec)) {
       run.world.node(node).kill();
@@ -279,6 +288,8 @@ class LongPauseSimulationTest {
           Invariant.PASS_EARNED,
           "it is in no pause",
           report);
+      require(
+          outageMillis(this, Cause.STORE) < 2000, Invariant.NO_FALSE_ALARM, "the store's", report);
     }
   }
 
@@ -380,14 +391,19 @@ class LongPauseSimulationTest {
       requirePass(report);
       long paused = report.pauses().stream().mapToLong(RunState.Pause::millis).sum();
       require(paused > 5000, Invariant.PASS_EARNED, "it was counted as load", report);
+      require(
+          outageMillis(this, Cause.STORE) > (changesLeaders ? 5000 : 11_500),
+          Invariant.PASS_EARNED,
+          "it is not the store's outage",
+          report);
     }
   }
 
   /** For twice the longest pause allowed, every node is cut off, or else only the leader. */
-  private static final class Outage extends RunSchedule {
+  private static final class CutOff extends RunSchedule {
     private final boolean ofAll;
 
-    Outage(long seed, boolean ofAll) {
+    CutOff(long seed, boolean ofAll) {
       super(seed, false);
       this.ofAll = ofAll;
       troubled = false;

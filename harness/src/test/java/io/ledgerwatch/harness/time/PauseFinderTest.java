@@ -3,6 +3,7 @@ package io.ledgerwatch.harness.time;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.Outage;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState.Pause;
@@ -17,11 +18,13 @@ import org.junit.jupiter.api.Test;
 /** A leader hears the workers each tenth of a second. The plan allows pauses of 60 s. */
 class PauseFinderTest {
   private static final Reason QUORUM = new Reason(ReasonCode.QUORUM_LOST, "");
+  private static final PauseFinder.Stops NO_STOPS = new PauseFinder.Stops(List.of(), List.of());
 
   private final List<Pause> settled = new ArrayList<>();
   private PauseFinder finder = finder(1000, 2);
+  private final List<Outage> outages = new ArrayList<>();
   private PauseFinder.Found found =
-      new PauseFinder.Found(new Unsettled(0, 0, Effort.until(0)), List.of(), List.of(), 0);
+      new PauseFinder.Found(new Unsettled(0, 0, Effort.until(0)), NO_STOPS, NO_STOPS, 0);
   private Effort told = Effort.NONE;
   private Reason hindrance;
   private long now;
@@ -29,6 +32,7 @@ class PauseFinderTest {
   private enum Workers {
     COMMIT,
     TRY,
+    WAIT_FOR_THE_LOG,
     STAND
   }
 
@@ -36,7 +40,7 @@ class PauseFinderTest {
   void aShortStallIsLoadAndALongOneIsAPauseAsAWhole() {
     pass(2000, Workers.COMMIT).pass(4000, Workers.TRY).pass(2000, Workers.COMMIT);
     pass(9000, Workers.TRY);
-    assertThat(found.unsettled()).singleElement().matches(Pause::ongoing);
+    assertThat(found.unsettled().pauses()).singleElement().matches(Pause::ongoing);
     pass(20_000, Workers.COMMIT);
 
     assertThat(pauses()).containsExactly("8000+9100");
@@ -90,6 +94,7 @@ class PauseFinderTest {
 
     assertThat(pauses()).as("until its pace is known").containsExactly("0+14000");
     assertThat(found.loadMillis()).isEqualTo(now - 14_000);
+    assertThat(outages).hasSize(1);
   }
 
   @Test
@@ -126,6 +131,27 @@ class PauseFinderTest {
   }
 
   @Test
+  void anOutageIsSplitByItsCauses() {
+    pass(2000, Workers.COMMIT).pass(300, Workers.TRY).pass(2000, Workers.COMMIT);
+    pass(700, Workers.TRY).pass(2000, Workers.COMMIT);
+    pass(900, Workers.WAIT_FOR_THE_LOG).pass(2000, Workers.COMMIT);
+    pass(10_000, Workers.TRY).pass(600, Workers.STAND).pass(10_000, Workers.TRY);
+    pass(5000, Workers.STAND).pass(2000, Workers.COMMIT);
+    hindrance = QUORUM;
+    pass(3000, Workers.STAND);
+    hindrance = null;
+    pass(20_000, Workers.COMMIT);
+
+    assertThat(outages)
+        .containsExactly(
+            new Outage(4300, 800, Outage.Cause.STORE),
+            new Outage(7000, 1000, Outage.Cause.HARNESS),
+            new Outage(9900, 20_600, Outage.Cause.STORE),
+            new Outage(30_500, 5100, Outage.Cause.UNKNOWN),
+            new Outage(37_500, 3100, Outage.Cause.HARNESS));
+  }
+
+  @Test
   void aNightOfPausesIsCountedWholeAndTakesNoRoom() {
     Random random = new Random(1);
     long paused = 0;
@@ -151,7 +177,8 @@ class PauseFinderTest {
       Effort more =
           new Effort(
               workers == Workers.COMMIT ? moment : Spans.NONE,
-              workers == Workers.STAND ? Spans.NONE : moment);
+              workers == Workers.STAND ? Spans.NONE : moment,
+              workers == Workers.COMMIT || workers == Workers.TRY ? moment : Spans.NONE);
       told = told.plus(more);
       look();
     }
@@ -160,7 +187,7 @@ class PauseFinderTest {
 
   /** Word comes now that a transfer has committed. */
   private PauseFinderTest commit(long sentAt) {
-    told = new Effort(Spans.of(sentAt, now), Spans.NONE);
+    told = Effort.committed(sentAt, now);
     look();
     return this;
   }
@@ -169,14 +196,15 @@ class PauseFinderTest {
     found =
         finder.find(
             found.recent().plus(told),
-            found.unsettled(),
+            found.unsettled().pauses(),
             new PauseFinder.Sight(now, hindrance, true));
     told = Effort.NONE;
-    settled.addAll(found.settled());
+    settled.addAll(found.settled().pauses());
+    outages.addAll(found.settled().outages());
   }
 
   private List<String> pauses() {
-    return Stream.concat(settled.stream(), found.unsettled().stream())
+    return Stream.concat(settled.stream(), found.unsettled().pauses().stream())
         .map(pause -> pause.atMillis() + "+" + pause.millis())
         .toList();
   }

@@ -1,0 +1,40 @@
+package io.ledgerwatch.harness.time;
+
+import io.ledgerwatch.audit.Outage;
+import io.ledgerwatch.audit.Outage.Cause;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Splits a gap between commits by whose doing it was. */
+final class Causes {
+  /** A shorter time with nothing asked of the store lies between two tries. */
+  private static final long UNTRIED_MILLIS = 1000;
+
+  /** So many pass between a commit and the last try that the harness may have had under way. */
+  private static final long EDGE_MILLIS = Spans.LEAST_GAP_MILLIS;
+
+  private Causes() {}
+
+  /** {@code withheld} if the leader gave a reason of the harness's own for ordering no load. */
+  static List<Outage> of(Gap gap, Effort effort, long now, boolean withheld) {
+    long least = Math.min(UNTRIED_MILLIS, gap.millis() - EDGE_MILLIS);
+    List<Outage> outages = new ArrayList<>();
+    long from = gap.from();
+    for (Gap untried : gap.parts(effort.tries().gapsUntil(now), Math.max(1, least))) {
+      boolean ran = untried.parts(effort.offers().gapsUntil(now), UNTRIED_MILLIS).isEmpty();
+      if (untried.from() - from >= EDGE_MILLIS) {
+        outages.add(new Outage(from, untried.from() - from, Cause.STORE));
+        from = untried.from();
+      }
+      long to = gap.to() - untried.to() < EDGE_MILLIS ? gap.to() : untried.to();
+      if (to > from) {
+        outages.add(new Outage(from, to - from, ran || withheld ? Cause.HARNESS : Cause.UNKNOWN));
+      }
+      from = to;
+    }
+    if (from < gap.to()) {
+      outages.add(new Outage(from, gap.to() - from, Cause.STORE));
+    }
+    return outages;
+  }
+}
