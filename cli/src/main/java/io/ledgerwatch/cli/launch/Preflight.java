@@ -3,6 +3,7 @@ package io.ledgerwatch.cli.launch;
 import io.ledgerwatch.api.kit.Ports;
 import io.ledgerwatch.cli.fault.Equipment;
 import io.ledgerwatch.cli.node.RunFolder;
+import io.ledgerwatch.cli.plan.AuditTime;
 import io.ledgerwatch.cli.plan.Footprint;
 import io.ledgerwatch.cli.plan.Node;
 import io.ledgerwatch.cli.plan.Placement;
@@ -62,6 +63,11 @@ public final class Preflight {
 
   static void checkPlan(Plan plan) {
     Adapters.validate(plan);
+    AuditTime.refusal(plan)
+        .ifPresent(
+            why -> {
+              throw new UsageException(why);
+            });
     Topology topology = Topology.of(plan).without(Node.Role.MEMBER);
     for (Node node : topology.nodes()) {
       Footprint footprint = Footprint.of(plan, node);

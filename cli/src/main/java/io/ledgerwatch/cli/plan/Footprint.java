@@ -127,12 +127,14 @@ public record Footprint(long maxHeapBytes, long youngBytes, long liveBytes, long
   }
 
   private static long topRate(Plan plan) {
-    Plan.Fleet fleet = plan.fleet();
-    long cores =
-        fleet == null
-            ? Runtime.getRuntime().availableProcessors()
-            : (long) fleet.cores() * fleet.hosts().size();
     StoreKind.Speed speed = plan.store().traits().speed();
-    return Math.min(speed.topRate(), cores * speed.topRatePerCore());
+    return Math.min(speed.topRate(), cores(plan) * speed.topRatePerCore());
+  }
+
+  static long cores(Plan plan) {
+    Plan.Fleet fleet = plan.fleet();
+    return fleet == null
+        ? Runtime.getRuntime().availableProcessors()
+        : (long) fleet.cores() * fleet.hosts().size();
   }
 }
