@@ -23,10 +23,12 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 
 /** Writes, and the reads that prepare them, spread over all nodes. */
 final class MariaWriter implements AutoCloseable {
   private static final int FILL_ROWS = 5000;
+  private static final int FILLERS = 4;
   private static final int FILL_TRIES = 5;
   private static final int CONFLICT = 1213;
 
@@ -39,7 +41,7 @@ final class MariaWriter implements AutoCloseable {
   private final boolean oneString;
   private final Writers commits;
   private final Pool reads = new Pool("read-latest", 8, Duration.ofSeconds(2));
-  private final Pool fills = new Pool("fill", 1, Duration.ofMinutes(2));
+  private final Pool fills = new Pool("fill", FILLERS, Duration.ofMinutes(2));
 
   MariaWriter(List<MariaServer> servers, Database database, Style style) {
     MariaOptions options = servers.get(0).options();
@@ -93,15 +95,23 @@ final class MariaWriter implements AutoCloseable {
   }
 
   CompletableFuture<Void> fill(KeyRange range, byte[] value) {
-    return fills.run(
-        () -> {
-          Nodes.Node node = nodes.next();
-          for (long from = range.from(); from < range.to(); from += FILL_ROWS) {
-            String sql =
-                statements.fill(new KeyRange(from, Math.min(range.to(), from + FILL_ROWS)), value);
-            node.call(connection -> insert(connection, sql));
-          }
-        });
+    Nodes.Node node = nodes.next();
+    long parts = 1 + (range.to() - range.from() - 1) / FILL_ROWS;
+    long share = FILL_ROWS * (1 + (parts - 1) / FILLERS);
+    return CompletableFuture.allOf(
+        LongStream.iterate(range.from(), from -> from < range.to(), from -> from + share)
+            .mapToObj(from -> new KeyRange(from, Math.min(range.to(), from + share)))
+            .map(own -> fills.run(() -> fill(node, own, value)))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Each filler has a stretch of its own, so that they meet on no page of the table. */
+  private void fill(Nodes.Node node, KeyRange range, byte[] value) {
+    for (long from = range.from(); from < range.to(); from += FILL_ROWS) {
+      String sql =
+          statements.fill(new KeyRange(from, Math.min(range.to(), from + FILL_ROWS)), value);
+      node.call(connection -> insert(connection, sql));
+    }
   }
 
   @Override

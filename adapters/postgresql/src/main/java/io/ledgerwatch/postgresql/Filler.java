@@ -46,6 +46,8 @@ final class Filler implements AutoCloseable {
   /** For each server, in order. */
   private final List<Seats> seats;
 
+  private final AtomicLong lastCall = new AtomicLong();
+
   /** Where the slot may go. */
   private final AtomicLong needless = new AtomicLong(1);
 
@@ -130,9 +132,11 @@ final class Filler implements AutoCloseable {
    * some were missing. A standby may: the slot stays behind every server.
    */
   private void leaveBehind(long unfilledAt) throws InterruptedException {
+    // The standbys are left this call's rows, so that they never run out of work.
+    long due = Math.min(unfilledAt, lastCall.getAndSet(unfilledAt));
     long deadline = System.nanoTime() + MAX_WAIT.toNanos();
     Collection<Long> reached = reached();
-    while (reached.stream().anyMatch(at -> at < unfilledAt) && System.nanoTime() - deadline < 0) {
+    while (reached.stream().anyMatch(at -> at < due) && System.nanoTime() - deadline < 0) {
       Thread.sleep(10);
       reached = reached();
     }

@@ -61,7 +61,7 @@ public interface Dialect {
             .collect(Collectors.joining(",", select + " IN (", ")")));
   }
 
-  /** Runs {@code select}, which gives a table's ids and values between two ids, in order. */
+  /** Runs {@code select}, which gives a table's ids and values between two ids. */
   default Rows rows(Connection connection, SqlTable table, String select, long first, long last)
       throws SQLException {
     Rows rows = new Rows(0, 1024);

@@ -71,12 +71,13 @@ public record Reads(Dialect dialect) {
 
   private void scanOwn(Connection connection, SqlTable table, KeyRange range, Consumer<Rows> pages)
       throws SQLException {
-    String sql = select(table) + " BETWEEN ? AND ? ORDER BY id";
-    // While most ids have a row, a page is a range of ids. That spares the server the counting.
+    String sql = select(table) + " BETWEEN ? AND ?";
+    // While most ids have a row, a page is a range of ids. That spares the server the counting,
+    // and the sorting, which is a third of its work.
     boolean dense = true;
     for (long from = range.from(); from < range.to(); ) {
       long to = dense ? Math.min(range.to(), from + dialect.pageRows()) : range.to();
-      String page = dense ? sql : sql + " LIMIT " + dialect.pageRows();
+      String page = dense ? sql : sql + " ORDER BY id LIMIT " + dialect.pageRows();
       Rows found = new Rows(0, 0);
       try {
         found = dialect.rows(connection, table, page, Keys.index(from), Keys.index(to - 1));
@@ -85,6 +86,7 @@ public record Reads(Dialect dialect) {
           throw e;
         }
       }
+      found = dense ? inKeyOrder(found, from) : found;
       // A full page may have cut between two rows of one id, so the next page reads that id again.
       from =
           dense || found.size() < dialect.pageRows()
@@ -95,7 +97,41 @@ public record Reads(Dialect dialect) {
     }
   }
 
+  /** Takes rows from a key on. A damaged server may add others, which go to either end. */
+  private static Rows inKeyOrder(Rows found, long from) {
+    if (ascends(found)) {
+      return found;
+    }
+    long[] order = new long[found.size()];
+    Arrays.setAll(
+        order,
+        i ->
+            Math.max(Integer.MIN_VALUE, Math.min(Integer.MAX_VALUE, found.keys().get(i) - from))
+                    << Integer.SIZE
+                | i);
+    Arrays.sort(order);
+    Rows sorted = new Rows(0, found.size());
+    for (long place : order) {
+      sorted.keys().add(found.keys().get((int) place));
+      sorted.values().add(found.values(), (int) place);
+    }
+    return sorted;
+  }
+
+  /** Whether each key is above the one before. */
+  private static boolean ascends(Rows rows) {
+    for (int i = 1; i < rows.size(); i++) {
+      if (rows.keys().get(i) <= rows.keys().get(i - 1)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   private static Rows oneForEachKey(Rows found, long below) {
+    if (ascends(found) && (found.size() == 0 || found.keys().get(found.size() - 1) < below)) {
+      return found;
+    }
     Rows page = new Rows(0, found.size());
     for (int i = 0; i < found.size() && found.keys().get(i) < below; i++) {
       long key = found.keys().get(i);
