@@ -175,14 +175,19 @@ public final class Auditors {
     }
     int copy = layout.copies().indexOf(pieces.get(0).copy());
     return layout.isSpread(pieces.get(0))
-        ? PieceSet.spread(pieces, copy)
+        ? PieceSet.spread(pieces, copy, scansOfACopy(readers().size()))
         : PieceSet.of(pieces, cells, copy, layout.copies().size());
+  }
+
+  /** How many snapshots of one copy some readers have open for a spread reading. */
+  public static int scansOfACopy(int readers) {
+    return Math.min(SPREAD_IN_ALL, SPREAD_EACH * Math.max(1, readers));
   }
 
   /** How many calls of a snapshot may be under way, for a copy that is due so many. */
   public int callsAtOnce(Piece snapshot, int due) {
     if (layout.isSpread(snapshot)) {
-      return Math.min(SPREAD_IN_ALL, SPREAD_EACH * Math.max(1, readers().size()));
+      return scansOfACopy(readers().size());
     }
     return layout.kind(snapshot.copy()).oldReads()
         ? due

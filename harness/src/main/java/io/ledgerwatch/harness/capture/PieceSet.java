@@ -52,9 +52,13 @@ public record PieceSet(List<Piece> pieces, int cell, int turn) {
     return sets;
   }
 
-  /** Deals out pieces that any auditor may scan, so that each call takes one snapshot. */
-  static List<PieceSet> spread(List<Piece> pieces, int copy) {
-    int calls = 1 + (pieces.size() - 1) / Copies.READS_IN_A_SNAPSHOT;
+  /**
+   * Deals out pieces that any auditor may scan, so that each call takes one snapshot, and the last
+   * wave of calls is as full as the others.
+   */
+  static List<PieceSet> spread(List<Piece> pieces, int copy, int atOnce) {
+    int waves = 1 + (pieces.size() - 1) / (atOnce * Copies.READS_IN_A_SNAPSHOT);
+    int calls = Math.min(pieces.size(), waves * atOnce);
     return IntStream.range(0, calls)
         .mapToObj(
             i ->

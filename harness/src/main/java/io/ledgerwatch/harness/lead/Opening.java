@@ -55,6 +55,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Opening {
   private static final Duration RETRY = Duration.ofMillis(100);
+  private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(4);
   private static final long MIN_FILL_ROWS = 20_000;
   private static final int MAX_FILLS = 64;
   private static final int MAX_ROWS = 4;
@@ -68,6 +69,7 @@ final class Opening {
   private final Bank bank;
   private final int snapshotPieces;
   private final CompletableFuture<PieceTally> expected;
+  private final CatchingUp catchingUp;
   private final Map<String, CopyReader> readers = new LinkedHashMap<>();
   private final Set<String> waitingFor = new LinkedHashSet<>();
 
@@ -97,6 +99,7 @@ final class Opening {
     snapshotPieces = spec.auditors().size();
     expected =
         CompletableFuture.supplyAsync(() -> Tallier.opening(bank, bank.keys()), tools.slowWork());
+    catchingUp = new CatchingUp(scope, store);
     afterHeartbeat = () -> persist(this::beginLog, begun -> fill(0));
   }
 
@@ -111,7 +114,9 @@ final class Opening {
 
   /** A number that grows whenever the opening makes headway. */
   long headway() {
-    return steps + readers.values().stream().mapToLong(CopyReader::answers).sum();
+    return steps
+        + catchingUp.headway()
+        + readers.values().stream().mapToLong(CopyReader::answers).sum();
   }
 
   /** What the opening is waiting for, in words. */
@@ -155,6 +160,8 @@ final class Opening {
 
   private void fill(long from) {
     if (from == bank.accounts()) {
+      long last = usable.keySet().stream().mapToLong(Heartbeat::ordinal).max().orElseThrow();
+      scope.every(BETWEEN_LOOKS, () -> catchingUp.look(waitingFor, last));
       startAudit();
       return;
     }

@@ -1,7 +1,10 @@
 package io.ledgerwatch.harness.search;
 
 import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.audit.Tally;
+import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.capture.Piece;
+import io.ledgerwatch.audit.capture.Tallier;
 import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.audit.judge.Judge;
 import io.ledgerwatch.audit.search.RowSearch;
@@ -11,6 +14,7 @@ import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
@@ -20,21 +24,37 @@ public final class OpeningExaminer {
 
   private OpeningExaminer() {}
 
-  /** The first wrong rows of one copy's pieces, each with a second read. */
+  /**
+   * The first wrong rows of one copy's pieces, each with a second read. Sound pieces are passed by
+   * their tallies.
+   */
   public static CompletableFuture<List<Exhibit.Row>> examine(
       Loop loop, Auditors auditors, Judge judge, List<Piece> pieces, long position, int most) {
     if (pieces.isEmpty()) {
       return CompletableFuture.completedFuture(List.of());
     }
     Piece piece = pieces.get(0);
+    Tally right = Tallier.opening(judge.setting().bank(), piece.range()).rows();
     RowSearch.Scale scale =
         new RowSearch.Scale(piece.copy(), false, new TreeMap<>(Map.of(piece.through(), position)));
     return auditors
         .patience()
-        .within(loop, LIMIT, auditors.captured(List.of(piece), piece.range()))
+        .within(
+            loop,
+            LIMIT,
+            auditors
+                .parts(List.of(piece), piece.range(), new long[] {piece.range().from()})
+                .thenCompose(
+                    sum ->
+                        sum.get(0).equals(right)
+                            ? CompletableFuture.completedFuture(Optional.<Capture>empty())
+                            : auditors
+                                .captured(List.of(piece), piece.range())
+                                .thenApply(Optional::of)))
         .thenApply(
             capture ->
                 capture
+                    .flatMap(wrong -> wrong)
                     .map(rows -> RowSearch.wrongAtOpening(judge, scale, piece, rows, most))
                     .orElse(List.of()))
         .thenCompose(

@@ -64,6 +64,11 @@ class LargeBankSimulationTest {
   }
 
   @Test
+  void theOpeningWaitsForACopyWhileItAppliesTheFill() {
+    assertThat(Schedules.requireAllHold(1, SlowToFill::new)).containsKey("passed");
+  }
+
+  @Test
   void aLeaderThatStepsDownCancelsItsComparisons() {
     assertThat(Schedules.requireAllHold(2, Deposed::new)).containsEntry("cancelled", 2);
   }
@@ -90,9 +95,18 @@ class LargeBankSimulationTest {
 
     void listed(SimNode node, String copy, KeyRange range) {}
 
+    Duration untilFilled() {
+      return Duration.ZERO;
+    }
+
     @Override
     final Store connect(SimNode node) {
       return new ForwardingStore(super.connect(node)) {
+        @Override
+        public CompletableFuture<Void> fill(KeyRange range, byte[] value) {
+          return Futures.after(node, untilFilled()).thenCompose(due -> super.fill(range, value));
+        }
+
         @Override
         public List<KeyRange> partitions() {
           return LongStream.range(0, PIECES)
@@ -140,6 +154,29 @@ class LargeBankSimulationTest {
     void judge(RunState report) {
       super.judge(report);
       world.mark("passed");
+    }
+  }
+
+  /** The fill takes 10 s, and one copy needs longer for it than an opening may stand still. */
+  private static final class SlowToFill extends Calm {
+    private static final long FILL_NANOS = Duration.ofSeconds(10).toNanos();
+    private static final long APPLY_NANOS =
+        RunSpec.ONE_MACHINE_START_UP.multipliedBy(4).dividedBy(3).toNanos();
+
+    SlowToFill(long seed) {
+      super(seed);
+    }
+
+    @Override
+    void plan() {
+      cluster
+          .copy(COPY)
+          .applyAt(at -> at < FILL_NANOS ? at * (APPLY_NANOS / FILL_NANOS) : APPLY_NANOS);
+    }
+
+    @Override
+    Duration untilFilled() {
+      return Duration.ofNanos(Math.max(0, FILL_NANOS - world.nowNanos()));
     }
   }
 

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.LongUnaryOperator;
 import java.util.function.UnaryOperator;
 
 /** One copy: every version of every row, in its own positions, and the commits yet to apply. */
@@ -59,6 +60,7 @@ public final class SimCopy {
   private int accountScans;
   private long downUntil;
   private long stalledUntil;
+  private LongUnaryOperator earliest = now -> now;
   private int life;
   private int seeds;
   private long began;
@@ -175,9 +177,19 @@ public final class SimCopy {
     return slip;
   }
 
+  /** Says, of the time at which a commit comes, when it is applied at the earliest. */
+  public void applyAt(LongUnaryOperator time) {
+    earliest = time;
+  }
+
   void receive(long version, List<Commit> commits, long lagNanos) {
+    long now = world.nowNanos();
     pending.add(
-        new Due(world.nowNanos() + (batchNanos > 0 ? 0 : lagNanos), version, slip, commits));
+        new Due(
+            Math.max(earliest.applyAsLong(now), now + (batchNanos > 0 ? 0 : lagNanos)),
+            version,
+            slip,
+            commits));
   }
 
   /** The last of the members' versions that it has applied. */
