@@ -22,6 +22,13 @@ The reading delays such a finding by one read: up to three heartbeats on a copy 
 
 The next real run of the dump still had a wrong first entry. A read had met a slot that the dump set back, and named the commit that it lacked. A stale slot on a copy that is damaged at rest now joins that entry.
 
+## A subscriber that is loaded again
+
+With the primary cleared, the subscriber was still blamed: it is taken to be atomic, and it was empty for seconds. The audit cannot tell that from damage, but the server can.
+The adapter refuses a snapshot while a table is being copied, or is empty with no subscription to feed it. A new `srsublsn` means a new copy, and begins a new history that counts as replaced.
+A new subscription with `copy_data = false` has none, so the commits that it skips are still named.
+The first try ran the server out of connections, as a snapshot that was refused kept its own.
+
 ## A commit with no entry
 
 A member that keeps what the others lost has it in its own history. If that history is served whole and lacks it, the others were never given it, and the member is blamed.
@@ -32,4 +39,4 @@ If the member took only a heartbeat, and tells of no setting, the next heartbeat
 
 The new reads shifted one seed into an older fault: a member that had skipped commits was also called a split brain, because the others lagged by two transfers at each look. It must now keep the same write in both.
 
-**Tests.** `SoundCopiesSimulationTest`, `UnlistedLegTest`, `HistoryTailTest`, `ReadRuleTest`, `GaleraOffChainIT`.
+**Tests.** `SoundCopiesSimulationTest`, `UnlistedLegTest`, `HistoryTailTest`, `ReadRuleTest`, `GaleraOffChainIT`, `FollowersIT`.

@@ -19,6 +19,15 @@ fault_lag() {
   sql "$follower_port" 'ALTER SUBSCRIPTION books ENABLE'
 }
 
+# The usual repair: the tables are emptied, and a new subscription copies them.
+fault_reload() {
+  sql "$follower_port" 'DROP SUBSCRIPTION books'
+  sql "$follower_port" 'TRUNCATE ledgerwatch.account, ledgerwatch.receipt, ledgerwatch.marker'
+  sleep 1
+  sql "$follower_port" "CREATE SUBSCRIPTION books
+    CONNECTION 'host=127.0.0.1 port=$source_port user=postgres' PUBLICATION books"
+}
+
 has_stopped() { [ "$(sql "$follower_port" 'SELECT subenabled FROM pg_subscription')" = f ]; }
 
 # A constraint stops the subscription, and the operator skips the transaction that the log names.

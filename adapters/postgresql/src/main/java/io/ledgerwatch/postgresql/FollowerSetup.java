@@ -10,6 +10,7 @@ import io.ledgerwatch.postgresql.client.PostgresServer;
 import io.ledgerwatch.postgresql.client.Publication;
 import io.ledgerwatch.postgresql.client.Room;
 import io.ledgerwatch.postgresql.client.SchemaNames;
+import io.ledgerwatch.postgresql.client.Subscription;
 import io.ledgerwatch.postgresql.history.Slot;
 import io.ledgerwatch.postgresql.history.SlotGuard;
 import io.ledgerwatch.sql.Sql;
@@ -22,11 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds out what a downstream database can give, and readies it. Its tables are never changed. */
 final class FollowerSetup {
-  private static final String ONE_SUBSCRIPTION =
-      "SELECT count(*) = 3 AND count(DISTINCT srsubid) = 1 AND bool_and(srsubstate = 'r')"
-          + " FROM pg_subscription_rel JOIN pg_class ON oid = srrelid WHERE"
-          + Publication.OF_TABLES;
-
   private FollowerSetup() {}
 
   /** A throwaway cluster's subscriber is known to give everything. */
@@ -36,7 +32,7 @@ final class FollowerSetup {
     return new CopyKind(
         decoded ? CopyKind.History.OWN : CopyKind.History.NONE,
         false,
-        settings.owned() || is(options.atomic()),
+        settings.owned() || options.isAtomic(),
         true);
   }
 
@@ -105,10 +101,9 @@ final class FollowerSetup {
     SchemaNames layout = server.layout();
     ServerInfo facts = ServerInfo.on(connection);
     facts.requireRelease(server);
-    boolean atomic =
-        options.atomic().equals("auto")
-            ? holds(connection, ONE_SUBSCRIPTION, layout)
-            : is(options.atomic());
+    boolean subscribed =
+        !options.atomic().equals("false") && new Subscription(layout).feedsAll(connection);
+    boolean atomic = subscribed || options.isAtomic();
     Room free = Room.on(connection);
     Room toRead = Room.neededOnCopy(needs);
     Optional<String> tooFew = free.lacks(toRead);
@@ -128,7 +123,7 @@ final class FollowerSetup {
       throw new IllegalArgumentException("to read this follower's history, a run " + lack.get());
     }
     boolean decoded = lack.isEmpty() && !options.history().equals("false");
-    into.put("atomic", Boolean.toString(atomic));
+    into.put("atomic", subscribed ? PostgresOptions.SUBSCRIPTION : Boolean.toString(atomic));
     into.put("history", Boolean.toString(decoded));
   }
 
@@ -138,13 +133,6 @@ final class FollowerSetup {
       Publication.of(server.layout()).drop(connection);
     }
     Slot.of(server.layout()).drop(connection);
-  }
-
-  private static boolean holds(Connection connection, String question, SchemaNames layout)
-      throws SQLException {
-    return Sql.list(
-            connection, row -> row.getBoolean(1), question, SchemaNames.quote(layout.schema()))
-        .get(0);
   }
 
   private static boolean is(@Nullable String option) {

@@ -23,6 +23,7 @@ import io.ledgerwatch.postgresql.client.Position;
 import io.ledgerwatch.postgresql.client.PostgresOptions;
 import io.ledgerwatch.postgresql.client.PostgresServer;
 import io.ledgerwatch.postgresql.client.Publication;
+import io.ledgerwatch.postgresql.client.Subscription;
 import io.ledgerwatch.postgresql.history.Continuity;
 import io.ledgerwatch.postgresql.history.SlotPins;
 import io.ledgerwatch.postgresql.history.WalHistory;
@@ -178,6 +179,9 @@ final class PostgresStore implements Store {
               connection -> {
                 PostgresServer.limit(connection, PostgresServer.USUAL);
                 Position at = members.requireCurrent(copy.server, Position.on(connection));
+                if (copy.server.options().atomic().equals(PostgresOptions.SUBSCRIPTION)) {
+                  new Subscription(copy.server.layout()).requireLoaded(connection);
+                }
                 return kind.downstream() ? kind.atomic() : !at.writable();
               },
               snapshot -> StandbyShelter.over(snapshot, members));

@@ -145,6 +145,10 @@ public final class SqlSnapshot implements Snapshots.Snapshot {
       throw cancelled
           ? new StoreException(StoreException.Kind.UNAVAILABLE, "the snapshot was cancelled", e)
           : connections.failed(e);
+    } catch (StoreException e) {
+      // A snapshot that is refused as it opens has nobody to close it.
+      end(false);
+      throw e;
     }
   }
 

@@ -70,6 +70,13 @@ class FollowersIT {
   }
 
   @Test
+  void aPostgresSubscriberThatIsEmptiedAndCopiesItsTablesAgain() throws Exception {
+    Program.assumeInstalled("psql");
+    startOn("subscriber", "subscriber-reloaded");
+    expectPass("subscriber-reloaded", "subscriber");
+  }
+
+  @Test
   void tablesFedByDebezium() throws Exception {
     Program.assumeInstalled("psql", "mvn");
     Program.start(

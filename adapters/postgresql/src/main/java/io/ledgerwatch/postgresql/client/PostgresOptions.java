@@ -26,6 +26,9 @@ public record PostgresOptions(
     long walBudgetBytes) {
   private static final String AUTO = "auto";
 
+  /** A follower is atomic whenever its {@link Subscription} is not loading it. */
+  public static final String SUBSCRIPTION = "subscription";
+
   public static PostgresOptions of(Map<String, String> values) {
     Options all =
         new Options(
@@ -109,8 +112,16 @@ public record PostgresOptions(
     return all.choice("history", AUTO, "true", "false");
   }
 
-  /** Whether a follower applies each commit whole and in order, in the same three words. */
+  /**
+   * Whether a follower applies each commit whole and in order, in the same three words or as {@link
+   * #SUBSCRIPTION}.
+   */
   public String atomic() {
-    return all.choice("atomic", AUTO, "true", "false");
+    return all.choice("atomic", AUTO, "true", "false", SUBSCRIPTION);
+  }
+
+  /** Whether that has been said or decided. */
+  public boolean isAtomic() {
+    return atomic().equals("true") || atomic().equals(SUBSCRIPTION);
   }
 }

@@ -22,6 +22,11 @@ public record Publication(String name) {
       "(SELECT string_agg(' #' || relfilenode, '') FROM pg_publication_rel"
           + " JOIN pg_class c ON c.oid = prrelid WHERE prpubid = p.oid)";
 
+  /** Where a subscription last finished copying one of its tables; null if none has. */
+  private static final String COPIED =
+      "(SELECT ' @' || max(srsublsn) FROM pg_publication_rel"
+          + " JOIN pg_subscription_rel ON srrelid = prrelid WHERE prpubid = p.oid)";
+
   private static final String COMMENT = "coalesce(obj_description(p.oid, 'pg_publication'), '')";
   private static final String ITSELF = " FROM pg_publication p WHERE pubname = ?";
 
@@ -57,6 +62,9 @@ public record Publication(String name) {
           THEN 'altered'
         WHEN swapped IS NOT NULL THEN swapped
         WHEN unsealed THEN 'altered'
+        WHEN EXISTS (SELECT FROM r JOIN pg_subscription_rel ON srrelid = prrelid
+          WHERE srsubstate <> 'r') THEN 'open'
+        WHEN strpos(text, {copied} || ' ') = 0 THEN 'copied'
         WHEN EXISTS (SELECT FROM (SELECT xmax FROM p UNION ALL SELECT xmax FROM r) AS rows (writer)
           WHERE CASE WHEN writer = '0' THEN false
             ELSE EXISTS (SELECT FROM pg_locks WHERE transactionid = writer) END)
@@ -66,6 +74,7 @@ public record Publication(String name) {
         SELECT min(relname::text) FILTER (WHERE strpos(text, ' ' || c.oid || '/') = 0),
           bool_or((strpos(text, ' ' || prrelid || '/' || r.xmin || ' ') > 0) IS NOT TRUE)
         FROM pg_class c LEFT JOIN r ON prrelid = c.oid WHERE {tables}) AS now (swapped, unsealed)"""
+          .replace("{copied}", COPIED)
           .replace("{origin}", ORIGIN)
           .replace("{tables}", OF_TABLES)
           .replace("{comment}", COMMENT);
@@ -74,7 +83,7 @@ public record Publication(String name) {
    * Whether it has given every change to the tables since its origin.
    *
    * @param breach why not; empty if it has
-   * @param open whether someone is altering it now
+   * @param open whether someone is altering it now, or a subscription is copying its tables
    */
   public record State(Origin origin, String breach, boolean open) {}
 
@@ -131,7 +140,8 @@ public record Publication(String name) {
   }
 
   private String seal(Connection connection, String expression) throws SQLException {
-    return Sql.text(connection, "SELECT " + expression + ITSELF, name).orElseThrow();
+    return Sql.text(connection, "SELECT concat(" + expression + ", " + COPIED + ")" + ITSELF, name)
+        .orElseThrow();
   }
 
   /** Whether one of its tables had this file when it was made. No table returns to an old file. */
@@ -179,6 +189,7 @@ public record Publication(String name) {
         switch (state) {
           case "whole", "open" -> "";
           case "altered" -> altered();
+          case "copied" -> Subscription.RELOADED;
           default ->
               "the table " + state + " was swapped for another, whose changes were not published";
         };

@@ -5,6 +5,7 @@ import io.ledgerwatch.postgresql.client.Origin;
 import io.ledgerwatch.postgresql.client.Position;
 import io.ledgerwatch.postgresql.client.PostgresServer;
 import io.ledgerwatch.postgresql.client.Publication;
+import io.ledgerwatch.postgresql.client.Subscription;
 import io.ledgerwatch.sql.Sql;
 import java.util.Optional;
 
@@ -46,13 +47,22 @@ public final class Continuity {
           String history = timeline + kind + Slot.identity(note);
           long served = promotion.orElse(start);
           Origin origin = Publication.of(primary.layout()).origin(connection);
+          long from = Math.max(origin.start(), origin.era() + served - 1);
+          if (origin.cause().equals(Subscription.RELOADED)) {
+            return new CopyState(
+                    own.life(),
+                    own.tail(),
+                    history + " from " + origin.start(),
+                    from,
+                    own.mayGoBack())
+                .begunAt(origin.start());
+          }
           // A promoted server goes on with the old primary's WAL, so whatever it lacks is lost. So
           // is what came before a renewal: nobody saw what was done to the tables meanwhile.
           long began =
               Slot.wasPromoted(note, timeline) || origin.start() > 0
                   ? 0
                   : Slot.began(note, timeline).map(lsn -> lsn - 1).orElse(CopyState.NOT_RECORDED);
-          long from = Math.max(origin.start(), origin.era() + served - 1);
           return new CopyState(own.life(), own.tail(), history, from, own.mayGoBack())
               .begunAt(began);
         });

@@ -42,7 +42,9 @@ final class Renewal {
     if (state.open()) {
       throw new StoreException(
           StoreException.Kind.UNAVAILABLE,
-          "someone is altering the run's publication " + publication.name());
+          "someone is altering the run's publication "
+              + publication.name()
+              + ", or loading its tables");
     }
     return state.origin();
   }
