@@ -98,11 +98,11 @@ public record BranchSearch(
   /**
    * What there is to see of a suspect.
    *
-   * @param earlier its tail when it was first seen apart from the others. That counts only if it
-   *     had the same write then: others that lag by a moment lack another one each time
+   * @param earlier its newest position when it was first seen apart from the others. That counts
+   *     only if it had the same write then: others that lag by a moment lack another one each time
    */
   public Exhibit.Branch exhibit(
-      String copy, HistoryTail tail, Optional<HistoryTail> earlier, Timeline timeline) {
+      String copy, HistoryTail tail, Optional<Long> earlier, Timeline timeline) {
     Present own = snapshot(copy);
     Map<TransferId, Long> positions = tail.receipts();
     ToLongFunction<Unverified.Logged> position =
@@ -188,9 +188,7 @@ public record BranchSearch(
                     .filter(at -> at >= shared)
                     .orElse(Long.MAX_VALUE)
             || (bookkeeping.isEmpty()
-                && earlier
-                    .filter(then -> then.end() >= began && tail.end() > then.end())
-                    .isPresent()),
+                && earlier.filter(then -> then >= began && tail.end() > then).isPresent()),
         null);
   }
 

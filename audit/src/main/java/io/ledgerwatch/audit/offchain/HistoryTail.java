@@ -74,8 +74,7 @@ public record HistoryTail(List<Exhibit.Change> changes) {
         : anomaly.kind() != Kind.WRONG_AMOUNT;
   }
 
-  /** Its last position; 0 if it is empty. */
-  public long end() {
+  long end() {
     return changes.isEmpty() ? 0 : changes.get(changes.size() - 1).own();
   }
 

@@ -46,8 +46,8 @@ final class BranchExaminer {
   private final Windows windows;
   private final List<String> members;
 
-  /** Each suspect's tail when it was first seen apart from the others. */
-  private final Map<String, HistoryTail> firstSeen = new HashMap<>();
+  /** Each suspect's newest position when it was first seen apart from the others. */
+  private final Map<String, Long> firstSeen = new HashMap<>();
 
   private final Set<String> unlistedOnce = new HashSet<>();
   private final Map<String, Stall> stalls = new HashMap<>();
@@ -215,11 +215,24 @@ final class BranchExaminer {
                           return true;
                         }
                         if (BranchRule.isApart(branch) && !tail.equals(HistoryTail.NONE)) {
-                          firstSeen.merge(
-                              copy, tail, (then, now) -> then.end() < branch.own() ? now : then);
+                          noteApart(copy, branch.own());
                         }
                         return file(branch, since);
                       });
+            });
+  }
+
+  /** The end of a tail would not do: with no row history, it grows with the rows that are asked. */
+  private void noteApart(String copy, long branchBegins) {
+    source
+        .audit()
+        .scope()
+        .when(
+            source.auditors().newest(copy),
+            (newest, failure) -> {
+              if (failure == null) {
+                firstSeen.merge(copy, newest, (then, now) -> then < branchBegins ? now : then);
+              }
             });
   }
 
