@@ -205,7 +205,9 @@ public final class Leader {
 
   public Load.Order order() {
     boolean over = keeper.facts().phase().compareTo(Phase.CLOSING) >= 0;
-    return pacing.order(over ? Load.Mode.STOP : running ? Load.Mode.RUN : Load.Mode.PAUSE);
+    return pacing.order(
+        over ? Load.Mode.STOP : running ? Load.Mode.RUN : Load.Mode.PAUSE,
+        keeper.facts().clock().paused());
   }
 
   /** Brings this node's view of the run up to date, unless the run has ended. */

@@ -21,6 +21,11 @@ final class LoadTimer {
   /** A new leader has not heard the workers yet. */
   private static final long HEARING_MILLIS = 2000;
 
+  private static final long ASLEEP_MILLIS = 1000;
+
+  /** Whatever the plan allows, a pause that lasts still may be word on its way for so long. */
+  private static final long UNTOLD_MILLIS = 4000;
+
   /** How long one that has the time only from a disk waits for a launcher to tell it. */
   private static final long ASKING_MILLIS = 3000;
 
@@ -81,8 +86,10 @@ final class LoadTimer {
    * @param reachesStore a node that does not cannot tell whether the run stands still
    */
   void tick(long millis, HeardWorkers workers, @Nullable Reason hindrance, boolean reachesStore) {
-    ledMillis += millis;
-    informedMillis = reachesStore && workers.up() > 0 ? informedMillis + millis : 0;
+    // A leader that has stood still knows no more than a new one.
+    ledMillis = millis > ASLEEP_MILLIS ? 0 : ledMillis + millis;
+    informedMillis =
+        reachesStore && workers.up() > 0 ? Math.min(informedMillis + millis, ledMillis) : 0;
     Effort told = workers.takeEffort();
     time.hear(told.end());
     RunClock clock = clock();
@@ -115,7 +122,7 @@ final class LoadTimer {
       return;
     }
     for (Pause pause : Stoppages.of(keeper.facts())) {
-      if (pause.millis() > limit) {
+      if (pause.millis() > (pause.ongoing() ? Math.max(limit, UNTOLD_MILLIS) : limit)) {
         ruleOutPass(pause.reason(), "for longer than the plan allows", verifiedVersion);
         return;
       }

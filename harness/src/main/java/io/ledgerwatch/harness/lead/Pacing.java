@@ -84,12 +84,17 @@ final class Pacing {
     return throttle.pace(spacedMillis);
   }
 
-  /** The order for each worker node. The survivors take up the share of those that cannot work. */
-  Load.Order order(Load.Mode mode) {
+  /**
+   * The order for each worker node. The survivors take up the share of those that cannot work. A
+   * pause is no time under load, so nothing is made up for it.
+   */
+  Load.Order order(Load.Mode mode, boolean paused) {
     int all = spec.workerNodes().size();
     int able = workers.ableOnTime();
     return new Load.Order(
-        mode, throttle.rate() / (able == 0 || isNew() ? all : able), throttle.holdsBack());
+        mode,
+        throttle.rate() / (able == 0 || isNew() ? all : able),
+        paused || throttle.holdsBack());
   }
 
   /** Why load must pause, or null. */

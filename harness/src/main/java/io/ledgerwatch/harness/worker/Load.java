@@ -37,7 +37,7 @@ public interface Load {
    * An order from the lead auditor.
    *
    * @param rate committed transfers a second for this node, or 0 for as many as possible
-   * @param heldBack whether the audit has lowered the rate, so that no stall may be made up
+   * @param heldBack whether the rate is lowered or load is paused, so that no stall is made up
    * @param epochs those that new streams may have; null while that is not known, and none may open
    * @param runMillis the {@link RunTime} of the node that passed it on
    */

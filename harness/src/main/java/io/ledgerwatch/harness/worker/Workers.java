@@ -70,11 +70,11 @@ public final class Workers implements Load {
     stopped |= order.mode() == Mode.STOP;
     if (order.mode() == Mode.RUN && !stopped) {
       pacer.run(now, order.rate(), LEASE.toNanos());
-      if (order.heldBack()) {
-        pacer.forgetStalls();
-      }
     } else {
       pacer.pause(now);
+    }
+    if (order.heldBack()) {
+      pacer.forgetStalls();
     }
     // Only a new order replaces a sealed stream: it may have been sealed because the run is over.
     EpochRange epochs = order.epochs();

@@ -96,6 +96,42 @@ class LongPauseSimulationTest {
     Schedules.requireAllHold(3, seed -> new Frozen(seed, 3000, 3000));
   }
 
+  @Test
+  void aLeaderThatStandsStillAloneTakesItsOwnDeafnessForNoPause() {
+    Schedules.requireAllHold(4, SleepingLeader::new);
+  }
+
+  /** For longer than the plan allows a pause, while the workers run on. */
+  private static final class SleepingLeader extends RunSchedule {
+    SleepingLeader(long seed) {
+      super(seed, false, drawn -> Specs.lasting(drawn, Duration.ofSeconds(15)));
+      troubled = false;
+    }
+
+    @Override
+    Duration maxPause(RunSpec drawn) {
+      return Duration.ofSeconds(2);
+    }
+
+    @Override
+    void plan() {
+      underLoad(
+          5000,
+          6000,
+          () -> {
+            spec.auditors().forEach(node -> world.node(node).pause());
+            world.after(
+                3000 * World.MILLISECOND,
+                () -> spec.auditors().forEach(node -> world.node(node).resume()));
+          });
+    }
+
+    @Override
+    void judge(RunState report) {
+      requirePass(report);
+    }
+  }
+
   /** What is heard in the middle of a stall. */
   private enum Word {
     LATE_SETTLEMENT,
