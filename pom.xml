@@ -111,6 +111,45 @@
           <artifactId>maven-dependency-plugin</artifactId>
           <version>3.8.1</version>
         </plugin>
+        <!-- A module's profile `mutants` names the classes and their tests; .ci/mutants.py runs it. -->
+        <plugin>
+          <groupId>org.pitest</groupId>
+          <artifactId>pitest-maven</artifactId>
+          <version>1.30.2</version>
+          <dependencies>
+            <dependency>
+              <groupId>org.pitest</groupId>
+              <artifactId>pitest-junit5-plugin</artifactId>
+              <version>1.2.3</version>
+            </dependency>
+          </dependencies>
+          <configuration>
+            <excludedMethods>
+              <param>equals</param>
+              <param>hashCode</param>
+              <param>toString</param>
+            </excludedMethods>
+            <outputFormats>
+              <format>XML</format>
+              <format>HTML</format>
+            </outputFormats>
+            <threads>8</threads>
+            <jvmArgs>
+              <arg>-XX:+UseSerialGC</arg>
+              <arg>-XX:TieredStopAtLevel=1</arg>
+            </jvmArgs>
+            <!-- So long that only a mutant that hangs runs out of time, also on a busy machine. -->
+            <timeoutConstant>30000</timeoutConstant>
+          </configuration>
+          <executions>
+            <execution>
+              <phase>test</phase>
+              <goals>
+                <goal>mutationCoverage</goal>
+              </goals>
+            </execution>
+          </executions>
+        </plugin>
         <plugin>
           <groupId>com.diffplug.spotless</groupId>
           <artifactId>spotless-maven-plugin</artifactId>

@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
-"""Mutates the verdict, the closing and coverage, and fails if a mutant survives their tests.
+"""Mutates the checks, the judge, the closing and the verdict, and fails if a mutant survives.
 
 By default it removes each guard and each call. With --all it also tries PIT's stronger mutators.
-harness/src/test/harmless-mutants.txt lists the survivors that cannot turn a doubt into a pass.
+Only a test that fails kills a mutant: one that hangs or runs out of memory has survived.
+A module's src/test/harmless-mutants.txt lists the survivors that cannot make a verdict wrong.
 """
 
 import subprocess
@@ -11,7 +12,9 @@ from pathlib import Path
 from xml.etree import ElementTree
 
 ROOT = Path(__file__).resolve().parent.parent
-HARMLESS = ROOT / "harness/src/test/harmless-mutants.txt"
+MODULES = ("audit", "harness")
+HARMLESS = "src/test/harmless-mutants.txt"
+REPORT = "target/pit-reports/mutations.xml"
 QUICK = "REMOVE_CONDITIONALS,VOID_METHOD_CALLS"
 
 
@@ -23,6 +26,12 @@ def place(mutant: ElementTree.Element) -> str:
     return f"{source.stem}: {line.strip()}"
 
 
+def exists(where: str) -> bool:
+    name, text = where.split(": ", 1)
+    source = next(ROOT.glob(f"*/src/main/java/**/{name}.java"), None)
+    return source is not None and text in map(str.strip, source.read_text().splitlines())
+
+
 def main() -> int:
     mutators = f"{QUICK},STRONGER" if "--all" in sys.argv[1:] else QUICK
     subprocess.run(
@@ -31,20 +40,30 @@ def main() -> int:
         cwd=ROOT,
         check=True,
     )
-    mutants = ElementTree.parse(ROOT / "harness/target/pit-reports/mutations.xml").getroot()
-    survivors = [mutant for mutant in mutants if mutant.get("detected") == "false"]
+    mutants = [
+        mutant
+        for module in MODULES
+        for mutant in ElementTree.parse(ROOT / module / REPORT).getroot()
+    ]
+    survivors = [mutant for mutant in mutants if mutant.get("status") != "KILLED"]
     listed = (
-        line.split(" ", 1) for line in HARMLESS.read_text().splitlines() if line[:1].isdigit()
+        line.split(" ", 1)
+        for module in MODULES
+        for line in (ROOT / module / HARMLESS).read_text().splitlines()
+        if line[:1].isdigit()
     )
     allowed = {where: int(count) for count, where in listed}
     places = [place(mutant) for mutant in survivors]
     new = [one for one in survivors if places.count(place(one)) > allowed.get(place(one), 0)]
     for mutant in new:
-        print(f"survived: {place(mutant)} ({mutant.findtext('description')})")
+        print(f"{mutant.get('status')}: {place(mutant)} ({mutant.findtext('description')})")
+    gone = [where for where in allowed if not exists(where)]
+    for where in sorted(gone):
+        print(f"listed as harmless, but there is no such line: {where}")
     print(
         f"{len(mutants)} mutants, {len(survivors)} survivors, {len(new)} not known to be harmless"
     )
-    return 1 if new else 0
+    return 1 if new or gone else 0
 
 
 if __name__ == "__main__":

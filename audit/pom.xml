@@ -31,4 +31,31 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <profiles>
+    <!-- Mutation tests of the ledger check, and of what the judge calls a violation. -->
+    <profile>
+      <id>mutants</id>
+      <build>
+        <plugins>
+          <plugin>
+            <groupId>org.pitest</groupId>
+            <artifactId>pitest-maven</artifactId>
+            <configuration>
+              <targetClasses>
+                <param>io.ledgerwatch.audit.join.Join</param>
+                <param>io.ledgerwatch.audit.join.StreamJoin</param>
+                <param>io.ledgerwatch.audit.judge.Judge</param>
+                <param>io.ledgerwatch.audit.judge.*Rule</param>
+              </targetClasses>
+              <targetTests>
+                <param>io.ledgerwatch.audit.join.*</param>
+                <param>io.ledgerwatch.audit.judge.*</param>
+              </targetTests>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

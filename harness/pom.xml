@@ -52,20 +52,13 @@
           <plugin>
             <groupId>org.pitest</groupId>
             <artifactId>pitest-maven</artifactId>
-            <version>1.30.2</version>
-            <dependencies>
-              <dependency>
-                <groupId>org.pitest</groupId>
-                <artifactId>pitest-junit5-plugin</artifactId>
-                <version>1.2.3</version>
-              </dependency>
-            </dependencies>
             <configuration>
               <crossModule>true</crossModule>
               <targetClasses>
                 <param>io.ledgerwatch.audit.RunState$Ending</param>
                 <param>io.ledgerwatch.harness.auditor.Hearing</param>
                 <param>io.ledgerwatch.harness.check.Bookkeeping</param>
+                <param>io.ledgerwatch.harness.check.Checks</param>
                 <param>io.ledgerwatch.harness.facts.Chain</param>
                 <param>io.ledgerwatch.harness.facts.CopyCoverage</param>
                 <param>io.ledgerwatch.harness.facts.Facts</param>
@@ -86,31 +79,14 @@
               <targetTests>
                 <param>io.ledgerwatch.harness.auditor.HearingTest</param>
                 <param>io.ledgerwatch.harness.check.BookkeepingTest</param>
+                <param>io.ledgerwatch.harness.check.ChecksTest</param>
                 <param>io.ledgerwatch.harness.facts.*</param>
                 <param>io.ledgerwatch.harness.lead.ClosingTest</param>
                 <param>io.ledgerwatch.harness.lead.MissingRepliesTest</param>
                 <param>io.ledgerwatch.harness.lead.ProverTest</param>
                 <param>io.ledgerwatch.harness.reads.ReadingTest</param>
               </targetTests>
-              <excludedMethods>
-                <param>equals</param>
-                <param>hashCode</param>
-                <param>toString</param>
-              </excludedMethods>
-              <outputFormats>
-                <format>XML</format>
-                <format>HTML</format>
-              </outputFormats>
-              <threads>8</threads>
             </configuration>
-            <executions>
-              <execution>
-                <phase>test</phase>
-                <goals>
-                  <goal>mutationCoverage</goal>
-                </goals>
-              </execution>
-            </executions>
           </plugin>
         </plugins>
       </build>

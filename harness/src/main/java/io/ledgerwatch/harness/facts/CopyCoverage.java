@@ -126,9 +126,7 @@ public record CopyCoverage(
     other.refusals.forEach(
         (window, why) -> open.merge(window, why, BinaryOperator.maxBy(Comparator.naturalOrder())));
     both.forEach(one -> open.subMap(one.after.window, false, one.through.window, true).clear());
-    while (open.size() > MAX_REFUSALS) {
-      open.pollLastEntry();
-    }
+    open.keySet().stream().skip(MAX_REFUSALS).toList().forEach(open::remove);
     return new CopyCoverage(both, latest, replaced.merge(other.replaced), open);
   }
 

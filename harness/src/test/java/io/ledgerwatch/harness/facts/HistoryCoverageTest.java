@@ -86,6 +86,17 @@ class HistoryCoverageTest {
         .asString()
         .endsWith("The store said: a table was swapped");
     assertThat(swapped.merge(on("b", 5, 6)).on("b").refusals()).isEmpty();
+    assertThat(doubts(on("a", 3, 9), 9)).isNotEmpty().asString().doesNotContain("The store said");
+  }
+
+  @Test
+  void onlyTheFirstRefusalsAreKept() {
+    CopyCoverage all = CopyCoverage.NONE;
+    for (long window = 9; window > 0; window--) {
+      all = all.merge(CopyCoverage.refused(window, "purged"));
+    }
+
+    assertThat(all.refusals()).containsOnlyKeys(1L, 2L, 3L, 4L);
   }
 
   @Test

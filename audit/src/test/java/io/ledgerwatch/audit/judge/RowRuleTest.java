@@ -1,0 +1,104 @@
+package io.ledgerwatch.audit.judge;
+
+import static io.ledgerwatch.audit.judge.Court.BANK;
+import static io.ledgerwatch.audit.judge.Court.COPIES;
+import static io.ledgerwatch.audit.judge.Court.accounts;
+import static io.ledgerwatch.audit.judge.Court.only;
+import static io.ledgerwatch.audit.judge.Court.ruling;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ledgerwatch.audit.judge.Exhibit.Change;
+import io.ledgerwatch.audit.judge.Exhibit.Observation;
+import io.ledgerwatch.audit.judge.Exhibit.Source;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What copy b said of account 1 over time. */
+class RowRuleTest {
+  private static final Setting BORROWING = new Setting(BANK, COPIES, false, true, List.of("b"));
+  private static final Observation CHECKED = seen(Source.CHECKED, 10, "100");
+  private static final Observation BEFORE = seen(Source.BEFORE, 19, "100");
+  private static final Observation AFTER = seen(Source.AFTER, 20, "95");
+
+  @Test
+  void aRowThatChangesOnlyByCommitsIsSound() {
+    assertThat(ruling(row(CHECKED, BEFORE, AFTER, seen(Source.READ, 25, "95")))).isEmpty();
+    assertThat(ruling(row(CHECKED, seen(Source.CHECKED, 30, "7"), seen(Source.READ, 35, "7"))))
+        .isEmpty();
+  }
+
+  @Test
+  void aValueThatTheNextChangeReplacedWasStored() {
+    Exhibit row =
+        row(
+            CHECKED,
+            BEFORE,
+            AFTER,
+            seen(Source.READ, 25, "8"),
+            seen(Source.BEFORE, 29, "7"),
+            seen(Source.AFTER, 30, "2"));
+
+    assertThat(ruling(row)).isEqualTo("DAMAGED_ROW [b] UNPROVEN - (20,29]");
+    assertThat(accounts(only(row))).isEqualTo("1=95 {b=7}");
+    assertThat(ruling(BORROWING, row)).isEqualTo("DAMAGED_ROW [b] UNPROVEN - (10,29]");
+  }
+
+  @Test
+  void aValueThatLastsIsStoredIfReadsCanBeBelieved() {
+    assertThat(ruling(row(CHECKED, seen(Source.READ, 25, "7"), seen(Source.LATER_READ, 40, "7"))))
+        .isEqualTo("DAMAGED_ROW [b] BY_READS - (10,25]");
+  }
+
+  @Test
+  void anyOtherWrongValueIsAWrongRead() {
+    Exhibit once = row(CHECKED, seen(Source.READ, 25, "7"));
+    Exhibit takenBack =
+        row(CHECKED, seen(Source.READ, 25, "7"), seen(Source.LATER_READ, 40, "100"));
+
+    assertThat(ruling(takenBack)).isEqualTo("WRONG_READ [b] UNPROVEN - (24,25]");
+    assertThat(ruling(BORROWING, takenBack)).isEqualTo("WRONG_READ [b] UNPROVEN - (10,25]");
+    assertThat(only(takenBack).remark()).isEmpty();
+    assertThat(only(once).remark()).contains("not known yet");
+  }
+
+  @Test
+  void theValueFromBeforeACommitUndoesThatCommit() {
+    Observation back = seen(Source.BEFORE, 29, "100");
+    Observation nearby = new Observation(Source.AFTER, "b", 20, false, "95");
+
+    assertThat(ruling(row(CHECKED, BEFORE, AFTER, back)))
+        .isEqualTo("UNDONE_COMMIT [b] UNPROVEN 20 (19,20]");
+    assertThat(ruling(row(CHECKED, BEFORE, nearby, back))).startsWith("DAMAGED_ROW");
+    assertThat(ruling(row(AFTER, back))).startsWith("DAMAGED_ROW");
+    assertThat(ruling(row(CHECKED, seen(Source.CHECKED, 20, "95"), back)))
+        .startsWith("DAMAGED_ROW");
+  }
+
+  @Test
+  void anOpeningIsTheBankAndNoMore() {
+    Observation wrong = seen(Source.OPENING, 5, "7");
+    Exhibit beyond = new Exhibit.Row("b", 100, List.of(seen(Source.OPENING, 5, "100")));
+
+    assertThat(ruling(row(seen(Source.OPENING, 5, "100")))).isEmpty();
+    assertThat(ruling(row(wrong))).isEqualTo("BAD_OPENING [b] UNPROVEN - (0,5]");
+    assertThat(ruling(row(wrong, seen(Source.LATER_READ, 6, "100")))).startsWith("WRONG_READ");
+    assertThat(accounts(only(beyond))).isEqualTo("100=null {b=100}");
+  }
+
+  @Test
+  void twoListsOfOneStretchMustAgree() {
+    List<Change> some = List.of(new Change(20, 1, "100", "95"));
+
+    assertThat(ruling(new Exhibit.Listing("b", 10, 30, some, some))).isEmpty();
+    assertThat(ruling(new Exhibit.Listing("b", 10, 30, some, List.of())))
+        .isEqualTo("WRONG_READ [b] UNPROVEN - (10,30]");
+  }
+
+  private static Observation seen(Source source, long position, String value) {
+    return new Observation(source, "b", position, true, value);
+  }
+
+  private static Exhibit row(Observation... observations) {
+    return new Exhibit.Row("b", 1, List.of(observations));
+  }
+}
