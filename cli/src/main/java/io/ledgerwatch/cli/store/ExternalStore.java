@@ -48,7 +48,7 @@ public final class ExternalStore implements RunStore, MemberProbe {
   private final @Nullable ThrowawayCluster throwaway;
   private final StoreSettings settings;
 
-  private final Roster roster = new Roster();
+  private final MemberRecord roster = new MemberRecord();
 
   /** Opened for the first fault whose effect has to be seen. */
   private @Nullable Store watched;

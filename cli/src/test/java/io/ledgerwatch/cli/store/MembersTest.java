@@ -36,7 +36,7 @@ class MembersTest {
 
   @Test
   void aMemberIsListedWithEachReleaseAndSettingThatItHasHad() {
-    Roster roster = new Roster();
+    MemberRecord roster = new MemberRecord();
     MemberInfo old = new MemberInfo("a:1", "x", "m1", "Db 7", Map.of("fsync", "on", "level", "3"));
     MemberInfo upgraded =
         new MemberInfo("a:1", "x", "m1 again", "Db 8", Map.of("fsync", "off", "level", "3"));

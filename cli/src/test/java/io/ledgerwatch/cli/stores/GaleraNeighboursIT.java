@@ -17,6 +17,7 @@ import io.ledgerwatch.api.StoreAdapter;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.audit.copy.BlindSpots;
 import io.ledgerwatch.cli.adapter.AdapterLoader;
+import io.ledgerwatch.testing.KnownIssue;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -39,7 +40,6 @@ import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The adapter, beside a Galera cluster's administrators and other tenants. No run is started. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -298,9 +298,9 @@ class GaleraNeighboursIT {
   /** It comes last, as the node stays out. */
   @Test
   @Order(Integer.MAX_VALUE)
-  @ExpectedToFail(
+  @KnownIssue(
       value = "a node that was voted out streams no binlog, so its aborted commits get only bounds",
-      withExceptions = AssertionError.class)
+      failsWith = "Expecting code not to raise a throwable but caught.*StoreException")
   void theLastCommitsOfANodeThatIsVotedOutAreListed() throws Exception {
     long end = beat();
     cluster.sql(

@@ -1,22 +1,18 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Seeds that show an open bug. A change of timing redraws them, and is then no proof of a fix. */
 class OpenSeedsSimulationTest {
   @Test
-  @ExpectedToFail(
-      value = "2 of 387 lost transfers are counted",
-      withExceptions = AssertionError.class)
+  @KnownIssue(value = "2 of 387 lost transfers are counted", failsWith = "XXX")
   void aLossBehindSlowLinksIsCountedExactly() {
     Schedules.requireStillHold(SlowLinkSimulationTest::loss, 9600005);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the count is right, but stays a lower bound",
-      withExceptions = AssertionError.class)
+  @KnownIssue(value = "the count is right, but stays a lower bound", failsWith = "XXX")
   void soIsAnother() {
     Schedules.requireStillHold(SlowLinkSimulationTest::loss, 9600061);
   }

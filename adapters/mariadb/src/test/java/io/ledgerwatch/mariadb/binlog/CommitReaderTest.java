@@ -15,6 +15,7 @@ import com.github.shyiko.mysql.binlog.event.UpdateRowsEventData;
 import com.github.shyiko.mysql.binlog.event.XidEventData;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.testing.KnownIssue;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -24,7 +25,6 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The shapes that a binlog has after a crash. Each commit sets one row. */
 class CommitReaderTest {
@@ -177,9 +177,9 @@ class CommitReaderTest {
   }
 
   @Test
-  @ExpectedToFail(
+  @KnownIssue(
       value = "a node that goes on in GTID domain 0 after a crash has no history from there on",
-      withExceptions = AssertionError.class)
+      failsWith = "Expecting any elements of:.*to match given predicate")
   void theClustersCommitsAreFollowedIntoDomainZero() {
     open(0, file("log.1", 1, NONE), file("log.2", NONE, NONE));
     commit(1, 10);

@@ -10,7 +10,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** What the members have said of themselves in the course of a run. Any thread may call it. */
-final class Roster {
+final class MemberRecord {
   private static final int MOST_CHANGES = 8;
 
   /** By endpoint, its first answer, and each later one with another release or other settings. */
@@ -34,7 +34,7 @@ final class Roster {
 
   /** Each as it first answered, with a release or a setting that has changed as "A, then B". */
   synchronized List<MemberInfo> members() {
-    return answers.values().stream().map(Roster::told).toList();
+    return answers.values().stream().map(MemberRecord::told).toList();
   }
 
   private static MemberInfo told(List<MemberInfo> said) {
