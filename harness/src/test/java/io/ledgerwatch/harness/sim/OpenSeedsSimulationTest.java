@@ -6,13 +6,17 @@ import org.junit.jupiter.api.Test;
 /** Seeds that show an open bug. A change of timing redraws them, and is then no proof of a fix. */
 class OpenSeedsSimulationTest {
   @Test
-  @KnownIssue(value = "only a few of hundreds of lost transfers are counted", failsWith = "wrong count; lost [1-9].*FAIL.*exact=false")
+  @KnownIssue(
+      value = "only a few of hundreds of lost transfers are counted",
+      failsWith = "wrong count; lost [1-9].*FAIL.*exact=false")
   void aLossBehindSlowLinksIsCountedExactly() {
     Schedules.requireStillHold(SlowLinkSimulationTest::loss, 9600005);
   }
 
   @Test
-  @KnownIssue(value = "the count is right, but stays a lower bound", failsWith = "wrong count; lost [1-9].*FAIL.*exact=false")
+  @KnownIssue(
+      value = "the count is right, but stays a lower bound",
+      failsWith = "wrong count; lost [1-9].*FAIL.*exact=false")
   void soIsAnother() {
     Schedules.requireStillHold(SlowLinkSimulationTest::loss, 9600061);
   }
