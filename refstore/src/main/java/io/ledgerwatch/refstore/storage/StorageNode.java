@@ -210,6 +210,9 @@ public final class StorageNode implements AutoCloseable {
     @Override
     public void take(List<Chunk> chunks, boolean newest) {
       for (Chunk chunk : chunks) {
+        if (host.isFull(headroomBytes)) {
+          break;
+        }
         CommitEntry entry = chunk.decode();
         if (chunk.isOrder() && chunk.last() > position()) {
           timeline.take(entry, chunk.last());

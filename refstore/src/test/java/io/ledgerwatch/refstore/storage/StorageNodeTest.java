@@ -154,6 +154,20 @@ class StorageNodeTest {
     assertThat(rig.rows("follower", 1)).isEqualTo(rig.expected(1));
   }
 
+  @Test
+  void aNodeThatIsFarBehindStopsAtItsBudgetInsideOneReply() {
+    rig = new StorageRig(dir, 1, 1 << 20, 1 << 20);
+    rig.pin("audit", 1);
+    rig.unfed.addAll(rig.layout.storageNodes());
+    rig.transfer(100_000);
+    rig.unfed.clear();
+    eventually(() -> rig.pin("audit", 1) == 1);
+
+    await()
+        .during(Duration.ofSeconds(1))
+        .until(() -> rig.client.newest("primary").join(), newest -> newest < rig.version);
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {0, 1 << 20})
   void stopsApplyingAtTheBudgetAndItsHeadroomUntilThePinMoves(long headroomBytes) {

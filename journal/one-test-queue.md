@@ -1,0 +1,51 @@
+# One queue for all tests
+
+## The problem
+
+CI took 33 to 41 minutes on 32 cores, in stages that each left most of them idle: Maven's modules in turn, 35 `IT` classes on eight forks in alphabetical order, the
+trials, the overloads, the mutants, the archive. The first failure ended it, and most failed tests had deleted their logs.
+
+## Options
+
+| option | verdict |
+|---|---|
+| More forks in Surefire and Failsafe | Reasoned only. A fork takes a whole class, the longest of which ran for six minutes, and `cli` still waits for the other modules' tests. |
+| JUnit's parallel mode for the `IT` classes, in one JVM | Reasoned only. It cannot order by length, give cores, or lower a priority. |
+| Build once, then a queue of jobs, each with a JVM of its own | Chosen. `tools/suite` does it, through JUnit's launcher. `mvn verify` still runs the same tests. |
+
+A job is a class, or a method of an `IT` class with no static state. The simulations are one job, so that their seeds share a pool and a warm compiler, and it runs at idle priority.
+
+## Numbers
+
+On 32 cores of a Xeon whose host took 0 to 25% of the time, from a fresh clone with the packages installed. The 33 to 41 minutes were measured on another machine.
+
+| | |
+|---|---|
+| wall time, twelve lanes | 16 min 25 s |
+| CPU time of the processes that were waited for | 416 minutes |
+| the build | 20 s |
+| the five overloads, on six cores each | 44 s |
+| the simulations, beside full lanes | 427 s |
+| idle time of the machine | under 10% until the last two minutes |
+
+So the order is no longer the limit: 416 CPU-minutes are 13 minutes of 32 cores. Most of the rest is in the hundreds of whole runs, each of which starts ten to fifteen JVMs
+at about 4 CPU-seconds apiece. A cheaper start is the next step, and it is the product's.
+
+## Nothing was dropped
+
+`TrialsIT` ran 8 of its 50 trials below 16 cores, without saying so. It now runs all on any machine. `OverloadIT`'s four stores became four methods, so that each can have its
+own cores. No other test, seed or trial was changed for the queue. A test that was chosen and gives no result counts as failed.
+
+COUNTS
+
+## What failed
+
+- The whole suite was first tried at idle priority, beside other work. Every Galera test failed: Galera sets its threads' scheduling policy, may not leave the idle one, and crashes. Only work with no clock and no server can have that priority.
+- JUnit's default parallel executor is a fork-join pool, and a test's parallel stream would stay inside it, on three threads. The worker-thread executor leaves the common pool to the seeds.
+
+## Tests that said too little
+
+- A test of an open bug counted any failed assertion as that bug. With no transfer committing at all, 9 of 11 simulated ones stayed green. `@KnownIssue` requires the message.
+- A mutant that timed out counted as killed. It now survives, and the time limit is 30 s so that a busy machine does not cause one.
+- The judge's rules and the join had 565 surviving mutants of 926, and `Checks` had no unit test: only the simulation tested them. With a test for each rule, 11 survive, and each of those gives the same answers.
+- One "starved" test was [a bug of the product](budget-passed-in-one-reply.md).
