@@ -28,15 +28,20 @@ On 32 cores of a Xeon whose host took 0 to 25% of the time, from a fresh clone w
 | the simulations, beside full lanes | 427 s |
 | idle time of the machine | under 10% until the last two minutes |
 
-So the order is no longer the limit: 416 CPU-minutes are 13 minutes of 32 cores. Most of the rest is in the hundreds of whole runs, each of which starts ten to fifteen JVMs
-at about 4 CPU-seconds apiece. A cheaper start is the next step, and it is the product's.
+So the order is no longer the limit: 416 CPU-minutes are 13 minutes of 32 cores. Much of it seems to be in the hundreds of whole runs, each of which starts ten to fifteen JVMs
+that had used about 3 CPU-seconds apiece when sampled. A cheaper start is the next step, and it is the product's.
 
 ## Nothing was dropped
 
 `TrialsIT` ran 8 of its 50 trials below 16 cores, without saying so. It now runs all on any machine. `OverloadIT`'s four stores became four methods, so that each can have its
 own cores. No other test, seed or trial was changed for the queue. A test that was chosen and gives no result counts as failed.
 
-COUNTS
+| | before | with the queue |
+|---|---|---|
+| test methods in the sources | 1,227 | 1,234: three more overloads, and four of `@KnownIssue` |
+| trials | 50, or 8 below 16 cores | 50 |
+| seeds | as each test states | the same |
+| classes that are mutated | 19 | those, `Checks`, the join, and the judge with its rules |
 
 ## What failed
 
@@ -47,5 +52,5 @@ COUNTS
 
 - A test of an open bug counted any failed assertion as that bug. With no transfer committing at all, 9 of 11 simulated ones stayed green. `@KnownIssue` requires the message.
 - A mutant that timed out counted as killed. It now survives, and the time limit is 30 s so that a busy machine does not cause one.
-- The judge's rules and the join had 565 surviving mutants of 926, and `Checks` had no unit test: only the simulation tested them. With a test for each rule, 11 survive, and each of those gives the same answers.
+- The judge's rules and the join had 537 surviving mutants of 900, and `Checks` had no unit test: only the simulation tested them. With a test for each rule, 11 survive, and each of those gives the same answers.
 - One "starved" test was [a bug of the product](budget-passed-in-one-reply.md).
