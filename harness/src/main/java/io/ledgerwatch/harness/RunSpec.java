@@ -126,7 +126,9 @@ public record RunSpec(
   public int slots() {
     // In a large fleet a slot is busy for half a second, and half of the attempts abort.
     // A small run may have a small, hot bank, where a commit takes many attempts.
-    long inFlight = rate == 0 ? 1 << 17 : Math.max(2 * rate, Math.min(8 * rate, 1 << 15));
+    // A slot that is kept until its transfer is verified is busy for some seconds more.
+    long roomy = Math.min((keepsReceipts ? 32 : 8) * rate, 1 << 15);
+    long inFlight = rate == 0 ? 1 << 17 : Math.max(2 * rate, roomy);
     long ring = Math.min(4096, Math.max(Streams.MIN_SLOTS, Long.highestOneBit(inFlight / workers)));
     long kept = rate == 0 ? MOST_KEPT_SLOTS : Math.min(MOST_KEPT_SLOTS, KEPT_SLOTS_PER_RATE * rate);
     long longRing = Math.min(Streams.MAX_SLOTS, Long.highestOneBit(kept / workers));

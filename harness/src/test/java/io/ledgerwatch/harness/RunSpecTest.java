@@ -31,7 +31,7 @@ class RunSpecTest {
     RunSpec spec = Specs.of(BANK, 8, 60, 1, 1, 1);
     assertThat(spec.on(store(CopyKind.MEMBER, CopyKind.MEMBER)).slots()).isEqualTo(spec.slots());
     assertThat(spec.on(store(CopyKind.MEMBER.with(History.NONE), BORROWER)).slots())
-        .isEqualTo(spec.slots());
+        .isEqualTo(128);
   }
 
   @Test

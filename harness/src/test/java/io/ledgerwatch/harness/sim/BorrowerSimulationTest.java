@@ -10,8 +10,10 @@ import io.ledgerwatch.harness.sim.store.Bug;
 import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.Plant;
 import java.time.Duration;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -21,7 +23,7 @@ class BorrowerSimulationTest {
   @Test
   void aSoundStorePasses() {
     assertThat(Schedules.requireAllHold(16, seed -> new SoundSchedule(-seed)))
-        .containsKeys("mode BORROWED", "mode ROW_BY_ROW", "slot reused", "paused: audit-behind");
+        .containsKeys("mode BORROWED", "mode ROW_BY_ROW");
   }
 
   @Test
@@ -32,7 +34,19 @@ class BorrowerSimulationTest {
 
   @Test
   void aFaultOfTheLenderAloneIsNotPutOnItsBorrower() {
-    Schedules.requireStillHold(BugSchedule::new, -51, -60, -81, -90, -101, -138, -142, -228);
+    List<Bug> bugs = Stream.of(Bug.values()).filter(bug -> bug.place() != Bug.Place.STORE).toList();
+    Schedules.requireAllHold(
+        bugs.size(),
+        seed ->
+            new BugSchedule(-seed) {
+              @Override
+              void plan() {
+                Bug bug = bugs.get((int) (seed % bugs.size()));
+                if (bug.fits(cluster, "primary")) {
+                  underLoad(300, 4000, () -> arm(new Plant(bug, "primary", 1)));
+                }
+              }
+            });
   }
 
   @Test
@@ -89,12 +103,12 @@ class BorrowerSimulationTest {
     }
   }
 
-  /** The follower applies nothing for 30 s, and then all at once. */
+  /** The follower applies nothing for 50 s, and then all at once. */
   static final class Burst extends BugSchedule {
     private final boolean skips;
 
     Burst(long seed, boolean skips) {
-      super(seed, spec -> Specs.lasting(spec, Duration.ofSeconds(skips ? 36 : 16)));
+      super(seed, spec -> Specs.lasting(spec, Duration.ofSeconds(skips ? 56 : 40)));
       this.skips = skips;
       troubled = false;
       reading = false;
@@ -102,7 +116,7 @@ class BorrowerSimulationTest {
 
     @Override
     void plan() {
-      underLoad(1000, 1100, () -> cluster.copy("follower").stall(30_000 * World.MILLISECOND));
+      underLoad(1000, 1100, () -> cluster.copy("follower").stall(50_000 * World.MILLISECOND));
       if (skips) {
         underLoad(1400, 1500, () -> arm(new Plant(Bug.SKIPPED_ENTRY, "follower", 1)));
       }

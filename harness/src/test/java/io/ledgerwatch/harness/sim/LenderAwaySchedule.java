@@ -57,7 +57,7 @@ final class LenderAwaySchedule extends BugSchedule {
     }
   }
 
-  /** By now the load is over or waits for slots, so no transfer mends the row. */
+  /** By now the load is over, so no transfer mends the row. */
   private void damage() {
     if (harm == Harm.MENDED) {
       SimCopy follower = cluster.copy("follower");

@@ -42,7 +42,7 @@ import java.util.stream.Collectors;
 /**
  * A whole run, from the opening to the verdict, with the real members on a store of four copies. A
  * subclass says what befalls it, and judges the report. With a negative seed the follower borrows
- * its history, and the rings are the short ones, so that they fill up.
+ * its history, and the rings are the short ones, so that they can fill up.
  */
 abstract class RunSchedule extends Schedule {
   private static final Duration LOOK = Duration.ofMillis(50);

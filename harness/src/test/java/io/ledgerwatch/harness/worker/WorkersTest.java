@@ -109,7 +109,7 @@ class WorkersTest {
   void besideABorrowerNoReceiptIsOverwrittenBeforeItIsVerified() {
     RunSpec spec = Specs.of(BANK, 4, 100, 1, 2, 1).on(true, true);
     start(spec, UnaryOperator.identity());
-    order(Mode.RUN, 20);
+    order(Mode.RUN, 30);
     assertThat(log.recorded()).isEqualTo(4L * spec.slots());
     assertThat(workers.status().awaitsAudit()).isTrue();
 
