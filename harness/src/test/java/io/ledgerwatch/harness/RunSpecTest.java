@@ -30,8 +30,7 @@ class RunSpecTest {
   void ringsStayShortWithNoBorrowerOrWhereEveryWindowReadsThem() {
     RunSpec spec = Specs.of(BANK, 8, 60, 1, 1, 1);
     assertThat(spec.on(store(CopyKind.MEMBER, CopyKind.MEMBER)).slots()).isEqualTo(spec.slots());
-    assertThat(spec.on(store(CopyKind.MEMBER.with(History.NONE), BORROWER)).slots())
-        .isEqualTo(128);
+    assertThat(spec.on(store(CopyKind.MEMBER.with(History.NONE), BORROWER)).slots()).isEqualTo(128);
   }
 
   @Test
