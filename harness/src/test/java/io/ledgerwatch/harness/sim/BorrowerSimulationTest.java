@@ -2,8 +2,13 @@ package io.ledgerwatch.harness.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ledgerwatch.api.CopyKind;
+import io.ledgerwatch.api.ForwardingStore;
+import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState;
+import io.ledgerwatch.audit.Streams;
+import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.harness.sim.Broken.Invariant;
 import io.ledgerwatch.harness.sim.LenderAwaySchedule.Harm;
 import io.ledgerwatch.harness.sim.store.Bug;
@@ -72,6 +77,47 @@ class BorrowerSimulationTest {
   @Test
   void aSkipThatItsOwnFenceHidesIsCountedInTheReport() {
     assertThat(Schedules.requireAllHold(4, seed -> new Unanswered(-seed))).containsKey("fenced");
+  }
+
+  @Test
+  void aReceiptThatMayBeMadeUpBarsThePassAndAccusesNobody() {
+    Schedules.requireAllHold(2, seed -> new Stranger(-seed));
+  }
+
+  /** A follower in no known order gets a well-formed receipt that this seed does not draw. */
+  static final class Stranger extends RunSchedule {
+    Stranger(long seed) {
+      super(seed, false);
+      troubled = false;
+    }
+
+    @Override
+    Store connect(SimNode node) {
+      return new ForwardingStore(super.connect(node)) {
+        @Override
+        public CopyKind kind(String copy) {
+          return cluster.borrows(copy)
+              ? new CopyKind(CopyKind.History.NONE, false, false, true)
+              : super.kind(copy);
+        }
+      };
+    }
+
+    @Override
+    void plan() {
+      long slot = Streams.slotKey(Streams.id(99, 2026), 5, spec.slots());
+      underLoad(1000, 2000, () -> cluster.copy("follower").keepFromBefore(slot, "5 1 2 3"));
+    }
+
+    @Override
+    void judge(RunState report) {
+      require(
+          report.ending().verdict() == Verdict.INCONCLUSIVE
+              && report.ending().reasons().get(0).text().contains("follower has \"5 1 2 3\""),
+          Invariant.PASS_EARNED,
+          "the receipt is not named",
+          report);
+    }
   }
 
   /** The replies to some commits are lost, so their receipts last only until their fences. */
