@@ -16,6 +16,10 @@ The count of losses takes only members that show a recent heartbeat, so the verd
 "Had shown" sets it apart from a split brain, whose members never had what they lack. The count, and the check that the balances follow from the slots, are those of any loss.
 What the others lack of its later answers is dropped as an effect.
 
+If the audit had not read the lost commits, the member looks like one that skipped them, and its windows usually say so. In 2 of 12 simulated runs they also blamed the sound members,
+since the member had their later transfers at versions that it used again. So at the close, if the findings are none or blame another member, it is convicted of lacking one transfer and holding a later one that most members have.
+Doing that at once would have renamed every skipped commit on etcd, which the windows place better.
+
 ## Wrong guesses
 
 - A version was taken to say that the member had shown a transfer. Versions are used again after a restore. The simulation blamed the one copy that had kept the old history, and a real run blamed the sound members
@@ -23,7 +27,7 @@ What the others lack of its later answers is dropped as an effect.
 - The balances were read again at every look. Each reading counted as headway, so the close never ended. They are read twice at most.
 - The close waited 60 s for the count of the whole store, which a member on a heartbeat of its own keeps open. It ends once a minority's loss is counted.
 
-**Not covered.** Where members have positions of their own, a new leader knows only of verified transfers that they were shown. If the member lost none of those, and shows no more heartbeats, it is not convicted.
+**Not covered.** A member that goes back and then takes no write cannot be told from one that is about to catch up. The run waits for it, and is inconclusive.
 
 **Cost.** One read of a row on each member every 0.7 s while some copy's history stands still. Slots are read only if a heartbeat has gone back.
 

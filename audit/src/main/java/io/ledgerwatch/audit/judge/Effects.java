@@ -110,7 +110,7 @@ final class Effects {
    * What changed a copy's accounts at rest may have set its slots back too, which reads then show.
    */
   private static boolean ofDamagedSlots(Event cause, Event effect) {
-    return (cause.is(Kind.DAMAGED_ROW) || cause.is(Kind.UNDONE_COMMIT))
+    return cause.isDamageAtRest()
         && cause.exhibit() instanceof Exhibit.Row
         && effect.exhibit() instanceof Exhibit.Reads read
         && ReadRule.isOfASlot(read.reads())

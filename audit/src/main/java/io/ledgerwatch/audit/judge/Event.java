@@ -167,6 +167,11 @@ record Event(
     return anomaly().kind() == kind;
   }
 
+  /** Only a copy with the members' positions can show that such a row went back by one commit. */
+  boolean isDamageAtRest() {
+    return is(Kind.DAMAGED_ROW) || is(Kind.UNDONE_COMMIT);
+  }
+
   boolean isInherited() {
     return anomaly().blame() == Anomaly.Blame.INHERITED;
   }

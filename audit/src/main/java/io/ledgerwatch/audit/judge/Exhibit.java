@@ -461,7 +461,7 @@ public sealed interface Exhibit {
   }
 
   /**
-   * One member as it is now, against the commits that it had shown.
+   * One member as it is now, against the commits that it had shown or has passed over.
    *
    * @param shownThrough the position through which its history had agreed with another copy's
    * @param first the log's record of the first transfer that its slots lack
@@ -471,6 +471,7 @@ public sealed interface Exhibit {
    * @param passed a position that it had passed, by its own or by a heartbeat, marker or fence that
    *     it shows
    * @param later a committed transfer that it holds, and that came after the first
+   * @param shared whether most members hold both, so that it has not merely left them
    * @param whole whether its balances were read, and follow from the receipts that it holds
    */
   record Lapse(
@@ -482,6 +483,7 @@ public sealed interface Exhibit {
       Map<String, Long> reached,
       long passed,
       @Nullable Transfer later,
+      boolean shared,
       Finding.Lost lost,
       boolean whole)
       implements Exhibit {

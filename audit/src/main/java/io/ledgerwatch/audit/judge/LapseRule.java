@@ -11,7 +11,7 @@ import java.util.stream.Collectors;
 
 /**
  * A member may go back, if it then catches up in order. It has lost commits once it lacks one that
- * it had shown, and has gone on beyond it.
+ * it had shown, and has gone on beyond it; or once it lacks any, and has a later one of the others.
  */
 final class LapseRule {
   private LapseRule() {}
@@ -23,19 +23,22 @@ final class LapseRule {
             .filter(copy -> lapse.reached().getOrDefault(copy, 0L) > first.sequence())
             .toList();
     long badAt = lapse.position() > 0 ? lapse.position() : lapse.shownThrough();
+    boolean wasShown = badAt <= lapse.shownThrough();
     boolean wentOn = lapse.later() != null || lapse.passed() >= badAt;
     if (first.outcome() != Outcome.COMMITTED
         || keeping.isEmpty()
         || keeping.contains(lapse.copy())
-        || badAt > lapse.shownThrough()
+        || !(wasShown || (lapse.later() != null && lapse.shared()))
         || !wentOn) {
       return List.of();
     }
     boolean named = lapse.position() > 0 && lapse.startKnown();
     boolean proven = named && lapse.lost().exact() && lapse.whole();
-    String remark =
-        "It had been checked through version %d, went back, and went on without them. The first lost transfer is still on %s."
-            .formatted(lapse.shownThrough(), Explanation.names(keeping));
+    String how =
+        wasShown
+            ? "It had been checked through version %d, went back, and went on without them.".formatted(lapse.shownThrough())
+            : "It went on without them, and applied later commits of the others.";
+    String remark = how + " The first lost transfer is still on " + Explanation.names(keeping) + ".";
     return List.of(
         new Anomaly(
             Kind.LOST_HISTORY,

@@ -18,12 +18,12 @@ enum Relation {
           later.is(Kind.WRONG_READ)
               && later.exhibit() instanceof Exhibit.Row
               && group.cause().hasValueOf(later);
-      return group.cause().is(Kind.DAMAGED_ROW)
-          && (later.is(Kind.DAMAGED_ROW) || sameValue)
+      return group.cause().isDamageAtRest()
+          && (later.isDamageAtRest() || sameValue)
           && !later.isWrittenByATransfer()
           && group.any(
               earlier ->
-                  earlier.is(Kind.DAMAGED_ROW)
+                  earlier.isDamageAtRest()
                       && !Collections.disjoint(earlier.wrongAccounts(), later.wrongAccounts()));
     }
   },

@@ -2,6 +2,7 @@ package io.ledgerwatch.audit.judge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.Function;
 import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Finding;
@@ -44,6 +45,15 @@ class LapseRuleTest {
   }
 
   @Test
+  void unlessItHasALaterTransferOfTheOthers() {
+    Transfer later = new Transfer(2, 0, 7, 8, 5, Outcome.COMMITTED, 120, false);
+    Function<Boolean, Exhibit> holding =
+        shared -> new Exhibit.Lapse("c", 90, FIRST, 91, true, KEPT, 95, later, shared, new Finding.Lost(30, 150, true), true);
+    assertThat(findings(holding.apply(true))).extracting(Finding::id).containsExactly("lost-history-91-c");
+    assertThat(findings(holding.apply(false))).isEmpty();
+  }
+
+  @Test
   void whatNoMemberKeepsIsNotItsLossAlone() {
     assertThat(findings(lapse(51, 60, Map.of("a", 0L, "b", 0L, "c", 0L), true))).isEmpty();
   }
@@ -83,7 +93,7 @@ class LapseRuleTest {
 
   private static Exhibit lapse(long at, long passed, Map<String, Long> reached, boolean whole) {
     return new Exhibit.Lapse(
-        "c", 90, FIRST, at, true, reached, passed, null, new Finding.Lost(30, 150, true), whole);
+        "c", 90, FIRST, at, true, reached, passed, null, false, new Finding.Lost(30, 150, true), whole);
   }
 
   private static Exhibit loss(long at, String keeper) {

@@ -379,6 +379,13 @@ class RelationTest {
         .hasSize(1);
   }
 
+  /** The first member has exact positions, so only there the row is seen to go back by a commit. */
+  @Test
+  void aRowThatIsSetBackOnEveryCopyIsOneEntry() {
+    assertThat(entries(seen(Kind.UNDONE_COMMIT, "a", 10), seen(Kind.DAMAGED_ROW, "b c sink", 21).since(6)))
+        .containsExactly("damaged-row a b c sink");
+  }
+
   /** The other half is in the next window, which a search that began anew has yet to reach. */
   @Test
   void halfOfASwapJoinsItsEntry() {

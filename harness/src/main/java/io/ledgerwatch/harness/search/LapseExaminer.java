@@ -2,6 +2,8 @@ package io.ledgerwatch.harness.search;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.ledgerwatch.audit.judge.Grouping;
+import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Heartbeat;
@@ -38,11 +40,16 @@ import java.util.stream.Collectors;
 final class LapseExaminer {
   private static final List<String> STEPS =
       List.of(
-          "A member no longer showed a heartbeat that had been read on it.",
+          "A member had gone back, or showed no more heartbeats.",
           "Held its slots, as they are now, against the log and the other members', twice.");
 
   /** A member that goes on taking writes may never be found whole. */
   private static final int MAX_WEIGHINGS = 2;
+
+  private static final int MISSED_HEARTBEATS = 4;
+
+  /** Longer than the windows wait before they go on without a member's heartbeats. */
+  private static final long STUCK_MILLIS = 5000;
 
   private final CopySource source;
   private final Audit audit;
@@ -89,7 +96,7 @@ final class LapseExaminer {
                 shown.entrySet().stream()
                     .filter(
                         one ->
-                            look.mayHaveGoneBack(one.getKey(), Heartbeat.read(one.getValue(), 0)))
+                            look.mayHaveGoneBack(one.getKey(), Heartbeat.read(one.getValue(), 0)) || look.isOverlooked(one.getKey()))
                     .map(Map.Entry::getKey)
                     .toList())
         .thenCompose(
@@ -132,6 +139,32 @@ final class LapseExaminer {
       Heartbeat had = had(copy).heartbeat();
       Exhibit.Fork fork = due.known().fork();
       return shows.lacks(had) || (fork != null && fork.builtOn().lacks(had));
+    }
+
+    /**
+     * A member that loses commits before the audit has read them is for its windows to judge. But
+     * once it has diverged they may find nothing, or set it against the others the wrong way round.
+     */
+    boolean isOverlooked(String copy) {
+      boolean showsNoMore =
+          audit.windows().unverified().stream()
+                  .filter(window -> window.ordinal() > had(copy).ordinal())
+                  .filter(window -> 2 * window.readOn().stream().filter(shown::containsKey).count() > shown.size())
+                  .filter(window -> !window.readOn().contains(copy))
+                  .count()
+              > MISSED_HEARTBEATS;
+      if (!due.known().logClosed() || !showsNoMore) {
+        return false;
+      }
+      Facts facts = keeper.facts();
+      List<String> blamed =
+          Grouping.entries(keeper.judge(), facts.filings(), facts.coverage()).stream()
+              .flatMap(entry -> entry.finding().copies().stream())
+              .toList();
+      return unconfirmed.contains(copy)
+          || (blamed.isEmpty()
+              ? facts.clock().stalledMillis() > STUCK_MILLIS
+              : blamed.stream().anyMatch(one -> !one.equals(copy) && shown.containsKey(one)));
     }
 
     CompletableFuture<List<Exhibit.Lapse>> at(List<String> suspects) {
@@ -232,21 +265,24 @@ final class LapseExaminer {
           found.position() > 0
               && own.heartbeat().lacks(had.heartbeat())
               && !audit.ledger().cameAfter(first, had.ordinal());
-      if (!wasVerified && !wasShown) {
+      boolean seen = wasVerified || wasShown;
+      if (!seen && (found.position() == 0 || !mostHold(lacked, all) || !isOverlooked(copy))) {
         return completedFuture(Optional.empty());
       }
       Map<String, Long> reached = new TreeMap<>();
       all.forEach((member, slots) -> reached.put(member, slots.reached(first, source.slots())));
       reached.put(copy, own.reached(first, source.slots()));
+      long before = seen ? had.ordinal() : windowOf(found.position());
       Transfer later =
           log.stream()
               .flatMap(one -> one.committedOn(own))
-              .filter(
-                  one -> wasVerified || audit.ledger().cameAfter(TransferId.of(one), had.ordinal()))
+              .filter(one -> wasVerified || audit.ledger().cameAfter(TransferId.of(one), before))
+              .filter(one -> seen || mostHold(one, all))
               .findFirst()
               .orElse(null);
+      boolean shared = later != null && mostHold(later, all) && mostHold(lacked, all);
       long shownThrough =
-          found.position() == 0 ? verified.position() : audit.windows().position(had);
+          wasShown || (wasVerified && found.position() > 0) ? audit.windows().position(had) : verified.position();
       long lost = found.totals().transfers();
       return weight
           .map(sum -> weigher.search(verified.join(), log, own, sum, lost))
@@ -262,7 +298,7 @@ final class LapseExaminer {
                               found.startKnown(),
                               reached,
                               passed(copy, own),
-                              later,
+later, shared,
                               new Finding.Lost(
                                   lost,
                                   found.totals().amount(),
@@ -270,6 +306,20 @@ final class LapseExaminer {
                               search.filter(SurvivorSearch::isWhole).isPresent()))
                       .filter(lapse -> !keeper.judge().anomalies(lapse).isEmpty()),
               source.slowWork());
+    }
+
+    private boolean mostHold(Transfer transfer, Map<String, Present> all) {
+      TransferId id = TransferId.of(transfer);
+      return 2 * all.values().stream().filter(one -> one.reached(id, source.slots()) > id.sequence()).count() > shown.size();
+    }
+
+    /** The ordinal of the first heartbeat that is known to follow a position. */
+    private long windowOf(long position) {
+      return audit.windows().unverified().stream()
+          .filter(window -> window.heartbeat().floor() >= position)
+          .mapToLong(Window::ordinal)
+          .findFirst()
+          .orElse(Long.MAX_VALUE);
     }
 
     private static boolean isVerified(Transfer transfer, Optional<Unverified> log) {

@@ -27,6 +27,7 @@ final class LapseSchedule extends RunSchedule {
   private final Sequel sequel;
   private final Outcast outcast = new Outcast(cluster, MEMBER);
   private long backup;
+  private boolean unseen;
   private List<Commit> lost = List.of();
 
   LapseSchedule(long seed, Sequel sequel) {
@@ -46,13 +47,10 @@ final class LapseSchedule extends RunSchedule {
   }
 
   private void restore() {
-    List<Commit> since = cluster.transfersAfter(backup);
-    // An audit that is in trouble may not have seen the member with those transfers.
-    if (troubled && !since.stream().limit(1).allMatch(this::isVerified)) {
-      return;
-    }
     faults.tell(MEMBER + " goes back to " + backup + " and " + sequel, 0);
-    lost = since;
+    lost = cluster.transfersAfter(backup);
+    // An audit that is in trouble may not have seen the member with those transfers.
+    unseen = troubled && !lost.stream().limit(1).allMatch(this::isVerified);
     outcast.restore(backup);
     if (sequel == Sequel.CATCHES_UP) {
       world.after(world.nanosBetween(3000, 8000), outcast::rejoin);
@@ -96,6 +94,12 @@ final class LapseSchedule extends RunSchedule {
     world.mark(
         entry.kind()
             + (named == null ? " with bounds" : entry.firstProven() ? " proven" : " named"));
+    if (unseen && !entry.kind().equals(Kind.LOST_HISTORY.label())) {
+      // For all that the audit knows, it has skipped commits or left the others.
+      require(entry.goodThrough() < first, Invariant.RIGHT_FINDING, "it lost " + first, report);
+      return;
+    }
+    world.mark(unseen ? "lost before it was read" : "lost after it was read");
     require(
         entry.kind().equals(Kind.LOST_HISTORY.label())
             && (named == null
