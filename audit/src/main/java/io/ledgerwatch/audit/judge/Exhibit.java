@@ -471,7 +471,8 @@ public sealed interface Exhibit {
    * @param passed a position that it had passed, by its own or by a heartbeat, marker or fence that
    *     it shows
    * @param later a committed transfer that it holds, and that came after the first
-   * @param shared whether most members hold both, so that it has not merely left them
+   * @param shared whether there is such a one, and most members hold both, so that it has not
+   *     merely left them
    * @param whole whether its balances were read, and follow from the receipts that it holds
    */
   record Lapse(

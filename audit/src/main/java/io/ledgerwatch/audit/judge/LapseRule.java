@@ -28,7 +28,7 @@ final class LapseRule {
     if (first.outcome() != Outcome.COMMITTED
         || keeping.isEmpty()
         || keeping.contains(lapse.copy())
-        || !(wasShown || (lapse.later() != null && lapse.shared()))
+        || !(wasShown || lapse.shared())
         || !wentOn) {
       return List.of();
     }
@@ -36,9 +36,11 @@ final class LapseRule {
     boolean proven = named && lapse.lost().exact() && lapse.whole();
     String how =
         wasShown
-            ? "It had been checked through version %d, went back, and went on without them.".formatted(lapse.shownThrough())
+            ? "It had been checked through version %d, went back, and went on without them."
+                .formatted(lapse.shownThrough())
             : "It went on without them, and applied later commits of the others.";
-    String remark = how + " The first lost transfer is still on " + Explanation.names(keeping) + ".";
+    String remark =
+        how + " The first lost transfer is still on " + Explanation.names(keeping) + ".";
     return List.of(
         new Anomaly(
             Kind.LOST_HISTORY,

@@ -2,7 +2,6 @@ package io.ledgerwatch.audit.judge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.function.Function;
 import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Finding;
@@ -11,6 +10,7 @@ import io.ledgerwatch.audit.Transfer;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -30,6 +30,7 @@ class LapseRuleTest {
             entry -> {
               assertThat(entry.id()).isEqualTo("lost-history-51-c");
               assertThat(entry.firstProven()).isTrue();
+              assertThat(entry.summary()).contains("checked through version 90, went back");
               assertThat(entry.lost()).isEqualTo(new Finding.Lost(30, 150, true));
             });
   }
@@ -48,8 +49,23 @@ class LapseRuleTest {
   void unlessItHasALaterTransferOfTheOthers() {
     Transfer later = new Transfer(2, 0, 7, 8, 5, Outcome.COMMITTED, 120, false);
     Function<Boolean, Exhibit> holding =
-        shared -> new Exhibit.Lapse("c", 90, FIRST, 91, true, KEPT, 95, later, shared, new Finding.Lost(30, 150, true), true);
-    assertThat(findings(holding.apply(true))).extracting(Finding::id).containsExactly("lost-history-91-c");
+        shared ->
+            new Exhibit.Lapse(
+                "c",
+                90,
+                FIRST,
+                91,
+                true,
+                KEPT,
+                95,
+                later,
+                shared,
+                new Finding.Lost(30, 150, true),
+                true);
+    assertThat(findings(holding.apply(true)))
+        .extracting(Finding::id)
+        .containsExactly("lost-history-91-c");
+    assertThat(findings(holding.apply(true)).get(0).summary()).doesNotContain("went back");
     assertThat(findings(holding.apply(false))).isEmpty();
   }
 
@@ -93,7 +109,17 @@ class LapseRuleTest {
 
   private static Exhibit lapse(long at, long passed, Map<String, Long> reached, boolean whole) {
     return new Exhibit.Lapse(
-        "c", 90, FIRST, at, true, reached, passed, null, false, new Finding.Lost(30, 150, true), whole);
+        "c",
+        90,
+        FIRST,
+        at,
+        true,
+        reached,
+        passed,
+        null,
+        false,
+        new Finding.Lost(30, 150, true),
+        whole);
   }
 
   private static Exhibit loss(long at, String keeper) {

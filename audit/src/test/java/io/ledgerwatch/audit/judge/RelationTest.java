@@ -382,7 +382,9 @@ class RelationTest {
   /** The first member has exact positions, so only there the row is seen to go back by a commit. */
   @Test
   void aRowThatIsSetBackOnEveryCopyIsOneEntry() {
-    assertThat(entries(seen(Kind.UNDONE_COMMIT, "a", 10), seen(Kind.DAMAGED_ROW, "b c sink", 21).since(6)))
+    assertThat(
+            entries(
+                seen(Kind.UNDONE_COMMIT, "a", 10), seen(Kind.DAMAGED_ROW, "b c sink", 21).since(6)))
         .containsExactly("damaged-row a b c sink");
   }
 

@@ -150,7 +150,7 @@ class WentBackTest {
 
   private Exhibit lapse() {
     return new Exhibit.Lapse(
-        "a", 60, first, position, startKnown, reached, passed, later, lost(exact), true);
+        "a", 60, first, position, startKnown, reached, passed, later, false, lost(exact), true);
   }
 
   private static Finding.Lost lost(boolean exact) {

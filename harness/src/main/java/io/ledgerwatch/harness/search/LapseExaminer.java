@@ -2,8 +2,6 @@ package io.ledgerwatch.harness.search;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.ledgerwatch.audit.judge.Grouping;
-import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Heartbeat;
@@ -13,6 +11,7 @@ import io.ledgerwatch.audit.capture.Tallier;
 import io.ledgerwatch.audit.copy.Present;
 import io.ledgerwatch.audit.judge.BookkeepingRule;
 import io.ledgerwatch.audit.judge.Exhibit;
+import io.ledgerwatch.audit.judge.Grouping;
 import io.ledgerwatch.audit.judge.Text;
 import io.ledgerwatch.audit.offchain.SurvivorSearch;
 import io.ledgerwatch.audit.offchain.Unverified;
@@ -20,6 +19,7 @@ import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.check.Audit;
 import io.ledgerwatch.harness.check.Window;
 import io.ledgerwatch.harness.facts.FactKeeper;
+import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.Progress;
 import io.ledgerwatch.harness.search.LossCount.Found;
 import io.ledgerwatch.harness.search.SlotReader.Due;
@@ -96,7 +96,8 @@ final class LapseExaminer {
                 shown.entrySet().stream()
                     .filter(
                         one ->
-                            look.mayHaveGoneBack(one.getKey(), Heartbeat.read(one.getValue(), 0)) || look.isOverlooked(one.getKey()))
+                            look.mayHaveGoneBack(one.getKey(), Heartbeat.read(one.getValue(), 0))
+                                || look.isOverlooked(one.getKey()))
                     .map(Map.Entry::getKey)
                     .toList())
         .thenCompose(
@@ -149,7 +150,10 @@ final class LapseExaminer {
       boolean showsNoMore =
           audit.windows().unverified().stream()
                   .filter(window -> window.ordinal() > had(copy).ordinal())
-                  .filter(window -> 2 * window.readOn().stream().filter(shown::containsKey).count() > shown.size())
+                  .filter(
+                      window ->
+                          2 * window.readOn().stream().filter(shown::containsKey).count()
+                              > shown.size())
                   .filter(window -> !window.readOn().contains(copy))
                   .count()
               > MISSED_HEARTBEATS;
@@ -282,7 +286,9 @@ final class LapseExaminer {
               .orElse(null);
       boolean shared = later != null && mostHold(later, all) && mostHold(lacked, all);
       long shownThrough =
-          wasShown || (wasVerified && found.position() > 0) ? audit.windows().position(had) : verified.position();
+          wasShown || (wasVerified && found.position() > 0)
+              ? audit.windows().position(had)
+              : verified.position();
       long lost = found.totals().transfers();
       return weight
           .map(sum -> weigher.search(verified.join(), log, own, sum, lost))
@@ -298,7 +304,8 @@ final class LapseExaminer {
                               found.startKnown(),
                               reached,
                               passed(copy, own),
-later, shared,
+                              later,
+                              shared,
                               new Finding.Lost(
                                   lost,
                                   found.totals().amount(),
@@ -310,7 +317,11 @@ later, shared,
 
     private boolean mostHold(Transfer transfer, Map<String, Present> all) {
       TransferId id = TransferId.of(transfer);
-      return 2 * all.values().stream().filter(one -> one.reached(id, source.slots()) > id.sequence()).count() > shown.size();
+      return 2
+              * all.values().stream()
+                  .filter(one -> one.reached(id, source.slots()) > id.sequence())
+                  .count()
+          > shown.size();
     }
 
     /** The ordinal of the first heartbeat that is known to follow a position. */
