@@ -35,6 +35,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Reads a copy with no heartbeat to go by. An answer is empty unless it comes in time. */
 record CopySource(
@@ -84,11 +85,14 @@ record CopySource(
 
   /** A marker or a fence that was acknowledged, and then not found. */
   Optional<Exhibit.Unkept> unkept() {
+    return filed(Exhibit.Unkept.class).findFirst();
+  }
+
+  <T extends Exhibit> Stream<T> filed(Class<T> type) {
     return keeper.facts().filings().stream()
         .map(Filing::exhibit)
-        .filter(Exhibit.Unkept.class::isInstance)
-        .map(Exhibit.Unkept.class::cast)
-        .findFirst();
+        .filter(type::isInstance)
+        .map(type::cast);
   }
 
   boolean hasFound(Kind kind) {

@@ -31,6 +31,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Looks for a member that has lost commits which it had shown, and which another member keeps. No
@@ -60,6 +61,9 @@ final class LapseExaminer {
   private boolean inDoubt;
   private boolean complete;
 
+  /** The losses and branches that were filed when the last look began. */
+  private List<String> lookedAfter = List.of();
+
   LapseExaminer(CopySource source) {
     this.source = source;
     audit = source.audit();
@@ -74,7 +78,17 @@ final class LapseExaminer {
 
   /** Whether the last look was made with the log closed, and left nothing to weigh. */
   boolean isComplete() {
-    return complete;
+    return complete && lookedAfter.equals(accusations());
+  }
+
+  /** What is filed that a lapse may turn out to explain. */
+  List<String> accusations() {
+    return source
+        .filed(Exhibit.class)
+        .filter(one -> one.showsALoss() || one instanceof Exhibit.Branch)
+        .map(Exhibit::subject)
+        .sorted()
+        .toList();
   }
 
   /** Whether that look found a minority of the members to have lost commits, and counted them. */
@@ -88,6 +102,7 @@ final class LapseExaminer {
 
   CompletableFuture<Void> look(LossExaminer.Known known) {
     Look look = new Look(known);
+    List<String> accusations = accusations();
     weigher.beginARound();
     return source
         .ofEachWriter(copy -> source.row(copy, Heartbeat.KEY))
@@ -102,10 +117,11 @@ final class LapseExaminer {
                     .toList())
         .thenCompose(
             suspects -> suspects.isEmpty() ? completedFuture(List.of()) : look.at(suspects))
-        .thenAcceptAsync(found -> take(found, known.logClosed()), audit.scope());
+        .thenAcceptAsync(found -> take(found, known.logClosed(), accusations), audit.scope());
   }
 
-  private void take(List<Exhibit.Lapse> found, boolean logClosed) {
+  private void take(List<Exhibit.Lapse> found, boolean logClosed, List<String> accusations) {
+    lookedAfter = accusations;
     List<Exhibit.Lapse> confirmed =
         found.stream().filter(one -> unconfirmed.contains(one.copy())).toList();
     unconfirmed = found.stream().map(Exhibit.Lapse::copy).collect(Collectors.toSet());
@@ -128,6 +144,7 @@ final class LapseExaminer {
     private final Progress verified = audit.progress();
     private final Map<String, Window> shown = new TreeMap<>();
     private final Map<String, Long> passedByUnkept = new HashMap<>();
+    private final List<Exhibit.Branch> branches = source.filed(Exhibit.Branch.class).toList();
     private final Due due;
 
     Look(LossExaminer.Known known) {
@@ -337,11 +354,20 @@ final class LapseExaminer {
       return log.filter(one -> one.isVerified(TransferId.of(transfer))).isPresent();
     }
 
-    /** A position on the members that a snapshot has passed, by what it shows or by its own. */
+    /**
+     * A position on the members that a snapshot has passed, by what it shows, by a write that it
+     * took after a heartbeat that it missed, or by its own.
+     */
     private long passed(String copy, Present now) {
       boolean numbered = source.auditors().layout().promisesPositions(copy);
       long byRows = Math.max(now.heartbeat().floor(), passedByUnkept.getOrDefault(copy, 0L));
-      return Math.max(byRows, numbered ? now.position() : 0);
+      long byBranch =
+          branches.stream()
+              .filter(branch -> branch.copy().equals(copy))
+              .flatMap(branch -> Stream.ofNullable(branch.missed()))
+              .mapToLong(Heartbeat::floor)
+              .reduce(0, Math::max);
+      return Math.max(Math.max(byRows, byBranch), numbered ? now.position() : 0);
     }
 
     private Window had(String copy) {

@@ -17,7 +17,7 @@ final class Looks {
 
   private final Loop loop;
   private boolean busy;
-  private boolean counting;
+  private Object counting = false;
   private int ended;
 
   Looks(Loop loop) {
@@ -25,8 +25,8 @@ final class Looks {
   }
 
   /** Starts a look if one is due. The count of looks begins anew when {@code counts} changes. */
-  void start(boolean counts, Supplier<CompletableFuture<?>> look) {
-    ended = counts == counting ? ended : 0;
+  void start(Object counts, Supplier<CompletableFuture<?>> look) {
+    ended = counts.equals(counting) ? ended : 0;
     counting = counts;
     if (busy) {
       return;

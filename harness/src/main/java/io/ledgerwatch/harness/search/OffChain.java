@@ -13,6 +13,7 @@ import io.ledgerwatch.harness.search.RemainsExaminer.Cause;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -124,7 +125,8 @@ final class OffChain {
       branchLooks.start(known.logClosed(), () -> branches.look(known));
     }
     if (maySplit() || watches.values().stream().anyMatch(Watch::isStalled)) {
-      lapseLooks.start(known.logClosed() && maySplit(), () -> lapses.look(known));
+      lapseLooks.start(
+          List.of(known.logClosed() && maySplit(), lapses.accusations()), () -> lapses.look(known));
     }
     survivors.advance();
     Facts facts = keeper.facts();
