@@ -54,6 +54,10 @@ final class Group {
   boolean isRepeatedBy(Group later) {
     Anomaly mine = cause().anomaly();
     Anomaly theirs = later.cause().anomaly();
+    if (mine.kind() == Kind.DAMAGED_ROW && theirs.kind() == Kind.UNDONE_COMMIT) {
+      // Of the rows that went back on several copies, those of the first may show as undone.
+      return blamed.size() > 1 && blamed.containsAll(later.blamed);
+    }
     return mine.kind() == theirs.kind()
         && switch (mine.kind()) {
           case DAMAGED_ROW -> blamed.equals(later.blamed);

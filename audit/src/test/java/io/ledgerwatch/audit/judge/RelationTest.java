@@ -386,6 +386,9 @@ class RelationTest {
             entries(
                 seen(Kind.UNDONE_COMMIT, "a", 10), seen(Kind.DAMAGED_ROW, "b c sink", 21).since(6)))
         .containsExactly("damaged-row a b c sink");
+    Seen another = seen(Kind.UNDONE_COMMIT, "a", 10).in(8);
+    assertThat(entries(another, seen(Kind.DAMAGED_ROW, "a b c", 21).since(6))).hasSize(1);
+    assertThat(entries(another, seen(Kind.DAMAGED_ROW, "a", 21).since(6))).hasSize(2);
   }
 
   /** The other half is in the next window, which a search that began anew has yet to reach. */
