@@ -228,13 +228,5 @@ final class Checks {
     keeper.suspect(check, windows.position(window));
     doubtPartsBefore(window, check);
     window.failedSnapshots.putIfAbsent(copy, new Window.Failure(check, keeper.now()));
-    windows.holes(windows.verified(), window, List.of(copy)).stream()
-        .filter(hole -> !hole.replaced() && !hole.refusal().isEmpty())
-        .findFirst()
-        .ifPresent(
-            hole ->
-                keeper.skipped(
-                    "Some commits before a wrong snapshot could not be read. The store said: "
-                        + hole.refusal()));
   }
 }

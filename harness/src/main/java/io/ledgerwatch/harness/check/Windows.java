@@ -249,6 +249,14 @@ public final class Windows {
         .orElse(TalliedRead.GAP);
   }
 
+  /** The store's words for the first unverified history that was lost, and not replaced. */
+  public Optional<String> firstRefusal() {
+    return holes(verified(), last(), layout.copies()).stream()
+        .filter(hole -> !hole.replaced() && !hole.refusal().isEmpty())
+        .map(Hole::refusal)
+        .findFirst();
+  }
+
   /** What any of some copies lacks between two heartbeats. */
   List<Hole> holes(Window start, Window end, List<String> copies) {
     return all.subMap(start.ordinal(), false, end.ordinal(), true).values().stream()

@@ -98,6 +98,7 @@ public final class Searches {
   private @Nullable KeptHistory kept;
 
   private long finished;
+  private boolean toldOfLostHistory;
 
   /** {@code resumed} if the audit was begun because {@link #needsResuming} said so. */
   public Searches(
@@ -207,6 +208,7 @@ public final class Searches {
     losses.advance(known, Objects.requireNonNullElse(contradictedSince, keeper.now()));
     owed().stream().filter(this::mayStart).forEachOrdered(this::start);
     secondAnswers.advance();
+    tellOfLostHistory();
     markStandIns();
     if (kept == null) {
       missed.advance();
@@ -252,6 +254,16 @@ public final class Searches {
             .toList();
     if (!keeper.facts().coverage().standIns().containsAll(standIns)) {
       keeper.learn(Facts.of(Heartbeat.NONE, SearchExtent.withStandIns(standIns)));
+    }
+  }
+
+  /** A finding stops the progress, and only a gap behind that is given as a reason. */
+  private void tellOfLostHistory() {
+    if (!toldOfLostHistory && !keeper.facts().filings().isEmpty()) {
+      Optional<String> refusal = audit.windows().firstRefusal();
+      toldOfLostHistory = refusal.isPresent();
+      refusal.ifPresent(
+          why -> keeper.skipped("Some commits could not be read. The store said: " + why));
     }
   }
 

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.mockito.ArgumentMatchers.any;
 import static org.mockito.ArgumentMatchers.anyLong;
 import static org.mockito.ArgumentMatchers.contains;
-import static org.mockito.ArgumentMatchers.endsWith;
 import static org.mockito.Mockito.doAnswer;
 import static org.mockito.Mockito.mock;
 import static org.mockito.Mockito.never;
@@ -252,11 +251,7 @@ class ChecksTest {
         List.of(new Hole(101, 102, "new", "reloaded"), new Hole(103, 104, "", "purged"));
     checks.history("a", first, new TalliedRead(SERVED, PieceTally.ZERO, holes));
     checks.history("b", first, LOST);
-    checks.snapshot("a", first, snapshot(995, 2));
-    verify(keeper).skipped(contains("The store said: purged"));
-    checks.snapshot("b", first, snapshot(995, 2));
 
-    verify(keeper, never()).skipped(endsWith("said: "));
     assertThat(checks.coveredThrough(first, 0).on("a").refusals()).isEqualTo(Map.of(1L, "purged"));
   }
 

@@ -69,6 +69,22 @@ class WindowsTest {
     assertThat(windows.standsStill(TimeUnit.SECONDS.toNanos(2))).isFalse();
   }
 
+  @Test
+  void onlyHistoryThatWasLostHasARefusal() {
+    Windows windows = verifiedAt(100, 100);
+    Window window = shownAt(windows, 150, 150, 150);
+
+    lack(window, "primary", new Hole(100, 120, "a new history", "it was reseeded"));
+    lack(window, "replica-1", new Hole(100, 120, "", ""));
+    assertThat(windows.firstRefusal()).isEmpty();
+    lack(window, "replica-2", new Hole(100, 120, "", "a table was swapped"));
+    assertThat(windows.firstRefusal()).contains("a table was swapped");
+  }
+
+  private static void lack(Window window, String copy, Hole hole) {
+    window.histories.put(copy, new TalliedRead(List.of(), PieceTally.ZERO, List.of(hole)));
+  }
+
   private static Windows verifiedAt(long first, long others) {
     World world = new World(1);
     Bank bank = new Bank(1, 100, 10_000, 0.9, 5);

@@ -11,7 +11,9 @@ import io.ledgerwatch.harness.sim.Broken.Invariant;
 import io.ledgerwatch.harness.sim.store.Cluster;
 import io.ledgerwatch.harness.sim.store.Commit;
 import io.ledgerwatch.harness.sim.store.Mode;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
@@ -67,6 +69,36 @@ class NoMoreHistorySimulationTest {
   }
 
   @Test
+  void aFindingAfterANewHistoryHasBegunSaysWhatEndedTheLast() {
+    play(
+        seed ->
+            new Gone(seed) {
+              @Override
+              void strike() {
+                resumed = true;
+                damage();
+              }
+
+              /** Again and again, as a transfer mends the row. */
+              private void damage() {
+                Cluster.COPIES.forEach(copy -> cluster.copy(copy).rot(0, "123456"));
+                world.after(10 * World.MILLISECOND, this::damage);
+              }
+
+              @Override
+              void judge(RunState report) {
+                require(
+                    !report.findings().isEmpty()
+                        && report.notChecked().stream()
+                            .anyMatch(line -> line.endsWith("The store said: gone")),
+                    Invariant.RIGHT_FINDING,
+                    "no entry, or no cause in " + report.notChecked(),
+                    report);
+              }
+            });
+  }
+
+  @Test
   void aLossIsCounted() {
     play(
         seed ->
@@ -101,6 +133,8 @@ class NoMoreHistorySimulationTest {
 
   private static class Gone extends RunSchedule {
     private boolean gone;
+    boolean resumed;
+    private final Map<String, Long> refused = new HashMap<>();
     long goneAt;
     StoreException.Kind failure = StoreException.Kind.COLLECTED;
 
@@ -120,7 +154,7 @@ class NoMoreHistorySimulationTest {
               .map(
                   kept ->
                       (copy, range, after, through, pages) ->
-                          gone
+                          refuses(copy, after, through)
                               ? CompletableFuture.failedFuture(new StoreException(failure, "gone"))
                               : kept.changes(copy, range, after, through, pages));
         }
@@ -140,6 +174,15 @@ class NoMoreHistorySimulationTest {
     }
 
     void strike() {}
+
+    /** A new history begins above all that a copy has refused. */
+    private boolean refuses(String copy, long after, long through) {
+      if (gone && !resumed) {
+        refused.merge(copy, through, Math::max);
+        return true;
+      }
+      return after < refused.getOrDefault(copy, 0L);
+    }
 
     @Override
     void judge(RunState report) {
