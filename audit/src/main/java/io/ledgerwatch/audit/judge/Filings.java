@@ -1,5 +1,6 @@
 package io.ledgerwatch.audit.judge;
 
+import io.ledgerwatch.audit.Heartbeat;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -29,6 +30,9 @@ public final class Filings {
               filing -> filing.exhibit() instanceof Exhibit.Loss loss ? -loss.after() : 0)
           .thenComparing(Filing::namedAt)
           .thenComparing(Filing::toString);
+
+  private static final Comparator<Heartbeat> EARLIER =
+      Comparator.comparingLong(Heartbeat::ordinal).thenComparingLong(Heartbeat::floor);
 
   private Filings() {}
 
@@ -97,7 +101,9 @@ public final class Filings {
 
   /** The fuller exhibit, with the times at which the same was first known. */
   private static Filing fuller(Judge judge, Filing one, Filing other) {
-    Filing best = FULLEST.compare(one, other) <= 0 ? one : other;
+    Filing best =
+        Collections.min(
+            List.of(fromTheFirstFork(one, other), fromTheFirstFork(other, one)), FULLEST);
     boolean sameName = Objects.equals(first(judge, one).commit(), first(judge, other).commit());
     return new Filing(
         best.exhibit(),
@@ -105,6 +111,26 @@ public final class Filings {
         Collections.min(List.of(one.reportedAt(), other.reportedAt())),
         sameName ? Collections.min(List.of(one.namedAt(), other.namedAt())) : best.namedAt(),
         best.steps());
+  }
+
+  /**
+   * A node that had not heard of a fork may see a later one, between heartbeats of the two sides.
+   * What that one was built on did not survive from before the loss.
+   */
+  private static Filing fromTheFirstFork(Filing filing, Filing other) {
+    if (filing.exhibit() instanceof Exhibit.Loss loss
+        && loss.fork() != null
+        && other.exhibit() instanceof Exhibit.Loss theirs
+        && theirs.fork() != null
+        && EARLIER.compare(theirs.fork().builtOn(), loss.fork().builtOn()) < 0) {
+      return new Filing(
+          loss.with(theirs.fork()).after(theirs.after()),
+          filing.check(),
+          filing.reportedAt(),
+          filing.namedAt(),
+          filing.steps());
+    }
+    return filing;
   }
 
   private static Anomaly first(Judge judge, Filing filing) {
