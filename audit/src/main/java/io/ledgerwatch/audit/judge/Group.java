@@ -88,6 +88,10 @@ final class Group {
     return events.stream().anyMatch(test);
   }
 
+  boolean involves(long account) {
+    return any(event -> event.accounts().contains(account));
+  }
+
   Set<String> blamed() {
     return blamed;
   }

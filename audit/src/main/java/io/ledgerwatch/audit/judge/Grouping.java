@@ -76,13 +76,14 @@ public final class Grouping {
   private static boolean joins(List<Group> groups, Event event, List<Relation> relations) {
     boolean ownFault =
         event.hasAFaultBeyond(
-            account ->
-                groups.stream()
-                    .anyMatch(group -> group.any(one -> one.accounts().contains(account))));
+            account -> groups.stream().anyMatch(group -> group.involves(account)));
     for (Relation relation : relations) {
       for (Group group : groups) {
         if (!(ownFault && relation.goesByAccount()) && relation.holds(group, event)) {
-          group.add(event, relation);
+          // An effect of two entries is in neither, as each must replay from its own evidence.
+          if (!relation.goesByAccount() || !event.hasAFaultBeyond(group::involves)) {
+            group.add(event, relation);
+          }
           return true;
         }
       }

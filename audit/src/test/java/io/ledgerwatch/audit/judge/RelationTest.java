@@ -276,6 +276,17 @@ class RelationTest {
   }
 
   @Test
+  void anEffectOfTwoEntriesIsInTheEvidenceOfNeither() {
+    Seen torn = seen(Kind.MISSING_LEG, "a", 10);
+    Seen stray = seen(Kind.STRAY_WRITE, "a", 15).in(8);
+    Seen both = seen(Kind.WRONG_AMOUNT, "a", 20).andIn(8);
+    List<Event> events = Stream.of(torn, stray, both).map(Seen::event).toList();
+    assertThat(Grouping.entries(SETTING, events, COVERED))
+        .hasSize(2)
+        .allSatisfy(entry -> assertThat(entry.filings()).hasSize(1));
+  }
+
+  @Test
   void aTransferCarriesTheSameErrorFromACopyThatIsRead() {
     Seen everywhere = seen(Kind.WRONG_AMOUNT, "a b c sink", 20);
     joins(Relation.READ_AND_WRITTEN, seen(Kind.MISSING_LEG, "a", 10), everywhere);
