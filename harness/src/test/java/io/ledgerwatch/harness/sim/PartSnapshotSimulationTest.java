@@ -42,7 +42,40 @@ class PartSnapshotSimulationTest {
         .containsKey("wrong row served");
   }
 
-  private static final class HalfCollected extends RunSchedule {
+  @Test
+  void aPieceThatNothingIsLeftToJudgeBarsThePass() {
+    assertThat(Schedules.requireAllHold(4, Stranded::new)).containsKey("barred");
+  }
+
+  /** Only the replica serves any of that snapshot, and is then replaced with its history. */
+  private static final class Stranded extends HalfCollected {
+    private int refusals;
+
+    Stranded(long seed) {
+      super(seed, true, true);
+    }
+
+    @Override
+    boolean serves(String copy, KeyRange range) {
+      // The second request for the rest comes after the piece has been served.
+      if (copy.equals("replica-1") && !range.contains(0) && ++refusals == 2) {
+        cluster.copy(copy).reseed(300 * World.MILLISECOND);
+      }
+      return copy.equals("replica-1") && range.contains(0);
+    }
+
+    @Override
+    void judge(RunState report) {
+      if (report.ending().reasons().stream().anyMatch(one -> one.text().contains("gave a part"))) {
+        world.mark("barred");
+      } else {
+        // Its history was still there to be read.
+        super.judge(report);
+      }
+    }
+  }
+
+  private static class HalfCollected extends RunSchedule {
     private final boolean wrong;
     private final boolean everywhere;
     private boolean armed;
@@ -75,13 +108,18 @@ class PartSnapshotSimulationTest {
           if (!accounts || !armed || struck.computeIfAbsent(copy, first -> version) != version) {
             return super.scan(copy, version, range, pages);
           }
-          world.mark(range.contains(0) ? "served" : "collected");
-          return range.contains(0)
+          boolean served = serves(copy, range);
+          world.mark(served ? "served" : "collected");
+          return served
               ? super.scan(copy, version, range, page -> pages.accept(victim ? told(page) : page))
               : CompletableFuture.failedFuture(
                   new StoreException(StoreException.Kind.COLLECTED, "too old"));
         }
       };
+    }
+
+    boolean serves(String copy, KeyRange range) {
+      return range.contains(0);
     }
 
     private Rows told(Rows page) {
