@@ -118,6 +118,7 @@ final class CellAudit {
     cursor = new ReceiptCursor(loop, auditors.layout(), windows);
     cleared = cursor.at();
     furthest = cleared;
+    orderedAt = loop.nanoTime() - WIDE_PERIOD_NANOS;
     Join.State own = from.of(this::holds, cell == 0);
     saved.put(cleared, own);
     decided = own.floors();
