@@ -61,7 +61,7 @@ public final class Copies {
               throw new IllegalArgumentException(why);
             });
     Waits waits = new Waits(afterMillis);
-    Given given = new Given(store, ledger, bank, slots, waits);
+    Given given = new Given(store, ledger, bank, slots, waits, notebook);
     Map<String, Copy> standIns = new HashMap<>();
     for (String name : names(store, kind -> !borrows(kind) && !kind.downstream())) {
       Copy plain = new Copy.Plain(store, name);
@@ -80,7 +80,8 @@ public final class Copies {
     for (String name : names(store, Copies::mayGroup)) {
       Copy own = rolled(new Copy.Plain(store, name), name, given);
       boolean lists = store.kind(name).history() != History.NONE;
-      standIns.put(name, derived(new Ungrouped(own, lists, order, steps(own, given)), name, given));
+      standIns.put(
+          name, derived(new Ungrouped(own, lists, order, steps(own, name, given)), name, given));
     }
     List<Copy> members =
         lenders(store).stream()
@@ -142,7 +143,8 @@ public final class Copies {
         lender, rows, present, waits, exact, departures, inventions, notebook::mayBeLeftOver);
   }
 
-  private record Given(Store store, Ledger ledger, Bank bank, int slots, Waits waits) {}
+  private record Given(
+      Store store, Ledger ledger, Bank bank, int slots, Waits waits, Notebook notebook) {}
 
   /** Gives old reads to a copy that has only a history. */
   private static Copy rolled(Copy copy, String name, Given given) {
@@ -160,11 +162,18 @@ public final class Copies {
     CopyKind kind = given.store.kind(name);
     boolean logged =
         !kind.downstream() && given.store.promises().contains(Promise.POSITION_IN_REPLY);
-    return kind.history() != History.NONE ? copy : new DerivedHistory(steps(copy, given), logged);
+    return kind.history() != History.NONE
+        ? copy
+        : new DerivedHistory(steps(copy, name, given), logged);
   }
 
-  private static Step.Reader steps(Copy copy, Given given) {
-    return new Step.Reader(copy, given.ledger, new Intents(given.bank), given.slots);
+  private static Step.Reader steps(Copy copy, String name, Given given) {
+    return new Step.Reader(
+        copy,
+        given.ledger,
+        new Intents(given.bank),
+        given.slots,
+        (transfer, position) -> given.notebook.isVerified(transfer, name, position));
   }
 
   /** Why this store cannot be audited, if it cannot. */

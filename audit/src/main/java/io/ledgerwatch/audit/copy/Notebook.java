@@ -1,9 +1,10 @@
 package io.ledgerwatch.audit.copy;
 
+import io.ledgerwatch.audit.TransferId;
 import java.util.Comparator;
 import java.util.Optional;
 
-/** What the check of a follower's rows tells the run, and hands on to the next auditor. */
+/** What the reading of a copy tells the run and needs from it, or hands on to the next auditor. */
 public interface Notebook {
   /**
    * How far the check of one follower has got.
@@ -25,6 +26,9 @@ public interface Notebook {
 
   /** Whether a slot may be an earlier run's. Any may, until the opening has read the followers. */
   boolean mayBeLeftOver(long slot);
+
+  /** Whether the audit had accounted for a transfer by a position of a copy, or before it. */
+  boolean isVerified(TransferId transfer, String copy, long position);
 
   void note(String follower, Mark mark);
 

@@ -12,12 +12,14 @@ import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.TransferId;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -51,8 +53,17 @@ record Step(
     return wrong.length == 0;
   }
 
-  /** Makes steps from reads at both ends. */
-  record Reader(Copy copy, Ledger ledger, Intents intents, int ring) {
+  /**
+   * Makes steps from reads at both ends.
+   *
+   * @param verifiedBy whether the audit had accounted for a transfer by a position of the copy
+   */
+  record Reader(
+      Copy copy,
+      Ledger ledger,
+      Intents intents,
+      int ring,
+      BiPredicate<TransferId, Long> verifiedBy) {
     /** More turns than this in one step mean a damaged slot, not a history. */
     private static final long MAX_TURNS = 1 << 12;
 
@@ -74,7 +85,8 @@ record Step(
 
     /**
      * A slot passes over aborts from long before the step, which the log may have let go. A
-     * transfer with no outcome is not in the step if the others explain its accounts too.
+     * transfer with no outcome is not in the step if it was verified before it, or if the others
+     * explain its accounts too.
      */
     private CompletableFuture<Step> read(
         long after,
@@ -82,7 +94,10 @@ record Step(
         Changes turned,
         Map<TransferColumns.Id, Transfer> logged,
         long[] suspects) {
-      List<TransferColumns.Id> open = open(turned, logged);
+      List<TransferColumns.Id> open =
+          open(turned, logged).stream()
+              .filter(id -> !verifiedBy.test(new TransferId(id.stream(), id.sequence()), after))
+              .toList();
       Changes changes = unmerged(turned, logged);
       if (open.isEmpty()) {
         return likeliest(after, through, turned, changes, suspects);

@@ -1,5 +1,6 @@
 package io.ledgerwatch.audit.copy;
 
+import io.ledgerwatch.audit.TransferId;
 import java.util.Optional;
 
 /** A notebook without its marks, for a reading in other positions than the run's. */
@@ -12,6 +13,11 @@ record Unmarked(Notebook run) implements Notebook {
   @Override
   public boolean mayBeLeftOver(long slot) {
     return run.mayBeLeftOver(slot);
+  }
+
+  @Override
+  public boolean isVerified(TransferId transfer, String copy, long position) {
+    return run.isVerified(transfer, copy, position);
   }
 
   @Override

@@ -21,10 +21,12 @@ import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.api.Values;
 import io.ledgerwatch.audit.Streams;
+import io.ledgerwatch.audit.TransferId;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -48,6 +50,7 @@ final class Model extends ForwardingStore implements Notebook {
   static final int EARLIER_EPOCH = 9;
 
   final Clock clock;
+  final Set<TransferId> verified = new HashSet<>();
   final Source source;
   final NavigableMap<Long, String> rows;
   CopyKind primary = CopyKind.MEMBER;
@@ -106,6 +109,11 @@ final class Model extends ForwardingStore implements Notebook {
   @Override
   public Optional<Mark> mark(String follower) {
     return Optional.ofNullable(mark);
+  }
+
+  @Override
+  public boolean isVerified(TransferId transfer, String copy, long position) {
+    return verified.contains(transfer);
   }
 
   @Override

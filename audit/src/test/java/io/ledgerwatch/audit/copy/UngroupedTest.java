@@ -149,7 +149,12 @@ class UngroupedTest {
     Copy primary = new Copy.Plain(model, "primary");
     MembersOrder order = new MembersOrder(List.of(primary), new Waits(model.clock::timer));
     Step.Reader steps =
-        new Step.Reader(follower, model.source, new Intents(Source.BANK), model.source.ring);
+        new Step.Reader(
+            follower,
+            model.source,
+            new Intents(Source.BANK),
+            model.source.ring,
+            (transfer, position) -> false);
     long newest = follower.newest().join();
     List<SeenHeartbeat> shown =
         model.clock.await(

@@ -3,9 +3,13 @@ package io.ledgerwatch.harness.auditor;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
+import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.copy.Notebook;
+import io.ledgerwatch.audit.join.Join;
+import io.ledgerwatch.audit.judge.Setting;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
+import io.ledgerwatch.harness.facts.Progress;
 import io.ledgerwatch.harness.facts.RunEpochs;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
@@ -25,7 +29,8 @@ final class FactNotebook implements Notebook {
     this.loop = loop;
     this.keeper = keeper;
     known = keeper.facts();
-    if (!keeper.judge().setting().borrowers().isEmpty()) {
+    Setting setting = keeper.judge().setting();
+    if (!setting.borrowers().isEmpty() || !setting.listsCommits()) {
       loop.every(PERIOD, () -> known = keeper.facts());
     }
   }
@@ -38,6 +43,16 @@ final class FactNotebook implements Notebook {
   @Override
   public boolean mayBeLeftOver(long slot) {
     return known.part(RunEpochs.NONE).mayBeLeftOver(slot);
+  }
+
+  @Override
+  public boolean isVerified(TransferId transfer, String copy, long position) {
+    Progress progress = known.progress();
+    if (progress == null || progress.positions().getOrDefault(copy, Long.MAX_VALUE) > position) {
+      return false;
+    }
+    Join.Floor floor = progress.join().streams().getOrDefault(transfer.stream(), Join.Floor.NEW);
+    return transfer.sequence() < floor.sequence();
   }
 
   @Override

@@ -9,6 +9,7 @@ import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.harness.sim.Broken.Invariant;
 import io.ledgerwatch.harness.sim.store.Cluster;
+import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.SimCopy;
 import java.time.Duration;
 import java.util.List;
@@ -41,6 +42,19 @@ class SlotsAfterAGapSimulationTest {
                   return run;
                 }))
         .containsKeys("segment trimmed", Lost.NOTHING.name(), Lost.FIRST_RECEIPT.name());
+  }
+
+  @Test
+  void withNoRowHistoryTheAuditNeedsNoRecordThatItHasVerified() {
+    Schedules.requireAllHold(
+        8,
+        Schedules.withModes(
+            seed -> {
+              Gap run = new Gap(seed, true);
+              run.keepSegments(3);
+              return run;
+            },
+            Mode.NO_HISTORY));
   }
 
   @Test
