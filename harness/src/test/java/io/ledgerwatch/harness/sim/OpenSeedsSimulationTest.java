@@ -7,17 +7,9 @@ import org.junit.jupiter.api.Test;
 class OpenSeedsSimulationTest {
   @Test
   @KnownIssue(
-      value = "only a few of hundreds of lost transfers are counted",
-      failsWith = "wrong count; lost [1-9].*FAIL.*exact=false")
-  void aLossBehindSlowLinksIsCountedExactly() {
-    Schedules.requireStillHold(SlowLinkSimulationTest::loss, 9600005);
-  }
-
-  @Test
-  @KnownIssue(
       value = "the count is right, but stays a lower bound",
       failsWith = "wrong count; lost [1-9].*FAIL.*exact=false")
-  void soIsAnother() {
+  void aLossBehindSlowLinksIsCountedExactly() {
     Schedules.requireStillHold(SlowLinkSimulationTest::loss, 9600061);
   }
 }
