@@ -19,4 +19,6 @@ The join pays two hashes and one array write for each receipt, and 8 bytes for e
 **Damage, not a loss.** Scans that agree with each other and not with the fingerprint are read again after 2.5 s, and are then a `damaged-row`: the balances were the log's at that heartbeat.
 The log is asked only to name the row. The search for a loss waits for that, and a loss with no fork that was filed sooner yields to it.
 
+**Left.** If a follower with borrowed history loses the same receipt, its own check can fail the window first. The members' scans are then never judged, and the entry is a loss with bounds and no commit.
+
 **Tests.** `SlotsAfterAGapSimulationTest`, `SlotMovesTest`.

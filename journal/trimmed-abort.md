@@ -9,7 +9,7 @@ transfers form a circle and could cancel, the window waits as before.
 
 **Not taken.** Trusting every number that lies a ring behind its stream leaves the aborts of the last ring.
 
-**Second fix.** The circle stalled the audit in 2 of 88 simulated runs with a short log, and lost receipts were then left as lost history, or unfound.
+**Second fix.** The circle stalled the audit in 7 of 24 simulated runs with a short log (none of 48 now), and lost receipts were then left as lost history, or unfound.
 The log lets go only of what is verified, so a window that begins at or after the progress does not need any transfer below its floors. A leader that is out of date reads earlier windows, and gets no such help.
 
 **Tests.** `TrimmedAbortTest`, `SlotsAfterAGapSimulationTest`.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.harness.sim.store.Bug;
 import io.ledgerwatch.harness.sim.store.Mode;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -19,12 +20,22 @@ class RunSimulationTest {
             "checked by snapshot only",
             "new leader",
             "a stand-in led",
-            "the audit held the load back",
             "paused: load-lost",
             "paused: quorum-lost",
             "paused: store-unavailable",
             "late transfer stopped by its fence",
             "empty disk");
+  }
+
+  /** That takes about one schedule in forty, so it plays on until one has come. */
+  @Test
+  void soItDoesWhenTheAuditHoldsTheLoadBack() {
+    assertThat(
+            LongStream.iterate(100, from -> from < 700, from -> from + 25)
+                .mapToObj(
+                    from -> Schedules.requireAllHold(25, seed -> new SoundSchedule(from + seed)))
+                .anyMatch(markers -> markers.containsKey("the audit held the load back")))
+        .isTrue();
   }
 
   @Test

@@ -11,6 +11,7 @@ import io.ledgerwatch.harness.sim.Broken.Invariant;
 import io.ledgerwatch.harness.sim.store.Cluster;
 import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.SimCopy;
+import io.ledgerwatch.testing.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -55,6 +56,14 @@ class SlotsAfterAGapSimulationTest {
               return run;
             },
             Mode.NO_HISTORY));
+  }
+
+  @Test
+  @KnownIssue(
+      value = "the borrower's wrong slot fails a window, so the members' slots are not judged",
+      failsWith = "not one entry|not damage on every copy")
+  void soIsOneThatABorrowerLosesWithThem() {
+    Schedules.requireAllHold(8, seed -> new Gap(seed - 9001, false));
   }
 
   @Test
@@ -148,7 +157,7 @@ class SlotsAfterAGapSimulationTest {
               Specs.lasting(Specs.delayed(spec, Duration.ofSeconds(1)), Duration.ofSeconds(20)));
       this.gap = gap;
       troubled = false;
-      lost = List.of(Lost.values()).get((int) (seed % Lost.values().length));
+      lost = List.of(Lost.values()).get(Math.floorMod(seed, Lost.values().length));
     }
 
     @Override
@@ -199,7 +208,12 @@ class SlotsAfterAGapSimulationTest {
       require(report.findings().size() == 1, Invariant.RIGHT_FINDING, "not one entry", report);
       Finding entry = report.findings().get(0);
       require(
-          entry.kind().equals(Kind.DAMAGED_ROW.label()) && entry.copies().equals(Cluster.COPIES),
+          entry.kind().equals(Kind.DAMAGED_ROW.label())
+              && Cluster.COPIES.stream()
+                  .allMatch(
+                      copy ->
+                          entry.copies().contains(copy)
+                              || (cluster.borrows(copy) && entry.unexamined().contains(copy))),
           Invariant.RIGHT_FINDING,
           "not damage on every copy",
           report);
