@@ -9,6 +9,7 @@ import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.audit.EpochRange;
 import io.ledgerwatch.audit.Heartbeat;
+import io.ledgerwatch.audit.capture.Layout;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.capture.PieceTally;
 import io.ledgerwatch.audit.capture.Tallier;
@@ -185,8 +186,20 @@ final class Opening {
         newest -> {
           // One that is in flight now may have committed before the last account was made.
           int filledAt = heartbeatsSent.getAsInt();
-          afterHeartbeat = () -> findHeartbeat(newest, filledAt);
+          afterHeartbeat = () -> findHeartbeat(beyondTheFill(newest), filledAt);
         });
+  }
+
+  /**
+   * A copy that lags would have the rest of the fill listed, so it goes by those of its history.
+   */
+  private Map<String, Long> beyondTheFill(Map<String, Long> newest) {
+    Layout layout = auditors.layout();
+    Map<String, Long> bySource = new HashMap<>();
+    newest.forEach((copy, own) -> bySource.merge(layout.source(copy), own, Math::max));
+    Map<String, Long> after = new HashMap<>();
+    newest.keySet().forEach(copy -> after.put(copy, bySource.get(layout.source(copy))));
+    return after;
   }
 
   private void findHeartbeat(Map<String, Long> after, int above) {
