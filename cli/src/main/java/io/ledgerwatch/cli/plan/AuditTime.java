@@ -17,10 +17,10 @@ public record AuditTime(long accounts, int members, int auditors, long cores, bo
   private static final int THROWAWAY_MEMBERS = 3;
   private static final double MOST_SECONDS = 30 / 2.0;
 
-  /** CPU time for a row, on the fastest machine that was tried. See docs/performance.md. */
-  private static final double SERVER_SECONDS = 0.3e-6;
+  /** CPU time for a row: the least that a server took, and half of what auditors take. */
+  private static final double SERVER_SECONDS = 0.4e-6;
 
-  private static final double AUDITOR_SECONDS = 0.1e-6;
+  private static final double AUDITOR_SECONDS = 0.15e-6;
 
   /** Why a plan's bank is too large, after the key to change. */
   public static Optional<String> refusal(Plan plan) {

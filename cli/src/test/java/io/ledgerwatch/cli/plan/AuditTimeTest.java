@@ -10,7 +10,7 @@ class AuditTimeTest {
   @CsvSource({
     " 2000000, 3, 1,  1, true",
     "20000000, 1, 3,  1, false",
-    "20000000, 3, 3,  2, true",
+    "15000000, 3, 3,  2, true",
     "50000000, 3, 5, 32, true",
     "50000000, 3, 5,  2, false"
   })
@@ -21,9 +21,9 @@ class AuditTimeTest {
 
   @ParameterizedTest
   @CsvSource({
-    " 200000000, 20,  6, true,  'bank.accounts: .* at least 4[01] s.* under 7[45],.*'",
-    " 200000000,  2, 32, false, 'harness.auditors: .* at least 27 s.* raise it to 3 at least'",
-    "2000000000, 20, 64, false, 'bank.accounts: .* at least 5[01] s.*'"
+    " 200000000, 20,  6, true,  'bank.accounts: .* at least 5[56] s.* under 54,.*'",
+    " 200000000,  2, 32, false, 'harness.auditors: .* at least 37 s.* raise it to 4 at least'",
+    "2000000000, 20, 64, false, 'bank.accounts: .* at least 69 s.*'"
   })
   void anyOtherIsRefusedWithTheKeyThatHelps(
       long accounts, int auditors, int cores, boolean ownServers, String message) {
