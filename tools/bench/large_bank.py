@@ -1,12 +1,13 @@
-"""Times the opening, the snapshots and the finding of damage on examples/postgresql-large.toml.
+"""Times the opening, the snapshots and the finding of damage on examples/STORE-large.toml.
 
 python3 tools/bench/large_bank.py sound
 python3 tools/bench/large_bank.py damage --set store.settings.hot_standby_feedback=off
 python3 tools/bench/large_bank.py damage --kill auditor-2
-python3 tools/bench/large_bank.py sound --plan examples/mariadb.toml --set bank.accounts=20000000
+python3 tools/bench/large_bank.py sound --store mariadb
 """
 
 import argparse
+import mmap
 import re
 import struct
 import tempfile
@@ -19,6 +20,7 @@ from postgresql_findings import instant
 from postgresql_run import Cluster, sql
 
 PAGE = 8192
+INNODB_PAGE = 16_384
 PAGES_IN_A_FILE = 131_072
 DAMAGE_MILLIS = 25_000
 PATIENCE_SECONDS = 120
@@ -66,7 +68,7 @@ class Watch:
         )
 
 
-def damage(cluster: Cluster, account: int) -> None:
+def damage_postgresql(cluster: Cluster, account: int) -> None:
     """Adds 7 to a balance in the last standby's file. Its scans soon evict any cached page."""
     standby = cluster.urls()[2]
     row = f"SELECT ctid, balance FROM ledgerwatch.account WHERE id = {account}"
@@ -81,10 +83,37 @@ def damage(cluster: Cluster, account: int) -> None:
         file.write(struct.pack("<2q", account, balance + 7))
 
 
+def crc32c(data: bytes) -> int:
+    crc = 0xFFFFFFFF
+    for byte in data:
+        crc ^= byte
+        for _ in range(8):
+            crc = crc >> 1 ^ 0x82F63B78 * (crc & 1)
+    return crc ^ 0xFFFFFFFF
+
+
+def damage_mariadb(cluster: Cluster, account: int) -> None:
+    """The same on the last node. InnoDB stores the id, 13 bytes of its own, and the balance."""
+    path = next((cluster.folder / "data/member-3").glob("**/ledgerwatch/account.ibd"))
+    key, was, now = (struct.pack(">Q", 1 << 63 | n) for n in (account, 100, 107))
+    with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as data:
+        # A page that was split still has its old rows too.
+        at = -1
+        while (at := data.find(key, at + 1)) >= 0:
+            if data[at + 21 : at + 29] == was:
+                data[at + 21 : at + 29] = now
+                end = (at // INNODB_PAGE + 1) * INNODB_PAGE
+                data[end - 4 : end] = struct.pack(">I", crc32c(data[end - INNODB_PAGE : end - 4]))
+        data.flush()
+
+
+DAMAGE = {"postgresql": damage_postgresql, "mariadb": damage_mariadb}
+
+
 def found(watch: Watch) -> str:
     report = watch.until(lambda now: now["progress"]["load_millis"] >= DAMAGE_MILLIS)
     account = int(report["plan"]["bank"]["accounts"]) * 2 // 3
-    damage(watch.cluster, account)
+    DAMAGE[report["plan"]["store"]["kind"]](watch.cluster, account)
     struck = time.time()
     report = watch.until(lambda now: now["violations"] or time.time() - struck > PATIENCE_SECONDS)
     named = [
@@ -114,22 +143,22 @@ def passed(watch: Watch) -> str:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("trial", choices=["sound", "damage"])
-    parser.add_argument("--plan", default="examples/postgresql-large.toml")
+    parser.add_argument("--store", choices=list(DAMAGE), default="postgresql")
     parser.add_argument("--kill", metavar="NODE", help="for good, just as the damage is done")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
     options = parser.parse_args()
-    settings = options.set
+    plan, settings = f"examples/{options.store}-large.toml", options.set
     if options.kill:
         settings.append(
             f'faults=[{{at="{DAMAGE_MILLIS}ms",action="kill",target="{options.kill}"}}]'
         )
     with tempfile.TemporaryDirectory() as folder:
         started = time.time()
-        cluster = Cluster(Path(folder), *(f"--set={one}" for one in settings), plan=options.plan)
+        cluster = Cluster(Path(folder), *(f"--set={one}" for one in settings), plan=plan)
         try:
             cluster.await_phase("load")
             line = f"open {instant(cluster.read('report.json')['load_started_at']) - started:.0f} s"
-            if "postgresql" in options.plan:
+            if options.store == "postgresql":
                 line += f", slot holds {int(sql(cluster.urls()[0], PINNED)) / 1e6:.0f} MB"
             print(line, end=", ", flush=True)
             watch = Watch(cluster)
