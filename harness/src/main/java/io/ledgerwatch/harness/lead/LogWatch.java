@@ -17,7 +17,7 @@ final class LogWatch {
   private final FactKeeper keeper;
   private final MissingReplies missing;
   private LogStatus status = LogStatus.NONE;
-  private Counts counts;
+  private final LogCounts counts;
   private long statusAskedAt;
   private boolean counting;
 
@@ -26,7 +26,7 @@ final class LogWatch {
     this.loop = loop;
     this.ledger = ledger;
     this.keeper = keeper;
-    counts = keeper.view().counts();
+    counts = new LogCounts(keeper.view().counts());
     statusAskedAt = loop.nanoTime();
   }
 
@@ -46,7 +46,7 @@ final class LogWatch {
 
   /** The fullest counts seen so far. */
   Counts counts() {
-    return counts;
+    return counts.counts();
   }
 
   void round() {
@@ -68,10 +68,7 @@ final class LogWatch {
   private void take(LogStatus answer, long askedAt, Facts before) {
     status = answer;
     statusAskedAt = askedAt;
-    if (answer.counts().recorded() >= counts.recorded() || answer.whole()) {
-      counts = answer.counts();
-    }
-
+    counts.take(answer);
     missing.take(answer, askedAt, before.verifiedWindow());
     keeper.learn(Witnesses.counted(answer.counts().committed()));
     if (answer.whole() && answer.openStreams() == 0) {
