@@ -16,3 +16,32 @@ The scripts are first rehearsed on 48 machines.
 
 1,000 machines were asked for, and refused: no more than 500 were to be had. So the question above stays open, and 500 are asked a smaller one. They can show whether the mended facts keep candidates idle
 through faults on 150 nodes, whether bugs are named within 10 s at the full rate, which 450 missed, and what a real cut does. The rehearsal's 61 machines had nine readers, and could not carry the full rate through a fault.
+
+## What 500 machines showed
+
+Eight runs took 22 minutes, and with both rehearsals and the start 248 core-hours. [Performance](../docs/performance.md#the-largest-fleets) has the tables.
+Each machine ran the plans one after another, sampled `/proc/stat` every 3 s, and kept a summary of its report. Times of strikes come from the store's own `planted.jsonl`; the machines' clocks agree within tens of milliseconds.
+
+| asked | answer |
+|---|---|
+| Does a sound store pass? | Yes, on all 500 hosts, in three runs of three. Every host listed every fault, with all its nodes and its end. |
+| Do the candidates stay calm? | Yes. Under load their median was 13 to 45% of a core, and it was no higher after three faults than before them. A successor led within 3 s of each planned fault. |
+| Is load back at 80% within 15 s? | Yes in six faults of seven. In the seventh the timeline was wrong (below), and only the average over the fault is known: 97%. |
+| Are bugs named exactly within 10 s? | Exactly, ten of ten. Within 10 s, eight: with 200,000,000 accounts the skipped entry took 10.9 s, twice. |
+| A cut that the plan does not know of? | It passed, and bugs were named in under 4 s. The cut took some seconds to reach every machine. |
+
+One more run put the 1,000 nodes of the larger plan on the 500 machines, so that the cut hit 308 nodes, as the one that broke 0.3.0. The lead changed once, and both bugs were named within 7 s.
+But with two nodes on a core it carried 8,000 of its 20,000 transfers a second, and the median candidate's machine was half busy. It says little about the rate on 1,000 machines.
+
+## What it found
+
+- **The timeline showed no load for 18 s, and then a million commits in a second.** The counts come from the log. A leader that took over while a whole log group was away had no count for that group, and kept its predecessor's total until the other groups had made it up.
+  Late in a night that would last for as long as the group was away, and the limit on unverified transfers was held against the same figure. `LogCounts` now carries the difference. That has a unit test, and has not run on a fleet.
+- **The rehearsal found** a warning for each reply to a closed connection. The simulation of the same plan showed workers' marks reaching the leader twice after a finding. Both were mended before the 500 started.
+
+## What is left
+
+- 1,000 machines. The leader is the node to watch: it hears 400 workers and 42 candidates there, and on 500 the busiest candidate was at up to 93%.
+- After a finding the busiest candidate was at 80 to 100% until the run ended. No profile was taken.
+- With 200,000,000 accounts a failed check comes 4 to 6 s after the strike, and the search takes 4 to 7 s more. The 93 readers were at up to 100% then; 1,000 machines have 323.
+- Each wide fault still has up to four candidates take over at once. All but one on each side of a cut gave way within a second.

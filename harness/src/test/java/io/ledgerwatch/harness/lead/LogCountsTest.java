@@ -33,7 +33,8 @@ class LogCountsTest {
   private long after(boolean whole, long committed, String... answered) {
     Counts seen = new Counts(committed, 0, 0, 0);
     counts.take(
-        new LogStatus(whole, seen, 0, 0, 0, Map.of(), List.of(), Set.of(answered), List.of(), List.of()));
+        new LogStatus(
+            whole, seen, 0, 0, 0, Map.of(), List.of(), Set.of(answered), List.of(), List.of()));
     return counts.counts().committed();
   }
 }
