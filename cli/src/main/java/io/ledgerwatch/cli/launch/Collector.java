@@ -57,7 +57,7 @@ public final class Collector {
     Plan plan = samePlan(folders);
     OneRun.require(folders, Collector::readReport);
     List<Word> reports =
-        folders.stream()
+        folders.parallelStream()
             .flatMap(folder -> readReport(folder).map(report -> Word.of(folder, report)).stream())
             .toList();
     RunFolder out = new RunFolder(dir);
