@@ -37,7 +37,8 @@ public final class OneRun {
   /** Throws a {@link UsageException} that names a folder which may be of another run. */
   public static void require(
       List<RunFolder> folders, Function<RunFolder, Optional<Report>> reports) {
-    List<Host> hosts = folders.parallelStream().map(one -> Host.of(one, reports.apply(one))).toList();
+    List<Host> hosts =
+        folders.parallelStream().map(one -> Host.of(one, reports.apply(one))).toList();
     Predicate<Host> tookPart = host -> host.identity().isPresent() || host.loadStart().isPresent();
     List<Host> inside = hosts.stream().filter(tookPart).toList();
     if (inside.isEmpty()) {
