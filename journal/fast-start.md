@@ -30,13 +30,19 @@ Starting with no delay, and sliding into it once the rate was proven, was reject
 
 ## The long backlogs
 
-All were of the bottleneck that answers in batches, 24 seeds of which are the sample here. The longest backlog was 6.5 s.
+The known seed was of the bottleneck that answers in batches, 24 seeds of which are the sample here. The longest backlog was 6.5 s.
 
 | guess | longest |
 |---|---|
-| The peak is too high, as windows end together; and the queue is measured just after a batch, at its least | 6.6 s, and three seeds over 5 s. Both wrong, and taken out. |
+| The peak is too high, as windows end together; and the queue is measured just after a batch, at its least | 6.6 s, and three seeds over 5 s. Both were taken out. |
 | The first overload is forgotten. It showed only as a stall, which left no wariness, so the rate then leapt to 2.4 times the capacity | 5.6 s |
 | It was also taken for a cold start, as soon as 1.3 times an early, low reading had been carried. Now the audit must carry the load that made the queue | 4.3 s. Kept, with the one before. |
+
+That was not all. Of 74 fresh seeds of every bottleneck, one had a backlog of 7 s, and one dipped to 183. The first guess had been right for another bottleneck: four windows
+that are read side by side end together, and the peak of one second showed 1,365 where the capacity is 600. The ceiling now goes by a rate that is taken over twice the stage's lag.
+The same 74 then had 3.9 s at most, and no dip. That slowed the return after a stall (76% of the plan in the 14th second), so a plan that has been met still goes by the peak.
+
+On 500 machines the plan's rate was reached in the third second. In one run of two the cold audit then lagged 12 s, and the load was held near zero for 3 s.
 
 ## Readers
 

@@ -16,6 +16,7 @@ import java.util.List;
 final class StageWatch {
   private static final double TARGET_SECONDS = 1.5;
   private static final Duration PEAK_SPAN = Duration.ofSeconds(1);
+  private static final double LONGEST_SPAN_SECONDS = 4;
   private static final double PEAK_MEMORY_SECONDS = 30;
 
   /** A copy that has been silent for this long is taken to be down. */
@@ -31,6 +32,7 @@ final class StageWatch {
   private static final double LEAST_SHARE = 0.56;
 
   private static final double LEAST_OF_PEAK = 0.7;
+  private static final double LEAST_OF_SUSTAINED = 0.8;
 
   /** The seconds of excused lag to work off in each second. */
   private static final double CATCHING_UP = 0.2;
@@ -64,6 +66,14 @@ final class StageWatch {
   private final CommitCurve delivered = new CommitCurve(Duration.ofMinutes(1));
   private double peak;
   private double uncutPeak;
+
+  /**
+   * The same over a longer time. Windows that were worked on side by side end together, so in one
+   * second a stage that lags can seem to get through twice what it can.
+   */
+  private double sustained;
+
+  private double lagOfLate;
 
   /** The longest wait of late, and as much of it as less load did not shorten. */
   private double longest;
@@ -103,6 +113,8 @@ final class StageWatch {
     // Only a stage with a queue shows that it can no longer do what it did.
     double memory = allowed < Double.POSITIVE_INFINITY ? MEMORY_SECONDS : PEAK_MEMORY_SECONDS;
     peak *= Math.exp(-seconds(now - seenAt) / memory);
+    sustained *= Math.exp(-seconds(now - seenAt) / Math.max(memory, 2 * MEMORY_SECONDS));
+    lagOfLate *= Math.exp(-seconds(now - seenAt) / MEMORY_SECONDS);
     longest *= Math.exp(-seconds(now - seenAt) / WAIT_MEMORY_SECONDS);
     uncutPeak *= Math.exp(-seconds(now - seenAt) / PEAK_MEMORY_SECONDS);
     cold = Math.max(0, cold - (peak > 0 ? CATCHING_UP * seconds(now - seenAt) : 0));
@@ -141,6 +153,7 @@ final class StageWatch {
   void acceptWait() {
     learned = LEEWAY * longest;
     peak = Math.max(peak, uncutPeak);
+    sustained = Math.max(sustained, uncutPeak);
     allowed = Double.POSITIVE_INFINITY;
   }
 
@@ -159,9 +172,13 @@ final class StageWatch {
     return isStalled() && backlogSeconds() > SETTLING * TARGET_SECONDS;
   }
 
-  /** The most transfers a second that it has got through of late; infinite if its copy is down. */
-  double proven() {
-    return isDown() ? Double.POSITIVE_INFINITY : peak;
+  /**
+   * The most transfers a second that it has got through of late; infinite if its copy is down.
+   *
+   * @param withinReach whether the plan has been met, and so bounds what a burst can mislead to
+   */
+  double proven(boolean withinReach) {
+    return isDown() ? Double.POSITIVE_INFINITY : Math.max(sustained, withinReach ? peak : 0);
   }
 
   /** How long its oldest work has waited for the audit itself. */
@@ -199,14 +216,17 @@ final class StageWatch {
     Step first = steps.get(0);
     double lag = Math.max(0, seconds(now - stage.reachedAt() - delayNanos));
     steps.add(new Step(now, done));
+    lagOfLate = Math.max(lagOfLate, lag);
+    double span = Math.min(LONGEST_SPAN_SECONDS, Math.max(PEAK_SPAN.toSeconds(), 2 * lagOfLate));
+    sustained = Math.max(sustained, delivered.perSecond(Duration.ofNanos((long) (span * 1e9))));
     excused = Math.min(excused, lag);
     fixed = Math.min(fixed, lag);
     longest = Math.max(longest, lag - fixed);
     learned = Math.min(learned, LEEWAY * longest);
     double wait = queueIn(lag);
     // Work that has been begun is not counted, so a queue that has just formed looks too slow.
-    double perSecond =
-        Math.max(LEAST_OF_PEAK * peak, (done - first.transfers) / seconds(now - first.at));
+    double least = Math.max(LEAST_OF_PEAK * peak, LEAST_OF_SUSTAINED * sustained);
+    double perSecond = Math.max(least, (done - first.transfers) / seconds(now - first.at));
     if (wait < TARGET_SECONDS / 2 || !(perSecond > 0)) {
       allowed = Double.POSITIVE_INFINITY;
       return;

@@ -146,7 +146,7 @@ final class Throttle {
     for (Stage stage : stages) {
       lagMillis.put(stage.name(), Duration.ofNanos(stage.lagNanos()).toMillis());
       if (stage.snapshots()) {
-        snapshots.see(stage, millis(Pace.Setter.PLAN) > REACHED_MILLIS, now);
+        snapshots.see(stage, isWithinReach(), now);
         continue;
       }
       StageWatch watch =
@@ -292,7 +292,14 @@ final class Throttle {
   }
 
   private double proven() {
-    return watches.values().stream().mapToDouble(StageWatch::proven).min().orElse(0);
+    return watches.values().stream()
+        .mapToDouble(watch -> watch.proven(isWithinReach()))
+        .min()
+        .orElse(0);
+  }
+
+  private boolean isWithinReach() {
+    return millis(Pace.Setter.PLAN) > REACHED_MILLIS;
   }
 
   private double wanted() {

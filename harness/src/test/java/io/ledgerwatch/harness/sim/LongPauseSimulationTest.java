@@ -94,11 +94,78 @@ class LongPauseSimulationTest {
   @Test
   void aHarnessThatStandsStillTooBrieflyToLoseItsLeaderCarriesNoLoadMeanwhile() {
     Schedules.requireAllHold(3, seed -> new Frozen(seed, 3000, 3000));
+    Schedules.requireAllHold(3, seed -> new Frozen(seed, 1300, 1300));
   }
 
   @Test
   void aLeaderThatStandsStillAloneTakesItsOwnDeafnessForNoPause() {
     Schedules.requireAllHold(4, SleepingLeader::new);
+  }
+
+  @Test
+  void aStoreThatCommitsOnlyNowAndThenDoesNotKeepTheRunGoingForEver() {
+    Schedules.requireAllHold(1, Dripping::new);
+  }
+
+  /** One round commits every 6 s, where the plan allows a pause of 8 s. */
+  private static final class Dripping extends RunSchedule {
+    private long openAt;
+
+    Dripping(long seed) {
+      super(seed, false, drawn -> Specs.lasting(drawn, Duration.ofSeconds(7)));
+      troubled = false;
+    }
+
+    @Override
+    Duration maxPause(RunSpec drawn) {
+      return Duration.ofSeconds(8);
+    }
+
+    @Override
+    void plan() {}
+
+    @Override
+    Store connect(SimNode node) {
+      return new ForwardingStore(super.connect(node)) {
+        @Override
+        public CompletableFuture<Commits> commit(Transactions batch) {
+          if (!spec.workerNodes().contains(node.self()) || !movesMoney(batch)) {
+            return super.commit(batch);
+          }
+          if (world.nowNanos() < openAt) {
+            return refuse(batch, node);
+          }
+          long before = cluster.transfers();
+          return super.commit(batch)
+              .whenComplete(
+                  (answers, failure) -> {
+                    if (cluster.transfers() > before) {
+                      openAt = world.nowNanos() + 6000 * World.MILLISECOND;
+                    }
+                  });
+        }
+      };
+    }
+
+    @Override
+    void judge(RunState report) {
+      require(
+          report.ending().reasons().stream().anyMatch(one -> one.text().contains("nearly all")),
+          Invariant.SETTLES,
+          "another ending",
+          report);
+    }
+  }
+
+  private static boolean movesMoney(Transactions batch) {
+    return IntStream.range(0, batch.keys().size())
+        .anyMatch(i -> Keys.table(batch.keys().get(i)) == Keys.ACCOUNTS);
+  }
+
+  private static CompletableFuture<Commits> refuse(Transactions batch, SimNode node) {
+    Commits refused = new Commits(batch.size());
+    IntStream.range(0, batch.size()).forEach(i -> refused.set(i, Commits.Status.REFUSED, 0));
+    return CompletableFuture.supplyAsync(() -> refused, node);
   }
 
   /** For longer than the plan allows a pause, while the workers run on. */
@@ -183,9 +250,7 @@ class LongPauseSimulationTest {
       return new ForwardingStore(store) {
         @Override
         public CompletableFuture<Commits> commit(Transactions batch) {
-          boolean transfers =
-              IntStream.range(0, batch.keys().size())
-                  .anyMatch(i -> Keys.table(batch.keys().get(i)) == Keys.ACCOUNTS);
+          boolean transfers = movesMoney(batch);
           boolean fences = !transfers && Keys.table(batch.keys().get(0)) == Keys.RECEIPTS;
           if (!locked || over.isDone() || !(transfers || (fences && !midway.isDone()))) {
             return store
@@ -198,9 +263,7 @@ class LongPauseSimulationTest {
             world.mark("late word");
             return over.thenComposeAsync(done -> store.commit(batch), node);
           }
-          Commits refused = new Commits(batch.size());
-          IntStream.range(0, batch.size()).forEach(i -> refused.set(i, Commits.Status.REFUSED, 0));
-          return CompletableFuture.supplyAsync(() -> refused, node);
+          return refuse(batch, node);
         }
 
         @Override
@@ -415,9 +478,7 @@ class LongPauseSimulationTest {
                 ? super.commit(batch)
                 : CompletableFuture.supplyAsync(() -> new Commits(batch.size()), node);
           }
-          Commits refused = new Commits(batch.size());
-          IntStream.range(0, batch.size()).forEach(i -> refused.set(i, Commits.Status.REFUSED, 0));
-          return CompletableFuture.supplyAsync(() -> refused, node);
+          return refuse(batch, node);
         }
       };
     }

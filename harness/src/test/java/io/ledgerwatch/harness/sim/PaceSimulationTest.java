@@ -14,6 +14,16 @@ class PaceSimulationTest {
   }
 
   @Test
+  void anOverloadIsNotForgottenAndABurstOfAnswersIsNoCapacity() {
+    Schedules.requireStillHold(OverloadSchedule::new, 50, 313, 351);
+  }
+
+  @Test
+  void aDelayedAuditNamesABugBehindAllThatThePlanCommitsMeanwhile() {
+    Schedules.requireAllHold(1, LateAuditSchedule::new);
+  }
+
+  @Test
   void waitsThatDoNotShrinkWithTheRateDoNotLowerIt() {
     assertThat(Schedules.requireAllHold(6, FixedWaitSchedule::new))
         .containsKeys(
