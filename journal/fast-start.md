@@ -47,4 +47,7 @@ On 500 machines the plan's rate was reached in the third second. In one run of t
 ## Readers
 
 A reader that fell behind took thin slices after three slow steps, and left commits out after 2 s, at any load. Now it says so in its count, the leader cuts the load by 30% twice, and the reader waits 8 s for that.
+On four cores at `"max"`, one run each: before, 28,200 a second, commits left out on three copies, and up to 1.8 s unread; after, 29,300, none left out, and 0.7 s. Both still took slices.
+That run was held at half its rate for 13 s by readers that were only cold, so a reader now speaks up after a second, and late word at the least share counts whether or not it comes in a row.
+
 Cutting without a limit was rejected: a slow feed looks the same, and a sound run would end as `too-little-load`. So a cut that does not help is given back for two minutes, and readers get only half of the load that a pass does not need.

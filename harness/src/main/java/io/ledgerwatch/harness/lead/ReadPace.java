@@ -15,10 +15,10 @@ final class ReadPace {
   private static final Duration PERIOD = Duration.ofSeconds(2);
 
   private static final double CUT = 0.7;
-  private static final double RISE = 1.05;
+  private static final double RISE = 1.1;
 
-  /** After two cuts, so many periods in a row with a reader behind show that they were in vain. */
-  private static final int MOST_PERIODS = 4;
+  /** The first word at the least share may be of the time before. */
+  private static final int MOST_IN_VAIN = 2;
 
   private static final double LEAST_SHARE = CUT * CUT;
   private static final Duration GIVEN_BACK = Duration.ofMinutes(2);
@@ -27,7 +27,7 @@ final class ReadPace {
   private boolean looked;
   private long nextAt;
   private long seen = Long.MAX_VALUE;
-  private int periodsBehind;
+  private int inVain;
   private double uncut;
   private double allowed = UNLIMITED;
 
@@ -50,20 +50,23 @@ final class ReadPace {
     }
     looked = true;
     nextAt = now + PERIOD.toNanos();
-    periodsBehind = lateSteps > seen && maySpare ? periodsBehind + 1 : 0;
+    boolean behind = lateSteps > seen;
     seen = lateSteps;
     double load = commits.perSecond(PERIOD);
     if (!maySpare || load == 0) {
       allowed = UNLIMITED;
-    } else if (periodsBehind == 0) {
+    } else if (!behind) {
+      inVain = allowed > RISE * LEAST_SHARE * uncut ? 0 : inVain;
       allowed = allowed * RISE < uncut ? allowed * RISE : UNLIMITED;
-    } else if (periodsBehind < MOST_PERIODS) {
-      uncut = allowed == UNLIMITED ? load : uncut;
-      allowed = Math.max(LEAST_SHARE * uncut, CUT * Math.min(allowed, uncut));
+    } else if (allowed == UNLIMITED) {
+      uncut = load;
+      inVain = 0;
+      allowed = CUT * load;
+    } else if (allowed > RISE * LEAST_SHARE * uncut || ++inVain < MOST_IN_VAIN) {
+      allowed = Math.max(LEAST_SHARE * uncut, CUT * allowed);
     } else {
       allowed = UNLIMITED;
       nextAt = now + GIVEN_BACK.toNanos();
-      periodsBehind = 0;
       seen = Long.MAX_VALUE;
     }
   }

@@ -217,7 +217,7 @@ final class StageWatch {
     double lag = Math.max(0, seconds(now - stage.reachedAt() - delayNanos));
     steps.add(new Step(now, done));
     lagOfLate = Math.max(lagOfLate, lag);
-    double span = Math.min(LONGEST_SPAN_SECONDS, Math.max(PEAK_SPAN.toSeconds(), 2 * lagOfLate));
+    double span = Math.min(LONGEST_SPAN_SECONDS, Math.max(1, 2 * lagOfLate));
     sustained = Math.max(sustained, delivered.perSecond(Duration.ofNanos((long) (span * 1e9))));
     excused = Math.min(excused, lag);
     fixed = Math.min(fixed, lag);

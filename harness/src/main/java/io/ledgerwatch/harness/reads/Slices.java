@@ -68,9 +68,9 @@ final class Slices {
     return nanoTime.getAsLong() - restsUntil < 0 ? MOST : (int) Math.min(wanted * wanted, MOST);
   }
 
-  /** Whether its steps are slow, and less load might quicken them. */
+  /** Whether its steps keep being slow, and less load might quicken them. */
   boolean isBehind() {
-    return slowSteps >= SLOW_STEPS;
+    return slowSteps >= SLOW_STEPS && nanoTime.getAsLong() - keptUpAt > MEASURED_NANOS;
   }
 
   /** Where a list of changes is cut. A copy that catches up lists more than is worth reading. */
@@ -110,7 +110,7 @@ final class Slices {
     slowSteps = slow ? slowSteps + 1 : 0;
     keptUpAt = slow ? keptUpAt : now;
     boolean again = restNanos > 0 && now - restsUntil < LONGEST_REST_NANOS / 4;
-    if (isBehind() && count < MOST && (again || now - keptUpAt > PATIENCE_NANOS)) {
+    if (slowSteps >= SLOW_STEPS && count < MOST && (again || now - keptUpAt > PATIENCE_NANOS)) {
       restNanos =
           Math.max(FIRST_REST_NANOS, again ? Math.min(2 * restNanos, LONGEST_REST_NANOS) : 0);
       restsUntil = now + restNanos;
