@@ -18,6 +18,7 @@ import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.sim.store.Cluster;
 import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.Outcast;
+import io.ledgerwatch.testing.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -50,7 +51,16 @@ class LargeBankSimulationTest {
 
   @Test
   void damageIsNamedThoughNoAuditorOrCopyHasTheRowAsItWas() {
-    assertThat(Schedules.requireAllHold(4, Forgotten::new)).containsEntry("named", 4);
+    assertThat(Schedules.requireAllHold(4, seed -> new Forgotten(seed, LAST)))
+        .containsEntry("named", 4);
+  }
+
+  @Test
+  @KnownIssue(
+      value = "a sound snapshot's tally gives back only one row",
+      failsWith = "RIGHT_FINDING: accounts")
+  void andSoAreTwoSuchRows() {
+    Schedules.requireAllHold(2, seed -> new Forgotten(seed, LAST - 1, LAST));
   }
 
   @Test
@@ -222,10 +232,13 @@ class LargeBankSimulationTest {
     }
   }
 
-  /** Every reader restarts just as one balance changes on every copy. */
+  /** Every reader restarts just as some balances change on every copy. */
   private static final class Forgotten extends Calm {
-    Forgotten(long seed) {
+    private final List<Long> accounts;
+
+    Forgotten(long seed, Long... accounts) {
       super(seed);
+      this.accounts = List.of(accounts);
     }
 
     @Override
@@ -234,7 +247,9 @@ class LargeBankSimulationTest {
           5000,
           6000,
           () -> {
-            Cluster.COPIES.forEach(copy -> Outcast.move(cluster.copy(copy), LAST, 7));
+            for (long account : accounts) {
+              Cluster.COPIES.forEach(copy -> Outcast.move(cluster.copy(copy), account, 7));
+            }
             spec.auditors().stream()
                 .filter(node -> !leader().equals(Optional.of(node)))
                 .toList()
@@ -249,10 +264,11 @@ class LargeBankSimulationTest {
               .flatMap(finding -> finding.accounts().stream())
               .map(Finding.Account::account)
               .distinct()
+              .sorted()
               .toList()
-              .equals(List.of(LAST)),
+              .equals(accounts),
           Broken.Invariant.RIGHT_FINDING,
-          "account " + LAST,
+          "accounts " + accounts,
           report);
       world.mark("named");
     }
