@@ -39,4 +39,6 @@ One run each, on 15.18, at 200 transfers a second.
 | a cut-over that loses 2 s | none counted as lost | 400 lost, and the first named; also with `wal_level = replica` |
 | a sound swap; a sound cut-over to lower LSNs | inconclusive | inconclusive, with the true cause, and the later transfers are verified |
 
+**Still open.** On Galera the binlog goes on through a swap, and the rows that went back are found one by one. They made two entries in 2 of 2 runs (`TableSwapSimulationTest`).
+
 Tests: `NoMoreHistorySimulationTest`, `UpkeepTest.aHistoryThatIsGoneForGoodIsFollowedByANewOne` and `versionsGoOnRisingInAnotherCluster`.
