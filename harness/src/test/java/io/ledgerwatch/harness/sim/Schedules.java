@@ -69,7 +69,7 @@ final class Schedules {
     return where(schedules, one -> one.modes.isEmpty());
   }
 
-  private static LongFunction<Schedule> where(
+  static LongFunction<Schedule> where(
       LongFunction<RunSchedule> schedules, Predicate<RunSchedule> fits) {
     return seed ->
         LongStream.range(1000 * seed, 1000 * (seed + 1))

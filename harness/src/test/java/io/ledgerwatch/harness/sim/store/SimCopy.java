@@ -193,7 +193,7 @@ public final class SimCopy {
   }
 
   /** The last of the members' versions that it has applied. */
-  long version() {
+  public long version() {
     catchUp();
     return positions.lastKey();
   }
