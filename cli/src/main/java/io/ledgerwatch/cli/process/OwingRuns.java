@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -174,6 +175,7 @@ public final class OwingRuns {
         FileUtils.deleteQuietly(note.standIn().root().toFile());
       } else if (!before.equals(Optional.of(after))) {
         Files.createDirectories(note.standIn().state());
+        Files.setPosixFilePermissions(dir(), PosixFilePermissions.fromString("rwx------"));
         RunFolder.replaceDurably(file, Json.MAPPER.writeValueAsString(after));
       }
     } catch (IOException | UncheckedIOException e) {

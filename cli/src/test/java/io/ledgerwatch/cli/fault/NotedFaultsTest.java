@@ -7,7 +7,9 @@ import io.ledgerwatch.cli.plan.PlanFile;
 import io.ledgerwatch.cli.process.OwingRuns;
 import io.ledgerwatch.wire.Json;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +33,8 @@ class NotedFaultsTest {
     for (String command : List.of("restart", "heal", "resume", "resume")) {
       note.owe(new OwingRuns.Undo("member-1", command, List.of("a:1"), Map.of("LOG", log + "")));
     }
+    assertThat(Files.getPosixFilePermissions(note.standIn().root().getParent()))
+        .isEqualTo(PosixFilePermissions.fromString("rwx------"));
     note.paid("member-1", "heal");
     OwingRuns.Note left = note.reread().orElseThrow();
     assertThat(NotedFaults.end(left, Map.of(), said::add)).isTrue();
