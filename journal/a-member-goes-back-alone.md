@@ -24,6 +24,7 @@ Doing that at once would have renamed every skipped commit on etcd, which the wi
 
 - A version was taken to say that the member had shown a transfer. Versions are used again after a restore. The simulation blamed the one copy that had kept the old history, and a real run blamed the sound members
   for transfers that the restored one had numbered low. Now the transfer must be verified, or the member's own heartbeat must have gone back.
+- Only what came after the first lost transfer was taken for its effect. The member also gives out the versions of the heartbeats just before it, and one real run blamed the others for a misplaced commit there.
 - The balances were read again at every look. Each reading counted as headway, so the close never ended. They are read twice at most.
 - The close waited 60 s for the count of the whole store, which a member on a heartbeat of its own keeps open. It ends once a minority's loss is counted.
 

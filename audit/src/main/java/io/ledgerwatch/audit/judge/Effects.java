@@ -15,6 +15,7 @@ final class Effects {
       return ofASplit(cause, effect);
     }
     return ofGoingBack(cause, effect)
+        || ofALapse(cause, effect)
         || (cause.is(Kind.LOST_HISTORY)
             ? ofALoss(cause, effect)
             : inAGap(setting, cause, effect)
@@ -50,6 +51,18 @@ final class Effects {
         && (effect.is(Kind.WRONG_READ)
             || effect.exhibit() instanceof Exhibit.Disputed
             || (!effect.isWrongInItself() && reaches(cause, effect)));
+  }
+
+  /**
+   * The copies had agreed up to there. The member has since used those versions again, in its
+   * history and its replies, beginning with those of the markers before its first lost transfer.
+   */
+  private static boolean ofALapse(Event cause, Event effect) {
+    return cause.exhibit() instanceof Exhibit.Lapse lapse
+        && effect.comparesCopies()
+        && !effect.is(Kind.LOST_HISTORY)
+        && !effect.is(Kind.DAMAGED_ROW)
+        && effect.anomaly().badAt() <= lapse.shownThrough();
   }
 
   /** The store may have gone back between two answers, or between one copy's and the others'. */

@@ -6,7 +6,9 @@ import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Outcome;
+import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.TransferId;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -89,6 +91,28 @@ class LapseRuleTest {
   @Test
   void theOthersHaveNotLostWhatItAloneAcknowledgedThen() {
     assertThat(findings(loss(53, "c"), lapse(51, 60, KEPT, true)))
+        .extracting(Finding::id)
+        .containsExactly("lost-history-51-c");
+  }
+
+  /** A heartbeat had version 50, which it then gave to a transfer that the others have at 95. */
+  @Test
+  void norHaveTheyMisplacedWhatItAcknowledgedAtAnEarlierVersion() {
+    Transfer told = new Transfer(2, 0, 7, 8, 5, Outcome.COMMITTED, 50, false);
+    Exhibit.Change slot = new Exhibit.Change(95, Streams.slotKey(2, 0, 64), null, "0 7 8 5");
+    List<Exhibit.Shown> shown =
+        Stream.of("a", "b")
+            .map(
+                copy ->
+                    new Exhibit.Shown(
+                        copy, true, 99, List.of(new Exhibit.Write(95, 95, slot)), List.of()))
+            .toList();
+    Exhibit misplaced = new Exhibit.Placement(TransferId.of(told), told, shown);
+
+    assertThat(findings(misplaced))
+        .extracting(Finding::id)
+        .containsExactly("misplaced-commit-50-a-b");
+    assertThat(findings(misplaced, lapse(51, 60, KEPT, true)))
         .extracting(Finding::id)
         .containsExactly("lost-history-51-c");
   }
