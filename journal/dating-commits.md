@@ -44,4 +44,5 @@ of the last 15 s: under 600 bytes through a simulated night with a pause every 1
 ## What is left
 
 A run whose every gap is a pause would never reach its duration, so it ends as inconclusive after ten times that and `max_pause`.
-Up to 5 s of a stall are counted as load before it is known to be a pause. They are made up afterwards, unless the load ends first.
+Up to 5 s of a stall are counted as load before it is known to be a pause. They are made up afterwards, or taken off at the end.
+After every host of a fleet was down, the faults go by a clock that lacks that time, and so do their times in the report.

@@ -50,4 +50,6 @@ A reader that fell behind took thin slices after three slow steps, and left comm
 On four cores at `"max"`, one run each: before, 28,200 a second, commits left out on three copies, and up to 1.8 s unread; after, 29,300, none left out, and 0.7 s. Both still took slices.
 That run was held at half its rate for 13 s by readers that were only cold, so a reader now speaks up after a second, and late word at the least share counts whether or not it comes in a row.
 
+On 32 cores one run of three at `"max"` then had a sixth of the usual rate, held by this stage. The likely cause is a cut from the load of the first seconds, so none is made while the load still rises.
+
 Cutting without a limit was rejected: a slow feed looks the same, and a sound run would end as `too-little-load`. So a cut that does not help is given back for two minutes, and readers get only half of the load that a pass does not need.

@@ -58,7 +58,9 @@ public record LeaderView(
         facts.phase(),
         loadStartedAt,
         facts.clock().elapsedMillis(),
-        facts.clock().loadMillis(),
+        facts.phase() == RunState.Phase.ENDED
+            ? facts.clock().finalLoadMillis()
+            : facts.clock().loadMillis(),
         counts,
         unanswered,
         unbroken,

@@ -82,6 +82,19 @@ public record RunClock(
     return !pauses.isEmpty() && pauses.get(pauses.size() - 1).ongoing();
   }
 
+  /** The load of a run that is over. If it ended in a pause, that pause's start was not made up. */
+  long finalLoadMillis() {
+    if (recent == null || pauses.isEmpty()) {
+      return loadMillis;
+    }
+    Pause last = pauses.get(pauses.size() - 1);
+    long end = last.atMillis() + last.millis();
+    long paused = recent.pausedMillis() + pauses.stream().mapToLong(Pause::millis).sum();
+    Effort effort = recent.effort();
+    boolean lasted = effort.commits().end() < end && effort.end() <= end;
+    return lasted ? Math.min(loadMillis, end - paused) : loadMillis;
+  }
+
   /** What workers have done, with more of their word. */
   public Unsettled told(Effort more) {
     return (recent == null

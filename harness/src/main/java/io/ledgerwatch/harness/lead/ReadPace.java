@@ -20,6 +20,9 @@ final class ReadPace {
   /** The first word at the least share may be of the time before. */
   private static final int MOST_IN_VAIN = 2;
 
+  /** A cut from a load that still rises by this much would hold the run at a share of its start. */
+  private static final double RISING = 1.25;
+
   private static final double LEAST_SHARE = CUT * CUT;
   private static final Duration GIVEN_BACK = Duration.ofMinutes(2);
 
@@ -28,6 +31,7 @@ final class ReadPace {
   private long nextAt;
   private long seen = Long.MAX_VALUE;
   private int inVain;
+  private double loadBefore;
   private double uncut;
   private double allowed = UNLIMITED;
 
@@ -53,7 +57,9 @@ final class ReadPace {
     boolean behind = lateSteps > seen;
     seen = lateSteps;
     double load = commits.perSecond(PERIOD);
-    if (!maySpare || load == 0) {
+    boolean steady = load < RISING * loadBefore;
+    loadBefore = load;
+    if (!maySpare || load == 0 || (allowed == UNLIMITED && !steady)) {
       allowed = UNLIMITED;
     } else if (!behind) {
       inVain = allowed > RISE * LEAST_SHARE * uncut ? 0 : inVain;

@@ -42,6 +42,14 @@ class ReadPaceTest {
   }
 
   @Test
+  void readersThatAreColdDoNotHoldTheRunAtItsFirstRate() {
+    run(4, 0, true);
+    run(6, STORE_RATE, true);
+
+    assertThat(run(5, STORE_RATE, true)).isGreaterThan(0.99 * STORE_RATE);
+  }
+
+  @Test
   void noLoadIsCutThatThePassNeeds() {
     run(20, STORE_RATE, true);
 

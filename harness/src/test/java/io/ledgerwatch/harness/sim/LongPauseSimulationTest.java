@@ -302,6 +302,11 @@ class LongPauseSimulationTest {
           Invariant.PASS_EARNED,
           "it was not one pause: " + report.pauses(),
           report);
+      require(
+          report.loadMillis() <= report.pauses().get(0).atMillis() + 1000,
+          Invariant.PASS_EARNED,
+          "its start was counted as load",
+          report);
     }
   }
 
