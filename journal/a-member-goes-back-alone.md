@@ -29,6 +29,8 @@ Doing that at once would have renamed every skipped commit on etcd, which the wi
 - The close waited 60 s for the count of the whole store, which a member on a heartbeat of its own keeps open. It ends once a minority's loss is counted.
 
 **Not covered.** A member that goes back and then takes no write cannot be told from one that is about to catch up. The run waits for it, and is inconclusive.
+Two of 80 fresh simulated seeds are still open. In one, a marker that the restored member acknowledged was reported as missing on every copy. In the other, with positions of its own,
+no row history and a new leader, the run was inconclusive. `-Dsim.first=1000 -Dsim.count=40` had them.
 
 **Cost.** One read of a row on each member every 0.7 s while some copy's history stands still. Slots are read only if a heartbeat has gone back.
 
