@@ -24,6 +24,6 @@ Three harms had one cause: only the run's folder said what the run held.
 
 - In the moment before they are stopped, nodes can make `data` or `state` again. The next run on that path is then refused, and never reads those files.
 - A run in another container that shares the folder's disk sees none of the first run's processes. The first then notices the new id within 200 ms, and may write a file of state before that.
-- A store that does not answer `clean`'s read of the mark is taken to have none, since that is also how a store with no tables answers. `clean` then has only the note and the heartbeats to go by.
+- A store that does not answer `clean`'s read of the mark is taken to have none, since that is also how a store with no tables answers. `clean` then has only the note and the heartbeats to go by. `UnreadMarkTest` is expected to fail.
 
 Tests: `LeftoversIT`, `AbandonedTest`, `NotedFaultsTest`.

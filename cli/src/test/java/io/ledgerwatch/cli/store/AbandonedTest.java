@@ -36,7 +36,7 @@ class AbandonedTest {
     slot = Files.createFile(dir.resolve("slot"));
     plan =
         "store = {kind = 'slotted', endpoints = ['a'], options.slot = '%s', jars = ['%s', '%s']}"
-            .formatted(slot, dir.resolve("gone.jar"), jar());
+            .formatted(slot, dir.resolve("gone.jar"), jar(dir, Slotted.class));
   }
 
   @Test
@@ -67,15 +67,15 @@ class AbandonedTest {
     assertThat(builder.start().inputReader().lines()).isEmpty();
   }
 
-  private Path jar() throws IOException {
-    Path jar = dir.resolve("slotted.jar");
-    String entry = Slotted.class.getName().replace('.', '/') + ".class";
+  static Path jar(Path dir, Class<? extends StoreAdapter> adapter) throws IOException {
+    Path jar = dir.resolve("adapter.jar");
+    String entry = adapter.getName().replace('.', '/') + ".class";
     try (ZipOutputStream zip = new ZipOutputStream(Files.newOutputStream(jar));
-        InputStream code = Slotted.class.getResourceAsStream("/" + entry)) {
+        InputStream code = adapter.getResourceAsStream("/" + entry)) {
       zip.putNextEntry(new ZipEntry(entry));
       code.transferTo(zip);
       zip.putNextEntry(new ZipEntry("META-INF/services/" + StoreAdapter.class.getName()));
-      zip.write(Slotted.class.getName().getBytes(StandardCharsets.UTF_8));
+      zip.write(adapter.getName().getBytes(StandardCharsets.UTF_8));
     }
     return jar;
   }
