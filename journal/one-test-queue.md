@@ -21,7 +21,7 @@ On 32 cores of a Xeon whose host took 0 to 25% of the time, from a fresh clone w
 
 | | |
 |---|---|
-| wall time, twelve lanes | 16 min 25 s |
+| wall time, twelve lanes | 16 min 25 s; four tests failed |
 | CPU time of the processes that were waited for | 416 minutes |
 | the build | 20 s |
 | the five overloads, on six cores each | 44 s |
@@ -53,4 +53,5 @@ own cores. No other test, seed or trial was changed for the queue. A test that w
 - A test of an open bug counted any failed assertion as that bug. With no transfer committing at all, 9 of 11 simulated ones stayed green. `@KnownIssue` requires the message.
 - A mutant that timed out counted as killed. It now survives, and the time limit is 30 s so that a busy machine does not cause one.
 - The judge's rules and the join had 537 surviving mutants of 900, and `Checks` had no unit test: only the simulation tested them. With a test for each rule, 11 survive, and each of those gives the same answers.
+- A model checker who had not written the queue found all 1,535 test methods in it, and four ways to a wrong green: an exit in mid-test, a private test, a parameterised known issue, and a mistyped pattern. All now fail.
 - One "starved" test was [a bug of the product](budget-passed-in-one-reply.md).

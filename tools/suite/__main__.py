@@ -93,7 +93,7 @@ def main() -> int:
     chosen = chosen_jobs(options)
     if not chosen:
         print("No test was chosen.")
-        return 0 if options.changed else 2
+        return 0 if options.changed and not options.pattern else 2
     parent = Path(tempfile.mkdtemp(prefix="lw"))
     parent.chmod(0o755)
     print(f"{clock()}  built; {len(chosen)} jobs on {options.lanes} lanes, in {parent}")
@@ -116,4 +116,7 @@ def main() -> int:
     return 0
 
 
-sys.exit(main())
+try:
+    sys.exit(main())
+except KeyboardInterrupt:
+    sys.exit("interrupted")

@@ -10,6 +10,8 @@ from .schedule import lanes_of
 
 LONGEST_SECONDS = 100
 LANE_SECONDS = 80
+# What the names of a module's whole runs have, where that is not the module's name.
+STORES = {"mariadb": "maria|galera", "mongodb": "mongo", "postgresql": "postgres|subscriber"}
 
 
 def files_since(revision: str) -> list[Path]:
@@ -41,7 +43,7 @@ def distance(job: Job, file: Path) -> int | None:
     if file.is_relative_to(module / "src/test"):
         return None
     if "IT" in job.name:
-        return 2 if module.name[:5] in job.name.lower().removeprefix("cli.") else 4
+        return 2 if re.search(STORES.get(module.name, module.name), job.name, re.I) else 4
     return 2 if f"{module}/target/" in class_path(job.module) else None
 
 

@@ -101,7 +101,9 @@ def outcomes(job: Job, folder: Path, status: int) -> list[Outcome]:
     if job.command:
         return [ended]
     lines = (folder / "results.txt").read_text().splitlines()
-    heard = [Outcome(*line.split("\t", 2)) for line in lines]
+    heard = [Outcome(*line.split("\t", 2)) for line in lines if line != "end"]
+    if "end" not in lines:
+        heard.append(Outcome("failed", job.name, "its JVM ended before its tests had"))
     silent = [
         Outcome("failed", test, "it did not run")
         for test in job.tests

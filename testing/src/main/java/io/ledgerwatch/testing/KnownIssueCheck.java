@@ -21,6 +21,15 @@ final class KnownIssueCheck implements InvocationInterceptor {
     check(issue.value(), issue.failsWith(), test::proceed);
   }
 
+  @Override
+  public void interceptTestTemplateMethod(
+      Invocation<@Nullable Void> test,
+      ReflectiveInvocationContext<Method> call,
+      ExtensionContext context)
+      throws Throwable {
+    interceptTestMethod(test, call, context);
+  }
+
   static void check(String bug, String failsWith, Executable test) throws Throwable {
     try {
       test.execute();

@@ -14,7 +14,8 @@ import org.junit.platform.launcher.core.LauncherFactory;
 
 /**
  * Runs the tests whose unique ids are the lines of one file, and writes a line for each to another:
- * its outcome, its id and the first line of its reason, with tabs between them.
+ * its outcome, its id and the first line of its reason, with tabs between them. The last line is
+ * {@code end}.
  */
 public final class RunTests implements TestExecutionListener {
   private final PrintWriter results;
@@ -34,6 +35,7 @@ public final class RunTests implements TestExecutionListener {
                           .toList())
                   .build(),
               new RunTests(results));
+      results.println("end");
     }
     // A thread that a test has left behind must not hold up the suite.
     System.exit(0);
