@@ -26,6 +26,13 @@ figures are of that code. [The manual](../README.md#manual) describes today's pr
 | [Bank workloads and bisection](bank-workloads-and-bisection.md) | Tally every commit; bisecting on the sum blames the wrong one. | The search by version is **replaced** by [one audit](one-audit.md), and point reads by [kinds of copy](kinds-of-copy.md). |
 | [Blame](blame.md) | One judge over all copies' rows at one version, with the log. | **Replaced** by [one audit](one-audit.md#blame). |
 | [The ledger check under partitions](ledger-check-under-partitions.md) | Compare tallies of the log, and set aside the windows that cannot clear. | **Replaced** by the join of [one audit](one-audit.md#the-ledger-check). |
+| [Only a known start](only-a-known-start.md) | A commit is named only where its place is known; otherwise a finding has bounds. | |
+| [Slots across a gap](slots-across-a-gap.md) | The slots' fingerprint is carried across a gap in every history. | |
+| [One member goes back](a-member-goes-back-alone.md) | A member is held against what it had shown. | |
+| [A history is not the rows](read-before-blaming.md) | A write is called missing only once its row has been read. | |
+| [What a follower can hide](what-a-follower-can-hide.md) | Four cases that no observer can know are stated as not checked. | |
+| [Facts cost what changed](facts-cost-what-changed.md) | Facts travel in slices that are hashed once, and a fault is one record. | |
+| [Large banks](large-banks.md) | The feed's owner lends its changes, so that all auditors scan. | |
 
 ## Workers and the intent log
 
@@ -40,6 +47,8 @@ figures are of that code. [The manual](../README.md#manual) describes today's pr
 | [Rounds and pacing](worker-rounds.md) | Transfers go in rounds, sized to the rate and the bank. | |
 | [Chained transfers](chained-transfers.md) | An account may commit many times for one read. | |
 | [100,000 workers](many-workers.md) | Beyond 2,048, workers share streams. | |
+| [Dating commits](dating-commits.md) | Workers date their commits, and pauses and outages are the gaps. | |
+| [A fast start](fast-start.md) | The first rate follows from the machines, and readers that fall behind lower it. | |
 
 ## Stores and adapters
 
@@ -60,6 +69,9 @@ figures are of that code. [The manual](../README.md#manual) describes today's pr
 | [Keys for throwaway clusters](throwaway-cluster-keys.md) | Each has a random login, and no capability. | |
 | [Secrets in plans and logs](secrets-in-plans-and-logs.md) | Passwords stay where they were given. | |
 | [Galera's binlog](galera-binlog.md) | A position is a GTID, and a crash is a break in a node's history. | |
+| [A history that is gone for good](history-gone-for-good.md) | The adapter begins a new one where it may; otherwise the rows are read as they are. | |
+| [What the binlog's library cannot decode](binlog-undecodable.md) | It is a doubt, unless it is known to be another tenant's. | |
+| [A balancing endpoint](balancing-endpoint.md) | It is refused at the start; later, each connection is asked who it is. | |
 
 ## Faults, the launcher and reports
 
@@ -76,6 +88,8 @@ figures are of that code. [The manual](../README.md#manual) describes today's pr
 | [Hunting](hunting.md) | A campaign draws moves of faults that meet at a bad moment, and a failure is shrunk by running it again. | |
 | [The page of a failure](failure-page.md) | Everything is told from the commit on; workers remember who acknowledged it. | |
 | [The report's timeline](report-timeline.md) | Neighbouring samples merge, and keep their worst readings. | |
+| [Mask before writing](mask-before-writing.md) | Children write to a file with no name, and the launcher copies it masked. | |
+| [Ownership outside the folder](ownership-outside-the-folder.md) | What a run holds and owes is in the user's note, the process table and the store. | |
 
 ## The reference store
 
@@ -101,6 +115,7 @@ figures are of that code. [The manual](../README.md#manual) describes today's pr
 | [Tests that race](tests-that-race.md) | A test ends the load itself, and is tried on slow machines. | |
 | [Rare seeds](rare-seeds.md) | A schedule that fails once in 1,000 is mended at its cause. | |
 | [The promise check](independent-promise-check.md) | The promises are checked from outside, with none of the harness's code. | |
+| [One queue for all tests](one-test-queue.md) | The suite builds once, and gives each job the cores that it needs. | |
 
 ## Measurements
 
@@ -118,6 +133,8 @@ Unless an entry says otherwise, these were made with the audit that [one audit](
 | [Throughput](throughput.md) | What limits the top rate? |
 | [Fleet scaling](fleet-scaling.md) | How does a fleet scale, and where does it stop? |
 | [A night](a-night.md) | Does anything grow over 1.7 billion transfers? |
+| [A thousand machines](thousand-machines.md) | Do the promises hold with a third of a large fleet away? Measured on 500, with the present audit. |
+| [The cost of ending the wrong answers](cost-of-ending-wrong-answers.md) | How much slower than 0.3.0 is the present audit? |
 
 ## Bugs
 
@@ -272,7 +289,7 @@ One entry for each: who found it, how it showed, its cause, the fix and its test
 - [A loss began with a settled transfer, and a later commit was proven first](settled-commit-lost-first.md)
 - [A loss on MongoDB was named seconds too late](settled-loss-named-late.md)
 - [`shrink` said "not reproduced" of plans that it never ran](shrink-of-refused-plans.md)
-- [A borrower's skipped commit can be overwritten before it is looked for](skip-overwritten-on-a-borrower.md)
+- [A borrower's skipped commit could be overwritten before it was looked for](skip-overwritten-on-a-borrower.md)
 - [An etcd member that skipped entries got the sound copies blamed](skipping-member-never-compared.md)
 - [With every auditor on a slow link, the slots were never read](slow-answers-never-awaited.md)
 - [A leader behind a slow link listed pauses that did not happen](slow-leader.md)
@@ -305,3 +322,6 @@ One entry for each: who found it, how it showed, its cause, the fix and its test
 - [A wrong listing stood as a wrong commit](wrong-listing-never-asked-again.md)
 - [A wrong opening snapshot was dropped, and the run passed](wrong-opening-dropped.md)
 - [A follower with borrowed history could hold any wrong receipt](wrong-receipts-on-a-borrower.md)
+- [A sound borrower was blamed for its lender's fault](borrower-blamed-for-its-lender.md)
+- [A storage node that was behind passed its history budget](budget-passed-in-one-reply.md)
+- [What fresh seeds of the loss schedules showed](sweep-of-losses.md)
