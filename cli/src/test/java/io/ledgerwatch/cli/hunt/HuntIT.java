@@ -13,13 +13,16 @@ import io.ledgerwatch.report.Report;
 import io.ledgerwatch.report.view.RunResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class HuntIT {
   @TempDir Path dir;
 
+  /** The bug has only a quarter of a second in which to strike, before a drawn cut. */
   @Test
+  @Tag("own-cores")
   void aCampaignFindsABugAndShrinkDropsTheFaultsThatItDoesNotNeed() throws Exception {
     Files.writeString(
         dir.resolve("plan.toml"),
