@@ -242,9 +242,15 @@ record Event(
             > 1;
   }
 
-  boolean misnumbers(Set<String> diverged) {
-    return (is(Kind.RENUMBERED) || is(Kind.MISPLACED_COMMIT))
-        && !Collections.disjoint(copies, diverged);
+  /**
+   * Its place among the events of one version. A copy that has diverged may first skip a commit,
+   * then accept in its place what the others refused, and by either misnumber what follows.
+   */
+  int turn(Set<String> diverged) {
+    if (Collections.disjoint(copies, diverged)) {
+      return 0;
+    }
+    return is(Kind.RENUMBERED) || is(Kind.MISPLACED_COMMIT) ? 2 : is(Kind.ABORTED_COMMIT) ? 1 : 0;
   }
 
   boolean isOfCommitOf(Event other) {

@@ -46,7 +46,7 @@ public final class Grouping {
         events.stream()
             .sorted(
                 Comparator.comparingLong((Event event) -> event.anomaly().goodThrough())
-                    .thenComparing(event -> event.misnumbers(diverged)))
+                    .thenComparingInt(event -> event.turn(diverged)))
             .collect(
                 Collectors.partitioningBy(
                     event ->
