@@ -25,3 +25,14 @@ The ranges overlap on every store, so the medians show no cost that three runs c
 It was in the round with the longest wait for the host. That rule is meant to cut by half at most, and why it cut deeper was not traced here. No other run named that stage.
 
 On MongoDB the reports now say that the audit set the pace, by the primary's history. Those of 0.3.0 name a member's history as the slowest stage too, but say that the store set it.
+
+## After the readers' rule was mended
+
+The rule had cut a load that was still rising. With that mended (`44c6f59c`), the first command ran eight times on each build, in turn. All passed, and none was paced by the readers.
+
+| verified a second, in thousands | runs | median |
+|---|---|---|
+| 0.3.0 | 490, 641, 659, 683, 566, 536, 481, 628 | 597 |
+| `44c6f59c` | 608, 614, 653, 606, 522, 455, 581, 600 | 603 |
+
+The new build was the slower in six of the eight pairs. It took 2% more CPU, and a run lasted 0.6 s longer. The cores waited up to 81 s for their host, so a cost of a few percent would not show.
