@@ -21,7 +21,7 @@ On 32 cores of a Xeon whose host took 0 to 25% of the time, from a fresh clone w
 
 | | |
 |---|---|
-| wall time, twelve lanes | 16 min 25 s; four tests failed |
+| wall time, twelve lanes | 16 min 25 s, with four failed tests; then 15 min 46 s, with one |
 | CPU time of the processes that were waited for | 416 minutes |
 | the build | 20 s |
 | the five overloads, on six cores each | 44 s |
@@ -55,3 +55,5 @@ own cores. No other test, seed or trial was changed for the queue. A test that w
 - The judge's rules and the join had 537 surviving mutants of 900, and `Checks` had no unit test: only the simulation tested them. With a test for each rule, 11 survive, and each of those gives the same answers.
 - A model checker who had not written the queue found all 1,535 test methods in it, and four ways to a wrong green: an exit in mid-test, a private test, a parameterised known issue, and a mistyped pattern. All now fail.
 - One "starved" test was [a bug of the product](budget-passed-in-one-reply.md).
+- The kept folders explained two rare failures of `EtcdHistoryIT`. A member that skipped entries was reported for the refused transfer that it applied at the skipped version; the skip now comes first.
+  And the test of a power loss synced its members one after another under load, so one kept 20 entries more than the new leader and never served again. The report rightly called it not examined. The test now stops all three while it syncs.

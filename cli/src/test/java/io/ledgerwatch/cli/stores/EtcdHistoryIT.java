@@ -1,6 +1,7 @@
 package io.ledgerwatch.cli.stores;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -11,10 +12,12 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -60,10 +63,7 @@ class EtcdHistoryIT {
     try (Run run =
         gate.run("etcd.toml", 5, "action='power-loss'", "store.settings.unsafe-no-fsync=true")) {
       run.awaitLoad();
-      // As the kernel would in time. A member that has never reached its disk does not serve again.
-      for (int member = 1; member <= 3; member++) {
-        Program.start(dir, "sync", "-f", run.member(member).get("data_dir").asString()).expect(0);
-      }
+      syncAtOneMoment(run);
       try (EtcdWatch before = new EtcdWatch(dir, run.address(1))) {
         gate.open(run, () -> before.transfers().size());
         Loss.expectNamed(
@@ -90,6 +90,20 @@ class EtcdHistoryIT {
             blameFirstMemberAfter(
                 database -> setApplied(database, database, applied(database) + 60)))
         .isIn("missing-commit", "lost-history");
+  }
+
+  /**
+   * As the kernel would in time. A member that has never reached its disk does not serve again, and
+   * nor does one whose disk has commits that most members' disks lack.
+   */
+  private void syncAtOneMoment(Run run) throws Exception {
+    List<JsonNode> members = List.of(run.member(1), run.member(2), run.member(3));
+    String pids = members.stream().map(one -> one.get("pid").asString()).collect(joining(" "));
+    String script = "kill -STOP $0 && sync -f \"$@\"; synced=$?; kill -CONT $0; exit $synced";
+    Stream<String> folders = members.stream().map(one -> one.get("data_dir").asString());
+    Program.start(
+            dir, Stream.concat(Stream.of("sh", "-c", script, pids), folders).toArray(String[]::new))
+        .expect(0);
   }
 
   /** Edits the first member's database, has it answer the clients, and gives the finding's kind. */
