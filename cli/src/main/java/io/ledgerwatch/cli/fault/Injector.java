@@ -92,6 +92,11 @@ public final class Injector implements AutoCloseable {
     operations = new Operations(victims, folder, book, store, listener, commands::nowMillis);
   }
 
+  /** Takes how long every host was down, in all. Faults that fell due then are still to come. */
+  public void postpone(long millis) {
+    schedule.postpone(millis);
+  }
+
   /**
    * Takes up the schedule late. Of the episodes that began before {@code missedMillis}, only those
    * that still last are applied; later ones are left to {@link #advance}.

@@ -24,6 +24,7 @@ final class Schedule {
   private final Topology topology;
   private final int[] begun;
   private final int[] backedUp;
+  private long postponedMillis;
 
   Schedule(long seed, List<Plan.Fault> faults, Topology topology) {
     this.seed = seed;
@@ -31,6 +32,11 @@ final class Schedule {
     this.topology = topology;
     begun = new int[faults.size()];
     backedUp = new int[faults.size()];
+  }
+
+  /** The episodes that have not been given yet come this much later than the plan says. */
+  void postpone(long millis) {
+    postponedMillis = millis;
   }
 
   /**
@@ -59,14 +65,17 @@ final class Schedule {
       Plan.Fault fault = faults.get(index);
       Duration every = fault.every();
       while (given[index] == 0 || (repeats && every != null)) {
-        long at = fault.at().toMillis() + (every == null ? 0 : every.toMillis() * given[index]);
+        long planned =
+            fault.at().toMillis() + (every == null ? 0 : every.toMillis() * given[index]);
+        long at = planned + postponedMillis;
         if (at > through.applyAsLong(fault)) {
           break;
         }
         int number = given[index]++ * faults.size() + index + 1;
         Duration length = fault.length();
         long until = length == null ? Long.MAX_VALUE : at + length.toMillis();
-        long own = mix(mix(mix(seed) + at) + (fault.effect().verb() + fault.target()).hashCode());
+        long own =
+            mix(mix(mix(seed) + planned) + (fault.effect().verb() + fault.target()).hashCode());
         due.add(new Episode(number, index, fault, draw(fault, own), own, at, until));
       }
     }

@@ -39,7 +39,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -85,8 +84,7 @@ final class Watch {
   /** Whether the run that the auditors tell of is known to be this launcher's. */
   private boolean tookPart;
 
-  /** When load first started, on this machine's monotonic clock, which no skew affects. */
-  private @Nullable Long originNanos;
+  private final FaultClock faultClock = new FaultClock(System::nanoTime);
 
   /** With {@code keepStore}, a violation leaves the store's nodes up and free of faults. */
   Watch(
@@ -292,11 +290,8 @@ final class Watch {
       reporter.publish();
     }
     RunState state = state().orElse(null);
-    if (state != null && originNanos != null && !ended()) {
-      injector.advance(
-          TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - originNanos),
-          state.leader(),
-          state.phase() == RunState.Phase.LOAD);
+    if (state != null && faultClock.isSet() && !ended()) {
+      injector.advance(faultClock.now(), state.leader(), state.phase() == RunState.Phase.LOAD);
       if (state.phase() == RunState.Phase.CLOSING && known.orElseThrow().saved().facts().clean()) {
         woken.addAll(injector.wakeWorkers());
       }
@@ -333,7 +328,6 @@ final class Watch {
   }
 
   private void take(Known latest, Injector injector) {
-    long now = System.nanoTime();
     RunState polled = latest.state();
     watchdog.saw(polled, awake.nanoTime());
     Runnable save =
@@ -353,15 +347,14 @@ final class Watch {
     know(latest);
     exchange.hear(latest);
     tookPart |= polled.loadStartedAt() != null && polled.ending() == null;
-    if (polled.loadStartedAt() != null && (originNanos != null || polled.reachesStore())) {
-      // Faults that fell due while every host was down are still to come.
-      long millis = polled.elapsedMillis() - latest.saved().facts().clock().deadMillis();
-      long origin = now - TimeUnit.MILLISECONDS.toNanos(millis);
-      if (originNanos == null && site.host() != null && !ended()) {
+    if (polled.loadStartedAt() != null && (faultClock.isSet() || polled.reachesStore())) {
+      boolean joins = !faultClock.isSet() && site.host() != null && !ended();
+      long millis = polled.elapsedMillis();
+      faultClock.hear(millis, latest.saved().facts().clock().deadMillis());
+      injector.postpone(faultClock.missedMillis());
+      if (joins) {
         injector.joinAt(millis - site.linger().toMillis(), millis);
       }
-      // Every answer is a little old, so the earliest origin that one implies is the truest.
-      originNanos = originNanos == null || origin - originNanos < 0 ? origin : originNanos;
     }
     if (site.watchesClosely()) {
       planter.arm(polled.phase(), polled.loadMillis());

@@ -311,6 +311,19 @@ class InjectorTest {
   }
 
   @Test
+  void aFaultThatFellDueWhileEveryHostWasDownIsDatedWhenItStruck() throws IOException {
+    Injector injector = onLog1("at='25s', action='pause', for='2s'");
+    injector.postpone(30_000);
+    injector.joinAt(46_000, 50_000);
+    for (long millis = 50_000; millis <= 60_000; millis += 1000) {
+      advance(injector, millis);
+    }
+    assertThat(reported)
+        .last()
+        .isEqualTo(new AppliedFault(1, "pause", List.of("log-1"), 55_000, 57_000L, ""));
+  }
+
+  @Test
   void aPartitionThatTheNodesCannotBeToldOfIsNoFault() throws IOException {
     Injector injector = onLog1("at='1s', action='partition', for='5s'");
     Files.createDirectories(folder.cuts().resolve("in the way"));
