@@ -20,10 +20,24 @@ Three harms had one cause: only the run's folder said what the run held.
 
 `clean` needs proof of death: the launcher's absence where it would be seen, or the lock of the run's own folder. A fleet has no such proof, since any host may only be suspended. There it needs `--force`.
 
-## What is left
+## Writes go by a descriptor
 
-- In the moment before they are stopped, nodes can make `data` or `state` again. The next run on that path is then refused, and never reads those files.
-- A run in another container that shares the folder's disk sees none of the first run's processes. The first then notices the new id within 200 ms, and may write a file of state before that.
-- A store that does not answer `clean`'s read of the mark is taken to have none, since that is also how a store with no tables answers. `clean` then has only the note and the heartbeats to go by. `UnreadMarkTest` is expected to fail.
+At first every process wrote by the folder's name. In the moment before they were stopped, nodes made a deleted folder again, or wrote into that of a new run in another container, which sees none of their processes.
 
-Tests: `LeftoversIT`, `AbandonedTest`, `NotedFaultsTest`.
+Now the launcher and each node open the folder once, and write by `/proc/PID/fd/N` (`RunFolder.held`). In a deleted folder the kernel refuses to make a file. These lost, by reasoning alone:
+
+| option | why not |
+|---|---|
+| Check the id before each write | The check and the write are two steps, and a suspended run wakes between them. |
+| A lock file beside the folder | `rm -rf runs` takes it too. |
+| Make the folder each node's working directory | A plan's relative paths, such as an adapter's command, would change their meaning. |
+| The id in every path | It breaks the documented layout, and sockets have 107 bytes for their path. |
+
+A throwaway store's own servers still get their folders by name: some run as another user, who cannot follow the link. The new run cannot know of them, since all that showed them was deleted. They are killed as soon as their launcher sees the new id.
+
+## No answer is not "no mark"
+
+`clean` first took a failed read of the mark for none, since a store with no tables fails that read too. An adapter now says `NO_TABLES` for that, and any other failure stops `clean` unless it has `--force`.
+Returning no rows for missing tables lost: during a run, a table that is being swapped would look like lost rows.
+
+Tests: `LeftoversIT`, `AbandonedTest`, `NotedFaultsTest`, `UnreadMarkTest`.

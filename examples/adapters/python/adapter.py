@@ -145,6 +145,8 @@ def columns(rows, *names):
 
 def in_transaction(call, begin):
     def run(request):
+        if not os.path.exists(path(request["store"])):
+            raise Failure("no-tables", "no run has made the file")
         with closing(sqlite3.connect(path(request["store"]), timeout=2)) as db:
             db.execute(begin)
             reply = call(db, request)

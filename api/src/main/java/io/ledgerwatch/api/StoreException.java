@@ -15,7 +15,12 @@ public final class StoreException extends RuntimeException {
     /** The version is gone for good from that copy. */
     COLLECTED,
     /** Anything else. Asking again later may work. */
-    UNAVAILABLE
+    UNAVAILABLE,
+    /**
+     * The store answered that it lacks the run's tables, as before a claim. To {@code clean} that
+     * shows that no run holds the prefix. A run takes it for {@link #UNAVAILABLE}.
+     */
+    NO_TABLES
   }
 
   private final Kind kind;

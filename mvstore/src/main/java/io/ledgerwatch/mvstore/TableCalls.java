@@ -87,7 +87,7 @@ final class TableCalls {
     return switch (kind) {
       case NOT_YET -> 1;
       case COLLECTED -> 2;
-      case UNAVAILABLE -> 3;
+      case UNAVAILABLE, NO_TABLES -> 3;
     };
   }
 }

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * first are given up, so that calls do not go back and forth between the two.
  */
 public final class Connections implements AutoCloseable {
+  /** The SQLSTATEs of a missing schema, and of a missing table on PostgreSQL and on MariaDB. */
+  private static final Set<String> NO_TABLES = Set.of("3F000", "42P01", "42S02");
+
   private final String server;
   private final Opener opener;
   private final Deque<Connection> idle = new ArrayDeque<>();
@@ -99,8 +102,9 @@ public final class Connections implements AutoCloseable {
     if (state.startsWith("08") || state.startsWith("57P")) {
       dropIdle();
     }
-    return new StoreException(
-        StoreException.Kind.UNAVAILABLE, server + ": " + cause.getMessage(), cause);
+    StoreException.Kind kind =
+        NO_TABLES.contains(state) ? StoreException.Kind.NO_TABLES : StoreException.Kind.UNAVAILABLE;
+    return new StoreException(kind, server + ": " + cause.getMessage(), cause);
   }
 
   /** The SQLSTATE behind a failed call, or the empty string. */

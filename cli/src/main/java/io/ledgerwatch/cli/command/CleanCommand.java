@@ -1,5 +1,6 @@
 package io.ledgerwatch.cli.command;
 
+import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.cli.doctor.Signal;
 import io.ledgerwatch.cli.fault.Leftovers;
@@ -83,7 +84,7 @@ public final class CleanCommand implements Callable<Integer> {
         whole &= endFaults(run, store);
       }
       if (!store.endpoints().isEmpty()) {
-        ExternalStore.standingMark(store).ifPresent(mark -> requireDead(mark, runs));
+        standingMark(store).ifPresent(mark -> requireDead(mark, runs));
       }
       if (hasRows) {
         removeRows(plan, signal);
@@ -108,6 +109,21 @@ public final class CleanCommand implements Callable<Integer> {
     RunFolder named = new RunFolder(out);
     boolean deleted = Files.notExists(named.plan()) && notes.stream().anyMatch(this::isNamed);
     return deleted ? List.of() : List.of(named);
+  }
+
+  private Optional<String> standingMark(Plan.Store store) {
+    try {
+      return ExternalStore.standingMark(store);
+    } catch (StoreException silent) {
+      if (force) {
+        return Optional.empty();
+      }
+      throw new StoreException(
+          silent.kind(),
+          "%s. So it is not known whether a run holds the prefix; try again, or add --force"
+              .formatted(silent.getMessage()),
+          silent);
+    }
   }
 
   /**

@@ -154,12 +154,12 @@ final class ProcessVictim implements Victim {
       case POWER_LOSS -> Disks.cutPower(folder, name);
       case CORRUPT -> {
         long seed = episode.seed() + name.hashCode();
-        detail = Damage.inflict(process.dataDir(), episode.effect(), seed);
+        detail = Damage.inflict(folder.reach(process.dataDir()), episode.effect(), seed);
         process.damaged();
       }
       case RESTORE -> {
         process.wipe();
-        copy(folder.backup(episode.number(), name), process.dataDir());
+        copy(folder.backup(episode.number(), name), folder.reach(process.dataDir()));
         // etcd stops when its leader knows that it once had more.
         process.damaged();
       }

@@ -86,21 +86,22 @@ public final class Deployment implements AutoCloseable {
   /** Makes every check that needs no node, and only then takes the folder. */
   Deployment(Plan plan, Path dir, @Nullable String host) throws IOException {
     this.plan = plan;
-    folder = new RunFolder(dir);
+    RunFolder named = new RunFolder(dir);
     Secrets.learn(plan);
     Preflight.checkPlan(plan);
     Tether.require();
-    space = new DiskSpace(folder);
+    space = new DiskSpace(named);
     site = Site.of(plan, host, ports);
-    store = RunStore.of(plan, folder, ports);
+    store = RunStore.of(plan, named, ports);
     equipment = Preflight.checkFaults(plan, store, true);
     topology = equipment.topology();
     followers = Stream.concat(store.follower().stream(), plan.followers().stream()).toList();
 
-    if (!Files.exists(folder.state())) {
+    if (!Files.exists(named.state())) {
       site.checkPorts();
     }
-    rejoined = FolderClaim.take(folder, plan, host);
+    rejoined = FolderClaim.take(named, plan, host);
+    folder = named.held();
     note = OwingRuns.of(folder, plan);
     supervisor = new Supervisor(folder);
   }

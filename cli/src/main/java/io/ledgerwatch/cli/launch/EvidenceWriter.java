@@ -71,9 +71,9 @@ final class EvidenceWriter {
       for (int i = 0; i < Math.max(files, findings.size()); i++) {
         String path = "evidence/violation-" + (i + 1) + ".zip";
         if (i >= findings.size()) {
-          Files.deleteIfExists(folder.root().resolve(path));
+          Files.deleteIfExists(folder.way().resolve(path));
         } else {
-          EvidenceFile.write(folder.root().resolve(path), texts.get(i), context);
+          EvidenceFile.write(folder.way().resolve(path), texts.get(i), context);
           Finding finding = findings.get(i);
           reporter.evidence(
               finding.id(), path, lookups.map(each -> each.of(finding)).orElse(List.of()));

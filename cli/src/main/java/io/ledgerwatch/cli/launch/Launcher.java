@@ -49,7 +49,7 @@ public final class Launcher {
 
   private final Plan plan;
   private final boolean keepStore;
-  private final ReportFiles files;
+  private volatile ReportFiles files;
   private final List<View> views = new ArrayList<>();
   private Optional<Report> earlier = Optional.empty();
 
@@ -94,6 +94,7 @@ public final class Launcher {
   private Report run(Path dir, @Nullable String host) throws IOException {
     try (Interrupt interrupt = new Interrupt(this::mustWait, this::interrupted)) {
       Deployment deployment = new Deployment(plan, dir, host);
+      files = new ReportFiles(dir, deployment.folder().way());
       ownsFolder = deployment.supervisor()::ownsFolder;
       try {
         return finish(deployment, interrupt);

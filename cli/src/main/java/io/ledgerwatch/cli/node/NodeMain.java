@@ -39,7 +39,7 @@ public final class NodeMain {
 
   public static void main(String[] args) throws Exception {
     Locale.setDefault(Locale.ROOT);
-    NodeMain node = new NodeMain(new RunFolder(Path.of(args[0])), args[2]);
+    NodeMain node = new NodeMain(new RunFolder(Path.of(args[0])).held(), args[2]);
     Thread.setDefaultUncaughtExceptionHandler(node::crash);
     AutoCloseable started;
     try {
@@ -72,7 +72,7 @@ public final class NodeMain {
     connection.listen();
     LOG.info("{} starts as process {}", name, ProcessHandle.current().pid());
     Network network = connection.network();
-    Path data = Files.createDirectories(folder.data(name));
+    Path data = Files.createDirectories(folder.reach(folder.data(name)));
     List<String> members =
         IntStream.range(0, wiring.settings().endpoints().size())
             .mapToObj(Node::memberName)

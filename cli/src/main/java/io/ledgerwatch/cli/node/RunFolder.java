@@ -10,10 +10,34 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 
-/** The files of a run. Those under {@code state} are for its own processes, not for users. */
-public record RunFolder(Path root) {
+/**
+ * The files of a run. Those under {@code state} are for its own processes, not for users. A path
+ * that users or other programs are given begins with {@code root}; the others begin with {@code
+ * way}.
+ *
+ * @param way how this process reaches the folder: by its name, or as {@link #held}
+ */
+public record RunFolder(Path root, Path way) {
   public RunFolder {
     root = root.toAbsolutePath().normalize();
+    way = way.toAbsolutePath().normalize();
+  }
+
+  public RunFolder(Path root) {
+    this(root, root);
+  }
+
+  /**
+   * The folder that has the name now. Once it is deleted, writes fail: they neither make it again,
+   * nor land in another run's that has taken the name.
+   */
+  public RunFolder held() throws IOException {
+    return new RunFolder(root, Descriptors.hold(root));
+  }
+
+  /** For this process to write to a path that begins with {@code root}. */
+  public Path reach(Path named) {
+    return way.resolve(root.relativize(named));
   }
 
   /** The run to which a file of {@link #log} belongs. */
@@ -22,11 +46,11 @@ public record RunFolder(Path root) {
   }
 
   public Path nodesFile() {
-    return root.resolve("nodes.json");
+    return way.resolve("nodes.json");
   }
 
   public Path planted() {
-    return root.resolve("planted.jsonl");
+    return way.resolve("planted.jsonl");
   }
 
   public Path data() {
@@ -46,12 +70,16 @@ public record RunFolder(Path root) {
   }
 
   public Path state() {
+    return way.resolve("state");
+  }
+
+  private Path namedState() {
     return root.resolve("state");
   }
 
   /** The effective plan. Only launchers read it. */
   public Path plan() {
-    return state().resolve("plan.toml");
+    return namedState().resolve("plan.toml");
   }
 
   public Path wiring() {
@@ -64,7 +92,7 @@ public record RunFolder(Path root) {
   }
 
   public Path idFile() {
-    return state().resolve("id");
+    return namedState().resolve("id");
   }
 
   /** Tells this folder from any other that has its path before or after it. It may have none. */
@@ -73,7 +101,7 @@ public record RunFolder(Path root) {
   }
 
   public Path secret() {
-    return state().resolve("secret");
+    return namedState().resolve("secret");
   }
 
   /** The partitions in force: a {@link NetworkFault} on each line. */
@@ -83,12 +111,12 @@ public record RunFolder(Path root) {
 
   /** Holds the launcher's process id. No node starts without it. */
   public Path running() {
-    return state().resolve("running");
+    return namedState().resolve("running");
   }
 
   /** Holds an empty file {@code NAME.PID} for each process that was started. */
   public Path pids() {
-    return state().resolve("pids");
+    return namedState().resolve("pids");
   }
 
   /** Holds the run for which a fleet's first host has claimed a real store's prefix. */
@@ -118,17 +146,17 @@ public record RunFolder(Path root) {
 
   /** Says where a node's output goes, on its way to its log. */
   public Path spool(String node) {
-    return state().resolve("spool." + node);
+    return namedState().resolve("spool." + node);
   }
 
   /** Holds the images of disks that can lose power. */
   public Path disks() {
-    return state().resolve("disks");
+    return namedState().resolve("disks");
   }
 
   /** Holds how far a node's clock is shifted. */
   public Path clock(String node) {
-    return state().resolve("clock." + node);
+    return namedState().resolve("clock." + node);
   }
 
   public Path backups() {

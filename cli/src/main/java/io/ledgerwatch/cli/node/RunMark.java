@@ -6,9 +6,11 @@ import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.LatestRows;
 import io.ledgerwatch.api.Store;
+import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.Transactions;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Predicate;
 
 /**
@@ -49,12 +51,29 @@ public record RunMark(Store store) {
   public boolean end(String run) {
     String ended = run.split(" ", -1)[0] + ENDED;
     Predicate<String> ours = now -> now.isEmpty() || now.equals(run) || now.equals(ended);
-    return replace(ours, ended) || standing().filter(ours.negate()).isEmpty();
+    return replace(ours, ended)
+        || read().flatMap(RunMark::standing).filter(ours.negate()).isEmpty();
   }
 
-  /** The mark of a run that has not ended. A store that has no run's tables does not answer. */
+  /**
+   * The mark of a run that has not ended.
+   *
+   * @throws StoreException if the store does not tell
+   */
   public Optional<String> standing() {
-    return read().map(RunMark::text).filter(mark -> mark.matches("[0-9]+(( [0-9]+){3})?"));
+    try {
+      return standing(store.readLatest(new long[] {KEY}).join());
+    } catch (CompletionException failure) {
+      StoreException why = StoreException.of(failure);
+      if (why.kind() == StoreException.Kind.NO_TABLES) {
+        return Optional.empty();
+      }
+      throw why;
+    }
+  }
+
+  private static Optional<String> standing(LatestRows row) {
+    return Optional.of(text(row)).filter(mark -> mark.matches("[0-9]+(( [0-9]+){3})?"));
   }
 
   private static Word word(String mark, String run) {

@@ -64,7 +64,7 @@ public final class Clocks {
   /** The node sees it within about two seconds. */
   public static void shift(RunFolder folder, String node, Duration offset) throws IOException {
     String seconds = String.format(Locale.ROOT, "%+.3f%n", offset.toMillis() / 1000.0);
-    RunFolder.replace(folder.clock(node), seconds);
+    RunFolder.replace(folder.reach(folder.clock(node)), seconds);
   }
 
   /** Fails unless every process of a node takes its time from the library. */

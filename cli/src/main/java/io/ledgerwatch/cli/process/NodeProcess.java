@@ -127,11 +127,11 @@ public final class NodeProcess {
 
   synchronized void start() {
     try {
-      Files.createDirectories(dataDir);
+      Files.createDirectories(folder.reach(dataDir));
       Files.deleteIfExists(folder.crash(node.name()));
       Path log = folder.log(node.name());
       if (child == null && handle == null) {
-        RunFolder.replace(folder.spool(node.name()), Spool.of(log).link() + "\n");
+        RunFolder.replace(folder.reach(folder.spool(node.name())), Spool.of(log).link() + "\n");
       }
       Spool.settle(log);
       loggedBefore = log.toFile().length();
@@ -230,7 +230,7 @@ public final class NodeProcess {
     try {
       // The life that refused these files stays excused until the next has begun.
       servedPid = 0;
-      PathUtils.cleanDirectory(Files.createDirectories(dataDir));
+      PathUtils.cleanDirectory(Files.createDirectories(folder.reach(dataDir)));
       emptied = true;
       Files.deleteIfExists(folder.crash(node.name()));
     } catch (IOException e) {

@@ -161,7 +161,7 @@ public final class OwingRuns {
 
   /** Those of the runs that have had this folder's path. */
   public static List<Note> at(RunFolder folder) {
-    return all().stream().filter(note -> note.folder().equals(folder)).toList();
+    return all().stream().filter(note -> note.folder().root().equals(folder.root())).toList();
   }
 
   /** A user with no home can still name the folder to `clean`. */

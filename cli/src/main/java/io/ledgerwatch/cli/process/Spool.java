@@ -1,9 +1,9 @@
 package io.ledgerwatch.cli.process;
 
 import io.ledgerwatch.api.kit.KnownSecrets;
+import io.ledgerwatch.cli.node.Descriptors;
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.wire.Threads;
-import java.io.File;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -61,7 +61,7 @@ final class Spool {
     this.log = new FileOutputStream(log.toFile(), true);
     Path named = Files.createTempFile(log.resolveSibling("."), NAME, "");
     file = new RandomAccessFile(named.toFile(), "rw");
-    link = linkTo(named);
+    link = Descriptors.linkTo(named);
     Files.delete(named);
   }
 
@@ -159,21 +159,5 @@ final class Spool {
     } catch (IOException full) {
       LOG.debug("Some of a child's output is not kept", full);
     }
-  }
-
-  /** Java does not tell the number of a descriptor. */
-  private static Path linkTo(Path opened) throws IOException {
-    Path real = opened.toRealPath();
-    File links = new File("/proc/self/fd").getCanonicalFile();
-    for (File link : Objects.requireNonNullElse(links.listFiles(), new File[0])) {
-      try {
-        if (Files.readSymbolicLink(link.toPath()).equals(real)) {
-          return link.toPath();
-        }
-      } catch (IOException closedMeanwhile) {
-        // It was another's.
-      }
-    }
-    throw new IOException(links + " does not list " + opened);
   }
 }

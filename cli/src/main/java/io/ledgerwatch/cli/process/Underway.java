@@ -36,8 +36,10 @@ public record Underway(RunFolder folder, String kind, Duration limit) {
     root(folder).toFile().mkdir();
     dir().mkdir();
     files().stream().filter(file -> process(file).isEmpty()).forEach(File::delete);
+    // The script may outlive this process, and its way to the folder.
+    Path named = folder.root().resolve(folder.way().relativize(dir().toPath()));
     return "true 2>/dev/null >%s/%s; %s"
-        .formatted(Words.argument(dir().toString()), Life.OF_SHELL, script);
+        .formatted(Words.argument(named.toString()), Life.OF_SHELL, script);
   }
 
   /** Waits for each as long as its launcher would have, and then kills it. */

@@ -7,7 +7,6 @@ import io.ledgerwatch.api.StoreAdapter;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.cli.Program;
-import io.ledgerwatch.testing.KnownIssue;
 import java.io.File;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
@@ -19,17 +18,17 @@ import org.junit.jupiter.api.io.TempDir;
 
 class UnreadMarkTest {
   @Test
-  @KnownIssue(
-      value = "a store that fails the read of the mark is taken to have none",
-      failsWith = "the rows are kept")
   void cleanRemovesNothingWhileItCannotReadTheMark(@TempDir Path dir) throws Exception {
     Path rows = Files.createFile(dir.resolve("rows"));
     Files.writeString(
         dir.resolve("plan.toml"),
         "store = {kind = 'failing-over', endpoints = ['a'], jars = ['%s']}"
             .formatted(AbandonedTest.jar(dir, FailingOver.class)));
-    Program.run(dir, "clean plan.toml");
+    assertThat(Program.run(dir, "clean plan.toml").errors())
+        .contains("it has no leader", "--force");
     assertThat(rows).as("the rows are kept").exists();
+    assertThat(Program.run(dir, "clean plan.toml --force").status()).isZero();
+    assertThat(rows).doesNotExist();
   }
 
   /** It fails reads, and is back in time for the removal. */

@@ -143,6 +143,10 @@ class LeftoversIT {
       assertThat(launcher.output()).contains("was deleted");
     }
     assertThat(run.resolve("report.json")).hasContent("the next run's");
+    try (var files = Files.walk(run)) {
+      assertThat(files.map(file -> run.relativize(file).toString()))
+          .containsExactlyInAnyOrder("", "state", "state/id", "report.json");
+    }
     assertThat(dir.resolve("held")).doesNotExist();
     assertThat(rows()).doesNotContain("in-use");
   }

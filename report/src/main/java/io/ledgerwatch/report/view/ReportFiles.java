@@ -23,13 +23,20 @@ public final class ReportFiles implements View {
   private static final Duration PAGE_EVERY = Duration.ofSeconds(5);
 
   private final Path dir;
+  private final Path way;
   private final Every data = new Every();
   private final Every page = new Every();
   private boolean written = true;
   private List<Object> milestone = List.of();
 
   public ReportFiles(Path dir) {
+    this(dir, dir);
+  }
+
+  /** The files speak of {@code dir}, and are written by another path that leads to it. */
+  public ReportFiles(Path dir, Path way) {
     this.dir = dir;
+    this.way = way;
   }
 
   /**
@@ -66,6 +73,6 @@ public final class ReportFiles implements View {
   }
 
   private void replace(String name, String text, boolean durably) throws IOException {
-    AtomicFile.replace(dir.resolve(name), text.getBytes(StandardCharsets.UTF_8), durably);
+    AtomicFile.replace(way.resolve(name), text.getBytes(StandardCharsets.UTF_8), durably);
   }
 }
