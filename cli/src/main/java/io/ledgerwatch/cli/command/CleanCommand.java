@@ -118,9 +118,8 @@ public final class CleanCommand implements Callable<Integer> {
       if (force) {
         return Optional.empty();
       }
-      throw new StoreException(
-          silent.kind(),
-          "%s. So it is not known whether a run holds the prefix; try again, or add --force"
+      throw new UsageException(
+          "store: it does not say whether a run holds the prefix, so try again or add --force: %s"
               .formatted(silent.getMessage()),
           silent);
     }

@@ -24,8 +24,9 @@ class UnreadMarkTest {
         dir.resolve("plan.toml"),
         "store = {kind = 'failing-over', endpoints = ['a'], jars = ['%s']}"
             .formatted(AbandonedTest.jar(dir, FailingOver.class)));
-    assertThat(Program.run(dir, "clean plan.toml").errors())
-        .contains("it has no leader", "--force");
+    var refused = Program.run(dir, "clean plan.toml");
+    assertThat(refused.status()).isEqualTo(2);
+    assertThat(refused.errors()).contains("it has no leader", "--force");
     assertThat(rows).as("the rows are kept").exists();
     assertThat(Program.run(dir, "clean plan.toml --force").status()).isZero();
     assertThat(rows).doesNotExist();
