@@ -14,7 +14,9 @@ public interface LocalCluster {
    * @param dir the folder under which each member gets its own
    * @param freePorts gives a different free loopback port at each call
    * @param front for a port on which a member listens, the port that everyone else must dial. It
-   *     differs when the plan has partitions, which are made by a relay in between.
+   *     differs when the plan has partitions, which are made by a relay in between. The fault
+   *     {@code isolate} is made there too: it cuts a member off from the other members, and from
+   *     any other port with a front, such as a manager's.
    */
   List<Member> members(
       Path dir, IntSupplier freePorts, IntUnaryOperator front, Map<String, String> options);

@@ -35,6 +35,22 @@ public interface StoreAdapter {
     return OptionalInt.empty();
   }
 
+  /**
+   * Whether the cluster elects its leaders, or nothing if the adapter cannot tell. A campaign asks
+   * before its first run, so a throwaway cluster has no endpoints yet, and its options must tell.
+   */
+  default Optional<Electing> electing(StoreSettings settings) {
+    return Optional.empty();
+  }
+
+  /**
+   * Why the cluster could not bear a fault now, such as "member-2 is not streaming", or nothing if
+   * it is well. It is asked only once every member answers.
+   */
+  default Optional<String> ailment(StoreSettings settings) {
+    return Optional.empty();
+  }
+
   /** A position on the members, as the store's own tools print it. */
   default String label(StoreSettings settings, long position) {
     return Long.toString(position);
