@@ -14,9 +14,14 @@ public interface StoreAdapter {
   /** The value of {@code store.kind} that selects this adapter. */
   String name();
 
-  /** The values of {@code load.style} that it can write. */
+  /** The values of {@code load.style} that it can write, apart from {@link Style#CUSTOM}. */
   default Set<Style> styles() {
     return Set.of(Style.CONDITIONAL);
+  }
+
+  /** Whether it has the style {@link Style#CUSTOM}: it makes {@link Transactions#payments}. */
+  default boolean takesPayments() {
+    return false;
   }
 
   /** Refuses a plan for all that can be told without a connection. {@code check} calls it too. */
@@ -137,6 +142,7 @@ public interface StoreAdapter {
    * @param history how long old versions must stay readable
    * @param workerNodes how many processes write, each with connections of its own
    * @param auditors how many processes read every copy
+   * @param fees whether each transfer also pays a fee to a third account
    */
   record Needs(
       long accounts,
@@ -144,14 +150,27 @@ public interface StoreAdapter {
       Duration duration,
       Duration history,
       int workerNodes,
-      int auditors) {
+      int auditors,
+      boolean fees) {
+
+    /** With no fees. */
+    public Needs(
+        long accounts,
+        long rate,
+        Duration duration,
+        Duration history,
+        int workerNodes,
+        int auditors) {
+      this(accounts, rate, duration, history, workerNodes, auditors, false);
+    }
+
     /** With one process of each kind. */
     public Needs(long accounts, long rate, Duration duration, Duration history) {
       this(accounts, rate, duration, history, 1, 1);
     }
 
     public Needs withAccounts(long other) {
-      return new Needs(other, rate, duration, history, workerNodes, auditors);
+      return new Needs(other, rate, duration, history, workerNodes, auditors, fees);
     }
   }
 }

@@ -3,9 +3,8 @@ package io.ledgerwatch.api;
 import java.util.Locale;
 
 /**
- * How an adapter writes the accounts of a transfer. In all but the first, an account's write stands
- * for its difference: the new value less the expected one. Writes to other tables are conditional
- * in every style, and a debit never leaves a negative balance.
+ * How an adapter writes the accounts of a transfer. Writes to other tables are conditional in every
+ * style, and a debit never leaves a negative balance.
  */
 public enum Style {
   /** Each write holds only if its row has not changed since Ledgerwatch read it. */
@@ -15,7 +14,14 @@ public enum Style {
   /** The same, with reads that lock. */
   LOCKING,
   /** The store adds the difference. */
-  RELATIVE;
+  RELATIVE,
+  /** The store's own function makes each {@link Payment}. Any plain write is conditional. */
+  CUSTOM;
+
+  /** Whether an account's write stands for its difference: the new value less the expected one. */
+  public boolean writesDifferences() {
+    return this != CONDITIONAL && this != CUSTOM;
+  }
 
   /** The value of {@code load.style}, such as {@code read-write}. */
   public String label() {

@@ -1,5 +1,8 @@
 package io.ledgerwatch.api;
 
+import java.util.ArrayList;
+import java.util.List;
+
 /**
  * A batch of independent transactions, column by column. A transaction is a run of writes, and
  * every write is conditional: the whole transaction commits only if none of its rows has changed
@@ -9,14 +12,22 @@ package io.ledgerwatch.api;
  * @param stamps for each write, the stamp from {@link LatestRows}
  * @param expected for each write, the value that was read; absent if there was no row
  * @param values for each write, the new value; absent deletes the row
+ * @param payments none, or in the style {@link Style#CUSTOM} one for each transfer, in place of the
+ *     writes to its accounts
  */
-public record Transactions(Longs ends, Longs keys, Longs stamps, Values expected, Values values) {
+public record Transactions(
+    Longs ends, Longs keys, Longs stamps, Values expected, Values values, List<Payment> payments) {
   /**
    * The stamp of a write that replaces what an earlier transaction of its batch writes. It holds
    * only if the row has the expected value. Only a store that {@link Store#takesChains} gets one,
    * and such a store never gives this stamp to a row.
    */
   public static final long CHAINED = -1;
+
+  /** A batch with no payments so far. */
+  public Transactions(Longs ends, Longs keys, Longs stamps, Values expected, Values values) {
+    this(ends, keys, stamps, expected, values, new ArrayList<>());
+  }
 
   /** An empty batch with room for about this many writes. */
   public Transactions(int writes) {
@@ -60,5 +71,31 @@ public record Transactions(Longs ends, Longs keys, Longs stamps, Values expected
   /** Closes the open transaction. */
   public void end() {
     ends.add(keys.size());
+  }
+
+  /** Closes the open transaction, which also makes a payment. */
+  public void end(Payment payment) {
+    payments.add(payment);
+    end();
+  }
+
+  /**
+   * A batch of some of these transactions, none of which may be chained to one that is left out.
+   */
+  public Transactions only(int... transactions) {
+    Transactions some = new Transactions(transactions.length);
+    for (int transaction : transactions) {
+      for (int write = firstWrite(transaction); write < endWrite(transaction); write++) {
+        some.keys.add(keys.get(write));
+        some.stamps.add(stamps.get(write));
+        some.expected.add(expected, write);
+        some.values.add(values, write);
+      }
+      if (!payments.isEmpty()) {
+        some.payments.add(payments.get(transaction));
+      }
+      some.end();
+    }
+    return some;
   }
 }

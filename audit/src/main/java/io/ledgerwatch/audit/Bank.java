@@ -1,13 +1,24 @@
 package io.ledgerwatch.audit;
 
 import io.ledgerwatch.api.KeyRange;
+import java.util.Objects;
 
 /**
  * The accounts of a run and how transfers among them are drawn. An account's number is its key.
  *
  * @param skew the Zipf exponent of the accounts attempted; 0 is uniform
  */
-public record Bank(long seed, long accounts, long total, double skew, long maxAmount) {
+public record Bank(long seed, long accounts, long total, double skew, long maxAmount, Terms terms) {
+
+  /** A saved bank may have no terms. */
+  public Bank {
+    terms = Objects.requireNonNullElse(terms, Terms.PLAIN);
+  }
+
+  public Bank(long seed, long accounts, long total, double skew, long maxAmount) {
+    this(seed, accounts, total, skew, maxAmount, Terms.PLAIN);
+  }
+
   public KeyRange keys() {
     return new KeyRange(0, accounts);
   }

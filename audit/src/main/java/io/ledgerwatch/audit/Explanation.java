@@ -103,8 +103,16 @@ public final class Explanation {
           case ABORTED -> "aborted";
           case UNKNOWN -> "outcome not known";
         };
-    return "Transfer %s: %d from account %d to account %d, %s."
-        .formatted(transfer.id(), transfer.amount(), transfer.from(), transfer.to(), outcome);
+    if (transfer.repeats()) {
+      return "Transfer %s: a repeat of %s, which must move nothing, %s."
+          .formatted(transfer.id(), transfer.originalId(), outcome);
+    }
+    String fee =
+        transfer.fee() == 0
+            ? ""
+            : " with a fee of %d to account %d,".formatted(transfer.fee(), transfer.feeAccount());
+    return "Transfer %s: %d from account %d to account %d,%s %s."
+        .formatted(transfer.id(), transfer.amount(), transfer.from(), transfer.to(), fee, outcome);
   }
 
   private static String account(Finding.Account account, boolean onlyRead) {

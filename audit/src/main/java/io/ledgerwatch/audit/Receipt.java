@@ -1,18 +1,44 @@
 package io.ledgerwatch.audit;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import io.ledgerwatch.api.Values;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a slot holds: {@code "sequence from to amount"} in decimal text.
+ * What a slot holds: {@code "sequence from to amount"} in decimal text. A fee adds {@code
+ * "feeAccount fee"}, and a repeat is {@code "sequence from to 0 back"}.
  *
  * <p>A fence is a receipt for no money, {@code "sequence reached turn 0"}. It stops its sequence
  * number from committing later, and keeps what the slot had {@link #reached}. Each fence on a
  * sequence number takes the next turn, so that every fence changes the row.
  */
-public record Receipt(long sequence, long from, long to, long amount) {
+public record Receipt(
+    long sequence,
+    long from,
+    long to,
+    long amount,
+    @ZeroIfAbsent long feeAccount,
+    @ZeroIfAbsent long fee,
+    @ZeroIfAbsent long back)
+    implements Legs {
   /** The longest text that {@link #write} makes. */
-  public static final int MAX_LENGTH = 4 * (Decimal.MAX_LENGTH + 1);
+  public static final int MAX_LENGTH = 6 * (Decimal.MAX_LENGTH + 1);
+
+  /** A plain transfer, or a fence. */
+  public Receipt(long sequence, long from, long to, long amount) {
+    this(sequence, from, to, amount, 0, 0, 0);
+  }
+
+  /** This transfer, sent again under a later sequence number. */
+  public Receipt repeatedAt(long later) {
+    return new Receipt(later, from, to, 0, 0, 0, later - sequence);
+  }
+
+  /** What would take this transfer back. No slot can hold it. */
+  public Receipt reversed() {
+    return new Receipt(sequence, from, to, -amount, feeAccount, -fee, back);
+  }
 
   /** The fence on a sequence number that replaces what its slot holds, which may be nothing. */
   public static Receipt fence(long sequence, @Nullable Receipt held) {
@@ -35,7 +61,7 @@ public record Receipt(long sequence, long from, long to, long amount) {
   }
 
   public boolean fences() {
-    return amount == 0;
+    return amount == 0 && back == 0;
   }
 
   /** The receipt in one entry of a column, or null if it is absent or is no receipt. */
@@ -52,29 +78,57 @@ public record Receipt(long sequence, long from, long to, long amount) {
     long sequence = Decimal.read(bytes, start, first);
     long from = Decimal.read(bytes, first + 1, second);
     long to = Decimal.read(bytes, second + 1, third);
-    long amount = Decimal.read(bytes, third + 1, end);
-    boolean malformed = (sequence | from | to | amount) < 0 || (amount == 0 && from > sequence + 1);
-    return malformed ? null : new Receipt(sequence, from, to, amount);
+    int fourth = space(bytes, third + 1, end);
+    long amount = Decimal.read(bytes, third + 1, fourth);
+    if ((sequence | from | to | amount) < 0) {
+      return null;
+    }
+    if (fourth == end) {
+      return amount == 0 && from > sequence + 1 ? null : new Receipt(sequence, from, to, amount);
+    }
+    if (amount == 0) {
+      long back = Decimal.read(bytes, fourth + 1, end);
+      return back < 1 || back > sequence ? null : new Receipt(sequence, from, to, 0, 0, 0, back);
+    }
+    int fifth = space(bytes, fourth + 1, end);
+    long feeAccount = Decimal.read(bytes, fourth + 1, fifth);
+    long fee = Decimal.read(bytes, Math.min(fifth + 1, end), end);
+    return feeAccount < 0 || fee < 1
+        ? null
+        : new Receipt(sequence, from, to, amount, feeAccount, fee, 0);
   }
 
   /** Writes the text at the start of a buffer, and returns its length. */
   public int write(byte[] buffer) {
     int at = Decimal.write(sequence, buffer, 0);
-    buffer[at] = ' ';
-    at = Decimal.write(from, buffer, at + 1);
-    buffer[at] = ' ';
-    at = Decimal.write(to, buffer, at + 1);
-    buffer[at] = ' ';
-    return Decimal.write(amount, buffer, at + 1);
+    at = append(amount, buffer, append(to, buffer, append(from, buffer, at)));
+    if (plain()) {
+      return at;
+    }
+    return repeats()
+        ? append(back, buffer, at)
+        : append(fee, buffer, append(feeAccount, buffer, at));
   }
 
   public String text() {
-    return sequence + " " + from + " " + to + " " + amount;
+    byte[] buffer = new byte[MAX_LENGTH];
+    return new String(buffer, 0, write(buffer), US_ASCII);
   }
 
-  /** Stands for this transfer's accounts and amount where the log and a copy are joined. */
+  /** A hash of all but its sequence number. */
+  public long hash(long key) {
+    long hash = Hash.mix(Hash.mix(Hash.mix(key, from), to), amount);
+    return plain() ? hash : Hash.mix(Hash.mix(Hash.mix(hash, feeAccount), fee), back);
+  }
+
+  /** Stands for this transfer's accounts and amounts where the log and a copy are joined. */
   public int digest(long hashKey) {
-    return (int) Hash.mix(Hash.mix(Hash.mix(hashKey, from), to), amount);
+    return (int) hash(hashKey);
+  }
+
+  private static int append(long number, byte[] buffer, int at) {
+    buffer[at] = ' ';
+    return Decimal.write(number, buffer, at + 1);
   }
 
   private static int space(byte[] bytes, int from, int end) {

@@ -14,19 +14,44 @@ public record Transfer(
     long amount,
     Outcome outcome,
     long version,
-    boolean settled) {
+    boolean settled,
+    @ZeroIfAbsent long feeAccount,
+    @ZeroIfAbsent long fee,
+    @ZeroIfAbsent long back)
+    implements Legs {
+
+  /** A plain one. */
+  public Transfer(
+      long stream,
+      long sequence,
+      long from,
+      long to,
+      long amount,
+      Outcome outcome,
+      long version,
+      boolean settled) {
+    this(stream, sequence, from, to, amount, outcome, version, settled, 0, 0, 0);
+  }
+
+  public static Transfer of(
+      long stream, Receipt intent, Outcome outcome, long version, boolean settled) {
+    return new Transfer(
+        stream,
+        intent.sequence(),
+        intent.from(),
+        intent.to(),
+        intent.amount(),
+        outcome,
+        version,
+        settled,
+        intent.feeAccount(),
+        intent.fee(),
+        intent.back());
+  }
 
   /** The transfer that a receipt describes, with no word from the log. */
   public static Transfer unknown(long stream, Receipt receipt) {
-    return new Transfer(
-        stream,
-        receipt.sequence(),
-        receipt.from(),
-        receipt.to(),
-        receipt.amount(),
-        Outcome.UNKNOWN,
-        0,
-        false);
+    return of(stream, receipt, Outcome.UNKNOWN, 0, false);
   }
 
   /** The name that users see, such as {@code w17-1-5012}. */
@@ -34,12 +59,12 @@ public record Transfer(
     return TransferId.of(this).toString();
   }
 
-  /** By how much it changes an account. */
-  public long move(long account) {
-    return (account == to ? amount : 0) - (account == from ? amount : 0);
+  /** The name of the transfer that it repeats; its own if it is no repeat. */
+  public String originalId() {
+    return new TransferId(stream, sequence - back).toString();
   }
 
   public Receipt receipt() {
-    return new Receipt(sequence, from, to, amount);
+    return new Receipt(sequence, from, to, amount, feeAccount, fee, back);
   }
 }

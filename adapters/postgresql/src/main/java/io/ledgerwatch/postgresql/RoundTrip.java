@@ -108,7 +108,7 @@ final class RoundTrip {
       kind = now == null ? Kind.STAY_ABSENT : Kind.INSERT;
     } else if (now == null) {
       kind = Kind.DELETE;
-    } else if (table == SqlTable.ACCOUNT && style != Style.CONDITIONAL) {
+    } else if (table == SqlTable.ACCOUNT && style.writesDifferences()) {
       kind = Kind.of(style);
       now = Long.toString(Math.subtractExact(Long.parseLong(now), Long.parseLong(old)));
     }

@@ -15,8 +15,8 @@ import java.util.stream.Stream;
  *     those that it replaced. So a snapshot plus the history after it equals the next snapshot
  * @param weight the same for the {@link Weights} of the balances
  * @param unreceipted the weight of each position's changes to balances, less what its receipts say
- * @param surplus the changes to balances, less two for each receipt. It shows a write that moves
- *     nothing
+ * @param surplus the changes to balances, less the legs of the receipts. It shows a write that
+ *     moves nothing
  * @param transfers the receipts, with no positions
  * @param placed the fingerprint of the receipts, fences and markers, with their positions
  * @param malformed how many rows are no balance of a real account, or no receipt

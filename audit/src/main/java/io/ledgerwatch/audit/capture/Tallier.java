@@ -155,7 +155,7 @@ public final class Tallier {
     }
     weight = Weights.add(weight, account, is - was);
     move(account, page.versions().get(i), is - was);
-    surplus++;
+    surplus += bank.terms().custom() ? 0 : 1;
     if (watched.has(key)) {
       states.add(Watched.state(key, was));
       states.add(Watched.state(key, is));
@@ -169,14 +169,14 @@ public final class Tallier {
     } else if (receipt.fences()) {
       place(page, i);
     } else {
-      surplus -= 2;
+      surplus -= receipt.legs();
       long position = page.versions().get(i);
-      long from = Hash.mix(hashKey, receipt.from());
-      long to = Hash.mix(hashKey, receipt.to());
-      move(from, position, receipt.amount());
-      move(to, position, -receipt.amount());
-      long id = Hash.mix(Hash.mix(from, page.keys().get(i)), receipt.sequence());
-      long hash = Hash.mix(Hash.mix(id, to), receipt.amount());
+      for (int leg = 0; leg < receipt.legs(); leg++) {
+        long account = receipt.account(leg);
+        move(Hash.mix(hashKey, account), position, -receipt.move(account));
+      }
+      long id = Hash.mix(Hash.mix(hashKey, page.keys().get(i)), receipt.sequence());
+      long hash = receipt.hash(id);
       transfers.add(receipt.amount(), hash);
       placed += Hash.mix(hash, position);
       long stream = Streams.ofSlotKey(page.keys().get(i));

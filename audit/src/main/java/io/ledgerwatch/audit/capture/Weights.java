@@ -36,7 +36,11 @@ public final class Weights {
 
   /** Adds what a transfer does to the weight of all balances. */
   public static long move(long sum, long hashKey, Receipt transfer) {
-    long debited = add(sum, Hash.mix(hashKey, transfer.from()), -transfer.amount());
-    return add(debited, Hash.mix(hashKey, transfer.to()), transfer.amount());
+    long moved = sum;
+    for (int leg = 0; leg < transfer.legs(); leg++) {
+      long account = transfer.account(leg);
+      moved = add(moved, Hash.mix(hashKey, account), transfer.move(account));
+    }
+    return moved;
   }
 }

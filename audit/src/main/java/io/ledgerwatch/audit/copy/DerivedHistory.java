@@ -219,17 +219,18 @@ final class DerivedHistory implements Copy {
   }
 
   private CompletableFuture<Long> ifTorn(Step step, Step.Made made, long position) {
-    if (position <= step.after() || position > step.through()) {
+    if (position <= step.after() || position > step.through() || made.receipt().repeats()) {
       return completedFuture(Long.MAX_VALUE);
     }
     Receipt receipt = made.receipt();
-    WantedRows accounts = WantedRows.keys(receipt.from(), receipt.to());
+    long[] keys = receipt.accounts().stream().mapToLong(key -> key).toArray();
+    WantedRows accounts = WantedRows.keys(keys);
     return copy.rows(position - 1, accounts)
         .thenCombine(
             copy.rows(position, accounts),
             (was, is) ->
-                Step.movedBy(was, is, 0, -receipt.amount())
-                        && Step.movedBy(was, is, 1, receipt.amount())
+                IntStream.range(0, keys.length)
+                        .allMatch(leg -> Step.movedBy(was, is, leg, receipt.move(keys[leg])))
                     ? Long.MAX_VALUE
                     : position);
   }

@@ -11,7 +11,6 @@ import io.ledgerwatch.audit.judge.Text;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -65,10 +64,9 @@ final class GroupCut {
         cut.noteSecond(key, slots.before().get(i), slots.after().get(i));
       }
       if (receipt != null && !receipt.fences() && isLate) {
-        movedLate.merge(receipt.from(), -receipt.amount(), Long::sum);
-        movedLate.merge(receipt.to(), receipt.amount(), Long::sum);
+        receipt.forEachLeg((account, by) -> movedLate.merge(account, by, Long::sum));
       } else if (receipt != null && !receipt.fences()) {
-        namedEarly.addAll(List.of(receipt.from(), receipt.to()));
+        namedEarly.addAll(receipt.accounts());
       }
     }
     movedLate.keySet().removeIf(key -> !WantedRows.ACCOUNTS.range().contains(key));

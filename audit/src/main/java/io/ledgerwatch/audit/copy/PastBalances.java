@@ -56,8 +56,7 @@ final class PastBalances {
 
   /** Allows for a transfer that nobody has read, which may or may not have committed. */
   void widen(Receipt transfer) {
-    widen(transfer.from(), -transfer.amount());
-    widen(transfer.to(), transfer.amount());
+    transfer.forEachLeg(this::widen);
   }
 
   private void widen(long account, long by) {

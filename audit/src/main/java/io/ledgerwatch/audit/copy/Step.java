@@ -108,7 +108,7 @@ record Step(
         throw noOutcome(open);
       }
       LongStream accounts =
-          drawn.stream().flatMapToLong(one -> LongStream.of(one.from(), one.to()));
+          drawn.stream().flatMap(one -> one.accounts().stream()).mapToLong(key -> key);
       return complete(
               after,
               through,
@@ -124,14 +124,17 @@ record Step(
               });
     }
 
-    /** Whether some of them go round in a circle, without which they must change a balance. */
+    /** Whether some are repeats or go round in a circle. Otherwise they must change a balance. */
     private static boolean mayCancel(List<Receipt> transfers) {
       List<Receipt> left = new ArrayList<>(transfers);
       for (boolean shrank = true; shrank; ) {
-        Set<Long> credited = left.stream().map(Receipt::to).collect(Collectors.toSet());
+        Set<Long> credited =
+            left.stream()
+                .flatMap(one -> one.accounts().stream().skip(1))
+                .collect(Collectors.toSet());
         shrank = left.removeIf(one -> !credited.contains(one.from()));
       }
-      return !left.isEmpty();
+      return !left.isEmpty() || transfers.stream().anyMatch(Receipt::repeats);
     }
 
     private static RuntimeException noOutcome(List<TransferColumns.Id> open) {
@@ -243,10 +246,12 @@ record Step(
       Long2LongCounterMap moved = new Long2LongCounterMap(0);
       Longs touched = new Longs(transfers.size() * 2);
       for (Made made : transfers) {
-        moved.addAndGet(made.receipt().from(), -made.receipt().amount());
-        moved.addAndGet(made.receipt().to(), made.receipt().amount());
-        touched.add(made.receipt().from());
-        touched.add(made.receipt().to());
+        made.receipt()
+            .forEachLeg(
+                (account, by) -> {
+                  moved.addAndGet(account, by);
+                  touched.add(account);
+                });
       }
       WantedRows accounts =
           WantedRows.distinct(

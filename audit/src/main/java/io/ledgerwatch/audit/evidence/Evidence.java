@@ -96,6 +96,7 @@ public record Evidence(
       }
       addIfAbsent(tree.path("coverage"), "weighed");
       addWhatMarksAGuess(tree);
+      addWhatPlainTransfersLack(tree);
       tree.path("filings").forEach(filing -> addWhatWasNotAsked(filing.path("exhibit")));
       if (tree.path("setting") instanceof ObjectNode setting && !setting.has("slots")) {
         setting.put("slots", 0);
@@ -137,6 +138,15 @@ public record Evidence(
       case "branch" -> addIfAbsent(exhibit, "unlisted");
       default -> addIfAbsent(exhibit.path("mishaps"), "unfit");
     }
+  }
+
+  private static void addWhatPlainTransfersLack(JsonNode node) {
+    if (node.has("maxAmount")) {
+      addIfAbsent(node, "terms");
+    } else if (node.has("sequence") && node.has("amount")) {
+      List.of("feeAccount", "fee", "back").forEach(field -> addIfAbsent(node, field));
+    }
+    node.forEach(Evidence::addWhatPlainTransfersLack);
   }
 
   private static void addIfAbsent(JsonNode node, String field) {

@@ -267,7 +267,7 @@ record Event(
     Set<TransferId> writers =
         anomalies.stream()
             .flatMap(anomaly -> anomaly.transfers().stream())
-            .filter(one -> wrong.contains(one.from()) || wrong.contains(one.to()))
+            .filter(one -> !Collections.disjoint(wrong, one.accounts()))
             .map(TransferId::of)
             .collect(Collectors.toSet());
     return exhibit() instanceof Exhibit.Step && !writers.isEmpty() ? writers : transfers;
@@ -287,7 +287,7 @@ record Event(
     unexplained.removeIf(wasWrong);
     anomalies.stream()
         .flatMap(anomaly -> anomaly.transfers().stream())
-        .map(one -> List.of(one.from(), one.to()))
+        .map(Transfer::accounts)
         .filter(legs -> legs.stream().anyMatch(wasWrong))
         .forEach(unexplained::removeAll);
     return !unexplained.isEmpty()
@@ -369,7 +369,7 @@ record Event(
     for (Transfer transfer : anomaly.transfers()) {
       transfers.add(TransferId.of(transfer));
       if (anomaly.accounts().isEmpty()) {
-        accounts.addAll(List.of(transfer.from(), transfer.to()));
+        accounts.addAll(transfer.accounts());
       }
     }
   }

@@ -216,7 +216,7 @@ final class PlacementRule {
             .map(Shown::copy)
             .toList();
     List<Finding.Account> accounts =
-        List.of(account(transfer.from(), kind, shown), account(transfer.to(), kind, shown));
+        transfer.accounts().stream().map(key -> account(key, kind, shown)).toList();
     anomalies.add(
         Anomaly.at(
             kind,

@@ -56,8 +56,7 @@ final class StepRule {
         step.changes().stream().collect(Collectors.groupingBy(Change::key));
     Map<Long, Long> receipted = new HashMap<>();
     for (Transfer transfer : transfers) {
-      receipted.merge(transfer.from(), -transfer.amount(), Long::sum);
-      receipted.merge(transfer.to(), transfer.amount(), Long::sum);
+      transfer.forEachLeg((account, by) -> receipted.merge(account, by, Long::sum));
     }
     List<Net> off =
         step.keys().stream()
@@ -162,7 +161,9 @@ final class StepRule {
   private static boolean isOff(Bank bank, Net net, boolean named) {
     return Text.isAccount(net.key)
         && net.changes.stream().allMatch(change -> Text.plausible(bank, net.key, change.before()))
-        && (named ? net.moved() != net.receipted : !net.changes.isEmpty());
+        && ((named || bank.terms().custom())
+            ? net.moved() != net.receipted
+            : !net.changes.isEmpty());
   }
 
   /** Whether other copies have a fence or a heartbeat here, and this one has nothing. */

@@ -146,8 +146,7 @@ public record HistoryTail(List<Exhibit.Change> changes) {
   /** The row that a change wrote, and the accounts that it names if it is a receipt. */
   private static Stream<Long> concerned(Exhibit.Change change) {
     return Stream.concat(
-        Stream.of(change.key()),
-        transfer(change).stream().flatMap(one -> Stream.of(one.from(), one.to())));
+        Stream.of(change.key()), transfer(change).stream().flatMap(one -> one.accounts().stream()));
   }
 
   private static Optional<Transfer> transfer(Exhibit.Change change) {

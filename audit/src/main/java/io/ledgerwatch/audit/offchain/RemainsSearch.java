@@ -69,11 +69,7 @@ public record RemainsSearch(Bank bank, Unverified log, Present copy) {
           was[(int) page.keys().get(i)] = Decimal.read(page.values(), i);
         }
       }
-      moves.forEach(
-          one -> {
-            moved[(int) one.from()] -= one.amount();
-            moved[(int) one.to()] += one.amount();
-          });
+      moves.forEach(one -> one.forEachLeg((account, by) -> moved[(int) account] += by));
     }
     NavigableMap<Long, Exhibit.Balance> wrong = new TreeMap<>();
     BitSet missing = new BitSet();

@@ -99,26 +99,18 @@ public record SurvivorSearch(
       Map<TransferId, Transfer> unplaced = new HashMap<>();
       log.keptBy(copy).forEach(one -> unplaced.put(TransferId.of(one), one));
       past.forEach(place -> unplaced.remove(place.id()));
-      unplaced.values().forEach(one -> errors.keySet().removeAll(List.of(one.from(), one.to())));
+      unplaced.values().forEach(one -> errors.keySet().removeAll(one.accounts()));
     }
     Intents intents = new Intents(bank);
     for (RecentReceipts.Place place : past) {
       if (!errors.isEmpty() && place.position() < lostAt && log.isKept(copy, place.id())) {
         Receipt it = intents.draw(place.id().stream(), place.id().sequence());
-        errors.computeIfPresent(
-            it.from(), (key, by) -> by == it.amount() ? null : by - it.amount());
-        errors.computeIfPresent(it.to(), (key, by) -> by == -it.amount() ? null : by + it.amount());
+        it.forEachLeg(
+            (account, move) ->
+                errors.computeIfPresent(account, (key, by) -> by == -move ? null : by + move));
         if (errors.isEmpty()) {
           return Optional.of(
-              new Transfer(
-                  place.id().stream(),
-                  it.sequence(),
-                  it.from(),
-                  it.to(),
-                  it.amount(),
-                  Outcome.COMMITTED,
-                  place.position(),
-                  false));
+              Transfer.of(place.id().stream(), it, Outcome.COMMITTED, place.position(), false));
         }
       }
     }

@@ -84,7 +84,7 @@ public final class UndoneTransfers {
         ends.merge(one.stream(), one.sequence() + slots + 4L * records.size(), Math::max);
       }
       if (one.outcome() == Outcome.COMMITTED && isVerified.test(TransferId.of(one))) {
-        Receipt back = new Receipt(one.sequence(), one.to(), one.from(), one.amount());
+        Receipt back = one.receipt().reversed();
         weight = Weights.move(weight, hashKey, back);
         count++;
         if (areListed()) {

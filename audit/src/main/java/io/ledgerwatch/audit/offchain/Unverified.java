@@ -186,15 +186,8 @@ public final class Unverified {
         one.state == Ledger.Outcomes.OPEN
             ? Outcome.UNKNOWN
             : Ledger.Outcomes.isAborted(one.state) ? Outcome.ABORTED : Outcome.COMMITTED;
-    return new Transfer(
-        one.id.stream(),
-        one.id.sequence(),
-        intent.from(),
-        intent.to(),
-        intent.amount(),
-        outcome,
-        one.position,
-        Ledger.Outcomes.isSettled(one.state));
+    return Transfer.of(
+        one.id.stream(), intent, outcome, one.position, Ledger.Outcomes.isSettled(one.state));
   }
 
   private Stream<Logged> of(Ledger.Outcomes stream) {

@@ -138,7 +138,8 @@ public final class CapturedHistory {
     visitMoves(
         bank,
         (own, key, amount, byReceipt) -> {
-          if (errors.get(Hash.mix(own, key)) != 0 || !named.contains(Hash.mix(own, key))) {
+          if (errors.get(Hash.mix(own, key)) != 0
+              || !(bank.terms().custom() || named.contains(Hash.mix(own, key)))) {
             wrong.computeIfAbsent(own, none -> new TreeSet<>()).add(key);
           }
         },
@@ -161,8 +162,8 @@ public final class CapturedHistory {
       } else if (Text.isAccount(key)) {
         visitor.visit(own(i), key, is - Decimal.read(changes.before(), i), false);
       } else if (receipt != null) {
-        visitor.visit(own(i), receipt.from(), receipt.amount(), true);
-        visitor.visit(own(i), receipt.to(), -receipt.amount(), true);
+        long own = own(i);
+        receipt.forEachLeg((account, by) -> visitor.visit(own, account, -by, true));
       }
     }
   }

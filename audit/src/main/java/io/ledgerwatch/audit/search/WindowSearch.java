@@ -12,6 +12,7 @@ import io.ledgerwatch.audit.judge.Exhibit.Grain;
 import io.ledgerwatch.audit.judge.Exhibit.Peer;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -253,7 +254,7 @@ public final class WindowSearch {
   }
 
   private static boolean names(@Nullable Receipt receipt, List<Long> keys) {
-    return receipt != null && (keys.contains(receipt.from()) || keys.contains(receipt.to()));
+    return receipt != null && !Collections.disjoint(keys, receipt.accounts());
   }
 
   private static List<TransferId> ids(Step step) {
@@ -293,7 +294,7 @@ public final class WindowSearch {
             .filter(
                 one ->
                     ids.contains(TransferId.of(one))
-                        || step.keys.containsAll(List.of(one.from(), one.to())))
+                        || (!one.repeats() && step.keys.containsAll(one.accounts())))
             .toList());
   }
 
@@ -405,7 +406,7 @@ public final class WindowSearch {
                 position == 0 ? own : position,
                 side.history.change(i)));
         Receipt receipt = Objects.requireNonNull(side.history.receipt(i));
-        rows = rows(side, own, List.of(receipt.from(), receipt.to()));
+        rows = rows(side, own, receipt.accounts());
       }
       shown.add(new Exhibit.Shown(side.copy, side.numbered, side.heartbeatAt, writes, rows));
     }

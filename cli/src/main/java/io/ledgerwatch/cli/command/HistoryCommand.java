@@ -86,6 +86,12 @@ public final class HistoryCommand implements Callable<Integer> {
     line.append("\",\"from\":").append(transfer.from());
     line.append(",\"to\":").append(transfer.to());
     line.append(",\"amount\":").append(transfer.amount());
+    if (transfer.fee() > 0) {
+      line.append(",\"fee_account\":").append(transfer.feeAccount());
+      line.append(",\"fee\":").append(transfer.fee());
+    } else if (transfer.repeats()) {
+      line.append(",\"repeats\":\"").append(transfer.originalId()).append('"');
+    }
     line.append(",\"outcome\":\"").append(Words.name(transfer.outcome()));
     if (transfer.outcome() == Outcome.COMMITTED && transfer.version() > 0) {
       line.append("\",\"version\":\"").append(transfer.version()).append("\"}\n");

@@ -58,7 +58,7 @@ final class CheckSteps {
   /** Commits one transaction. In a style that adds differences, a stale read would go through. */
   Commit write(long... keys) {
     Commit commit = patient.write(keys);
-    if (style != Style.CONDITIONAL) {
+    if (style.writesDifferences()) {
       settle(commit);
     }
     return commit;

@@ -64,7 +64,7 @@ public final class Doctor {
     if (!check("copies", reads::layout) || !check("commit", reads::commit)) {
       return false; // The other checks would only wait, and fail for the same reason.
     }
-    boolean differences = bank.style() != Style.CONDITIONAL;
+    boolean differences = bank.style().writesDifferences();
     return !List.of(
             check("fill and scan", reads::fillAndScan),
             checkOn("exact versions", CheckedCopy::numbered, versions::exact),

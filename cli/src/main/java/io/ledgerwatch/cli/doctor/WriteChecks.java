@@ -7,7 +7,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.LatestRows;
-import io.ledgerwatch.api.Style;
 import io.ledgerwatch.api.Transactions;
 import java.util.List;
 import java.util.Optional;
@@ -27,7 +26,7 @@ final class WriteChecks {
 
   String conflicts() {
     long[] keys = {300, ACCOUNTS - 300, slot(300)};
-    boolean everyRow = bank.style() == Style.CONDITIONAL;
+    boolean everyRow = !bank.style().writesDifferences();
     for (long changed : everyRow ? keys : new long[] {slot(300)}) {
       Transactions stale = new Transactions(keys.length);
       patient.prepare(stale, keys);
@@ -100,7 +99,7 @@ final class WriteChecks {
   }
 
   String chains() {
-    if (bank.style() == Style.CONDITIONAL) {
+    if (!bank.style().writesDifferences()) {
       Transactions stale = new Transactions(2);
       patient.prepare(stale, 450);
       patient.chain(stale);

@@ -99,7 +99,7 @@ final class Smaller {
   static List<Plan> fewerAccounts(Plan plan) {
     Bank bank = plan.bank();
     return LongStream.of(bank.accounts() / 100, bank.accounts() / 10)
-        .filter(accounts -> accounts >= MIN_ACCOUNTS)
+        .filter(accounts -> accounts >= Math.max(MIN_ACCOUNTS, bank.terms().feeAccounts()))
         .mapToObj(
             accounts ->
                 new Bank(
@@ -107,7 +107,8 @@ final class Smaller {
                     accounts,
                     Math.max(1, bank.total() / bank.accounts() * accounts),
                     bank.skew(),
-                    bank.maxAmount()))
+                    bank.maxAmount(),
+                    bank.terms()))
         .map(fewer -> with(plan, plan.duration(), fewer, plan.faults()))
         .toList();
   }

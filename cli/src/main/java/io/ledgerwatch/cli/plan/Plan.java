@@ -49,7 +49,8 @@ public record Plan(
         duration,
         harness.auditDelay().plus(pass.maxPause()),
         harness.workerNodes(),
-        harness.auditors());
+        harness.auditors(),
+        bank.terms().fee() > 0);
   }
 
   public HostedAdapter.Size size() {

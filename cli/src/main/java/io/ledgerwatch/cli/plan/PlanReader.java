@@ -2,6 +2,7 @@ package io.ledgerwatch.cli.plan;
 
 import io.ledgerwatch.api.Style;
 import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.Terms;
 import java.time.Duration;
 import java.util.List;
 
@@ -10,6 +11,7 @@ final class PlanReader {
   private static final Duration MINUTE = Duration.ofSeconds(60);
   private static final Duration SECOND = Duration.ofSeconds(1);
   private static final long ACCOUNTS = 2_000_000;
+  private static final long FEE_ACCOUNTS = 4;
 
   /** By default. With much less in an account, most transfers would overdraw it. */
   private static final long LEAST_BALANCE = 100;
@@ -21,6 +23,7 @@ final class PlanReader {
 
   private static final long MAX_AMOUNT = 1L << 60;
 
+  private static final long MAX_FEE = 1L << 50;
   private static final int MAX_WORKERS = 100_000;
   private static final long MAX_RATE = 10_000_000;
   static final int MAX_NODES = 5_000;
@@ -42,7 +45,10 @@ final class PlanReader {
         "faults",
         "hooks");
     PlanTable bankTable = root.table("bank").only("accounts", "total");
-    PlanTable loadTable = root.table("load").only("workers", "rate", "skew", "max_amount", "style");
+    PlanTable loadTable =
+        root.table("load")
+            .only(
+                "workers", "rate", "skew", "max_amount", "style", "repeat", "fee", "fee_accounts");
     PlanTable pass = root.table("pass").only("min_load", "max_pause");
     long accounts = bankTable.whole("accounts", ACCOUNTS, 2, MAX_ACCOUNTS);
     Bank bank =
@@ -51,7 +57,8 @@ final class PlanReader {
             accounts,
             bankTable.whole("total", LEAST_BALANCE * Math.max(ACCOUNTS, accounts), 1, MAX_TOTAL),
             loadTable.decimal("skew", 0.9, 5),
-            loadTable.whole("max_amount", 5, 1, MAX_AMOUNT));
+            loadTable.whole("max_amount", 5, 1, MAX_AMOUNT),
+            terms(loadTable, accounts));
     Plan.Load load =
         new Plan.Load(loadTable.count("workers", 400, 1, MAX_WORKERS), rate(loadTable));
     Plan.Fleet fleet = FleetReader.read(root.table("fleet"));
@@ -124,6 +131,21 @@ final class PlanReader {
 
   private static int gateways(PlanTable store, Sizing sizing, int workerNodes) {
     return store.count("gateways", sizing.gateways(workerNodes), 0, MAX_NODES);
+  }
+
+  private static Terms terms(PlanTable load, long accounts) {
+    boolean custom = style(load) == Style.CUSTOM;
+    double repeat = load.decimal("repeat", 0, 1);
+    if (repeat > 0 && !custom) {
+      throw load.error(
+          "repeat", "needs load.style = \"custom\": only your own function can know a repeat");
+    }
+    if (!load.has("fee")) {
+      load.forbid("needs load.fee", "fee_accounts");
+    }
+    long fee = load.whole("fee", 0, 0, MAX_FEE);
+    long feeAccounts = load.whole("fee_accounts", Math.min(FEE_ACCOUNTS, accounts), 1, accounts);
+    return new Terms(custom, repeat, fee, fee == 0 ? 1 : feeAccounts);
   }
 
   private static Style style(PlanTable load) {

@@ -1,5 +1,6 @@
 package io.ledgerwatch.cli.plan;
 
+import io.ledgerwatch.audit.Terms;
 import io.ledgerwatch.wire.Json;
 import io.ledgerwatch.wire.Tls;
 import java.time.Duration;
@@ -26,6 +27,13 @@ final class PlanTree {
     }
     load.put("skew", plan.bank().skew()).put("max_amount", plan.bank().maxAmount());
     load.put("style", plan.store().style().label());
+    Terms terms = plan.bank().terms();
+    if (terms.repeat() > 0) {
+      load.put("repeat", terms.repeat());
+    }
+    if (terms.fee() > 0) {
+      load.put("fee", terms.fee()).put("fee_accounts", terms.feeAccounts());
+    }
     ObjectNode harness =
         root.putObject("harness")
             .put("worker_nodes", plan.harness().workerNodes())

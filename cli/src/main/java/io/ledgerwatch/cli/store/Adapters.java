@@ -12,9 +12,10 @@ import io.ledgerwatch.cli.plan.UsageException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.Set;
+import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Finds a plan's adapters, and turns their refusals into messages for the user. */
 public final class Adapters {
@@ -32,7 +33,7 @@ public final class Adapters {
   public static void validate(Plan plan) {
     Plan.Store store = plan.store();
     StoreAdapter adapter = of(store);
-    checkStyle(store, adapter.styles());
+    checkStyle(store, adapter);
     telling("store", () -> adapter.validate(store.settings(), plan.needs()));
     // Ledgerwatch writes nothing to a follower, so no quota of its can be too small for the run.
     StoreAdapter.Needs nothing = new StoreAdapter.Needs(2, 1, Duration.ZERO, Duration.ZERO);
@@ -64,14 +65,21 @@ public final class Adapters {
         });
   }
 
-  private static void checkStyle(Plan.Store store, Set<Style> styles) {
+  private static void checkStyle(Plan.Store store, StoreAdapter adapter) {
+    // An adapter may have said "all styles" before there were payments.
+    List<Style> styles =
+        Stream.of(Style.values())
+            .filter(
+                one ->
+                    one == Style.CUSTOM ? adapter.takesPayments() : adapter.styles().contains(one))
+            .toList();
     if (!styles.contains(store.style())) {
       throw new UsageException(
           "load.style: the store \"%s\" cannot write transfers in the style \"%s\"; it has: %s"
               .formatted(
                   store.kind(),
                   store.style().label(),
-                  styles.stream().sorted().map(Style::label).collect(Collectors.joining(", "))));
+                  styles.stream().map(Style::label).collect(Collectors.joining(", "))));
     }
   }
 

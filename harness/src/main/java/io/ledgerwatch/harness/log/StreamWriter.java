@@ -1,6 +1,7 @@
 package io.ledgerwatch.harness.log;
 
 import io.ledgerwatch.audit.Outcome;
+import io.ledgerwatch.audit.Receipt;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -31,7 +32,7 @@ public interface StreamWriter {
   }
 
   /** Appends an intent. Sequence numbers go up by one from 0. */
-  void intent(long sequence, long from, long to, long amount);
+  void intent(Receipt intent);
 
   /**
    * Appends an outcome. Unknown may be followed by a definite one, which then counts as settled.

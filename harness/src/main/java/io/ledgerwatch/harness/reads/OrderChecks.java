@@ -164,7 +164,9 @@ final class OrderChecks implements OrderedReads.Listener {
 
   private Map<Integer, Leg> legs(Transactions batch, int[] committed, Longs slots, Longs reached) {
     Map<Integer, Leg> legs = new HashMap<>();
-    int end = Math.min(committed.length, MAX_LEGS * TRANSFERS_FOR_A_LEG);
+    // Nobody has read the balances that a payment leaves.
+    int end =
+        batch.payments().isEmpty() ? Math.min(committed.length, MAX_LEGS * TRANSFERS_FOR_A_LEG) : 0;
     for (int first = 0; first < end; first += TRANSFERS_FOR_A_LEG) {
       // Each transfer writes its two accounts first.
       int coldest =

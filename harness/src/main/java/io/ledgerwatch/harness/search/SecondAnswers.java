@@ -106,8 +106,6 @@ final class SecondAnswers {
   private static boolean bearsOn(Exhibit.Step step, Change change) {
     Receipt receipt = Text.receipt(change.key(), change.after());
     return step.keys().contains(change.key())
-        || (receipt != null
-            && !receipt.fences()
-            && !Collections.disjoint(step.keys(), List.of(receipt.from(), receipt.to())));
+        || (receipt != null && !Collections.disjoint(step.keys(), receipt.accounts()));
   }
 }

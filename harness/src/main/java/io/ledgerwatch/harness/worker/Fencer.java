@@ -130,14 +130,7 @@ public final class Fencer implements Settler {
   }
 
   private static Transfer as(Transfer open, Outcome outcome, long position) {
-    return new Transfer(
-        open.stream(),
-        open.sequence(),
-        open.from(),
-        open.to(),
-        open.amount(),
-        outcome,
-        position,
-        outcome != Outcome.UNKNOWN);
+    return Transfer.of(
+        open.stream(), open.receipt(), outcome, position, outcome != Outcome.UNKNOWN);
   }
 }

@@ -1,5 +1,6 @@
 package io.ledgerwatch.harness.worker;
 
+import io.ledgerwatch.audit.Bank;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -64,10 +65,18 @@ final class Pacer {
   private int inFlight;
   private long commits;
 
-  Pacer(long accounts, int workerNodes, boolean storeTakesChains, long now) {
-    limit = new Limit(accounts, storeTakesChains);
+  Pacer(Bank bank, int workerNodes, boolean storeTakesChains, long now) {
+    boolean mayChain = storeTakesChains && !bank.terms().custom();
+    // Every transfer with a fee writes one of a few accounts, as in a small bank.
+    boolean fewAccounts = bank.terms().fee() > 0 && !bank.terms().custom();
+    limit =
+        new Limit(
+            fewAccounts
+                ? Math.min(bank.accounts(), 2 * bank.terms().feeAccounts())
+                : bank.accounts(),
+            mayChain);
     otherNodes = workerNodes - 1;
-    chains = storeTakesChains && limit.isSmallBank();
+    chains = mayChain && limit.isSmallBank();
     runUntil = now;
     earnedAt = now;
     startedAt = now;

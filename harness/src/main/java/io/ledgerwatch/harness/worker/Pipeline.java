@@ -95,11 +95,11 @@ final class Pipeline {
 
   private boolean startRound() {
     int size = Math.min(pacer.roundSize(), reads.largestRound());
-    Round round = new Round(spec, size, pacer.chains(), loop.nanoTime());
+    Round round = new Round(spec, intents, size, pacer.chains(), loop.nanoTime());
     for (int turns = 0; turns < streams.size() && round.size() < size; turns++) {
       WorkerStream stream = streams.takeTurn();
       if (stream != null) {
-        round.draw(intents, stream, Math.max(spec.slots() / 4, size / streams.size() + 1));
+        round.draw(stream, Math.max(spec.slots() / 4, size / streams.size() + 1));
       }
     }
     if (round.size() == 0) {
@@ -161,12 +161,7 @@ final class Pipeline {
     }
     long sentAt = loop.nanoTime();
     health.sent(count);
-    CompletableFuture<Commits> answers =
-        store
-            .commit(batch)
-            .handle(
-                (given, failure) ->
-                    failure == null && given.size() == count ? given : new Commits(count));
+    CompletableFuture<Commits> answers = round.send(store, batch);
     CompletableFuture<Long> answeredAt = answers.thenApply(given -> loop.nanoTime());
     // The replies are written down on the thread that gets them, as the loop may be busy.
     loop.when(

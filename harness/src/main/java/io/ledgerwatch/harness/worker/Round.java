@@ -2,6 +2,7 @@ package io.ledgerwatch.harness.worker;
 
 import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.LatestRows;
+import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.Outcome;
@@ -19,6 +20,7 @@ import org.agrona.collections.Long2LongHashMap;
  * methods are in the order of those steps.
  */
 final class Round {
+  private final Intents source;
   private final long drawnAt;
   private final List<Part> parts = new ArrayList<>();
   private final Receipt[] intents;
@@ -31,16 +33,17 @@ final class Round {
   private int committed;
   private int inDoubt;
 
-  Round(RunSpec spec, int capacity, boolean chains, long drawnAt) {
+  Round(RunSpec spec, Intents source, int capacity, boolean chains, long drawnAt) {
+    this.source = source;
     this.drawnAt = drawnAt;
     intents = new Receipt[capacity];
-    batch = new Batch(capacity, spec.bank().total(), chains);
+    batch = Batch.of(spec.bank(), source, capacity, chains);
     transfers = new int[capacity];
     Arrays.fill(transfers, Batch.NONE);
   }
 
   /** Draws up to this many intents of one stream, as far as its slots allow. */
-  void draw(Intents source, WorkerStream stream, int most) {
+  void draw(WorkerStream stream, int most) {
     int first = size;
     long id = stream.id();
     while (size - first < most && size < intents.length && stream.hasRoom()) {
@@ -72,16 +75,9 @@ final class Round {
       if (!part.recorded || part.stream.isSealed()) {
         continue;
       }
-      WorkerStream stream = part.stream;
+
       for (int i = part.first; i < part.end; i++) {
-        long sequence = intents[i].sequence();
-        transfers[i] =
-            batch.add(
-                intents[i],
-                stream.slotKey(sequence),
-                stream.reached(sequence),
-                stream.fenced(sequence),
-                scratch);
+        transfers[i] = batch.add(intents[i], part.stream, scratch);
       }
     }
     return batch.keysToRead();
@@ -90,6 +86,10 @@ final class Round {
   /** The transactions to send. */
   Transactions batch(LatestRows read, SlotWatch slots, WorkerReads reads) {
     return batch.build(read, slots, reads);
+  }
+
+  CompletableFuture<Commits> send(Store store, Transactions built) {
+    return batch.send(store, built);
   }
 
   /**

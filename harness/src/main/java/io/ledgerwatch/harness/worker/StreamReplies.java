@@ -48,15 +48,7 @@ record StreamReplies(long stream, long first, long[] codes) {
   }
 
   Transfer transfer(int i, Receipt intent) {
-    return new Transfer(
-        stream,
-        first + i,
-        intent.from(),
-        intent.to(),
-        intent.amount(),
-        outcome(i),
-        position(i),
-        false);
+    return Transfer.of(stream, intent, outcome(i), position(i), false);
   }
 
   /** Each reply is 0 (a commit, followed by its distance from the last one), 1 or 2. */

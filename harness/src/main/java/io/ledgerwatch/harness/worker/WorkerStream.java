@@ -1,12 +1,14 @@
 package io.ledgerwatch.harness.worker;
 
 import io.ledgerwatch.api.Longs;
+import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.harness.log.StreamWriter;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -20,11 +22,18 @@ import java.util.concurrent.CompletableFuture;
  * slot also stays as it is until its transfer is verified.
  */
 final class WorkerStream {
+  /** A repeat's original, and all that can be drawn while that repeat is open. */
+  private final int remembered;
+
   private final StreamWriter writer;
   private final boolean keepsReceipts;
   private final boolean[] taken;
   private final long[] reached;
   private final long[] fenced;
+
+  /** Two bits for each of the latest transfers: whether it has committed, and whether aborted. */
+  private final BitSet outcomes = new BitSet();
+
   private Longs unsynced = new Longs(0);
   private long nextSequence;
 
@@ -36,8 +45,9 @@ final class WorkerStream {
   private int inDoubt;
   private boolean stuck;
 
-  WorkerStream(StreamWriter writer, int slots, boolean keepsReceipts) {
+  WorkerStream(StreamWriter writer, int slots, boolean keepsReceipts, boolean repeats) {
     this.writer = writer;
+    this.remembered = repeats ? Intents.MAX_BACK + slots : 0;
     this.keepsReceipts = keepsReceipts;
     this.taken = new boolean[slots];
     this.reached = new long[slots];
@@ -96,6 +106,14 @@ final class WorkerStream {
     return fenced[slot(sequence)];
   }
 
+  /** What is known of the original of an open repeat. */
+  Outcome outcome(long sequence) {
+    if (outcomes.get(bit(sequence))) {
+      return Outcome.COMMITTED;
+    }
+    return outcomes.get(bit(sequence) + 1) ? Outcome.ABORTED : Outcome.UNKNOWN;
+  }
+
   boolean hasRoom() {
     return !taken[slot(nextSequence)] && !awaitsAudit();
   }
@@ -110,12 +128,13 @@ final class WorkerStream {
     if (intent.sequence() != nextSequence || !hasRoom()) {
       throw new IllegalStateException("no slot for " + intent + " in stream " + id());
     }
+    remember(nextSequence, Outcome.UNKNOWN);
     taken[slot(nextSequence++)] = true;
     inRounds++;
   }
 
   void intent(Receipt intent) {
-    writer.intent(intent.sequence(), intent.from(), intent.to(), intent.amount());
+    writer.intent(intent);
   }
 
   /** Appends what a transfer's round came to. If that is unknown, it must be settled. */
@@ -169,7 +188,19 @@ final class WorkerStream {
     return writer.sync();
   }
 
+  private void remember(long sequence, Outcome outcome) {
+    if (remembered > 0) {
+      outcomes.set(bit(sequence), outcome == Outcome.COMMITTED);
+      outcomes.set(bit(sequence) + 1, outcome == Outcome.ABORTED);
+    }
+  }
+
+  private int bit(long sequence) {
+    return 2 * (int) (sequence % remembered);
+  }
+
   private void append(long sequence, Outcome outcome, long position) {
+    remember(sequence, outcome);
     if (outcome == Outcome.COMMITTED) {
       reached[slot(sequence)] = sequence + 1;
     }

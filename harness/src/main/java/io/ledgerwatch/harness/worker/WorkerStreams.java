@@ -146,7 +146,9 @@ final class WorkerStreams {
     }
     retire(worker);
     worker.opening = false;
-    worker.stream = new WorkerStream(writer, spec.slots(), spec.keepsReceipts());
+    worker.stream =
+        new WorkerStream(
+            writer, spec.slots(), spec.keepsReceipts(), spec.bank().terms().repeat() > 0);
     book.opened(writer.stream());
     opening--;
     openMore();

@@ -45,12 +45,7 @@ public final class Workers implements Load {
     ReplyBook book = ReplyBook.takeOver(disk);
     handIns = new HandIns(new Intents(spec.bank()), loop, log, book);
     streams = new WorkerStreams(spec, node, loop, log, book, handIns);
-    pacer =
-        new Pacer(
-            spec.bank().accounts(),
-            spec.workerNodes().size(),
-            store.takesChains(),
-            loop.nanoTime());
+    pacer = new Pacer(spec.bank(), spec.workerNodes().size(), store.takesChains(), loop.nanoTime());
     health = new WorkerHealth(loop);
     slots = new SlotWatch(loop, store);
     reads = new WorkerReads(spec, loop, store);

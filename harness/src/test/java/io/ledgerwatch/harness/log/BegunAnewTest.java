@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.ledgerwatch.audit.Outcome;
+import io.ledgerwatch.audit.Receipt;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -30,7 +31,7 @@ class BegunAnewTest {
     rig.log = rig.startWorker(Rig.WORKER);
     StreamWriter again = rig.open();
     for (int sequence = 0; sequence < 50; sequence++) {
-      again.intent(sequence, 500 + sequence, 999, 1);
+      again.intent(new Receipt(sequence, 500 + sequence, 999, 1));
     }
     for (int sequence = 0; sequence < 50; sequence++) {
       again.outcome(sequence, Outcome.COMMITTED, sequence + 1);

@@ -3,6 +3,7 @@ package io.ledgerwatch.harness.log;
 import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Ledger;
 import io.ledgerwatch.audit.Outcome;
+import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.log.disk.Disk;
 import io.ledgerwatch.harness.log.disk.FileDisk;
@@ -190,7 +191,7 @@ public final class LogBenchmark {
       }
       long accounts = SPEC.bank().accounts();
       for (; drawn < until; drawn++) {
-        writer.intent(drawn, random.nextLong(accounts), random.nextLong(accounts), 3);
+        writer.intent(new Receipt(drawn, random.nextLong(accounts), random.nextLong(accounts), 3));
       }
       writer.sync().thenRun(() -> finish(until, now));
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Ledger;
 import io.ledgerwatch.audit.Outcome;
+import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Transfer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -152,7 +153,7 @@ class LostTest {
   @Test
   void hugeAmountsStopAtTheLargestNumber() {
     for (int sequence = 0; sequence < 300; sequence++) {
-      writer.intent(sequence, 1, 2, sequence < 299 ? 1L << 62 : 7);
+      writer.intent(new Receipt(sequence, 1, 2, sequence < 299 ? 1L << 62 : 7));
       writer.outcome(sequence, Outcome.COMMITTED, sequence + 1);
       rig.await(writer.sync());
     }

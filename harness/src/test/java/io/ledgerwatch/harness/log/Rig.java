@@ -7,6 +7,7 @@ import io.ledgerwatch.audit.Counts;
 import io.ledgerwatch.audit.Hash;
 import io.ledgerwatch.audit.Ledger;
 import io.ledgerwatch.audit.Outcome;
+import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.log.format.Closure;
@@ -134,7 +135,7 @@ final class Rig {
     Transfer intent =
         new Transfer(
             writer.stream(), sequence, sequence, 999, 1 + sequence % 5, Outcome.UNKNOWN, 0, false);
-    writer.intent(sequence, intent.from(), intent.to(), intent.amount());
+    writer.intent(new Receipt(sequence, intent.from(), intent.to(), intent.amount()));
     return intent;
   }
 

@@ -3,6 +3,7 @@ package io.ledgerwatch.harness.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Outcome;
+import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.harness.log.IntentLog;
@@ -72,8 +73,8 @@ final class MemoryLog implements IntentLog {
     }
 
     @Override
-    public void intent(long sequence, long from, long to, long amount) {
-      assertThat(sequence == outcomes.size() && !closed).isTrue();
+    public void intent(Receipt intent) {
+      assertThat(intent.sequence() == outcomes.size() && !closed).isTrue();
       outcomes.add(Outcome.UNKNOWN);
       versions.add(0L);
       keepAlive();

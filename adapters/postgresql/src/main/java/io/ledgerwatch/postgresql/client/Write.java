@@ -36,7 +36,7 @@ public record Write(SqlTable table, Kind kind) {
 
     /** How a style replaces an account. */
     public static Kind of(Style style) {
-      return style == Style.CONDITIONAL ? REPLACE : valueOf(style.name());
+      return style.writesDifferences() ? valueOf(style.name()) : REPLACE;
     }
   }
 

@@ -59,17 +59,7 @@ public record Acknowledged(
     long position = latest.size() == 1 ? highest : 0;
     return latest.stream()
         .map(sequence -> intents.draw(stream, sequence))
-        .map(
-            it ->
-                new Transfer(
-                    stream,
-                    it.sequence(),
-                    it.from(),
-                    it.to(),
-                    it.amount(),
-                    Outcome.COMMITTED,
-                    position,
-                    false))
+        .map(it -> Transfer.of(stream, it, Outcome.COMMITTED, position, false))
         .toList();
   }
 

@@ -110,17 +110,7 @@ public record Closure(
   /** What became of an intent that the records leave open. */
   public Transfer outcome(Receipt open) {
     Transfer known = replies.getOrDefault(open.sequence(), settlements.get(open.sequence()));
-    return known != null
-        ? known
-        : new Transfer(
-            stream,
-            open.sequence(),
-            open.from(),
-            open.to(),
-            open.amount(),
-            Outcome.UNKNOWN,
-            0,
-            false);
+    return known != null ? known : Transfer.unknown(stream, open);
   }
 
   /** The same, but unknown where an acknowledged commit may hide behind a settlement. */

@@ -2,6 +2,7 @@ package io.ledgerwatch.harness.log.format;
 
 import io.ledgerwatch.audit.Counts;
 import io.ledgerwatch.audit.Ledger;
+import io.ledgerwatch.audit.Legs;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Transfer;
@@ -114,12 +115,32 @@ public final class Codec {
   }
 
   static void writeReceipt(Receipt intent, Out out) {
-    out.unsigned(intent.sequence()).unsigned(intent.from());
-    out.unsigned(intent.to()).unsigned(intent.amount());
+    writeLegs(intent, out.unsigned(intent.sequence()));
   }
 
   public static Receipt receipt(In in) {
-    return new Receipt(in.unsigned(), in.unsigned(), in.unsigned(), in.unsigned());
+    return intent(in.unsigned(), in);
+  }
+
+  /** No plain transfer is for 0, so a 0 in place of the amount says that more follows. */
+  static void writeLegs(Legs legs, Out out) {
+    out.unsigned(legs.from()).unsigned(legs.to());
+    if (legs.plain()) {
+      out.unsigned(legs.amount());
+    } else {
+      out.unsigned(0).unsigned(legs.amount());
+      out.unsigned(legs.feeAccount()).unsigned(legs.fee()).unsigned(legs.back());
+    }
+  }
+
+  static Receipt intent(long sequence, In in) {
+    long from = in.unsigned();
+    long to = in.unsigned();
+    long amount = in.unsigned();
+    return amount != 0
+        ? new Receipt(sequence, from, to, amount)
+        : new Receipt(
+            sequence, from, to, in.unsigned(), in.unsigned(), in.unsigned(), in.unsigned());
   }
 
   public static void write(Out out, Counts counts) {
@@ -141,21 +162,14 @@ public final class Codec {
 
   static void writeTransfer(Transfer transfer, Out out) {
     out.unsigned(transfer.stream()).unsigned(transfer.sequence());
-    out.unsigned(transfer.from()).unsigned(transfer.to()).unsigned(transfer.amount());
+    writeLegs(transfer, out);
     out.flag(transfer.outcome() == Outcome.COMMITTED).flag(transfer.outcome() == Outcome.ABORTED);
     out.unsigned(transfer.version()).flag(transfer.settled());
   }
 
   static Transfer transfer(In in) {
-    return new Transfer(
-        in.unsigned(),
-        in.unsigned(),
-        in.unsigned(),
-        in.unsigned(),
-        in.unsigned(),
-        outcome(in.flag(), in.flag()),
-        in.unsigned(),
-        in.flag());
+    return Transfer.of(
+        in.unsigned(), receipt(in), outcome(in.flag(), in.flag()), in.unsigned(), in.flag());
   }
 
   private static Outcome outcome(boolean committed, boolean aborted) {

@@ -9,11 +9,10 @@ import io.ledgerwatch.wire.In;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Reads what {@link Encoder} wrote, from any cursor, and joins each outcome with its intent. */
 public final class Decoder {
-  private static final int FIELDS = 3;
-  private static final long RESOLVED = -1;
 
   /** Takes what is read. */
   public interface Sink {
@@ -29,10 +28,9 @@ public final class Decoder {
   private final long firstSequence;
   private final Acknowledged.Builder acknowledged;
 
-  /** From, to and amount of the intents from {@link #firstOpen} on, in a ring. */
-  private long[] ring = new long[16 * FIELDS];
+  /** The intents from {@link #firstOpen} on, in a ring; null where one has its outcome. */
+  private @Nullable Receipt[] ring = new Receipt[16];
 
-  private int ringMask = 15;
   private long firstOpen;
   private long nextSequence;
   private long offset;
@@ -51,7 +49,7 @@ public final class Decoder {
     nextSequence = firstSequence;
     for (Receipt open : start.open()) {
       passTo(open.sequence());
-      hold(open.from(), open.to(), open.amount());
+      hold(open);
     }
     passTo(start.nextSequence());
     offset = start.offset();
@@ -69,7 +67,7 @@ public final class Decoder {
       long head = records.unsigned();
       int kind = (int) head & ((1 << Encoder.KIND_BITS) - 1);
       switch (kind) {
-        case Encoder.INTENT -> intent(records.unsigned(), records.unsigned(), records.unsigned());
+        case Encoder.INTENT -> intent(Codec.intent(nextSequence, records));
         case Encoder.ORIGIN -> origin = records.unsigned();
         case Encoder.END -> ended = true;
         case Encoder.IN_DOUBT -> {}
@@ -103,37 +101,33 @@ public final class Decoder {
   public List<Receipt> open() {
     List<Receipt> open = new ArrayList<>();
     for (long sequence = firstOpen; sequence < nextSequence; sequence++) {
-      int at = index(sequence);
-      if (ring[at] != RESOLVED) {
-        open.add(new Receipt(sequence, ring[at], ring[at + 1], ring[at + 2]));
+      Receipt intent = ring[index(sequence)];
+      if (intent != null) {
+        open.add(intent);
       }
     }
     return open;
   }
 
-  private void intent(long from, long to, long amount) {
-    sink.intent(new Receipt(nextSequence, from, to, amount));
-    hold(from, to, amount);
+  private void intent(Receipt intent) {
+    sink.intent(intent);
+    hold(intent);
   }
 
   private void passTo(long sequence) {
     while (nextSequence < sequence) {
-      hold(RESOLVED, 0, 0);
+      hold(null);
     }
   }
 
-  private void hold(long from, long to, long amount) {
-    if (nextSequence - firstOpen > ringMask) {
+  private void hold(@Nullable Receipt intent) {
+    if (nextSequence - firstOpen >= ring.length) {
       // With a copy in each half, every entry is also where the wider mask looks for it.
-      long[] wider = Arrays.copyOf(ring, ring.length * 2);
+      @Nullable Receipt[] wider = Arrays.copyOf(ring, ring.length * 2);
       System.arraycopy(ring, 0, wider, ring.length, ring.length);
       ring = wider;
-      ringMask = ringMask * 2 + 1;
     }
-    int at = index(nextSequence++);
-    ring[at] = from;
-    ring[at + 1] = to;
-    ring[at + 2] = amount;
+    ring[index(nextSequence++)] = intent;
   }
 
   private void outcome(long sequence, int kind, In records) {
@@ -148,24 +142,23 @@ public final class Decoder {
       return;
     }
     int at = index(sequence);
-    if (sequence < firstOpen || sequence >= nextSequence || ring[at] == RESOLVED) {
+    Receipt intent = ring[at];
+    if (sequence < firstOpen || sequence >= nextSequence || intent == null) {
       throw new IllegalStateException(Streams.name(stream) + "-" + sequence + " is not open");
     }
     Outcome outcome = commit ? Outcome.COMMITTED : Outcome.ABORTED;
-    Transfer transfer =
-        new Transfer(
-            stream, sequence, ring[at], ring[at + 1], ring[at + 2], outcome, position, settled);
+    Transfer transfer = Transfer.of(stream, intent, outcome, position, settled);
     if (kind == Encoder.COMMITTED) {
       acknowledged.add(transfer, nextSequence);
     }
     sink.outcome(transfer);
-    ring[at] = RESOLVED;
-    while (firstOpen < nextSequence && ring[index(firstOpen)] == RESOLVED) {
+    ring[at] = null;
+    while (firstOpen < nextSequence && ring[index(firstOpen)] == null) {
       firstOpen++;
     }
   }
 
   private int index(long sequence) {
-    return ((int) sequence & ringMask) * FIELDS;
+    return (int) sequence & (ring.length - 1);
   }
 }

@@ -1,6 +1,7 @@
 package io.ledgerwatch.harness.log.format;
 
 import io.ledgerwatch.audit.Outcome;
+import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.wire.In;
 import io.ledgerwatch.wire.Out;
 import java.util.HashSet;
@@ -11,6 +12,7 @@ import java.util.Set;
  *
  * <pre>
  * intent:  | INTENT | from | to | amount |                 (its sequence number is the next)
+ *      or: | INTENT | from | to | 0 | amount | fee account | fee | back |
  * outcome: | age &lt;&lt; 3, kind | position less the origin, if committed |
  * origin:  | ORIGIN | position |
  * end:     | END |
@@ -37,12 +39,13 @@ public final class Encoder {
   private long nextSequence;
   private long origin;
 
-  public void intent(long sequence, long from, long to, long amount) {
+  public void intent(Receipt intent) {
+    long sequence = intent.sequence();
     if (sequence != nextSequence) {
       throw new IllegalArgumentException("intent " + sequence + " in place of " + nextSequence);
     }
     nextSequence++;
-    records.unsigned(INTENT).unsigned(from).unsigned(to).unsigned(amount);
+    Codec.writeLegs(intent, records.unsigned(INTENT));
   }
 
   public void outcome(long sequence, Outcome outcome, long position) {

@@ -69,12 +69,9 @@ public final class OutcomeIndex implements Decoder.Sink {
       return Optional.empty();
     }
     return Optional.of(
-        new Transfer(
+        Transfer.of(
             intent.stream(),
-            intent.sequence(),
-            intent.from(),
-            intent.to(),
-            intent.amount(),
+            intent.receipt(),
             Ledger.Outcomes.isAborted(states[at]) ? Outcome.ABORTED : Outcome.COMMITTED,
             positions[at],
             Ledger.Outcomes.isSettled(states[at])));

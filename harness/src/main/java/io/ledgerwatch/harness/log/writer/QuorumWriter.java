@@ -1,6 +1,7 @@
 package io.ledgerwatch.harness.log.writer;
 
 import io.ledgerwatch.audit.Outcome;
+import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.harness.log.StreamWriter;
 import io.ledgerwatch.harness.log.format.Encoder;
@@ -84,8 +85,8 @@ final class QuorumWriter implements StreamWriter {
   }
 
   @Override
-  public void intent(long sequence, long from, long to, long amount) {
-    encoder().intent(sequence, from, to, amount);
+  public void intent(Receipt intent) {
+    encoder().intent(intent);
   }
 
   @Override

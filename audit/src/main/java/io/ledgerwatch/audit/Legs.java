@@ -1,0 +1,73 @@
+package io.ledgerwatch.audit;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.agrona.collections.LongLongConsumer;
+
+/**
+ * The shape of a transfer: which accounts it changes, and by how much. A plain one has a debit and
+ * a credit. A fee adds a second credit, and a repeat of an earlier transfer has no leg at all. No
+ * two legs have one account, and none is for nothing.
+ */
+public interface Legs {
+  int MOST = 3;
+
+  long from();
+
+  long to();
+
+  /** What {@link #to} gets, apart from any fee; 0 in a repeat. */
+  long amount();
+
+  /** It may be {@link #from} or {@link #to}. */
+  long feeAccount();
+
+  /** What {@link #from} pays to {@link #feeAccount} besides; 0 for no fee. */
+  long fee();
+
+  /** In a repeat, how many sequence numbers before it its original is; otherwise 0. */
+  long back();
+
+  default boolean repeats() {
+    return back() != 0;
+  }
+
+  /** Whether it has no fee and is no repeat. */
+  default boolean plain() {
+    return (fee() | back()) == 0;
+  }
+
+  default int legs() {
+    if (amount() == 0) {
+      return 0;
+    }
+    return fee() == 0 || feeAccount() == from() || feeAccount() == to() ? 2 : MOST;
+  }
+
+  /** The debit comes first. */
+  default long account(int leg) {
+    return switch (leg) {
+      case 0 -> from();
+      case 1 -> to();
+      default -> feeAccount();
+    };
+  }
+
+  default List<Long> accounts() {
+    return IntStream.range(0, legs()).mapToObj(this::account).toList();
+  }
+
+  /** By how much it changes an account. */
+  default long move(long account) {
+    return (account == to() ? amount() : 0)
+        + (account == feeAccount() ? fee() : 0)
+        - (account == from() ? amount() + fee() : 0);
+  }
+
+  /** Gives each leg's account, with its {@link #move}. */
+  default void forEachLeg(LongLongConsumer each) {
+    for (int leg = 0, legs = legs(); leg < legs; leg++) {
+      each.accept(account(leg), move(account(leg)));
+    }
+  }
+}

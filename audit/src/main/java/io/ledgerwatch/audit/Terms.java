@@ -1,0 +1,13 @@
+package io.ledgerwatch.audit;
+
+/**
+ * How a bank's transfers differ from plain ones.
+ *
+ * @param custom whether the store's own function makes them. It may write any row any number of
+ *     times, so only the net change of a balance is judged
+ * @param repeat the share of them that is sent again
+ * @param fee what each pays to one of the first {@code feeAccounts} accounts; 0 for no fees
+ */
+public record Terms(boolean custom, double repeat, long fee, long feeAccounts) {
+  public static final Terms PLAIN = new Terms(false, 0, 0, 1);
+}

@@ -1,0 +1,131 @@
+package io.ledgerwatch.harness.worker;
+
+import io.ledgerwatch.api.LatestRows;
+import io.ledgerwatch.api.Transactions;
+import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.Decimal;
+import io.ledgerwatch.audit.Legs;
+import io.ledgerwatch.audit.Receipt;
+import io.ledgerwatch.harness.reads.WorkerReads;
+import java.util.Arrays;
+import org.agrona.collections.Long2LongHashMap;
+
+/**
+ * A batch that reads the accounts of its transfers, and writes their new balances.
+ *
+ * <p>Of two transfers that build on the same read of an account, only one can commit. So the later
+ * one is chained to the earlier, or else left out. The first such transfer in each round is sent
+ * unchained, so that it conflicts: at a low rate rounds seldom overlap, and the store would then
+ * never have a conflict to get wrong.
+ */
+final class RowBatch extends Batch {
+  private final long total;
+  private final boolean chains;
+
+  /** The rows of each transfer: its legs, and then its slot. */
+  private final long[] keys;
+
+  /** For each row, the earlier row of the same account that it is chained to. */
+  private final int[] earlier;
+
+  private int rows;
+  private boolean hasRival;
+  private int noBalance = NONE;
+
+  RowBatch(Bank bank, int capacity, boolean chains) {
+    super(capacity);
+    this.total = bank.total();
+    this.chains = chains;
+    keys = new long[capacity * (Legs.MOST + 1)];
+    earlier = new int[keys.length];
+  }
+
+  @Override
+  int add(Receipt intent, WorkerStream stream, Long2LongHashMap lastRowOfAccount) {
+    int slot = rows + intent.legs();
+    boolean shares = false;
+    for (int row = rows; row < slot; row++) {
+      keys[row] = intent.account(row - rows);
+      earlier[row] = (int) lastRowOfAccount.get(keys[row]);
+      shares |= earlier[row] != NONE;
+    }
+    if (shares && !hasRival) {
+      hasRival = true;
+      Arrays.fill(earlier, rows, slot, NONE);
+    } else if (shares && !chains) {
+      return NONE;
+    } else {
+      for (int row = rows; row < slot; row++) {
+        lastRowOfAccount.put(keys[row], row);
+      }
+    }
+    int transfer = take(intent, stream);
+    keys[slot] = slotKey(transfer);
+    rows = slot + 1;
+    return transfer;
+  }
+
+  @Override
+  long[] keysToRead() {
+    return Arrays.copyOf(keys, rows);
+  }
+
+  /** Also leaves out the transfers that would overdraw. */
+  @Override
+  Transactions build(LatestRows read, SlotWatch slots, WorkerReads reads) {
+    Transactions batch = new Transactions(rows);
+    byte[] text = new byte[Decimal.MAX_LENGTH];
+    long[] balances = new long[Legs.MOST];
+    // For each row, the last write to its account up to and with that row's transfer.
+    int[] lastWrite = new int[rows];
+    for (int transfer = 0, row = 0; transfer < size(); transfer++) {
+      Receipt intent = intent(transfer);
+      int legs = intent.legs();
+      boolean payable = true;
+      for (int leg = 0; leg < legs; leg++) {
+        long was = balance(batch, read, row + leg, lastWrite);
+        noBalance = was == Decimal.MALFORMED ? row + leg : noBalance;
+        balances[leg] = was + intent.move(keys[row + leg]);
+        payable &= isBalance(was) && isBalance(balances[leg]);
+      }
+      if (isOpen(transfer, read, row + legs, slots, reads) && payable) {
+        for (int leg = 0; leg < legs; leg++) {
+          write(batch, read, row + leg, lastWrite, text, Decimal.write(balances[leg], text, 0));
+        }
+        writeReceipt(transfer, batch, read, row + legs);
+        batch.end();
+      }
+      row += legs + 1;
+    }
+    if (noBalance != NONE) {
+      reads.noBalance(keysToRead(), read, noBalance);
+    }
+    return batch;
+  }
+
+  @Override
+  boolean lackedRows() {
+    return noBalance != NONE || super.lackedRows();
+  }
+
+  private boolean isBalance(long number) {
+    return number >= 0 && number <= total;
+  }
+
+  private long balance(Transactions batch, LatestRows read, int row, int[] lastWrite) {
+    lastWrite[row] = earlier[row] == NONE ? NONE : lastWrite[earlier[row]];
+    return lastWrite[row] == NONE
+        ? Decimal.read(read.values(), row)
+        : Decimal.read(batch.values(), lastWrite[row]);
+  }
+
+  private void write(
+      Transactions batch, LatestRows read, int row, int[] lastWrite, byte[] text, int length) {
+    if (lastWrite[row] == NONE) {
+      batch.write(keys[row], read, row, text, length);
+    } else {
+      batch.chain(lastWrite[row], text, length);
+    }
+    lastWrite[row] = batch.keys().size() - 1;
+  }
+}
