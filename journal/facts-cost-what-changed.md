@@ -20,6 +20,7 @@ The simulation saw none of it: its launchers had no deeds, and merging was free.
 | Counts of reading no longer cause a save. | They only help a pass, and kept a candidate's disk writing all the time. |
 | One exchange of facts at a time with each peer. | See below. |
 | A quarter of the heap bounds all that waits to be sent or answered. A connection takes more only while it holds less than is free. | With one plain limit, a paused peer would use it up, and healthy ones would be refused. |
+| Frames that have arrived in part have a limit of their own, of the same size. One that finds no room ends its connection. | Not reading on would keep the calls, but a sender that is paused in mid-frame would then hold up every other large frame, and the beats behind them. Reasoned, not measured. |
 
 
 In the simulation of 1,000 machines, from 3 to 5 s after a third of the harness is cut off, 0.3.0 gave the leader 14.1 MB a second and 140% of its core, and another candidate 10.6 MB and 162%.

@@ -3,7 +3,6 @@ package io.ledgerwatch.wire;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
-import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 
 /**
  * One request or reply on an authenticated connection.
@@ -20,10 +19,6 @@ record Frame(long call, int word, In body) {
   static final int FAILED = 1;
   private static final int HEADER_BYTES = Long.BYTES + Integer.BYTES;
   static final int MAX_BYTES = Integer.BYTES + HEADER_BYTES + Network.MAX_BODY_BYTES;
-
-  static LengthFieldBasedFrameDecoder decoder() {
-    return new LengthFieldBasedFrameDecoder(MAX_BYTES, 0, Integer.BYTES, 0, Integer.BYTES);
-  }
 
   static Frame read(ByteBuf buffer) {
     long call = buffer.readLong();

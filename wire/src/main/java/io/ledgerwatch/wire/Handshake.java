@@ -44,6 +44,7 @@ final class Handshake extends ByteToMessageDecoder {
   private final boolean sealed;
   private final @Nullable String wantedPeer;
   private final Set<String> strangers;
+  private final QueuedBytes queued;
   private final byte[] hello;
   private byte @Nullable [] peerHello;
   private boolean done;
@@ -55,7 +56,7 @@ final class Handshake extends ByteToMessageDecoder {
     KEY
   }
 
-  /** A secret, and the handlers of frames for a peer of some name that knows it. */
+  /** A secret, and the handlers of all that follows for a peer of some name that knows it. */
   record Way(String secret, Function<String, List<ChannelHandler>> handlers) {}
 
   /**
@@ -71,7 +72,9 @@ final class Handshake extends ByteToMessageDecoder {
       List<Way> ways,
       boolean sealed,
       @Nullable String wantedPeer,
-      Set<String> strangers) {
+      Set<String> strangers,
+      QueuedBytes queued) {
+    this.queued = queued;
     this.sealed = sealed;
     this.ways = ways;
     this.wantedPeer = wantedPeer;
@@ -132,6 +135,7 @@ final class Handshake extends ByteToMessageDecoder {
         context.writeAndFlush(Unpooled.wrappedBuffer(proof(known, false, hello, theirs)));
       }
       done = true;
+      context.pipeline().addLast(new FrameDecoder(queued, sealed ? Seal.TAG_BYTES : 0));
       if (sealed) {
         context
             .pipeline()
@@ -140,7 +144,6 @@ final class Handshake extends ByteToMessageDecoder {
                     mac(digest(known, Use.KEY, hello, theirs)),
                     mac(digest(known, Use.KEY, theirs, hello))));
       }
-      context.pipeline().addLast(Frame.decoder());
       known.handlers().apply(peer).forEach(context.pipeline()::addLast);
       context.pipeline().remove(this);
     }

@@ -1,6 +1,7 @@
 package io.ledgerwatch.wire;
 
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the bytes that wait in one process, on all of its connections: to be sent, or to be
@@ -19,6 +20,7 @@ final class QueuedBytes {
 
   private final long limit;
   private final AtomicLong total = new AtomicLong();
+  private long arriving;
 
   QueuedBytes(long limit) {
     this.limit = limit;
@@ -26,6 +28,26 @@ final class QueuedBytes {
 
   long bytes() {
     return total.get();
+  }
+
+  /**
+   * Makes room for a message that has begun to arrive, until the result is run; null if there is
+   * none. Such messages lie outside the heap, and have the same limit to themselves.
+   */
+  synchronized @Nullable Runnable expect(int bytes) {
+    if (arriving > 0 && arriving + bytes > limit) {
+      return null;
+    }
+    arriving += bytes;
+    return () -> arrived(bytes);
+  }
+
+  synchronized long arriving() {
+    return arriving;
+  }
+
+  private synchronized void arrived(int bytes) {
+    arriving -= bytes;
   }
 
   /** The messages of one connection that wait for the same thing. */

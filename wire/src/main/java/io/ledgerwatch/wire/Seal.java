@@ -2,8 +2,9 @@ package io.ledgerwatch.wire;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.handler.codec.ByteToMessageCodec;
+import io.netty.handler.codec.MessageToMessageCodec;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
@@ -17,13 +18,14 @@ import javax.crypto.Mac;
  * | frame | HMAC-SHA256 of the frame's place in its direction, and the frame: 32 |
  * </pre>
  */
-final class Seal extends ByteToMessageCodec<ByteBuf> {
-  private static final int TAG_BYTES = 32;
+final class Seal extends MessageToMessageCodec<ByteBuf, ByteBuf> {
+  static final int TAG_BYTES = 32;
 
   private final Mac outward;
   private final Mac inward;
   private long sent;
   private long received;
+  private boolean broken;
 
   /** Each direction of each connection has a key of its own. */
   Seal(Mac outward, Mac inward) {
@@ -32,36 +34,27 @@ final class Seal extends ByteToMessageCodec<ByteBuf> {
   }
 
   @Override
-  protected void encode(ChannelHandlerContext context, ByteBuf frame, ByteBuf out) {
-    byte[] tag = tag(outward, sent++, frame);
-    out.writeBytes(frame).writeBytes(tag);
+  protected void encode(ChannelHandlerContext context, ByteBuf frame, List<Object> out) {
+    ByteBuf afterLength = frame.slice().skipBytes(Integer.BYTES);
+    out.add(frame.retain());
+    out.add(Unpooled.wrappedBuffer(tag(outward, sent++, afterLength)));
   }
 
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out)
       throws GeneralSecurityException {
-    if (in.readableBytes() < Integer.BYTES) {
-      return;
+    ByteBuf frame = in.readSlice(in.readableBytes() - TAG_BYTES);
+    broken |= !MessageDigest.isEqual(ByteBufUtil.getBytes(in), tag(inward, received++, frame));
+    if (broken) {
+      throw new GeneralSecurityException("a frame was changed on its way");
     }
-    long length = Integer.BYTES + in.getUnsignedInt(in.readerIndex());
-    if (length <= Frame.MAX_BYTES) {
-      if (in.readableBytes() < length + TAG_BYTES) {
-        return;
-      }
-      ByteBuf frame = in.readSlice((int) length);
-      byte[] given = ByteBufUtil.getBytes(in.readSlice(TAG_BYTES));
-      if (MessageDigest.isEqual(given, tag(inward, received++, frame))) {
-        out.add(frame.retain());
-        return;
-      }
-    }
-    in.skipBytes(in.readableBytes());
-    throw new GeneralSecurityException("a frame was changed on its way");
+    out.add(frame.retain());
   }
 
-  private static byte[] tag(Mac mac, long place, ByteBuf frame) {
-    mac.update(ByteBuffer.allocate(Long.BYTES).putLong(place).array());
-    mac.update(frame.nioBuffer());
+  private static byte[] tag(Mac mac, long place, ByteBuf afterLength) {
+    ByteBuffer head = ByteBuffer.allocate(Long.BYTES + Integer.BYTES);
+    mac.update(head.putLong(place).putInt(afterLength.readableBytes()).array());
+    mac.update(afterLength.nioBuffer());
     return mac.doFinal();
   }
 }

@@ -177,7 +177,8 @@ public final class SocketNetwork implements Network, AutoCloseable {
             .pipeline()
             .addLast(
                 new FlushConsolidationHandler(256, true),
-                new Handshake(self(), ways, settings.exposed() && tls == null, peer, strangers));
+                new Handshake(
+                    self(), ways, settings.exposed() && tls == null, peer, strangers, queued));
       }
     };
   }

@@ -47,7 +47,8 @@ class SealTest {
             }
           };
       var way = new Handshake.Way("secret", name -> List.of(frames));
-      return new EmbeddedChannel(new Handshake(self, List.of(way), true, peer, new HashSet<>()));
+      return new EmbeddedChannel(
+          new Handshake(self, List.of(way), true, peer, new HashSet<>(), QueuedBytes.OF_PROCESS));
     }
   }
 
