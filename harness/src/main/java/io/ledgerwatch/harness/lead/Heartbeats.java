@@ -62,6 +62,7 @@ public final class Heartbeats {
   /** The latest heartbeats that this process has sent, each as the end of its term. */
   private final Map<Heartbeat, Chain.Term> terms = new LinkedHashMap<>();
 
+  private final Blackout blackout = new Blackout(REACH_NANOS);
   private Consumer<Heartbeat> waiting = heartbeat -> {};
   private int sent;
   private long sentAt;
@@ -150,6 +151,10 @@ public final class Heartbeats {
   /** Calls back with each acknowledged heartbeat that is sent from now on, until the next call. */
   void afterNext(Consumer<Heartbeat> listener) {
     waiting = listener;
+  }
+
+  Blackout blackout() {
+    return blackout;
   }
 
   int sent() {
@@ -249,6 +254,7 @@ public final class Heartbeats {
 
   /** Calls back with the version in the reply if it committed, which is 0 if that gives none. */
   private void write(long key, Function<LatestRows, byte[]> compose, Consumer<OptionalLong> done) {
+    blackout.tried(loop.nanoTime());
     if (inFlight == MAX_IN_FLIGHT) {
       return;
     }
@@ -274,6 +280,9 @@ public final class Heartbeats {
               failure == null
                   && (answer.status(0) == Commits.Status.COMMITTED
                       || answer.status(0) == Commits.Status.COMMITTED_BY);
+          if (committed) {
+            blackout.committed(loop.nanoTime());
+          }
           if (committed && (!reached || startedAt >= reachedAt)) {
             noteReach(key, startedAt);
           }

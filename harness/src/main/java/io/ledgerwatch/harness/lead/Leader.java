@@ -135,7 +135,7 @@ public final class Leader {
     }
     pin = new Pin(scope, tools.store().pins(), keeper);
     pacing = new Pacing(scope, spec, heartbeats, pin, workers, keeper.view().gauges().pace());
-    timer = new LoadTimer(spec, keeper, tools.time());
+    timer = new LoadTimer(spec, keeper, tools.time(), heartbeats.blackout());
     viewer = new Viewer(spec, auditors.layout(), pin, pacing, workers, log);
     scope.schedule(SETTLING_IN, () -> settledIn = true);
     int slowdown = auditors.layout().partitions() > WIDE_PARTITIONS ? 2 : 1;

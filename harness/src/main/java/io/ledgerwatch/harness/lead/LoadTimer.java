@@ -44,11 +44,13 @@ final class LoadTimer {
   private final RunSpec spec;
   private final FactKeeper keeper;
   private final RunTime time;
+  private final Blackout blackout;
   private final PauseFinder finder;
   private long ledMillis;
   private long informedMillis;
 
-  LoadTimer(RunSpec spec, FactKeeper keeper, RunTime time) {
+  LoadTimer(RunSpec spec, FactKeeper keeper, RunTime time, Blackout blackout) {
+    this.blackout = blackout;
     this.spec = spec;
     this.keeper = keeper;
     this.time = time;
@@ -93,9 +95,7 @@ final class LoadTimer {
     Effort told = workers.takeEffort();
     time.hear(told.end());
     RunClock clock = clock();
-    // While load waits for the store, heartbeats keep trying it.
-    boolean waits = hindrance != null && hindrance.code() == ReasonCode.STORE_UNAVAILABLE;
-    Unsettled recent = clock.told(waits ? told.plus(Effort.tried(clock.elapsedMillis())) : told);
+    Unsettled recent = clock.told(told.plus(blackout.by(time)));
     boolean unled = clock.elapsedMillis() - ledMillis - recent.effort().end() > HEARING_MILLIS;
     PauseFinder.Sight sight =
         new PauseFinder.Sight(

@@ -20,13 +20,18 @@ final class Causes {
     long least = Math.min(UNTRIED_MILLIS, gap.millis() - EDGE_MILLIS);
     List<Outage> outages = new ArrayList<>();
     long from = gap.from();
-    for (Gap untried : gap.parts(effort.tries().gapsUntil(now), Math.max(1, least))) {
+    for (Gap untried : gap.parts(effort.tries().gapsUntil(now), 1)) {
+      boolean isLast = gap.to() - untried.to() < EDGE_MILLIS;
+      boolean atAnEdge = isLast || untried.from() - gap.from() < EDGE_MILLIS;
+      if (untried.millis() < (atAnEdge ? Math.min(least, EDGE_MILLIS) : least)) {
+        continue;
+      }
       boolean ran = untried.parts(effort.offers().gapsUntil(now), UNTRIED_MILLIS).isEmpty();
       if (untried.from() - from >= EDGE_MILLIS) {
         outages.add(new Outage(from, untried.from() - from, Cause.STORE));
         from = untried.from();
       }
-      long to = gap.to() - untried.to() < EDGE_MILLIS ? gap.to() : untried.to();
+      long to = isLast ? gap.to() : untried.to();
       if (to > from) {
         outages.add(new Outage(from, to - from, ran || withheld ? Cause.HARNESS : Cause.UNKNOWN));
       }

@@ -5,13 +5,14 @@ import java.util.List;
 /**
  * What workers have lately done.
  *
- * @param commits when transfers committed
+ * @param commits when transfers of the load committed
+ * @param trickle when those of a trickle did, which end an outage, but no pause
  * @param offers when some worker had an order to run, and could
  * @param tries when the store was being asked to commit, by a worker or by a leader that waited for
  *     it
  */
-public record Effort(Spans commits, Spans offers, Spans tries) {
-  public static final Effort NONE = new Effort(Spans.NONE, Spans.NONE, Spans.NONE);
+public record Effort(Spans commits, Spans trickle, Spans offers, Spans tries) {
+  public static final Effort NONE = new Effort(Spans.NONE, Spans.NONE, Spans.NONE, Spans.NONE);
 
   /** The first order takes a moment to reach the workers. */
   private static final long FIRST_ORDER_MILLIS = 1000;
@@ -20,28 +21,36 @@ public record Effort(Spans commits, Spans offers, Spans tries) {
   public static Effort until(long millis) {
     Spans until = new Spans(List.of(new Spans.Span(0, millis)));
     return new Effort(
-        until, new Spans(List.of(new Spans.Span(0, millis + FIRST_ORDER_MILLIS))), until);
+        until, until, new Spans(List.of(new Spans.Span(0, millis + FIRST_ORDER_MILLIS))), until);
   }
 
   public static Effort committed(long sentMillis, long heardMillis) {
-    return new Effort(Spans.of(sentMillis, heardMillis), Spans.NONE, Spans.NONE);
+    return new Effort(Spans.of(sentMillis, heardMillis), Spans.NONE, Spans.NONE, Spans.NONE);
+  }
+
+  public static Effort trickled(long sentMillis, long heardMillis) {
+    return new Effort(Spans.NONE, Spans.of(sentMillis, heardMillis), Spans.NONE, Spans.NONE);
   }
 
   public static Effort offered(long millis) {
-    return new Effort(Spans.NONE, Spans.of(millis, millis), Spans.NONE);
+    return new Effort(Spans.NONE, Spans.NONE, Spans.of(millis, millis), Spans.NONE);
   }
 
-  public static Effort tried(long millis) {
-    return new Effort(Spans.NONE, Spans.NONE, Spans.of(millis, millis));
+  public static Effort tried(long fromMillis, long toMillis) {
+    return new Effort(Spans.NONE, Spans.NONE, Spans.NONE, Spans.throughout(fromMillis, toMillis));
   }
 
   public Effort plus(Effort other) {
     return new Effort(
-        commits.plus(other.commits), offers.plus(other.offers), tries.plus(other.tries));
+        commits.plus(other.commits),
+        trickle.plus(other.trickle),
+        offers.plus(other.offers),
+        tries.plus(other.tries));
   }
 
   public Effort latest(int spans) {
-    return new Effort(commits.latest(spans), offers.latest(spans), tries.latest(spans));
+    return new Effort(
+        commits.latest(spans), trickle.latest(spans), offers.latest(spans), tries.latest(spans));
   }
 
   /** The latest time that a worker has told of. */

@@ -88,8 +88,10 @@ public final class PauseFinder {
       into.pauses.addAll(pauses);
       boolean plain = !isOpen && gap.millis() >= Spans.LEAST_GAP_MILLIS + turnsMillis;
       if (plain || !pauses.isEmpty()) {
-        into.outages.addAll(
-            Causes.of(gap, effort, now, pauses.stream().anyMatch(PauseFinder::wasOrdered)));
+        boolean withheld = pauses.stream().anyMatch(PauseFinder::wasOrdered);
+        for (Gap out : Gap.apart(gap.parts(effort.trickle().gapsUntil(now), 1))) {
+          into.outages.addAll(Causes.of(out, effort, now, withheld));
+        }
       }
     }
     long told = Math.min(sight.millis, effort.end() + IDLE_MILLIS);

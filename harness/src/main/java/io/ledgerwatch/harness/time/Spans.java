@@ -51,6 +51,11 @@ public record Spans(@JsonValue List<Span> all) {
         : new Spans(List.of(new Span(tenth(latest), tenth(earliest))));
   }
 
+  /** Events all the time from one moment to another. */
+  static Spans throughout(long from, long to) {
+    return from == RunTime.UNKNOWN ? NONE : new Spans(List.of(new Span(tenth(from), tenth(to))));
+  }
+
   /** The start of the tenth of a second that a moment is in. */
   static long tenth(long millis) {
     return millis - millis % STEP_MILLIS;

@@ -16,6 +16,12 @@ import org.agrona.collections.Long2LongHashMap;
 
 /** Starts rounds when the pacer allows, and takes each through the log and the store. */
 final class Pipeline {
+  /** Each transfer of a trickle that has no outcome yet holds a connection or a stream. */
+  private static final int MOST_TRICKLING = 8;
+
+  /** A read that fails sooner was refused, and as an answer it would flatter the store. */
+  private static final long TIMED_OUT_NANOS = Duration.ofMillis(500).toNanos();
+
   private final RunSpec spec;
   private final Loop loop;
   private final Store store;
@@ -30,6 +36,10 @@ final class Pipeline {
   private final Acknowledgements acknowledgements;
   private final Long2LongHashMap accounts = new Long2LongHashMap(Batch.NONE);
   private final List<Round> logging = new ArrayList<>();
+
+  /** The rounds of the trickle, of which the pacer knows nothing. */
+  private final List<Round> trickling = new ArrayList<>();
+
   private boolean alarmSet;
   private int roundsAtTheStore;
   private long acknowledged;
@@ -77,6 +87,17 @@ final class Pipeline {
     startRounds();
   }
 
+  /** Starts one transfer of the trickle that began at that moment. */
+  void sendOne(long trickleFrom) {
+    if (trickling.size() + unknowns.since(trickleFrom) < MOST_TRICKLING) {
+      Round round = draw(1);
+      if (round.size() > 0) {
+        trickling.add(round);
+        log(round);
+      }
+    }
+  }
+
   private void startRounds() {
     long wait = pacer.nanosUntilDue(loop.nanoTime());
     while (wait == 0 && startRound()) {
@@ -93,8 +114,7 @@ final class Pipeline {
     }
   }
 
-  private boolean startRound() {
-    int size = Math.min(pacer.roundSize(), reads.largestRound());
+  private Round draw(int size) {
     Round round = new Round(spec, intents, size, pacer.chains(), loop.nanoTime());
     for (int turns = 0; turns < streams.size() && round.size() < size; turns++) {
       WorkerStream stream = streams.takeTurn();
@@ -102,11 +122,21 @@ final class Pipeline {
         round.draw(stream, Math.max(spec.slots() / 4, size / streams.size() + 1));
       }
     }
+    return round;
+  }
+
+  private boolean startRound() {
+    Round round = draw(Math.min(pacer.roundSize(), reads.largestRound()));
     if (round.size() == 0) {
       return false;
     }
     pacer.started(round.drawnAt(), round.size());
     pacer.waitUntil(round.drawnAt() + reads.leastNanosFor(round.size()));
+    log(round);
+    return true;
+  }
+
+  private void log(Round round) {
     logging.add(round);
     // The reply file learns of intents before the log does. So a file that knows fewer intents than
     // the log is out of date, and may lack replies.
@@ -119,7 +149,6 @@ final class Pipeline {
             readIfLogged(round);
           });
     }
-    return true;
   }
 
   private void readIfLogged(Round round) {
@@ -142,6 +171,9 @@ final class Pipeline {
             send(round, read, readAt);
             reads.saw(keys, read);
           } else {
+            if (loop.nanoTime() - readAt > TIMED_OUT_NANOS) {
+              health.answered(readAt, round.size(), loop.nanoTime());
+            }
             abandon(round);
           }
         });
@@ -190,13 +222,17 @@ final class Pipeline {
     logOutcomes(round, replies);
     acknowledged += round.committed();
     long now = loop.nanoTime();
-    pacer.finished(round.size(), round.committed() + round.inDoubt(), now - readAt, now);
+    if (!trickling.remove(round)) {
+      pacer.finished(round.size(), round.committed() + round.inDoubt(), now - readAt, now);
+    }
     startRounds();
   }
 
   private void abandon(Round round) {
     logOutcomes(round, writeDown(round, new Commits(0)));
-    pacer.abandoned(round.size(), loop.nanoTime());
+    if (!trickling.remove(round)) {
+      pacer.abandoned(round.size(), loop.nanoTime());
+    }
     startRounds();
   }
 

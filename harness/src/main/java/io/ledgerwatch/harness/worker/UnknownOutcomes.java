@@ -64,6 +64,11 @@ final class UnknownOutcomes {
     return busy;
   }
 
+  /** How many were drawn at that moment or later. */
+  long since(long nanos) {
+    return open.stream().filter(unknown -> unknown.drawnAt() - nanos >= 0).count();
+  }
+
   void markStuckStreams() {
     long now = loop.nanoTime();
     for (Unknown unknown : open) {

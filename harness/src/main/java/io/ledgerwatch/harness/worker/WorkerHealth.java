@@ -21,6 +21,7 @@ final class WorkerHealth {
   private static final int SPANS_TOLD = 8;
 
   private final Loop loop;
+  private final Trickle trickle;
   private final RunTime time;
   private final Tenths tenths = new Tenths();
   private final Histogram waitMicros = new Histogram(SIGNIFICANT_DIGITS);
@@ -30,8 +31,9 @@ final class WorkerHealth {
   private long wokeAt;
   private Effort effort = Effort.NONE;
 
-  WorkerHealth(Loop loop) {
+  WorkerHealth(Loop loop, Trickle trickle) {
     this.loop = loop;
+    this.trickle = trickle;
     answeredAt = loop.nanoTime() - MAX_SILENCE_NANOS;
     awakeAt = loop.nanoTime();
     wokeAt = awakeAt;
@@ -49,7 +51,8 @@ final class WorkerHealth {
 
   /** Notes that the store is being asked for something that a commit needs. */
   void trying() {
-    note(Effort.tried(time.now()));
+    long now = time.now();
+    note(Effort.tried(now, now));
   }
 
   /** Notes that this process runs. Call it often. */
@@ -73,7 +76,10 @@ final class WorkerHealth {
 
   /** Notes word of commits, whose transfers were not sent before that moment. */
   void committed(long sentAt, int transfers) {
-    note(Effort.committed(time.at(sentAt), time.now()));
+    note(
+        trickle.committed(sentAt, loop.nanoTime())
+            ? Effort.trickled(time.at(sentAt), time.now())
+            : Effort.committed(time.at(sentAt), time.now()));
     tenths.committed(time.at(sentAt), transfers);
   }
 

@@ -28,6 +28,7 @@ public final class Workers implements Load {
   private final HandIns handIns;
   private final WorkerStreams streams;
   private final Pacer pacer;
+  private final Trickle trickle;
   private final WorkerHealth health;
   private final SlotWatch slots;
   private final WorkerReads reads;
@@ -46,7 +47,8 @@ public final class Workers implements Load {
     handIns = new HandIns(new Intents(spec.bank()), loop, log, book);
     streams = new WorkerStreams(spec, node, loop, log, book, handIns);
     pacer = new Pacer(spec.bank(), spec.workerNodes().size(), store.takesChains(), loop.nanoTime());
-    health = new WorkerHealth(loop);
+    trickle = new Trickle(spec.workerNodes().size(), loop.nanoTime());
+    health = new WorkerHealth(loop, trickle);
     slots = new SlotWatch(loop, store);
     reads = new WorkerReads(spec, loop, store);
     pipeline = new Pipeline(spec, loop, store, streams, pacer, book, slots, reads, health);
@@ -68,6 +70,7 @@ public final class Workers implements Load {
     } else {
       pacer.pause(now);
     }
+    trickle.ordered(pacer.runs(now), now);
     if (order.heldBack()) {
       pacer.forgetStalls();
     }
@@ -133,6 +136,9 @@ public final class Workers implements Load {
       writeTenths();
     } else {
       probeStore();
+    }
+    if (trickle.isDue(pacer.runs(loop.nanoTime()), loop.nanoTime())) {
+      pipeline.sendOne(trickle.from());
     }
     pipeline.advance();
     streams.closeRetired();

@@ -32,6 +32,7 @@ class PauseFinderTest {
   private enum Workers {
     COMMIT,
     TRY,
+    TRICKLE,
     WAIT_FOR_THE_LOG,
     STAND
   }
@@ -152,6 +153,21 @@ class PauseFinderTest {
   }
 
   @Test
+  void aTrickleThatCommitsEndsTheOutageButNotThePause() {
+    pass(2000, Workers.COMMIT).pass(20_000, Workers.TRY).pass(3000, Workers.TRICKLE);
+    pass(20_000, Workers.COMMIT);
+    assertThat(outages).containsExactly(new Outage(2000, 20_100, Outage.Cause.STORE));
+    assertThat(pauses()).containsExactly("2000+23100");
+  }
+
+  @Test
+  void theTimeThatLoadTakesToStartAgainIsNotTheStores() {
+    pass(2000, Workers.COMMIT).pass(20_000, Workers.TRY).pass(700, Workers.WAIT_FOR_THE_LOG);
+    pass(20_000, Workers.COMMIT);
+    assertThat(outages).first().isEqualTo(new Outage(2000, 20_000, Outage.Cause.STORE));
+  }
+
+  @Test
   void aNightOfPausesIsCountedWholeAndTakesNoRoom() {
     Random random = new Random(1);
     long paused = 0;
@@ -177,8 +193,11 @@ class PauseFinderTest {
       Effort more =
           new Effort(
               workers == Workers.COMMIT ? moment : Spans.NONE,
-              workers == Workers.STAND ? Spans.NONE : moment,
-              workers == Workers.COMMIT || workers == Workers.TRY ? moment : Spans.NONE);
+              workers == Workers.TRICKLE ? moment : Spans.NONE,
+              workers == Workers.STAND || workers == Workers.TRICKLE ? Spans.NONE : moment,
+              workers == Workers.STAND || workers == Workers.WAIT_FOR_THE_LOG
+                  ? Spans.NONE
+                  : moment);
       told = told.plus(more);
       look();
     }

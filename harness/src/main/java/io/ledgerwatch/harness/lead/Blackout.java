@@ -1,0 +1,44 @@
+package io.ledgerwatch.harness.lead;
+
+import io.ledgerwatch.harness.time.Effort;
+import io.ledgerwatch.harness.time.RunTime;
+import java.time.Duration;
+
+/**
+ * The latest long time in which this node kept trying to write to the store, and nothing committed.
+ * It dates an outage that no worker was there to see, also one from before this node led.
+ */
+final class Blackout {
+  /** Tries that are further apart do not vouch for the time between them. */
+  private static final long APART_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private final long leastNanos;
+  private boolean trying;
+  private long firstTry;
+  private long lastTry;
+  private long from;
+  private long to;
+
+  Blackout(long leastNanos) {
+    this.leastNanos = leastNanos;
+  }
+
+  void tried(long now) {
+    firstTry = trying && now - lastTry <= APART_NANOS ? firstTry : now;
+    lastTry = now;
+    trying = true;
+    if (now - firstTry >= leastNanos) {
+      from = firstTry;
+      to = now;
+    }
+  }
+
+  void committed(long now) {
+    tried(now);
+    trying = false;
+  }
+
+  Effort by(RunTime time) {
+    return from == to ? Effort.NONE : Effort.tried(time.at(from), time.at(to));
+  }
+}

@@ -1,0 +1,115 @@
+package io.ledgerwatch.harness.sim;
+
+import io.ledgerwatch.api.ForwardingStore;
+import io.ledgerwatch.api.LatestRows;
+import io.ledgerwatch.api.Store;
+import io.ledgerwatch.audit.Outage;
+import io.ledgerwatch.audit.Outage.Cause;
+import io.ledgerwatch.audit.RunState;
+import io.ledgerwatch.harness.facts.Outages;
+import io.ledgerwatch.harness.sim.Broken.Invariant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** The store is out for 15 s, and the report must say so whatever the harness goes through. */
+class OutageSimulationTest {
+  private static final long OUT_MILLIS = 15_000;
+
+  @Test
+  void anOutageEndsWhenTheStoreIsBack() {
+    Schedules.requireAllHold(3, seed -> new Out(seed, Trouble.NONE));
+  }
+
+  @Test
+  void alsoIfItsLeaderIsLostMeanwhile() {
+    Schedules.requireAllHold(3, seed -> new Out(seed, Trouble.LEADER_DIES));
+  }
+
+  @Test
+  void orTheLeaderAndEveryWorker() {
+    Schedules.requireAllHold(3, seed -> new Out(seed, Trouble.WORKERS_DIE_TOO));
+  }
+
+  @Test
+  void afterAFreezeTheRestIsTheStoresAgain() {
+    Schedules.requireAllHold(3, seed -> new Out(seed, Trouble.ALL_FREEZE));
+  }
+
+  private enum Trouble {
+    NONE,
+    LEADER_DIES,
+    WORKERS_DIE_TOO,
+    ALL_FREEZE
+  }
+
+  private static final class Out extends RunSchedule {
+    private static final long FROZEN_MILLIS = 6000;
+
+    private final Trouble trouble;
+    private boolean out;
+
+    Out(long seed, Trouble trouble) {
+      super(seed, false);
+      this.trouble = trouble;
+      troubled = false;
+    }
+
+    @Override
+    void plan() {
+      underLoad(
+          1000,
+          1500,
+          () -> {
+            out = true;
+            String leader = leader().orElseThrow();
+            after(6000, () -> strike(leader));
+            after(OUT_MILLIS, () -> out = false);
+          });
+    }
+
+    private void strike(String leader) {
+      for (String node : Specs.nodes(spec)) {
+        boolean works = spec.workerNodes().contains(node);
+        if (trouble == Trouble.ALL_FREEZE) {
+          world.node(node).pause();
+          after(FROZEN_MILLIS, world.node(node)::resume);
+        } else if (works
+            ? trouble == Trouble.WORKERS_DIE_TOO
+            : trouble != Trouble.NONE && node.equals(leader)) {
+          world.node(node).kill();
+          after(OUT_MILLIS, () -> boot(node));
+        }
+      }
+    }
+
+    private void after(long millis, Runnable step) {
+      world.after(millis * World.MILLISECOND, step);
+    }
+
+    @Override
+    Store connect(SimNode node) {
+      return new ForwardingStore(super.connect(node)) {
+        @Override
+        public CompletableFuture<LatestRows> readLatest(long[] keys) {
+          return out
+              ? CompletableFuture.failedFuture(new IllegalStateException("no leader"))
+              : super.readLatest(keys);
+        }
+      };
+    }
+
+    @Override
+    void judge(RunState report) {
+      requirePass(report);
+      List<Outage> outages = Outages.of(everSaved.get(everSaved.size() - 1).facts());
+      long stores =
+          outages.stream()
+              .filter(one -> one.cause() == Cause.STORE)
+              .mapToLong(Outage::millis)
+              .sum();
+      long seen = OUT_MILLIS - (trouble == Trouble.ALL_FREEZE ? FROZEN_MILLIS : 0);
+      require(Math.abs(stores - seen) <= 500, Invariant.NO_FALSE_ALARM, "" + outages, report);
+    }
+  }
+}
