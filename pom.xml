@@ -42,6 +42,7 @@
     <jackson.version>3.3.0</jackson.version>
     <slf4j.version>2.0.20</slf4j.version>
     <errorprone>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/target/.* -Xep:FutureReturnValueIgnored:OFF</errorprone>
+    <hdrhistogram.version>2.2.2</hdrhistogram.version>
   </properties>
 
   <dependencies>

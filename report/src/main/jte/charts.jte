@@ -3,7 +3,7 @@
 @param Page page
 !{var time = page.time();}
 <p class="aside">
-  <i class="swatch fault"></i>fault <i class="swatch pause"></i>load paused <i class="swatch alarm"></i>violation reported
+  <i class="swatch fault"></i>fault <i class="swatch pause"></i>load paused <i class="swatch outage"></i>the store's outage <i class="swatch alarm"></i>violation reported
   &middot; Time runs from the start of load. Where a point stands for many seconds, it shows the worst of them.
 </p>
 <%-- The shading and the time axis are drawn once, and every chart uses them. --%>
@@ -11,6 +11,10 @@
   @for(var event : page.events())
   <rect class="${event.kind()}" x="${time.x(event.fromMillis())}" y="${Chart.TOP}" width="${time.width(event.fromMillis(), event.toMillis())}" height="${Chart.BOTTOM - Chart.TOP}"/>
   @endfor
+  @for(var label : page.faultLabels())
+  <text x="${label.position()}" y="${Chart.TOP - 4}">${label.label()}</text>
+  @endfor
+  <path class="outage" d="${page.outageBar()}"/>
   @for(var violation : page.report().violations())
   <path class="alarm" d="M${time.x(page.reportedMillis(violation))} 0V${Chart.BOTTOM}"/>
   @endfor

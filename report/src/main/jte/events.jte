@@ -12,7 +12,7 @@
   <tr>
     <td class="number">${Words.clock(event.fromMillis())}</td>
     <td class="number">${event.open() ? "not ended" : Words.span(event.toMillis() - event.fromMillis())}</td>
-    <td><i class="swatch ${event.kind()}"></i>${event.text()}</td>
+    <td><i class="swatch ${event.kind()}"></i>${event.text()}@if(!event.effect().isEmpty()) <span class="aside">&middot; ${event.effect()}</span>@endif</td>
   </tr>
   @endfor
 </table>

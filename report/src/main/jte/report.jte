@@ -36,6 +36,11 @@
   <p class="reason">${reason.text()}</p>
       @endif
     @endfor
+    @if(report.ended())
+      @for(var missed : report.missedObjectives())
+  <p class="missed">Objective missed: ${missed}</p>
+      @endfor
+    @endif
     @template.scope(report = report)
   @else
     !{var telling = new Telling(report, report.violations().get(0));}
@@ -79,6 +84,9 @@
   @endif
 </section>
 
+@if(report.outages() != null && report.loadStartedAt() != null)
+  @template.recovery(report = report)
+@endif
 <section id="checked">
   <h2>What was checked</h2>
   <table>

@@ -63,6 +63,12 @@ text { fill: var(--soft); font-size: 11px; }
 .fault { fill: var(--fault); background: var(--fault); }
 .pause { fill: var(--pause); background: var(--pause); }
 .alarm { stroke: var(--red); stroke-width: 1.5; }
+.outage { stroke: var(--ink); stroke-width: 4; }
+.swatch.outage { height: 4px; margin-bottom: 2px; background: var(--ink); }
+.missed { color: var(--red); font-weight: 600; }
+.scroll { max-width: 100%; overflow-x: auto; }
+.name { min-width: 9em; overflow-wrap: anywhere; }
+#events td:last-child { overflow-wrap: anywhere; }
 .timeline td { overflow-wrap: anywhere; }
 .timeline td:nth-child(2) { white-space: nowrap; }
 .is-log .wide { color: var(--soft); font: 12px/1.5 ui-monospace, monospace; }

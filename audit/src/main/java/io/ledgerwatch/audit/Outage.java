@@ -6,6 +6,10 @@ package io.ledgerwatch.audit;
  * @param atMillis when it began, from the start of load
  */
 public record Outage(long atMillis, long millis, Cause cause) {
+  public long endMillis() {
+    return atMillis + millis;
+  }
+
   /** Whose doing it was. */
   public enum Cause {
     /** It was being asked to commit. */

@@ -45,11 +45,12 @@ public final class HarnessNode implements AutoCloseable {
   }
 
   /** Starts the parts that the run gives to this node's name. */
-  public static HarnessNode start(RunSpec spec, Network network, Store store, Path dataDir) {
+  public static HarnessNode start(
+      RunSpec spec, Network network, Store store, Path dataDir, TenthsFile tenths) {
     HarnessNode node = new HarnessNode(spec.on(store), network, store, dataDir);
     String self = network.self();
     if (spec.workerNodes().contains(self)) {
-      node.startWorkers();
+      node.startWorkers(tenths);
     }
     if (spec.logGroups().stream().anyMatch(group -> group.contains(self))) {
       node.startLog();
@@ -66,14 +67,14 @@ public final class HarnessNode implements AutoCloseable {
     tallying.shutdownNow();
   }
 
-  private void startWorkers() {
+  private void startWorkers(TenthsFile tenths) {
     ThreadLoop loop = loop("workers");
     loop.execute(
         () -> {
           QuorumLog log = new QuorumLog(spec, network, loop);
           Workers workers =
               new Workers(spec, network.self(), loop, store, log, new ReplyFile(dataDir));
-          workers.keepTenths(new TenthsFile(dataDir)::append);
+          workers.keepTenths(tenths::append);
           workers.acknowledgements().serve(network);
           new WorkerLink(spec, network, loop, workers);
         });

@@ -55,6 +55,15 @@ public final class Chronicle {
             node, new Story.Bounds(after.toEpochMilli(), before.toEpochMilli())));
   }
 
+  /** The last member that the store had named as its leader by then. */
+  synchronized @Nullable String leaderAt(Instant at) {
+    return leaders.stream()
+        .filter(lead -> lead.node() != null && lead.fromMillis() <= at.toEpochMilli())
+        .reduce((earlier, later) -> later)
+        .map(Story.Lead::node)
+        .orElse(null);
+  }
+
   synchronized void state(RunState state) {
     positions.add(state);
   }

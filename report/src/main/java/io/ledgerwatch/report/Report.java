@@ -1,7 +1,6 @@
 package io.ledgerwatch.report;
 
 import io.ledgerwatch.audit.Check;
-import io.ledgerwatch.audit.Latency;
 import io.ledgerwatch.audit.Outage;
 import io.ledgerwatch.audit.Pace;
 import io.ledgerwatch.audit.ReadCounts;
@@ -24,9 +23,9 @@ import tools.jackson.databind.node.ObjectNode;
  *
  * @param ended whether the verdict is final
  * @param now the latest readings
- * @param faults the latest, at most {@link Reporter#MAX_EVENTS}, as with {@code pauses}
+ * @param faults at most {@link Reporter#MAX_EVENTS}, as with {@code pauses}
  * @param outages null in a report of a release that did not record them
- * @param latency null until the run has ended
+ * @param latency null until the workers' records have been read
  * @param resources the peak of each reading
  */
 public record Report(
@@ -51,12 +50,17 @@ public record Report(
     List<RunState.Pause> pauses,
     @Nullable List<Outage> outages,
     @Nullable Latency latency,
+    Recovery recovery,
+    List<Objective> objectives,
     Story story,
     Resources resources,
     JsonNode plan,
     List<Sample> timeline) {
   public static final int FORMAT = 1;
   public static final String FILE = "report.json";
+
+  /** The exit status where no money was harmed, but the store served worse than it should. */
+  public static final int OBJECTIVE_MISSED = 4;
 
   /**
    * Counts of transfers.
@@ -121,11 +125,18 @@ public record Report(
     add(report, "reads", null);
     add(report, "outages", null);
     add(report, "latency", null);
+    add(report, "recovery", Recovery.NONE);
+    add(report, "objectives", List.of());
     add(report, "story", Story.NONE);
     add(report.path("transfers"), "unanswered", null);
     add(report, "warnings", List.of());
     add(report.path("now"), "pace", Pace.NONE);
-    report.path("faults").forEach(fault -> add(fault, "detail", ""));
+    for (JsonNode fault : report.path("faults")) {
+      add(fault, "detail", "");
+      add(fault, "kind", "");
+      List.of("outage_millis", "recovered_millis", "latency")
+          .forEach(field -> add(fault, field, null));
+    }
     for (JsonNode violation : report.path("violations")) {
       add(violation, "lost", null);
       add(violation, "commit_label", violation.get("first_bad_commit"));
@@ -147,10 +158,18 @@ public record Report(
     return ReportJson.MAPPER.treeToValue(tree, Report.class);
   }
 
+  /** A sentence for each objective that is not met. */
+  public List<String> missedObjectives() {
+    return objectives.stream()
+        .filter(one -> !one.met())
+        .map(one -> one.name() + ": " + one.text())
+        .toList();
+  }
+
   /** The exit status of a run that ends with this report. */
   public int exitStatus() {
     return switch (verdict) {
-      case PASS -> 0;
+      case PASS -> missedObjectives().isEmpty() ? 0 : OBJECTIVE_MISSED;
       case FAIL -> 1;
       case INCONCLUSIVE -> 3;
     };

@@ -3,13 +3,13 @@ package io.ledgerwatch.report;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Counts;
 import io.ledgerwatch.audit.Finding;
-import io.ledgerwatch.audit.Latency;
 import io.ledgerwatch.audit.Outage;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Verdict;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -39,6 +40,9 @@ public final class Reporter {
 
   private static final int MAX_REMARKS = 20;
 
+  /** How far workers may have run on beyond the last state that was heard. */
+  private static final long UNHEARD_MILLIS = 3_600_000;
+
   private static final Reason UNFINISHED =
       new Reason(ReasonCode.UNFINISHED, "The run has not reached a verdict.");
 
@@ -48,11 +52,14 @@ public final class Reporter {
   private final SteadyState steady = new SteadyState();
   private final Timeline timeline = new Timeline();
   private final Chronicle chronicle = new Chronicle();
-  private final NavigableMap<Integer, AppliedFault> faults = new TreeMap<>();
+  private final FaultBook faults;
   private final NavigableMap<Long, RunState.Pause> pauses = new TreeMap<>();
   private final Map<String, Evidence> evidence = new HashMap<>();
-  private @Nullable List<Outage> outages = List.of();
-  private @Nullable Latency latency;
+
+  /** False for a run of a release that recorded no outages. */
+  private boolean timed = true;
+
+  private WorkerRecords.Extent extent = WorkerRecords.Extent.ALL_WORKERS;
   private @Nullable RunState state;
   private List<Finding> findings = List.of();
   private List<String> nodesDown = List.of();
@@ -72,7 +79,8 @@ public final class Reporter {
    * @param plan the effective plan, with its TOML names and no secrets
    * @param copies the names of the copies, in order
    */
-  public record Setup(JsonNode plan, Duration duration, int nodes, List<String> copies) {}
+  public record Setup(
+      JsonNode plan, Duration duration, int nodes, List<String> copies, Objectives objectives) {}
 
   private record Evidence(@Nullable String path, List<String> lookups) {}
 
@@ -81,6 +89,7 @@ public final class Reporter {
     this.setup = setup;
     this.clock = clock;
     this.views = List.copyOf(views);
+    faults = new FaultBook(setup.plan().at("/harness/worker_nodes").asInt(0));
     publish();
   }
 
@@ -97,7 +106,8 @@ public final class Reporter {
     earlier.faults().forEach(this::fault);
     earlier.pauses().forEach(pause -> keep(pauses, pause.atMillis(), pause));
     faultsBefore = earlier.faultsApplied();
-    outages = earlier.outages();
+    timed = earlier.outages() != null;
+    faults.add(Objects.requireNonNullElse(earlier.outages(), List.of()), 0);
     peaks = earlier.resources();
     coverage = earlier.coverage();
     warnings.addAll(earlier.warnings());
@@ -143,7 +153,8 @@ public final class Reporter {
   }
 
   public synchronized List<AppliedFault> faults() {
-    return List.copyOf(faults.values());
+    List<AppliedFault> listed = faults.entries().faults();
+    return timed ? listed : listed.stream().map(fault -> fault.with("", null, null, null)).toList();
   }
 
   /** Takes a polled state. */
@@ -167,18 +178,42 @@ public final class Reporter {
     }
   }
 
-  public synchronized void outages(List<Outage> all) {
-    outages = all;
+  /** Takes the outages that the nodes remember, which are all that there are from that time on. */
+  public synchronized void outages(List<Outage> known, long wholeFromMillis) {
+    timed = true;
+    faults.add(known, wholeFromMillis);
+    if (faults.lacksOutages()) {
+      warn("only the longest " + Words.count(OutageBook.MOST) + " outages are listed");
+    }
   }
 
-  public synchronized void latency(Latency ofTheRun) {
-    latency = ofTheRun;
+  /**
+   * Works out latency and recovery from the workers' records. After a night that takes seconds, in
+   * which other threads are not held up.
+   */
+  public void measure(WorkerRecords records) {
+    Report before;
+    List<AppliedFault> all;
+    synchronized (this) {
+      before = current();
+      all = faults.all();
+    }
+    Set<Integer> listed =
+        before.faults().stream().map(AppliedFault::number).collect(Collectors.toSet());
+    Measures measures =
+        new Measures(records, all, listed, before.progress().elapsedMillis() + UNHEARD_MILLIS);
+    synchronized (this) {
+      faults.measured(measures, before.transfers());
+      extent = records.extent();
+    }
   }
 
   /** Takes a fault when it is applied, and again under the same number when more is known. */
   public synchronized void fault(AppliedFault fault) {
     faultNumbers.set(fault.number());
-    keep(faults, fault.number(), fault);
+    Instant start = state == null ? null : state.loadStartedAt();
+    faults.add(
+        fault, start == null ? null : chronicle.leaderAt(start.plusMillis(fault.atMillis())));
   }
 
   /** Takes the nodes that are dead, paused or cut off now. */
@@ -245,6 +280,8 @@ public final class Reporter {
         findings.stream().map(this::violation).sorted(Violation.ORDER).toList();
     RunState known = state == null ? NoState.YET : state;
     Counts counts = known.counts();
+    FaultBook.Entries entries = faults.entries();
+    List<Outage> outages = timed ? entries.outages() : null;
     return new Report(
         Report.FORMAT,
         RunState.Ending.of(findings, reasons, proven).verdict(),
@@ -285,7 +322,11 @@ public final class Reporter {
         faults(),
         List.copyOf(pauses.values()),
         outages,
-        latency,
+        entries.latency(),
+        timed ? entries.recovery() : Recovery.NONE,
+        setup
+            .objectives()
+            .judge(known.loadStartedAt() == null ? null : outages, entries.recovery(), extent),
         chronicle.story(known.loadStartedAt(), violations, label),
         peaks,
         setup.plan(),

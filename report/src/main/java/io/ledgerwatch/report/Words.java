@@ -1,5 +1,7 @@
 package io.ledgerwatch.report;
 
+import java.math.BigDecimal;
+import java.math.MathContext;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
@@ -28,6 +30,17 @@ public final class Words {
     return seconds < 3600
         ? seconds / 60 + " min " + seconds % 60 + " s"
         : seconds / 3600 + " h " + seconds / 60 % 60 + " min";
+  }
+
+  /** Such as {@code 0.85 ms}, {@code 12 ms} or {@code 5.0 s}. */
+  public static String micros(long micros) {
+    return micros >= 1_000_000
+        ? span(micros / 1000)
+        : BigDecimal.valueOf(micros, 3)
+                .round(new MathContext(3))
+                .stripTrailingZeros()
+                .toPlainString()
+            + " ms";
   }
 
   /** A time into the run, such as {@code 0:07} or {@code 8:00:00}. */

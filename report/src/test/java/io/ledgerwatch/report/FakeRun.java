@@ -3,11 +3,14 @@ package io.ledgerwatch.report;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Counts;
 import io.ledgerwatch.audit.Finding;
+import io.ledgerwatch.audit.Outage;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Pace;
 import io.ledgerwatch.audit.ReadCounts;
 import io.ledgerwatch.audit.RunState;
+import io.ledgerwatch.audit.Tenth;
 import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.Verdict;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -35,23 +38,63 @@ public final class FakeRun {
   public List<RunState.Pause> pauses = List.of();
   public RunState.Ending ending;
 
+  private final List<Tenth> tenths = new ArrayList<>();
+  private final List<Outage> outages = new ArrayList<>();
+
   public FakeRun(View... views) {
+    this(Objectives.NONE, views);
+  }
+
+  public FakeRun(Objectives objectives, View... views) {
     List<View> all = new ArrayList<>(List.of(views));
     all.add(report -> latest = report);
     reporter =
         new Reporter(
             new Reporter.Setup(
-                ReportJson.MAPPER.readTree("{\"seed\": 1, \"store\": {\"kind\": \"reference\"}}"),
+                ReportJson.MAPPER.readTree(
+                    "{\"seed\": 1, \"harness\": {\"worker_nodes\": 2}, \"store\": {\"kind\": \"reference\"}}"),
                 Duration.ofSeconds(60),
                 23,
-                COPIES),
+                COPIES,
+                objectives),
             () -> START.plusMillis(millis),
             all);
   }
 
+  /**
+   * Lets time pass in which workers record so many commits a tenth, each answered after so long.
+   */
+  public FakeRun serve(long forMillis, long commits, long micros) {
+    for (long at = millis; at < millis + forMillis; at += Tenth.MILLIS) {
+      tenths.add(new Tenth(at, commits, commits, Map.of(micros, commits)));
+    }
+    return after(forMillis, commits * forMillis / Tenth.MILLIS);
+  }
+
+  /** Lets time pass in which nothing commits. */
+  public FakeRun stop(long forMillis, Outage.Cause cause) {
+    outages.add(new Outage(millis, forMillis, cause));
+    reporter.outages(List.copyOf(outages), 0);
+    return after(forMillis, 0);
+  }
+
+  public void measure(WorkerRecords.Extent extent) {
+    reporter.measure(new WorkerRecords(tenths::stream, extent));
+  }
+
+  public Report pass() {
+    ending = new RunState.Ending(Verdict.PASS, List.of());
+    after(0, 0).measure(WorkerRecords.Extent.ALL_WORKERS);
+    return reporter.finish(List.of());
+  }
+
   /** Lets a second pass in which this many transfers commit. */
   public FakeRun second(long commits) {
-    millis += 1000;
+    return after(1000, commits);
+  }
+
+  private FakeRun after(long moreMillis, long commits) {
+    millis += moreMillis;
     committed += commits;
     reporter.state(
         new RunState(

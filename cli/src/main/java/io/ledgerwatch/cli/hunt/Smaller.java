@@ -131,6 +131,7 @@ final class Smaller {
         plan.load(),
         plan.harness(),
         plan.pass(),
+        plan.objectives(),
         plan.store(),
         plan.followers(),
         null,

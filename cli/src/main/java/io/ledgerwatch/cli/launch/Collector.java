@@ -24,6 +24,7 @@ import io.ledgerwatch.hosted.Strike;
 import io.ledgerwatch.report.Report;
 import io.ledgerwatch.report.Reporter;
 import io.ledgerwatch.report.View;
+import io.ledgerwatch.report.WorkerRecords;
 import io.ledgerwatch.report.view.ReportFiles;
 import io.ledgerwatch.wire.Json;
 import java.io.IOException;
@@ -77,9 +78,8 @@ public final class Collector {
             plan.toTree(),
             plan.duration(),
             Topology.of(plan).nodes().size(),
-            fullest
-                .map(report -> List.copyOf(report.verifiedThrough().keySet()))
-                .orElse(List.of()));
+            fullest.map(report -> List.copyOf(report.verifiedThrough().keySet())).orElse(List.of()),
+            plan.objectives());
     View lastOnly =
         report -> {
           if (report.ended()) {
@@ -92,8 +92,8 @@ public final class Collector {
     state.ifPresent(reporter::state);
     saved
         .filter(all -> all.facts().clock().recent() != null)
-        .ifPresent(all -> reporter.outages(Outages.of(all.facts())));
-    Survivors.latency(folders).ifPresent(reporter::latency);
+        .map(all -> Outages.of(all.facts()))
+        .ifPresent(known -> reporter.outages(known, Outages.wholeFrom(known)));
     Optional<Lookups> lookups =
         Optional.of(plan.store())
             .filter(store -> !store.endpoints().isEmpty() && store.missingJar().isEmpty())
@@ -135,6 +135,7 @@ public final class Collector {
       objections.add(
           new Reason(ReasonCode.UNFINISHED, "No launcher of these folders finished the run."));
     }
+    reporter.measure(Survivors.records(folders, WorkerRecords.Extent.ALL_WORKERS));
     Report report = reporter.finish(objections);
     saved.ifPresent(all -> evidence.write(findings, all::evidence));
     return report;

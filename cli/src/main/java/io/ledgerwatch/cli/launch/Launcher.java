@@ -249,7 +249,9 @@ public final class Launcher {
     keepsEarlier = false;
     List<Reason> objections;
     Chronicler chronicler = new Chronicler(deployment, reporter());
-    try (chronicler) {
+    Measurer measurer = new Measurer(deployment, reporter());
+    try (measurer;
+        chronicler) {
       objections = watch.run();
     }
     if (watch.passed()) {
@@ -316,7 +318,8 @@ public final class Launcher {
             plan.toTree(),
             plan.duration(),
             deployment.topology().nodes().size(),
-            deployment.copies());
+            deployment.copies(),
+            plan.objectives());
     reporter = new Reporter(setup, InstantSource.system(), views);
     earlier.ifPresent(reporter::resume);
   }

@@ -1,6 +1,7 @@
 package io.ledgerwatch.cli.launch;
 
 import io.ledgerwatch.audit.Finding;
+import io.ledgerwatch.audit.Outage;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState;
@@ -189,7 +190,6 @@ final class Watch {
     if (!failed() && BugPlanter.plants(plan)) {
       objections.addAll(unfoundBugs());
     }
-    Survivors.latency(List.of(deployment.folder())).ifPresent(reporter::latency);
     RunState state = state().orElse(null);
     if (state != null && !supervisor.nodes().isEmpty()) {
       UsageTable.lines(meter.byRole(), site.host() == null ? state.verifiedTransfers() : 0)
@@ -364,7 +364,8 @@ final class Watch {
   private void know(Known latest) {
     known = Optional.of(latest);
     reporter.state(latest.state());
-    reporter.outages(Outages.of(latest.saved().facts()));
+    List<Outage> outages = Outages.of(latest.saved().facts());
+    reporter.outages(outages, Outages.wholeFrom(outages));
   }
 
   /** A fact may be on a disk though no poll brought it, if its node died or was cut off. */

@@ -4,6 +4,7 @@ import io.ledgerwatch.api.Store;
 import io.ledgerwatch.cli.plan.Node;
 import io.ledgerwatch.cli.plan.UsageException;
 import io.ledgerwatch.harness.HarnessNode;
+import io.ledgerwatch.harness.time.TenthsFile;
 import io.ledgerwatch.mvstore.FollowerNode;
 import io.ledgerwatch.wire.Network;
 import io.ledgerwatch.wire.ThreadLoop;
@@ -84,7 +85,11 @@ public final class NodeMain {
     return switch (role) {
       case WORKER, LOG, AUDITOR ->
           HarnessNode.start(
-              wiring.spec(), network, connection.openHarnessStore(leased, partitioned), data);
+              wiring.spec(),
+              network,
+              connection.openHarnessStore(leased, partitioned),
+              data,
+              new TenthsFile(folder.tenths(name)));
       case COMMIT, STORAGE, GATEWAY ->
           wiring.hostedStore().orElseThrow().start(network, data, folder.planted());
       case FOLLOWER ->

@@ -9,6 +9,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The files of a run. Those under {@code state} are for its own processes, not for users. A path
@@ -18,6 +19,8 @@ import java.util.Optional;
  * @param way how this process reaches the folder: by its name, or as {@link #held}
  */
 public record RunFolder(Path root, Path way) {
+  private static final String TENTHS = "tenths.";
+
   public RunFolder {
     root = root.toAbsolutePath().normalize();
     way = way.toAbsolutePath().normalize();
@@ -137,6 +140,19 @@ public record RunFolder(Path root, Path way) {
   /** Marks a fleet's run as over, so that nothing rejoins it. */
   public Path ended() {
     return state().resolve("ended");
+  }
+
+  /** A worker node's latency and rate. It is kept out of the reach of faults on the node's disk. */
+  public Path tenths(String node) {
+    return state().resolve(TENTHS + node);
+  }
+
+  /** Those of every worker node that has run here. */
+  public Stream<Path> tenths() {
+    return Stream.ofNullable(state().toFile().list())
+        .flatMap(Stream::of)
+        .filter(name -> name.startsWith(TENTHS))
+        .map(state()::resolve);
   }
 
   /** Says why a node crashed. */

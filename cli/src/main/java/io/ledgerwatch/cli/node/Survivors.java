@@ -2,16 +2,15 @@ package io.ledgerwatch.cli.node;
 
 import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Intents;
-import io.ledgerwatch.audit.Latency;
 import io.ledgerwatch.harness.facts.FactFiles;
 import io.ledgerwatch.harness.facts.Saved;
 import io.ledgerwatch.harness.log.Testimony;
 import io.ledgerwatch.harness.log.disk.FileDisk;
 import io.ledgerwatch.harness.log.disk.LogMarks;
-import io.ledgerwatch.harness.time.Tenths;
 import io.ledgerwatch.harness.time.TenthsFile;
 import io.ledgerwatch.harness.worker.ReplyBook;
 import io.ledgerwatch.harness.worker.ReplyFile;
+import io.ledgerwatch.report.WorkerRecords;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -62,12 +61,14 @@ public final class Survivors {
     return all;
   }
 
-  /** Of the answers that the worker nodes of these folders had. */
-  public static Optional<Latency> latency(List<RunFolder> folders) {
-    return Tenths.latency(
-        folders.stream()
-            .flatMap(Survivors::dataFolders)
-            .flatMap(dir -> new TenthsFile(dir).lines()));
+  /** What the worker nodes of these folders wrote down of each tenth of a second. */
+  public static WorkerRecords records(List<RunFolder> folders, WorkerRecords.Extent extent) {
+    return new WorkerRecords(
+        () ->
+            folders.stream()
+                .flatMap(RunFolder::tenths)
+                .flatMap(file -> new TenthsFile(file).read()),
+        extent);
   }
 
   private static Stream<Path> dataFolders(RunFolder folder) {

@@ -7,6 +7,7 @@ import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.hosted.HostedAdapter;
 import io.ledgerwatch.hosted.HostedStore;
 import io.ledgerwatch.hosted.Switch;
+import io.ledgerwatch.report.Objectives;
 import io.ledgerwatch.wire.Tls;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,6 +30,7 @@ public record Plan(
     Load load,
     Harness harness,
     Pass pass,
+    Objectives objectives,
     Store store,
     List<Follower> followers,
     @Nullable Fleet fleet,
@@ -38,7 +40,19 @@ public record Plan(
 
   public Plan onOneMachine() {
     return new Plan(
-        seed, duration, bank, load, harness, pass, store, followers, null, bugs, faults, hooks);
+        seed,
+        duration,
+        bank,
+        load,
+        harness,
+        pass,
+        objectives,
+        store,
+        followers,
+        null,
+        bugs,
+        faults,
+        hooks);
   }
 
   /** What the run asks of its store. */

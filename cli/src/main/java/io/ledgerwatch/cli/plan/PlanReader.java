@@ -3,6 +3,8 @@ package io.ledgerwatch.cli.plan;
 import io.ledgerwatch.api.Style;
 import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Terms;
+import io.ledgerwatch.harness.time.Spans;
+import io.ledgerwatch.report.Objectives;
 import java.time.Duration;
 import java.util.List;
 
@@ -38,6 +40,7 @@ final class PlanReader {
         "load",
         "harness",
         "pass",
+        "objectives",
         "store",
         "followers",
         "fleet",
@@ -89,6 +92,7 @@ final class PlanReader {
             load,
             harness,
             new Plan.Pass(pass.decimal("min_load", 0.8, 1), pass.time("max_pause", MINUTE, SECOND)),
+            objectives(root.table("objectives")),
             store,
             StoreReader.followers(root, store),
             fleet,
@@ -152,6 +156,13 @@ final class PlanReader {
     return load.has("style")
         ? load.choice("style", List.of(Style.values()), Style::label)
         : Style.CONDITIONAL;
+  }
+
+  private static Objectives objectives(PlanTable table) {
+    table.only(Objectives.MAX_OUTAGE, Objectives.MAX_P99);
+    return new Objectives(
+        table.optionalTime(Objectives.MAX_OUTAGE, Duration.ofMillis(Spans.LEAST_GAP_MILLIS)),
+        table.optionalTime(Objectives.MAX_P99, Duration.ofMillis(1)));
   }
 
   private static Plan.Hooks hooks(PlanTable hooks) {

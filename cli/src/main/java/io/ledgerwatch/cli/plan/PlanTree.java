@@ -1,6 +1,7 @@
 package io.ledgerwatch.cli.plan;
 
 import io.ledgerwatch.audit.Terms;
+import io.ledgerwatch.report.Objectives;
 import io.ledgerwatch.wire.Json;
 import io.ledgerwatch.wire.Tls;
 import java.time.Duration;
@@ -43,6 +44,11 @@ final class PlanTree {
     time(harness, "audit_delay", plan.harness().auditDelay());
     ObjectNode pass = root.putObject("pass").put("min_load", plan.pass().minLoad());
     time(pass, "max_pause", plan.pass().maxPause());
+    if (!plan.objectives().equals(Objectives.NONE)) {
+      ObjectNode objectives = root.putObject("objectives");
+      time(objectives, Objectives.MAX_OUTAGE, plan.objectives().maxOutage());
+      time(objectives, Objectives.MAX_P99, plan.objectives().maxP99());
+    }
     store(root.putObject("store"), plan.store());
     for (Follower follower : plan.followers()) {
       ObjectNode entry = root.withArrayProperty("followers").addObject();

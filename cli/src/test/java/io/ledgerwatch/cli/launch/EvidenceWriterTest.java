@@ -53,7 +53,7 @@ class EvidenceWriterTest {
     Files.writeString(folder.log("member-1"), leak + "\n");
     Reporter reporter =
         new Reporter(
-            new Reporter.Setup(plan.toTree(), plan.duration(), 1, List.of()),
+            new Reporter.Setup(plan.toTree(), plan.duration(), 1, List.of(), plan.objectives()),
             InstantSource.system(),
             List.of());
     reporter.coverage(

@@ -37,7 +37,8 @@ class RejoinTest {
     try (DeedBook before = new DeedBook(folder("host"), plan)) {
       List.of(crash, Interrupt.REASON, fault).forEach(before::object);
     }
-    Reporter.Setup setup = new Reporter.Setup(plan.toTree(), plan.duration(), 1, List.of());
+    Reporter.Setup setup =
+        new Reporter.Setup(plan.toTree(), plan.duration(), 1, List.of(), plan.objectives());
     Reporter reporter = new Reporter(setup, InstantSource.system(), List.of());
     try (DeedBook after = new DeedBook(folder("host"), plan)) {
       DeedExchange.report(after, reporter);

@@ -237,7 +237,11 @@ class ScorerTest {
     Reporter reporter =
         new Reporter(
             new Reporter.Setup(
-                plan.plan().toTree(), Duration.ofSeconds(10), 15, Subject.copies(plan.plan())),
+                plan.plan().toTree(),
+                Duration.ofSeconds(10),
+                15,
+                Subject.copies(plan.plan()),
+                plan.plan().objectives()),
             () -> VISIBLE,
             List.of());
     reporter.state(

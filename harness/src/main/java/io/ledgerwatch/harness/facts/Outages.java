@@ -6,11 +6,15 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** The longest outages that are settled, in order. The clock has those that are not. */
+/**
+ * The latest and the longest outages that are settled, in order. The clock has those that are not,
+ * and launchers keep them all.
+ */
 public record Outages(List<Outage> all) implements Part<Outages> {
   public static final Outages NONE = new Outages(List.of());
 
-  private static final int MOST = 500;
+  private static final int LATEST = 400;
+  private static final int LONGEST = 100;
   private static final long SLICE_MILLIS = 600_000;
 
   private static final Comparator<Outage> ORDER =
@@ -20,14 +24,19 @@ public record Outages(List<Outage> all) implements Part<Outages> {
 
   /** All that these facts have, settled or not. */
   public static List<Outage> of(Facts facts) {
-    return longest(Stream.concat(facts.part(NONE).all.stream(), facts.clock().outages().stream()));
+    return kept(Stream.concat(facts.part(NONE).all.stream(), facts.clock().outages().stream()));
+  }
+
+  /** The time from which a list that {@link #of} gave lacks none. */
+  public static long wholeFrom(List<Outage> known) {
+    return known.size() < LATEST + LONGEST ? 0 : known.get(LONGEST).atMillis();
   }
 
   @Override
   public Outages merge(Outages other) {
     return equals(other)
         ? this
-        : new Outages(longest(Stream.concat(all.stream(), other.all.stream()).sorted(ORDER)));
+        : new Outages(kept(Stream.concat(all.stream(), other.all.stream()).sorted(ORDER)));
   }
 
   /** A new outage makes only the last few minutes travel. */
@@ -42,11 +51,16 @@ public record Outages(List<Outage> all) implements Part<Outages> {
         .toList();
   }
 
-  private static List<Outage> longest(Stream<Outage> inOrder) {
-    return Stoppages.once(inOrder, Outage::atMillis, Outage::millis).stream()
-        .sorted(Comparator.comparingLong(Outage::millis).reversed())
-        .limit(MOST)
-        .sorted(ORDER)
+  private static List<Outage> kept(Stream<Outage> inOrder) {
+    List<Outage> all = Stoppages.once(inOrder, Outage::atMillis, Outage::millis);
+    int older = Math.max(0, all.size() - LATEST);
+    return Stream.concat(
+            all.stream()
+                .limit(older)
+                .sorted(Comparator.comparingLong(Outage::millis).reversed())
+                .limit(LONGEST)
+                .sorted(ORDER),
+            all.stream().skip(older))
         .toList();
   }
 }

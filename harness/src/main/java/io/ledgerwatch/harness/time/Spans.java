@@ -3,6 +3,7 @@ package io.ledgerwatch.harness.time;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonValue;
+import io.ledgerwatch.audit.Tenth;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -24,8 +25,6 @@ public record Spans(@JsonValue List<Span> all) {
 
   /** A shorter gap is not kept. */
   public static final long LEAST_GAP_MILLIS = 500;
-
-  private static final long STEP_MILLIS = 100;
 
   private static final Comparator<Span> ORDER =
       Comparator.comparingLong(Span::to).thenComparingLong(span -> -span.from);
@@ -58,7 +57,7 @@ public record Spans(@JsonValue List<Span> all) {
 
   /** The start of the tenth of a second that a moment is in. */
   static long tenth(long millis) {
-    return millis - millis % STEP_MILLIS;
+    return millis - millis % Tenth.MILLIS;
   }
 
   public Spans plus(Spans other) {

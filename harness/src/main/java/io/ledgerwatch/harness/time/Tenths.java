@@ -1,8 +1,9 @@
 package io.ledgerwatch.harness.time;
 
-import io.ledgerwatch.audit.Latency;
+import io.ledgerwatch.audit.Tenth;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -15,23 +16,25 @@ import org.HdrHistogram.Histogram;
  * MILLIS SENT COMMITTED [MICROS:ANSWERS]... ;
  * </pre>
  *
- * A late answer or settlement adds another line for the tenth in which its transfer was sent. Each
- * line is written once, so the lines of all nodes and all their lives add up.
+ * A commit counts when it is heard of. A late answer adds another line for the tenth in which its
+ * transfer was sent. Each line is written once, so the lines of all nodes and all their lives add
+ * up.
  */
 public final class Tenths {
   private static final int SIGNIFICANT_DIGITS = 2;
 
   /** A crash or a fault of the disk may have torn a line, or changed it. */
-  private static final Pattern WHOLE = Pattern.compile("\\d+ \\d+ \\d+(?: \\d{1,12}:\\d{1,9})*+ ;");
+  private static final Pattern WHOLE =
+      Pattern.compile("\\d{1,12} \\d{1,9} \\d{1,9}(?: \\d{1,12}:\\d{1,9})*+ ;");
 
-  private static final class Tenth {
+  private static final class Counted {
     long sent;
     long committed;
     final Map<Long, Long> answers = new TreeMap<>();
   }
 
   private final Histogram buckets = new Histogram(SIGNIFICANT_DIGITS);
-  private final Map<Long, Tenth> unwritten = new TreeMap<>();
+  private final Map<Long, Counted> unwritten = new TreeMap<>();
 
   public void sent(long sentMillis, int transfers) {
     at(sentMillis).sent += transfers;
@@ -44,8 +47,8 @@ public final class Tenths {
         .merge(buckets.highestEquivalentValue(micros), (long) transfers, Long::sum);
   }
 
-  public void committed(long sentMillis, int committed) {
-    at(sentMillis).committed += committed;
+  public void committed(long heardMillis, int committed) {
+    at(heardMillis).committed += committed;
   }
 
   /** The lines for all that was taken since the last call. */
@@ -63,28 +66,23 @@ public final class Tenths {
     return lines.toString();
   }
 
-  /** Empty if the lines have no answer. */
-  public static Optional<Latency> latency(Stream<String> lines) {
-    Histogram all = new Histogram(SIGNIFICANT_DIGITS);
-    lines
-        .filter(WHOLE.asMatchPredicate())
-        .flatMap(line -> Stream.of(line.split(" ")))
-        .map(word -> word.split(":"))
-        .filter(pair -> pair.length == 2)
-        .forEach(
-            pair -> all.recordValueWithCount(Long.parseLong(pair[0]), Long.parseLong(pair[1])));
-    return all.getTotalCount() == 0
-        ? Optional.empty()
-        : Optional.of(
-            new Latency(
-                all.getValueAtPercentile(50),
-                all.getValueAtPercentile(99),
-                all.getValueAtPercentile(99.9),
-                all.getMaxValue()));
+  /** The lines that are whole. */
+  public static Stream<Tenth> read(Stream<String> lines) {
+    return lines.filter(WHOLE.asMatchPredicate()).map(Tenths::parse);
   }
 
-  private Tenth at(long millis) {
+  private static Tenth parse(String line) {
+    String[] words = line.replace(':', ' ').split(" ", -1);
+    long[] numbers = Arrays.stream(words, 0, words.length - 1).mapToLong(Long::parseLong).toArray();
+    Map<Long, Long> answers = new HashMap<>();
+    for (int i = 3; i < numbers.length; i += 2) {
+      answers.put(numbers[i], numbers[i + 1]);
+    }
+    return new Tenth(numbers[0], numbers[1], numbers[2], answers);
+  }
+
+  private Counted at(long millis) {
     long start = millis == RunTime.UNKNOWN ? millis : Spans.tenth(millis);
-    return unwritten.computeIfAbsent(start, none -> new Tenth());
+    return unwritten.computeIfAbsent(start, none -> new Counted());
   }
 }

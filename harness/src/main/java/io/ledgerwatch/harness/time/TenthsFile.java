@@ -2,6 +2,7 @@ package io.ledgerwatch.harness.time;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.ledgerwatch.audit.Tenth;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,14 +11,14 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A worker node's {@link Tenths}, in its data folder. No verdict rests on them. */
+/** A worker node's {@link Tenths}, on disk. No verdict rests on them. */
 public final class TenthsFile {
   private static final Logger LOG = LoggerFactory.getLogger(TenthsFile.class);
 
   private final Path file;
 
-  public TenthsFile(Path dataDir) {
-    file = dataDir.resolve("tenths");
+  public TenthsFile(Path file) {
+    this.file = file;
   }
 
   public void append(String lines) {
@@ -29,10 +30,11 @@ public final class TenthsFile {
     }
   }
 
-  /** None if the node has no such file. */
-  public Stream<String> lines() {
+  /** None if the node has no such file. The caller closes it. */
+  @SuppressWarnings("StreamResourceLeak")
+  public Stream<Tenth> read() {
     try {
-      return Files.readString(file, ISO_8859_1).lines();
+      return Tenths.read(Files.lines(file, ISO_8859_1));
     } catch (IOException e) {
       return Stream.empty();
     }

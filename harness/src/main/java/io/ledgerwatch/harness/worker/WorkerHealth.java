@@ -80,7 +80,7 @@ final class WorkerHealth {
         trickle.committed(sentAt, loop.nanoTime())
             ? Effort.trickled(time.at(sentAt), time.now())
             : Effort.committed(time.at(sentAt), time.now()));
-    tenths.committed(time.at(sentAt), transfers);
+    tenths.committed(time.now(), transfers);
   }
 
   String takeTenths() {

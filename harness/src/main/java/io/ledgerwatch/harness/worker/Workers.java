@@ -55,7 +55,7 @@ public final class Workers implements Load {
     loop.every(TICK, this::tick);
     loop.every(TICK, slots::tick);
     loop.every(KEEP_ALIVE, streams::keepAlive);
-    loop.every(PERIOD, this::endPeriod);
+    loop.every(PERIOD, health::endPeriod);
     loop.every(PERIOD, book::tidy);
   }
 
@@ -110,11 +110,6 @@ public final class Workers implements Load {
     tenths = where;
   }
 
-  private void endPeriod() {
-    health.endPeriod();
-    writeTenths();
-  }
-
   private void writeTenths() {
     String lines = health.takeTenths();
     if (!lines.isEmpty()) {
@@ -128,12 +123,12 @@ public final class Workers implements Load {
 
   private void tick() {
     health.awake();
+    writeTenths();
     if (pacer.runs(loop.nanoTime()) && isAble()) {
       health.running();
     }
     if (stopped) {
       streams.retireAll();
-      writeTenths();
     } else {
       probeStore();
     }

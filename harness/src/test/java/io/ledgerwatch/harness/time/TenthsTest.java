@@ -2,9 +2,9 @@ package io.ledgerwatch.harness.time;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ledgerwatch.audit.Latency;
+import io.ledgerwatch.audit.Tenth;
 import java.nio.file.Path;
-import java.util.stream.Stream;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -24,8 +24,8 @@ class TenthsTest {
 
   @Test
   void theLivesOfNodesAddUpWithoutWhatACrashTore(@TempDir Path dir) {
-    TenthsFile file = new TenthsFile(dir);
-    assertThat(Tenths.latency(file.lines())).isEmpty();
+    TenthsFile file = new TenthsFile(dir.resolve("tenths"));
+    assertThat(file.read()).isEmpty();
     tenths.answered(0, 9800, 100);
     tenths.answered(100, 185, 200);
     file.append(tenths.take() + "200 9000 9000 99999999:90");
@@ -34,10 +34,11 @@ class TenthsTest {
     tenths.answered(5200, 1, 5_000_000);
     file.append(tenths.take());
 
-    try (Stream<String> lines = file.lines()) {
-      Latency latency = Tenths.latency(lines).orElseThrow();
-      assertThat(latency).isEqualTo(new Latency(100, 200, 250, latency.maxMicros()));
-      assertThat(latency.maxMicros()).isBetween(5_000_000L, 5_050_000L);
-    }
+    assertThat(file.read())
+        .containsExactly(
+            new Tenth(0, 0, 0, Map.of(100L, 9800L)),
+            new Tenth(100, 0, 0, Map.of(200L, 185L)),
+            new Tenth(5100, 0, 0, Map.of(250L, 14L)),
+            new Tenth(5200, 0, 0, Map.of(5_013_503L, 1L)));
   }
 }

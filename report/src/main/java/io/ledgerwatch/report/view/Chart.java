@@ -1,12 +1,12 @@
 package io.ledgerwatch.report.view;
 
-import io.ledgerwatch.report.Sample;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.ToDoubleFunction;
-import java.util.function.ToIntFunction;
+import java.util.function.DoubleToIntFunction;
+import java.util.function.DoubleUnaryOperator;
+import java.util.stream.DoubleStream;
 
 /**
  * One chart, laid out in the units of its SVG: the plot spans {@link #LEFT} to {@link #RIGHT} and
@@ -17,11 +17,14 @@ import java.util.function.ToIntFunction;
 public record Chart(String title, List<Line> lines, List<Tick> levels) {
   public static final int LEFT = 48;
   public static final int RIGHT = 504;
-  public static final int TOP = 8;
-  public static final int BOTTOM = 128;
+  public static final int TOP = 14;
+  public static final int BOTTOM = 134;
 
-  /** A reading to draw. */
-  record Series(String name, ToDoubleFunction<Sample> value) {}
+  /** A value that holds from one horizontal position to another. */
+  record Step(int from, int to, double value) {}
+
+  /** A reading to draw. Its line breaks where one step does not touch the next. */
+  record Series(String name, List<Step> steps) {}
 
   /** A drawn series; {@code path} is SVG path data. */
   public record Line(String name, String path) {}
@@ -29,48 +32,70 @@ public record Chart(String title, List<Line> lines, List<Tick> levels) {
   /** A mark on an axis. */
   public record Tick(int position, String label) {}
 
-  /** Draws each sample as a level over its stretch, on a scale that includes zero. */
-  static Chart of(String title, TimeAxis time, List<Sample> samples, List<Series> all) {
-    double low = 0;
-    double high = 0;
-    for (Series series : all) {
-      for (Sample sample : samples) {
-        low = Math.min(low, series.value.applyAsDouble(sample));
-        high = Math.max(high, series.value.applyAsDouble(sample));
-      }
-    }
+  /** On a scale that includes zero. */
+  static Chart of(String title, List<Series> all) {
+    double low = values(all).reduce(0, Math::min);
+    double high = values(all).reduce(0, Math::max);
     double step = roundStep(Math.max(1, (high - low) / 4));
-    long first = (long) Math.floor(low / step);
-    long last = Math.max(first + 1, (long) Math.ceil(high / step));
-    List<Tick> levels = new ArrayList<>();
-    for (long level = first; level <= last; level++) {
-      levels.add(new Tick(y((double) level, first, last), brief(level * step)));
-    }
-    List<Line> lines = new ArrayList<>();
-    for (Series series : all) {
-      lines.add(
-          new Line(
-              series.name,
-              steps(time, samples, s -> y(series.value.applyAsDouble(s) / step, first, last))));
-    }
-    return new Chart(title, lines, levels);
+    return draw(title, all, low, high, value -> value / step, level -> level * step);
   }
 
-  private static String steps(TimeAxis time, List<Sample> samples, ToIntFunction<Sample> height) {
-    StringBuilder path = new StringBuilder();
-    int y = 0;
-    int x = 0;
-    for (Sample sample : samples) {
-      int next = height.applyAsInt(sample);
-      if (path.isEmpty()) {
-        path.append('M').append(time.x(sample.fromMillis())).append(' ').append(next);
-      } else if (next != y) {
-        path.append('H').append(x).append('V').append(next);
-      }
-      y = next;
-      x = time.x(sample.toMillis());
+  /** On a scale of powers of ten. What is less than {@code least} is drawn as that. */
+  static Chart logarithmic(String title, double least, List<Series> all) {
+    double low = values(all).min().orElse(least);
+    double high = values(all).max().orElse(least);
+    return draw(
+        title,
+        all,
+        low,
+        high,
+        value -> Math.log10(Math.max(least, value)),
+        level -> Math.pow(10, level));
+  }
+
+  private static Chart draw(
+      String title,
+      List<Series> all,
+      double low,
+      double high,
+      DoubleUnaryOperator levelOf,
+      DoubleUnaryOperator valueAt) {
+    long first = (long) Math.floor(levelOf.applyAsDouble(low));
+    long last = Math.max(first + 1, (long) Math.ceil(levelOf.applyAsDouble(high)));
+    List<Tick> levels = new ArrayList<>();
+    for (long level = first; level <= last; level++) {
+      levels.add(
+          new Tick(y((double) level, first, last), brief(valueAt.applyAsDouble((double) level))));
     }
-    return path.append('H').append(x).toString();
+    DoubleToIntFunction height = value -> y(levelOf.applyAsDouble(value), first, last);
+    return new Chart(
+        title,
+        all.stream().map(one -> new Line(one.name, path(one.steps, height))).toList(),
+        levels);
+  }
+
+  private static DoubleStream values(List<Series> all) {
+    return all.stream().flatMap(series -> series.steps.stream()).mapToDouble(Step::value);
+  }
+
+  private static String path(List<Step> steps, DoubleToIntFunction height) {
+    StringBuilder path = new StringBuilder();
+    for (int i = 0; i < steps.size(); i++) {
+      Step step = steps.get(i);
+      int y = height.applyAsInt(step.value);
+      if (i == 0 || steps.get(i - 1).to < step.from) {
+        path.append('M').append(step.from).append(' ').append(y);
+      }
+      if (i + 1 == steps.size() || step.to < steps.get(i + 1).from) {
+        path.append('H').append(Math.max(step.to, step.from + 1));
+      } else if (height.applyAsInt(steps.get(i + 1).value) != y) {
+        path.append('H')
+            .append(step.to)
+            .append('V')
+            .append(height.applyAsInt(steps.get(i + 1).value));
+      }
+    }
+    return path.toString();
   }
 
   private static int y(double level, long first, long last) {

@@ -1,7 +1,11 @@
 package io.ledgerwatch.report.view;
 
+import io.ledgerwatch.audit.Outage;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Verdict;
+import io.ledgerwatch.report.Latency;
+import io.ledgerwatch.report.Objective;
+import io.ledgerwatch.report.Recovery;
 import io.ledgerwatch.report.Report;
 import io.ledgerwatch.report.Words;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
@@ -16,9 +20,13 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** A report as Prometheus metrics. */
 final class Metrics {
@@ -35,6 +43,9 @@ final class Metrics {
   static MetricSnapshots of(Report report) {
     Report.Transfers transfers = report.transfers();
     RunState.Gauges now = report.now();
+    Map<String, LongSummaryStatistics> outages =
+        Arrays.stream(Outage.Cause.values())
+            .collect(Collectors.toMap(Words::name, cause -> RecoveryText.lengths(report, cause)));
     return MetricSnapshots.of(
         gauges(
             "verdict",
@@ -64,6 +75,55 @@ final class Metrics {
             "nodes_down",
             "Nodes that are dead, paused or cut off.",
             report.progress().nodesDown().size()),
+        gauges(
+            "outages",
+            "Times in which no transfer committed.",
+            "cause",
+            outages,
+            of -> (double) of.getCount()),
+        gauges("outage_seconds", "Their length in all.", "cause", outages, of -> of.getSum() / 1e3),
+        gauges(
+            "longest_outage_seconds",
+            "The longest of them.",
+            "cause",
+            outages,
+            of -> Math.max(0, of.getMax()) / 1e3),
+        gauges(
+            "fault_outage_seconds",
+            "The longest outage by the store for a kind of fault.",
+            "kind",
+            byKind(report, Recovery.OfKind::longestOutageMillis),
+            millis -> millis / 1e3),
+        gauges(
+            "fault_recovery_seconds",
+            "The slowest recovery from a kind of fault.",
+            "kind",
+            byKind(report, Recovery.OfKind::longestRecoveredMillis),
+            millis -> millis / 1e3),
+        gauges(
+            "fault_p99_seconds",
+            "The 99th percentile of latency during a kind of fault.",
+            "kind",
+            byKind(report, Recovery.OfKind::latency),
+            during -> during.p99Micros() / 1e6),
+        gauges(
+            "latency_seconds",
+            "The store's time to answer a commit.",
+            "rank",
+            ranks(report.latency()),
+            micros -> micros / 1e6),
+        gauges(
+            "calm_latency_seconds",
+            "The same outside faults and their recovery.",
+            "rank",
+            ranks(report.recovery().calm()),
+            micros -> micros / 1e6),
+        gauges(
+            "objective_met",
+            "1 if the objective is met so far.",
+            "name",
+            report.objectives().stream().collect(Collectors.toMap(Objective::name, Objective::met)),
+            met -> met ? 1 : 0),
         gauge("audit_lag_seconds", "Age of the last verified version.", now.auditLagMillis() / 1e3),
         gauges(
             "stage_lag_seconds",
@@ -101,6 +161,30 @@ final class Metrics {
             "copy",
             report.verifiedThrough(),
             Double::parseDouble));
+  }
+
+  private static <T> Map<String, T> byKind(
+      Report report, Function<Recovery.OfKind, @Nullable T> figure) {
+    Map<String, T> known = new HashMap<>();
+    report
+        .recovery()
+        .kinds()
+        .forEach(kind -> known.computeIfAbsent(kind.kind(), name -> figure.apply(kind)));
+    return known;
+  }
+
+  private static Map<String, Long> ranks(@Nullable Latency of) {
+    return of == null
+        ? Map.of()
+        : Map.of(
+            "median",
+            of.medianMicros(),
+            "p99",
+            of.p99Micros(),
+            "p999",
+            of.p999Micros(),
+            "max",
+            of.maxMicros());
   }
 
   private static MetricSnapshot counter(String name, String help, long value) {

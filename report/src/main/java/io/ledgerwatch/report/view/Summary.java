@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** A report in lines of plain text. */
 public final class Summary {
@@ -67,10 +68,15 @@ public final class Summary {
         lines.add("  " + reason.code() + ": " + reason.text());
       }
     }
+    if (report.exitStatus() == Report.OBJECTIVE_MISSED) {
+      lines.add("  But the store missed an objective, so the exit status is 4.");
+    }
     lines.add("");
     Scope.of(report).forEach(line -> lines.add(row(line.label(), line.text())));
     lines.add(row("transfers", transfers(report.transfers())));
     lines.add(row("verified", verified(report)));
+    Stream.concat(RecoveryText.lines(report).stream(), RecoveryText.details(report).stream())
+        .forEach(line -> lines.add(row(line.label(), line.text())));
     report.notChecked().forEach(text -> lines.add(row("not checked", text)));
     report.warnings().forEach(text -> lines.add(row("warning", text)));
     for (Violation violation : report.violations()) {

@@ -20,6 +20,10 @@ public record TimeAxis(long endMillis) {
     return Math.max(1, x(toMillis) - x(fromMillis));
   }
 
+  Chart.Step step(long fromMillis, long toMillis, double value) {
+    return new Chart.Step(x(fromMillis), x(toMillis), value);
+  }
+
   public List<Chart.Tick> ticks() {
     long least = endMillis / 1000 / MOST_TICKS + 1;
     long stepMillis =

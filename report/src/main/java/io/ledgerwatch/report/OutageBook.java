@@ -1,0 +1,127 @@
+package io.ledgerwatch.report;
+
+import io.ledgerwatch.audit.Outage;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** A run's outages, of which the nodes remember only the latest and the longest. */
+final class OutageBook {
+  /** One every two seconds for eight hours. A report with this many stays under 2 MB. */
+  static final int MOST = 15_000;
+
+  /** An outage is dated by the last commit before it, so a fault that caused it may seem later. */
+  private static final long LEAD_MILLIS = 1000;
+
+  private final NavigableMap<Long, Outage> outages = new TreeMap<>();
+  private boolean overflowed;
+
+  /** Takes some, which are all that there are from that time on: late word may take one back. */
+  void add(List<Outage> known, long wholeFromMillis) {
+    outages.tailMap(wholeFromMillis, true).clear();
+    known.forEach(outage -> outages.put(outage.atMillis(), outage));
+    if (outages.size() > MOST) {
+      overflowed = true;
+      outages.values().stream()
+          .sorted(Comparator.comparingLong(Outage::millis))
+          .limit(outages.size() - MOST)
+          .toList()
+          .forEach(shortest -> outages.remove(shortest.atMillis()));
+    }
+  }
+
+  boolean overflowed() {
+    return overflowed;
+  }
+
+  /**
+   * With what only a launcher knows. Workers that a fault has cut off cannot tell that from a store
+   * that is down, and nodes that it has stopped cannot tell anything.
+   */
+  NavigableMap<Long, Outage> inViewOf(Collection<AppliedFault> faults, int workerNodes) {
+    NavigableMap<Long, Outage> all = new TreeMap<>(outages);
+    excuse(all, faults, workerNodes, Outage.Cause.UNKNOWN);
+    excuse(
+        all,
+        faults.stream().filter(AppliedFault::cutsOff).toList(),
+        workerNodes,
+        Outage.Cause.STORE);
+    return all;
+  }
+
+  /** Makes those of one cause the harness's, as far as some faults held every worker node. */
+  private static void excuse(
+      NavigableMap<Long, Outage> all,
+      Collection<AppliedFault> faults,
+      int workerNodes,
+      Outage.Cause cause) {
+    Map<String, Long> heldUntil = new HashMap<>();
+    for (AppliedFault fault :
+        faults.stream().sorted(Comparator.comparingLong(AppliedFault::atMillis)).toList()) {
+      long until = Objects.requireNonNullElse(fault.untilMillis(), Long.MAX_VALUE);
+      List<String> workers = fault.nodes().stream().filter(FaultKind::isWorker).toList();
+      workers.forEach(node -> heldUntil.merge(node, until, Math::max));
+      if (!workers.isEmpty() && heldUntil.size() == workerNodes) {
+        long to = Collections.min(heldUntil.values());
+        for (Outage outage : around(all, fault.atMillis(), to)) {
+          if (outage.cause() == cause) {
+            split(outage, fault.atMillis(), to).forEach(part -> all.put(part.atMillis(), part));
+          }
+        }
+      }
+    }
+  }
+
+  private static Stream<Outage> split(Outage outage, long heldFrom, long heldTo) {
+    long from = heldFrom - outage.atMillis() <= LEAD_MILLIS ? outage.atMillis() : heldFrom;
+    long to = outage.endMillis() - heldTo <= LEAD_MILLIS ? outage.endMillis() : heldTo;
+    return Stream.of(
+            new Outage(outage.atMillis(), from - outage.atMillis(), outage.cause()),
+            new Outage(from, to - from, Outage.Cause.HARNESS),
+            new Outage(to, outage.endMillis() - to, outage.cause()))
+        .filter(part -> part.millis() > 0);
+  }
+
+  /**
+   * The outages by the store that began during a fault.
+   *
+   * @param starts of all faults
+   */
+  static List<Outage> during(
+      AppliedFault fault, NavigableMap<Long, Outage> all, NavigableSet<Long> starts) {
+    // A command that has no end, or that returns before its work is done, lasts until the next.
+    long next =
+        Objects.requireNonNullElse(starts.higher(fault.atMillis() + LEAD_MILLIS), Long.MAX_VALUE);
+    long until =
+        fault.untilMillis() == null
+            ? next
+            : Math.max(fault.untilMillis(), fault.atMillis() + LEAD_MILLIS);
+    return around(all, fault.atMillis(), until).stream()
+        .filter(outage -> outage.cause() == Outage.Cause.STORE)
+        .filter(
+            outage -> fault.atMillis() <= began(outage, starts) && began(outage, starts) < until)
+        .toList();
+  }
+
+  private static long began(Outage outage, NavigableSet<Long> starts) {
+    Long fault = starts.floor(outage.atMillis() + Math.min(LEAD_MILLIS, outage.millis() - 1));
+    return fault == null ? outage.atMillis() : Math.max(fault, outage.atMillis());
+  }
+
+  private static List<Outage> around(NavigableMap<Long, Outage> all, long from, long to) {
+    long first = Objects.requireNonNullElse(all.floorKey(from), from);
+    return to <= from
+        ? List.of()
+        : all.subMap(first, to).values().stream()
+            .filter(outage -> outage.endMillis() > from)
+            .toList();
+  }
+}
