@@ -138,7 +138,7 @@ Unless an entry says otherwise, these were made with the audit that [one audit](
 
 ## Bugs
 
-One entry for each: who found it, how it showed, its cause, the fix and its test. The README lists [those that are still open](../README.md#known-issues).
+One entry for each: who found it, how it showed, its cause, the fix and its test. [The known issues](../docs/known-issues.md) list those that are still open.
 
 - [A run ended before its kept log was copied](archive-not-awaited.md)
 - [`bad_at` was a version that was right](bad-at-before-the-commit.md)
