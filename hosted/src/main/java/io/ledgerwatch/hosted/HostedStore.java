@@ -26,6 +26,9 @@ public interface HostedStore {
   /** Completes if this commit node would take a commit now. */
   CompletableFuture<Void> leads(Network network, String node);
 
+  /** Completes if this commit node could help to elect a leader now. */
+  CompletableFuture<Void> votes(Network network, String node);
+
   /**
    * Throws an {@link IllegalArgumentException} that says why, if an order cannot be carried out.
    */

@@ -4,6 +4,7 @@ import io.ledgerwatch.api.Store;
 import io.ledgerwatch.hosted.HostedStore;
 import io.ledgerwatch.hosted.Strike;
 import io.ledgerwatch.refstore.commit.CommitCalls;
+import io.ledgerwatch.refstore.raft.RaftMember;
 import io.ledgerwatch.wire.Network;
 import io.ledgerwatch.wire.Out;
 import java.nio.file.Path;
@@ -39,6 +40,11 @@ record HostedRefStore(RefStoreLayout layout) implements HostedStore {
   @Override
   public CompletableFuture<Void> leads(Network network, String node) {
     return network.call(node, CommitCalls.READY, new Out(0), TO_ANSWER).thenAccept(reply -> {});
+  }
+
+  @Override
+  public CompletableFuture<Void> votes(Network network, String node) {
+    return network.call(node, RaftMember.VOTES, new Out(0), TO_ANSWER).thenAccept(reply -> {});
   }
 
   @Override

@@ -1,16 +1,24 @@
 package io.ledgerwatch.refstore;
 
+import io.ledgerwatch.api.Electing;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.hosted.HostedAdapter;
 import io.ledgerwatch.hosted.HostedStore;
 import io.ledgerwatch.hosted.Switch;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /** The reference store as {@code store.kind = "reference"}. */
 public final class RefStoreAdapter implements HostedAdapter {
+  @Override
+  public Optional<Electing> electing(StoreSettings settings) {
+    return Optional.of(Electing.after(Duration.ofSeconds(2)));
+  }
+
   @Override
   public String name() {
     return "reference";

@@ -32,6 +32,9 @@ public final class Chronicle {
   /** Takes the store's answer, at that time, to the question of who leads. */
   public synchronized void leader(@Nullable String node, Instant at) {
     long from = at.toEpochMilli();
+    if (!leaders.isEmpty() && from < leaders.getLast().toMillis()) {
+      return; // A later question was answered sooner.
+    }
     if (!leaders.isEmpty() && Objects.equals(leaders.getLast().node(), node)) {
       from = leaders.removeLast().fromMillis();
     }

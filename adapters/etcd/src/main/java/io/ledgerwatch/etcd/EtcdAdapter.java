@@ -1,5 +1,6 @@
 package io.ledgerwatch.etcd;
 
+import io.ledgerwatch.api.Electing;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.LocalCluster;
 import io.ledgerwatch.api.MemberInfo;
@@ -60,6 +61,12 @@ public final class EtcdAdapter implements StoreAdapter {
     try (EtcdCluster cluster = EtcdCluster.of(settings)) {
       return cluster.leader();
     }
+  }
+
+  /** By default an election begins after 1 to 2 s, and no client can ask what a cluster has set. */
+  @Override
+  public Optional<Electing> electing(StoreSettings settings) {
+    return Optional.of(Electing.after(Duration.ofSeconds(settings.owned() ? 2 : 10)));
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.ledgerwatch.mariadb;
 
 import io.ledgerwatch.api.CopyKind;
+import io.ledgerwatch.api.Electing;
 import io.ledgerwatch.api.LocalCluster;
 import io.ledgerwatch.api.MemberInfo;
 import io.ledgerwatch.api.Store;
@@ -71,6 +72,21 @@ public final class MariaAdapter implements StoreAdapter {
     List<MariaServer> servers = MariaServer.all(settings);
     return IntStream.range(0, servers.size())
         .filter(i -> ask(servers.get(i)).anyMatch(NodeSettings::isSynced))
+        .findFirst();
+  }
+
+  /** Every synced node takes writes. */
+  @Override
+  public Optional<Electing> electing(StoreSettings settings) {
+    return Optional.of(Electing.NEVER);
+  }
+
+  @Override
+  public Optional<String> ailment(StoreSettings settings) {
+    List<MariaServer> servers = MariaServer.all(settings);
+    return IntStream.range(0, servers.size())
+        .filter(i -> ask(servers.get(i)).noneMatch(NodeSettings::isSynced))
+        .mapToObj(i -> settings.endpoints().get(i) + " is not synced")
         .findFirst();
   }
 

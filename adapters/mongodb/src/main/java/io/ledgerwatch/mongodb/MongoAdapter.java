@@ -1,5 +1,6 @@
 package io.ledgerwatch.mongodb;
 
+import io.ledgerwatch.api.Electing;
 import io.ledgerwatch.api.LocalCluster;
 import io.ledgerwatch.api.MemberInfo;
 import io.ledgerwatch.api.Promise;
@@ -60,6 +61,19 @@ public final class MongoAdapter implements StoreAdapter {
   public OptionalInt leader(StoreSettings settings) {
     try (ReplicaSet set = new ReplicaSet(settings, Client.toMembersWithoutLogin(settings))) {
       return set.primary();
+    }
+  }
+
+  /** The throwaway set's election timeout, or MongoDB's default. */
+  @Override
+  public Optional<Electing> electing(StoreSettings settings) {
+    return Optional.of(Electing.after(Duration.ofSeconds(settings.owned() ? 3 : 10)));
+  }
+
+  @Override
+  public Optional<String> ailment(StoreSettings settings) {
+    try (ReplicaSet set = new ReplicaSet(settings, Client.toMembersWithoutLogin(settings))) {
+      return set.ailment();
     }
   }
 

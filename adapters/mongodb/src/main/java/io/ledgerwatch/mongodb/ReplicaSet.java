@@ -43,6 +43,18 @@ record ReplicaSet(StoreSettings settings, List<Client> members) implements AutoC
         .orElse(OptionalInt.empty());
   }
 
+  /** A member that is rolling back or syncing still answers. */
+  Optional<String> ailment() {
+    return hellos().entrySet().stream()
+        .filter(
+            member ->
+                !says(member.getValue(), "isWritablePrimary")
+                    && !(says(member.getValue(), "secondary")
+                        && member.getValue().containsKey("primary")))
+        .map(member -> members.get(member.getKey()) + " follows no primary yet")
+        .findFirst();
+  }
+
   /** By the index of each member that answers. */
   Map<Integer, BsonDocument> hellos() {
     return Pool.askEach(members, member -> ask(member, "hello"));

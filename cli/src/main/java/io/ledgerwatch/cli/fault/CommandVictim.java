@@ -39,7 +39,12 @@ final class CommandVictim implements Victim {
   /** Without the command, the one for {@code restore} has a backup of its own. */
   @Override
   public void backUp(Episode restore) throws IOException {
-    commands.run(Effect.BACKUP, target, variables(restore), commands::requireGoingOn);
+    commands.run(
+        Effect.BACKUP,
+        target,
+        variables(restore),
+        restore.effect().timeout(),
+        commands::requireGoingOn);
   }
 
   /** A command that fails may have acted, as when ssh cuts its own link, so it is undone too. */
@@ -58,8 +63,9 @@ final class CommandVictim implements Victim {
       writeDown.run();
       return Optional.of("another fault held it so already, and no command was run");
     }
-    commands.run(effect.command(), target, variables(episode), writeDown);
-    if (List.of(Action.KILL, Action.PAUSE, Action.PARTITION).contains(effect.action())) {
+    commands.run(effect.command(), target, variables(episode), effect.timeout(), writeDown);
+    if (List.of(Action.KILL, Action.PAUSE, Action.PARTITION, Action.ISOLATE)
+        .contains(effect.action())) {
       holding.add(effect.command());
     }
     if (effect.action().kills()) {
@@ -94,7 +100,7 @@ final class CommandVictim implements Victim {
             && !(effect.action().kills() ? stopped : held.contains(undo))
             && applied.containsValue(effect)) {
           try {
-            commands.run(undo, target, Map.of(), () -> {});
+            commands.run(undo, target, Map.of(), effect.undoTimeout(), () -> {});
             undone(other -> other.undoCommand().equals(undo));
           } catch (IOException e) {
             failure = e;
@@ -135,7 +141,7 @@ final class CommandVictim implements Victim {
     Effect pause = applied.get(Action.PAUSE.verb());
     if (pause != null) {
       try {
-        commands.run(pause.undoCommand(), target, Map.of(), () -> {});
+        commands.run(pause.undoCommand(), target, Map.of(), pause.undoTimeout(), () -> {});
       } catch (IOException e) {
         LOG.debug("{} is taken to be dead", target.node(), e);
       }

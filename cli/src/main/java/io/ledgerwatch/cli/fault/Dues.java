@@ -95,7 +95,7 @@ public record Dues(Plan plan, Path dir, Deeds deeds) {
             fault.effect().undoCommand());
   }
 
-  private static String name(int index, Plan.Fault fault) {
+  static String name(int index, Plan.Fault fault) {
     return "The fault \"%s %s at %s\" (faults[%d])"
         .formatted(fault.effect().verb(), fault.target(), Units.timeText(fault.at()), index);
   }

@@ -1,5 +1,6 @@
 package io.ledgerwatch.cli.fault;
 
+import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.cli.node.NetworkFault;
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.plan.Action;
@@ -8,9 +9,12 @@ import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.Topology;
 import io.ledgerwatch.cli.process.NodeProcess;
 import io.ledgerwatch.cli.process.Supervisor;
+import io.ledgerwatch.harness.facts.Deed;
 import io.ledgerwatch.report.AppliedFault;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -18,8 +22,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Applies the schedule to the nodes within this launcher's reach. In a fleet the other hosts apply
@@ -38,6 +45,10 @@ public final class Injector implements AutoCloseable {
   private final Operations operations;
   private final Leaders leaders;
   private final Probation probation;
+  private final Vigils vigils;
+  private final Holds holds;
+  private final Cues cues;
+  private final boolean runsCommands;
   private final DeedBook book;
   private final StoreCommands commands;
   private final Listener listener;
@@ -54,6 +65,7 @@ public final class Injector implements AutoCloseable {
   private final Set<Integer> begun = new HashSet<>();
 
   private String cuts = "";
+  private long committedMillis;
 
   /**
    * Who is told what happens.
@@ -61,9 +73,15 @@ public final class Injector implements AutoCloseable {
    * @param applied of each fault when it is applied, and again when it is undone
    * @param failed of a fault that could not be applied or undone, in a sentence
    * @param warned of what was done though the plan does not ask for it
+   * @param unwell of a cluster that a fault has waited for in vain
+   * @param led of the store's leader at some moment, on any thread
    */
   public record Listener(
-      Consumer<AppliedFault> applied, Consumer<String> failed, Consumer<String> warned) {}
+      Consumer<AppliedFault> applied,
+      Consumer<String> failed,
+      Consumer<String> warned,
+      Consumer<Reason> unwell,
+      BiConsumer<String, Instant> led) {}
 
   /**
    * Makes an injector that has applied nothing.
@@ -83,13 +101,23 @@ public final class Injector implements AutoCloseable {
     this.supervisor = supervisor;
     folder = supervisor.folder();
     schedule = new Schedule(plan.seed(), plan.faults(), topology);
-    leaders = new Leaders(store);
+    leaders = new Leaders(store, listener.led());
     probation = new Probation(store);
     this.book = book;
     this.listener = listener;
     commands = new StoreCommands(plan, plan.store().commands(), folder, book);
     Victims victims = new Victims(commands, supervisor, store, runsCommands);
     operations = new Operations(victims, folder, book, store, listener, commands::nowMillis);
+    this.runsCommands = runsCommands;
+    vigils =
+        new Vigils(
+            plan,
+            topology,
+            store,
+            leaders,
+            ReadyCommand.of(plan, folder).filter(any -> runsCommands));
+    holds = new Holds(vigils, operations::remark);
+    cues = new Cues(plan, schedule, vigils, listener.unwell());
   }
 
   /** Takes how long every host was down, in all. Faults that fell due then are still to come. */
@@ -103,6 +131,7 @@ public final class Injector implements AutoCloseable {
    */
   public void joinAt(long missedMillis, long nowMillis) {
     commands.advance(nowMillis);
+    cues.skip(book.known().applied(), nowMillis);
     schedule.backupsDue(missedMillis, true).stream()
         .filter(restore -> restore.atMillis() > missedMillis)
         .forEach(this::backUp);
@@ -128,6 +157,11 @@ public final class Injector implements AutoCloseable {
     over.forEach(episode -> operations.end(episode, inForce));
   }
 
+  /** A transfer that was sent no earlier than this has been acknowledged. */
+  public void committed(long millis) {
+    committedMillis = millis;
+  }
+
   /**
    * Starts to bring the nodes to where the schedule has them now.
    *
@@ -140,7 +174,7 @@ public final class Injector implements AutoCloseable {
     // Beginning before ending keeps a node down where one fault takes over from another.
     for (Episode episode : schedule.due(nowMillis, repeats)) {
       // A fault that recurs while there is no leader strikes once when there is one.
-      if (!isAiming(episode.index())) {
+      if (!isAiming(episode.index()) && !isHeld(episode.index())) {
         waiting.add(episode);
       }
     }
@@ -155,11 +189,15 @@ public final class Injector implements AutoCloseable {
       }
     }
     for (Episode episode : List.copyOf(inForce)) {
-      if (episode.untilMillis() <= nowMillis && hasLasted(episode)) {
+      if (isOver(episode, nowMillis, repeats)) {
         inForce.remove(episode);
         operations.end(episode, inForce);
         var unused = rewires(episode, "ended");
       }
+    }
+    vigils.excuse(downBy(episode -> episode.fault().until() == null && !passes(episode.fault())));
+    if (runsCommands && repeats) {
+      cues.advance(nowMillis, committedMillis, isBusyWith(fault -> fault.every() == null));
     }
     // A cut that could not be ended in time is ended at the first step that finds room on the disk.
     var unused = writeCuts();
@@ -191,8 +229,39 @@ public final class Injector implements AutoCloseable {
 
   /** The nodes that a fault holds down or cuts off now, on any host. */
   public Set<String> down() {
+    return downBy(episode -> true);
+  }
+
+  /**
+   * Whether load must go on, whatever the plan's duration: a fault that waits for the store has not
+   * been through once, and still can be.
+   */
+  public boolean needsLoad() {
+    long overdue = commands.nowMillis() - plan.pass().maxPause().toMillis();
+    return !cues.abandoned()
+        && waiting.stream().allMatch(one -> one.atMillis() > overdue)
+        && (cues.pending()
+            || isBusyWith(fault -> fault.after() != null)
+            || inForce.stream()
+                .anyMatch(one -> one.fault().until() != null && one.number() == one.index() + 1));
+  }
+
+  /** Whether some such fault is being applied, or has yet to be ended. */
+  private boolean isBusyWith(Predicate<Plan.Fault> which) {
+    return Stream.concat(
+            inForce.stream().map(Episode::fault).filter(Injector::passes),
+            operations.underWay().map(plan.faults()::get))
+        .anyMatch(which);
+  }
+
+  private static boolean passes(Plan.Fault fault) {
+    return fault.length() != null && fault.every() == null;
+  }
+
+  private Set<String> downBy(Predicate<Episode> which) {
     return inForce.stream()
-        .filter(episode -> episode.action().stops() || episode.action() == Action.PARTITION)
+        .filter(which)
+        .filter(episode -> episode.action().stops() || episode.action().cuts())
         .flatMap(episode -> episode.nodes().stream())
         .collect(Collectors.toSet());
   }
@@ -254,6 +323,7 @@ public final class Injector implements AutoCloseable {
   @Override
   public void close() {
     leaders.close();
+    vigils.close();
     probation.close();
     operations.close();
   }
@@ -287,6 +357,26 @@ public final class Injector implements AutoCloseable {
         : episode;
   }
 
+  /** A host that has no part in a hold takes the word of those that have. */
+  private boolean isOver(Episode episode, long nowMillis, boolean loaded) {
+    boolean timeIsUp = episode.untilMillis() <= nowMillis && hasLasted(episode);
+    if (episode.fault().until() == null) {
+      return timeIsUp;
+    }
+    Collection<Deed> deeds = book.of(episode.number()).values();
+    if (!operations.reaches(episode)) {
+      return timeIsUp || deeds.stream().anyMatch(deed -> deed.untilMillis() != null);
+    }
+    return !operations.isBeginning(episode)
+        && (deeds.stream().noneMatch(Deed::applied)
+            || holds.isOver(
+                episode, nowMillis, loaded ? committedMillis : Long.MAX_VALUE, timeIsUp));
+  }
+
+  private boolean isHeld(int index) {
+    return inForce.stream().anyMatch(one -> one.index() == index && one.fault().until() != null);
+  }
+
   /** A fault that had to wait for another's command still lasts as long as planned. */
   private boolean hasLasted(Episode episode) {
     return operations.heldUp(episode).stream()
@@ -304,31 +394,57 @@ public final class Injector implements AutoCloseable {
                     && one.atMillis() <= commands.nowMillis());
   }
 
-  /** Begins an episode, unless its target is a leader who is not known yet. */
+  /** Begins an episode, unless it needs a leader who is not known yet. */
   private boolean aim(Episode episode, String auditor) {
-    if (!episode.nodes().isEmpty()) {
+    Plan.Fault fault = episode.fault();
+    if (!Collections.disjoint(episode.nodes(), operations.failingOver())) {
+      // It would hold its other nodes down until the failover is over, which may need them.
+      waiting.replaceAll(
+          one -> one.equals(episode) ? one.at(commands.nowMillis(), one.nodes()) : one);
+      return false;
+    }
+    if (!episode.nodes().isEmpty()
+        && !(fault.until() == Plan.Until.LEADER_CHANGED && operations.reaches(episode))) {
       begin(episode);
       return true;
     }
-    // The answers about the leader come in any order, so an earlier failover may not have begun.
-    boolean failingOver =
-        operations.failingOver()
-            || waiting.subList(0, waiting.indexOf(episode)).stream()
-                .anyMatch(earlier -> earlier.action() == Action.FAILOVER);
-    if (episode.fault().target().equals(Plan.Fault.STORE_LEADER) && failingOver) {
-      leaders.forget(episode);
+    String leader = fault.needsStoreLeader() ? storeLeaderFor(episode) : auditor;
+    if (leader.isEmpty() || (fault.target().equals(Plan.Fault.LEADER) && auditor.isEmpty())) {
       return false;
     }
-    String leader =
-        episode.fault().target().equals(Plan.Fault.LEADER) ? auditor : leaders.askedFor(episode);
-    if (!leader.isEmpty()) {
-      begin(episode.at(commands.nowMillis(), List.of(leader)));
+    List<String> nodes =
+        switch (fault.target()) {
+          case Plan.Fault.LEADER -> List.of(auditor);
+          case Plan.Fault.STORE_LEADER -> List.of(leader);
+          case Plan.Fault.STORE_STANDBY ->
+              Schedule.draw(
+                  topology.candidates(fault.target()).stream()
+                      .filter(node -> !node.name().equals(leader))
+                      .toList(),
+                  fault,
+                  episode.seed());
+          default -> episode.nodes();
+        };
+    holds.strikes(episode, leader);
+    begin(episode.at(commands.nowMillis(), nodes));
+    return true;
+  }
+
+  private String storeLeaderFor(Episode episode) {
+    // The answers about the leader come in any order, so an earlier failover may not have begun.
+    if (!operations.failingOver().isEmpty()
+        || waiting.stream()
+            .takeWhile(one -> one.number() != episode.number())
+            .anyMatch(earlier -> earlier.action() == Action.FAILOVER)) {
+      leaders.forget(episode);
+      return "";
     }
-    return !leader.isEmpty();
+    return leaders.askedFor(episode);
   }
 
   private void begin(Episode episode) {
     begun.add(episode.index());
+    cues.struck(episode.index(), commands.nowMillis());
     if (operations.isOver(episode)) {
       return;
     }
@@ -345,7 +461,7 @@ public final class Injector implements AutoCloseable {
     return book.of(episode.number()).values().stream()
         .filter(deed -> episode.nodes().isEmpty())
         .findFirst()
-        .map(deed -> episode.at(deed.atMillis(), List.of(deed.node())))
+        .map(deed -> episode.at(deed.atMillis(), List.copyOf(book.of(episode.number()).keySet())))
         .orElse(episode);
   }
 
@@ -378,12 +494,7 @@ public final class Injector implements AutoCloseable {
         NetworkFault.format(
             inForce.stream()
                 .filter(episode -> episode.effect().onNetwork())
-                .map(
-                    episode ->
-                        new NetworkFault(
-                            episode.nodes(),
-                            episode.effect().variant(),
-                            episode.effect().amount().toMillis()))
+                .map(episode -> NetworkFault.of(episode.effect(), episode.nodes(), topology))
                 .toList());
     if (!latest.equals(cuts)) {
       try {

@@ -1,24 +1,37 @@
 package io.ledgerwatch.cli.fault;
 
 import io.ledgerwatch.wire.Threads;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 
 /** Asks the store who leads, again and again until it has a leader, without blocking the caller. */
 final class Leaders implements AutoCloseable {
   private final StoreControl store;
+  private final BiConsumer<String, Instant> led;
   private final ExecutorService threads = Executors.newCachedThreadPool(Threads.daemons("leader"));
   private final Executor later =
       CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS, threads);
   private final Map<Integer, CompletableFuture<String>> questions = new HashMap<>();
 
-  Leaders(StoreControl store) {
+  Leaders(StoreControl store, BiConsumer<String, Instant> led) {
+    this.led = led;
     this.store = store;
+  }
+
+  /** Asks, and blocks. Any thread may call it. */
+  Optional<String> now() {
+    Instant asked = Instant.now();
+    Optional<String> leader = store.leader();
+    leader.ifPresent(node -> led.accept(node, asked));
+    return leader;
   }
 
   /** The leader as of a moment after this episode first asked, or empty if none is known yet. */
@@ -48,7 +61,7 @@ final class Leaders implements AutoCloseable {
   }
 
   private CompletableFuture<String> ask(Executor executor) {
-    return CompletableFuture.supplyAsync(() -> store.leader().orElse(""), executor)
+    return CompletableFuture.supplyAsync(() -> now().orElse(""), executor)
         .exceptionally(membersAreDown -> "");
   }
 }

@@ -1,6 +1,7 @@
 package io.ledgerwatch.cli.fault;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 
 /** The control of a store whose members need not be the run's own processes, and must be asked. */
@@ -10,6 +11,11 @@ public interface MemberProbe extends StoreControl {
    * far as its adapter can tell.
    */
   Optional<String> life(String member);
+
+  @Override
+  default Optional<String> silent(List<String> members) {
+    return members.stream().filter(member -> life(member).isEmpty()).findFirst();
+  }
 
   /** How long a command's effect may take to show. */
   default Duration patience() {

@@ -48,14 +48,15 @@ public final class NotedFaults {
             standIn.state().resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
       // The reaper and `clean` may both be here.
       turn.lock();
-      // A command that is still running could apply its fault after the undo.
-      Underway.commands(standIn).awaitEnd();
       Plan plan = note.pastPlan().orElseThrow();
+      Underway underway = Underway.commands(standIn, plan);
+      // A command that is still running could apply its fault after the undo.
+      underway.awaitEnd();
       Secrets.learn(plan);
       for (Undo undo : owed(note)) {
         String script =
             mended.getOrDefault(undo.command(), plan.store().commands().get(undo.command()));
-        undo(note, undo, Objects.requireNonNull(script), say);
+        undo(note, undo, Objects.requireNonNull(script), underway, say);
       }
     } catch (NoSuchFileException noteRemoved) {
       // Another process has just ended them.
@@ -69,14 +70,15 @@ public final class NotedFaults {
     return left.isEmpty();
   }
 
-  private static void undo(Note note, Undo undo, String script, Consumer<String> say) {
+  private static void undo(
+      Note note, Undo undo, String script, Underway underway, Consumer<String> say) {
     RunFolder standIn = note.standIn();
     try {
       Files.createDirectories(standIn.logs());
       StoreCommands.run(
           undo.command(),
           script,
-          standIn,
+          underway,
           undo.arguments(),
           undo.variables(),
           standIn.log(undo.node()));

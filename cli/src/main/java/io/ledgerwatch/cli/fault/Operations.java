@@ -8,6 +8,8 @@ import io.ledgerwatch.harness.facts.Deeds;
 import java.io.File;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -24,6 +26,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 
 /**
@@ -51,7 +54,12 @@ final class Operations implements AutoCloseable {
   /** By episode, the plan's fault that it is about to apply. */
   private final Map<Integer, Integer> beginning = new HashMap<>();
 
-  private int failovers;
+  /** The same, for those that are being ended. */
+  private final Map<Integer, Integer> ending = new HashMap<>();
+
+  /** By episode, the leader that a failover is replacing. */
+  private final Map<Integer, String> failovers = new HashMap<>();
+
   private boolean audited;
 
   private record Copy(long doneMillis, Set<String> nodes) {}
@@ -138,7 +146,9 @@ final class Operations implements AutoCloseable {
     Copy copy = copies.remove(episode.number());
     handedAt.put(episode.number(), at);
     beginning.put(episode.number(), episode.index());
-    failovers += episode.action() == Action.FAILOVER ? 1 : 0;
+    if (episode.action() == Action.FAILOVER) {
+      failovers.put(episode.number(), episode.nodes().get(0));
+    }
     CompletableFuture<Void> looked = victims.lookBefore(episode, nodes);
     start(
         nodes,
@@ -188,13 +198,44 @@ final class Operations implements AutoCloseable {
     audited = true;
   }
 
-  /** Whether the store is changing its leader on our order. */
-  boolean failingOver() {
-    return failovers > 0;
+  /** The leaders that the store is replacing on our order. */
+  Collection<String> failingOver() {
+    return failovers.values();
+  }
+
+  boolean isBeginning(Episode episode) {
+    return beginning.containsKey(episode.number());
+  }
+
+  /** The indexes of the plan's faults that are being applied or ended. */
+  Stream<Integer> underWay() {
+    return Stream.concat(beginning.values().stream(), ending.values().stream());
+  }
+
+  boolean reaches(Episode episode) {
+    return !Collections.disjoint(episode.nodes(), victims.names());
+  }
+
+  /** Adds to what the report says of a fault that was applied. */
+  void remark(Episode episode, String remark) {
+    book.note(
+        Deeds.of(
+            book.of(episode.number()).values().stream()
+                .filter(deed -> deed.applied() && victims.names().contains(deed.node()))
+                .map(
+                    deed ->
+                        deed.seen(deed.detail().isEmpty() ? remark : deed.detail() + "; " + remark))
+                .toList()));
+    listener
+        .warned()
+        .accept(
+            "%s was ended because %s."
+                .formatted(Dues.name(episode.index(), episode.fault()), remark));
   }
 
   void end(Episode episode, List<Episode> inForce) {
     handedAt.remove(episode.number());
+    ending.put(episode.number(), episode.index());
     start(
         episode.nodes(),
         node -> {
@@ -206,13 +247,15 @@ final class Operations implements AutoCloseable {
           };
         },
         cause -> sentence(episode, "ended", cause),
-        answers ->
-            book.note(
-                Deeds.of(
-                    book.of(episode.number()).values().stream()
-                        .filter(deed -> answers.containsKey(deed.node()))
-                        .map(deed -> deed.endedAt(nowMillis.getAsLong()))
-                        .toList())));
+        answers -> {
+          ending.remove(episode.number());
+          book.note(
+              Deeds.of(
+                  book.of(episode.number()).values().stream()
+                      .filter(deed -> answers.containsKey(deed.node()))
+                      .map(deed -> deed.endedAt(nowMillis.getAsLong()))
+                      .toList()));
+        });
   }
 
   /** Empties and restarts a node that has refused its damaged files. */
@@ -307,7 +350,7 @@ final class Operations implements AutoCloseable {
 
   private void began(
       Episode episode, Map<String, Deed> deeds, Map<String, Optional<String>> answers) {
-    failovers -= episode.action() == Action.FAILOVER ? 1 : 0;
+    failovers.remove(episode.number());
     beginning.remove(episode.number());
     File backups = folder.backups().resolve(Integer.toString(episode.number())).toFile();
     FileUtils.deleteQuietly(backups);

@@ -138,10 +138,11 @@ public final class Relays implements AutoCloseable {
     /** A caller that is no node, such as the user's shell, is never cut off. */
     private synchronized boolean isCut(boolean fromCaller) {
       List<NetworkFault> inForce = lookUp();
+      String server = to.orElse(NetworkFault.MANAGER);
       return from.isPresent()
-          && to.isPresent()
-          && NetworkFault.drops(
-              inForce, (fromCaller ? from : to).get(), (fromCaller ? to : from).get());
+          && (fromCaller
+              ? NetworkFault.drops(inForce, from.get(), server)
+              : NetworkFault.drops(inForce, server, from.get()));
     }
 
     private synchronized long delayMillis() {

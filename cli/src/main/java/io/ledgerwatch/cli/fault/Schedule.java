@@ -8,7 +8,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.function.ToLongFunction;
@@ -24,6 +26,10 @@ final class Schedule {
   private final Topology topology;
   private final int[] begun;
   private final int[] backedUp;
+
+  /** By fault, the time from which its {@code at} counts, if it has an {@code after}. */
+  private final Map<Integer, Long> cues = new HashMap<>();
+
   private long postponedMillis;
 
   Schedule(long seed, List<Plan.Fault> faults, Topology topology) {
@@ -37,6 +43,16 @@ final class Schedule {
   /** The episodes that have not been given yet come this much later than the plan says. */
   void postpone(long millis) {
     postponedMillis = millis;
+  }
+
+  void cue(int index, long millis) {
+    cues.put(index, millis);
+  }
+
+  /** A fault that happens once has been applied by another launcher. */
+  void skip(int index) {
+    begun[index] = 1;
+    backedUp[index] = 1;
   }
 
   /**
@@ -64,10 +80,11 @@ final class Schedule {
     for (int index = 0; index < faults.size(); index++) {
       Plan.Fault fault = faults.get(index);
       Duration every = fault.every();
-      while (given[index] == 0 || (repeats && every != null)) {
+      Long origin = fault.after() == null ? Long.valueOf(postponedMillis) : cues.get(index);
+      while (origin != null && (given[index] == 0 || (repeats && every != null))) {
         long planned =
             fault.at().toMillis() + (every == null ? 0 : every.toMillis() * given[index]);
-        long at = planned + postponedMillis;
+        long at = planned + origin;
         if (at > through.applyAsLong(fault)) {
           break;
         }
@@ -76,15 +93,24 @@ final class Schedule {
         long until = length == null ? Long.MAX_VALUE : at + length.toMillis();
         long own =
             mix(mix(mix(seed) + planned) + (fault.effect().verb() + fault.target()).hashCode());
-        due.add(new Episode(number, index, fault, draw(fault, own), own, at, until));
+        due.add(
+            new Episode(
+                number,
+                index,
+                fault,
+                draw(topology.target(fault.target()), fault, own),
+                own,
+                at,
+                until));
       }
     }
     due.sort(Comparator.comparingLong(Episode::atMillis));
     return due;
   }
 
-  private List<String> draw(Plan.Fault fault, long own) {
-    List<String> all = topology.target(fault.target()).stream().map(Node::name).toList();
+  /** A fault's share of these nodes. */
+  static List<String> draw(List<Node> nodes, Plan.Fault fault, long own) {
+    List<String> all = nodes.stream().map(Node::name).toList();
     List<String> shuffled = new ArrayList<>(all);
     Collections.shuffle(shuffled, new Random(own));
     List<String> drawn = shuffled.subList(0, Math.min(all.size(), fault.share().of(all.size())));

@@ -12,6 +12,7 @@ import io.ledgerwatch.cli.process.Underway;
 import io.ledgerwatch.harness.facts.Deed;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -121,7 +122,7 @@ final class StoreCommands {
     }
   }
 
-  void run(String name, Target target, Map<String, String> more, Prelude prelude)
+  void run(String name, Target target, Map<String, String> more, Duration limit, Prelude prelude)
       throws IOException {
     String script = scripts.get(name);
     if (script == null) {
@@ -134,8 +135,9 @@ final class StoreCommands {
       prelude.run();
       Map<String, String> all = variables(target);
       all.putAll(more);
-      String noted = Underway.commands(note.standIn()).registered(ToolLogin.before(folder, script));
-      run(name, noted, folder, target.arguments(), all, target.log());
+      String noted =
+          Underway.commands(note.standIn(), limit).registered(ToolLogin.before(folder, script));
+      run(name, noted, Underway.commands(folder, limit), target.arguments(), all, target.log());
     } finally {
       lock.unlock();
     }
@@ -145,12 +147,12 @@ final class StoreCommands {
   static void run(
       String name,
       String script,
-      RunFolder in,
+      Underway underway,
       List<String> arguments,
       Map<String, String> variables,
       Path log)
       throws IOException {
-    Underway underway = Underway.commands(in);
+
     Optional<String> failure =
         Shell.run(
             underway.registered(script), arguments, variables, log, underway.limit(), () -> false);

@@ -1,5 +1,6 @@
 package io.ledgerwatch.cli.fault;
 
+import java.util.List;
 import java.util.Optional;
 
 /** What faults need to know of the store, and to ask of it. Its methods may block. */
@@ -9,4 +10,14 @@ public interface StoreControl {
 
   /** Makes a node other than this one take the writes, and returns once it does. */
   void failover(String leader);
+
+  /** One of the members that does not answer, if there is one. */
+  default Optional<String> silent(List<String> members) {
+    return Optional.empty();
+  }
+
+  /** See {@link io.ledgerwatch.api.StoreAdapter#ailment}. */
+  default Optional<String> ailment() {
+    return Optional.empty();
+  }
 }

@@ -105,8 +105,7 @@ final class WatchedMember implements Victim {
   /** A member that another fault has silenced, or may have, shows nothing more. */
   private boolean showsAsSilence(Episode episode) {
     return episode.action().stops()
-        && inForce.stream()
-            .noneMatch(other -> other.action().stops() || other.action() == Action.PARTITION);
+        && inForce.stream().noneMatch(other -> other.action().stops() || other.action().cuts());
   }
 
   /**

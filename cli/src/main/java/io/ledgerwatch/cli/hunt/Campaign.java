@@ -1,9 +1,11 @@
 package io.ledgerwatch.cli.hunt;
 
+import io.ledgerwatch.api.Electing;
 import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.UsageException;
+import io.ledgerwatch.cli.store.Adapters;
 import io.ledgerwatch.report.ReportJson;
 import io.ledgerwatch.report.view.CampaignPage;
 import io.ledgerwatch.report.view.RunResult;
@@ -15,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.PrimitiveIterator;
 import java.util.Set;
@@ -47,6 +50,9 @@ public final class Campaign {
   /** It outranks whatever goes wrong later, such as a disk that the failed runs have filled. */
   private volatile boolean failed;
 
+  /** What the adapter says, or else what the first long hold has shown. */
+  private volatile Optional<Electing> electing;
+
   public Campaign(Plan base, Set<String> also, Settings settings) {
     if (base.fleet() != null) {
       throw new UsageException("campaign runs on this machine alone; take [fleet] out of the plan");
@@ -58,6 +64,8 @@ public final class Campaign {
     this.base = base;
     this.draw = new FaultDraw(base, also);
     this.settings = settings;
+    electing =
+        Adapters.asking("store", () -> Adapters.of(base.store()).electing(base.store().settings()));
   }
 
   /** Gives the exit status: 1 if any run fails, else 3 if any is inconclusive, else 0. */
@@ -96,12 +104,19 @@ public final class Campaign {
   }
 
   private void runSeed(long seed, Path out) throws IOException, InterruptedException {
-    RunProcess run = new RunProcess(out, "seed-" + seed, draw.plan(seed));
+    RunProcess run = new RunProcess(out, "seed-" + seed, draw.plan(seed, electing));
     int status = run.execute();
     long millis = Duration.ofNanos(System.nanoTime() - startedAt).toMillis();
     RunResult result =
         run.report()
-            .map(report -> RunResult.of(run.name(), seed, report, millis))
+            .map(
+                report ->
+                    RunResult.of(
+                        run.name(),
+                        seed,
+                        report,
+                        electing.map(Electing::elects).orElse(true),
+                        millis))
             .orElseGet(
                 () ->
                     RunResult.broken(

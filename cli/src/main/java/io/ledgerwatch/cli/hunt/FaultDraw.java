@@ -1,55 +1,85 @@
 package io.ledgerwatch.cli.hunt;
 
+import io.ledgerwatch.api.Electing;
 import io.ledgerwatch.cli.hunt.Moves.Move;
 import io.ledgerwatch.cli.hunt.Moves.Step;
 import io.ledgerwatch.cli.launch.Preflight;
+import io.ledgerwatch.cli.plan.Action;
+import io.ledgerwatch.cli.plan.Effect;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.PlanFile;
+import io.ledgerwatch.cli.plan.Spelling;
+import io.ledgerwatch.cli.plan.Units;
 import io.ledgerwatch.cli.plan.UsageException;
+import io.ledgerwatch.wire.Json;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.function.ToLongFunction;
+import tools.jackson.databind.node.ObjectNode;
 
-/** Adds faults to a plan, as a seed decides. It draws only what this store and machine can have. */
+/**
+ * Adds a list of moves to a plan, as a seed decides. Each waits until the cluster is well. It draws
+ * only what this store and machine can have.
+ */
 final class FaultDraw {
   /** Faults keep a store from committing, so a pass needs no more than this share of the load. */
   private static final double MIN_LOAD = 0.1;
 
-  private static final long FIRST_MILLIS = 1000;
+  /** Once it is well, a store gets between one and three of these to itself. */
+  private static final long REST_MILLIS = 1000;
 
-  /** After a move has ended, a store gets between one and two of these to itself. */
-  private static final long REST_MILLIS = 2500;
+  /** A guess at how long it takes to get well, by which the moves are counted. */
+  private static final long RECOVERY_MILLIS = 2000;
 
-  /** No fault begins this close to the end: one that waits for a leader would miss the run. */
-  private static final long TAIL_MILLIS = 5000;
+  /** Beyond twice its lease, the time that a store gets to have a successor take transfers. */
+  private static final Duration TO_TAKE_OVER = Duration.ofSeconds(30);
+
+  /** The longest default lease of the usual managers. */
+  static final Duration UNKNOWN_LEASE = Duration.ofSeconds(30);
 
   private final Plan base;
   private final List<Move> moves = new ArrayList<>();
+  private final List<Move> inTurn = new ArrayList<>();
   private final List<String> leftOut = new ArrayList<>();
+
+  /**
+   * A move with its times.
+   *
+   * @param likelyMillis about how long it takes, with the rest before it
+   * @param longestMillis for how long it may keep the store from committing
+   */
+  private record Drawn(List<ObjectNode> faults, long likelyMillis, long longestMillis) {}
 
   FaultDraw(Plan base, Set<String> also) {
     this.base = base;
-    for (Move move : Moves.ALL) {
-      if (move.steps().stream()
-          .map(Step::action)
-          .allMatch(action -> also.contains(action) || !Moves.ON_REQUEST.contains(action))) {
-        try {
-          Preflight.check(with(file(base.seed()), base.faults().size(), move, 0, 1).plan());
-          moves.addAll(Collections.nCopies(move.weight(), move));
-        } catch (UsageException refused) {
-          leftOut.add(
-              move.name()
-                  + ": "
-                  + String.valueOf(refused.getMessage())
-                      .replaceFirst("^(--set .*?: )?faults\\S*: ", ""));
+    List<Move> wanted = new ArrayList<>(Moves.ALL);
+    wanted.removeIf(
+        move ->
+            move.steps().stream()
+                .map(Step::action)
+                .anyMatch(action -> Moves.ON_REQUEST.contains(action) && !also.contains(action)));
+    base.campaign().actions().stream().map(Moves::own).forEach(wanted::add);
+    for (Move move : wanted) {
+      try {
+        check(move);
+        moves.addAll(Collections.nCopies(move.weight(), move));
+        if (move.inTurn()) {
+          inTurn.add(move);
         }
+      } catch (UsageException refused) {
+        leftOut.add(
+            move.name()
+                + ": "
+                + String.valueOf(refused.getMessage())
+                    .replaceFirst("^(the plan\\S*: )?faults\\S*: ", ""));
       }
     }
     if (moves.isEmpty()) {
-      throw new UsageException("no fault can be drawn for this plan. " + leftOut.get(0));
+      throw new UsageException("no fault can be drawn for this plan. " + leftOut.get(1));
     }
   }
 
@@ -58,62 +88,101 @@ final class FaultDraw {
     return leftOut;
   }
 
-  Plan plan(long seed) {
+  /** Where nobody knows whether the store elects, one move is held to find out. */
+  Plan plan(long seed, Optional<Electing> electing) {
     SplittableRandom random = new SplittableRandom(seed);
-    PlanFile file = file(seed);
-    int faults = base.faults().size();
-    long whole = base.duration().toMillis();
-    long end = whole - Math.min(TAIL_MILLIS, whole / 3);
-    for (long at = Math.min(FIRST_MILLIS + random.nextLong(FIRST_MILLIS), end / 2); at < end; ) {
-      Move move = moves.get(random.nextInt(moves.size()));
-      double stretch = 0.75 + random.nextDouble() / 2;
-      if (at + last(move, Step::after, stretch) < end || faults == base.faults().size()) {
-        file =
-            with(
-                file,
-                faults,
-                move,
-                Math.min(at, Math.max(0, end - 1 - last(move, Step::after, stretch))),
-                stretch);
-        faults += move.steps().size();
+    List<Drawn> turn = new ArrayList<>();
+    if (!inTurn.isEmpty()) {
+      Move move = inTurn.get(Math.floorMod(seed, inTurn.size()));
+      turn.add(draw(move, electing.orElse(Electing.after(UNKNOWN_LEASE)), random));
+    }
+    List<Drawn> list = new ArrayList<>();
+    long left = base.duration().toMillis() - turn.stream().mapToLong(Drawn::likelyMillis).sum();
+    while (true) {
+      Drawn next =
+          draw(moves.get(random.nextInt(moves.size())), electing.orElse(Electing.NEVER), random);
+      left -= next.likelyMillis;
+      if (left < 0 && !list.isEmpty()) {
+        break;
       }
-      at +=
-          last(move, step -> step.after() + step.lasts(), stretch)
-              + REST_MILLIS
-              + random.nextLong(REST_MILLIS);
+      list.add(next);
     }
-    return file.plan();
+    list.addAll(random.nextInt(list.size() + 1), turn);
+    return with(seed, list);
   }
 
-  private PlanFile file(long seed) {
-    return PlanFile.of("the plan", base.toToml())
-        .set("seed=" + seed)
-        .set("pass.min_load=" + Math.min(MIN_LOAD, base.pass().minLoad()));
+  private void check(Move move) {
+    Plan plan = with(base.seed(), List.of(draw(move, Electing.NEVER, new SplittableRandom(0))));
+    Preflight.check(plan);
+    Effect first = plan.faults().get(base.faults().size()).effect();
+    if (first.action() == Action.NAMED
+        && Moves.ALL.contains(move)
+        && !base.store().commands().containsKey(first.undoCommand())) {
+      throw new UsageException(
+          "store.commands.%s has no command that ends it".formatted(first.verb()));
+    }
   }
 
-  private PlanFile with(PlanFile plan, int index, Move move, long at, double stretch) {
-    PlanFile file = plan;
+  private Drawn draw(Move move, Electing electing, SplittableRandom random) {
+    double stretch = 0.75 + random.nextDouble() / 2;
+    long rest = REST_MILLIS + random.nextLong(2 * REST_MILLIS);
+    List<Duration> range = base.campaign().lasts();
+    List<ObjectNode> faults = new ArrayList<>();
+    long begins = 0;
+    long likely = 0;
+    long longest = 0;
+    Step previous = null;
+    long lasts = 0;
+    for (Step step : move.steps()) {
+      // One that comes after the end of the last still does so if that lasts longer.
+      long after =
+          previous != null && step.after() > previous.lasts()
+              ? lasts + (long) ((step.after() - previous.lasts()) * stretch)
+              : (long) (step.after() * stretch);
+      lasts =
+          range.isEmpty() || step.lasts() == 0
+              ? (long) (step.lasts() * stretch)
+              : random.nextLong(range.get(0).toMillis(), range.get(1).toMillis() + 1);
+      boolean held = range.isEmpty() && electing.elects() && step.deposes();
+      // A standby that has restarted may need the leader, so no successor is counted on then.
+      long slack = previous != null && previous.killsStandby() ? lasts : TO_TAKE_OVER.toMillis();
+      long limit = held ? 2 * electing.lease().toMillis() + slack : lasts;
+      ObjectNode fault = keys(step, limit, held);
+      fault.put("after", Spelling.word(previous == null ? Plan.After.READY : Plan.After.PREVIOUS));
+      faults.add(fault.put("at", (previous == null ? rest : after) + "ms"));
+      begins += after;
+      likely = Math.max(likely, begins + (held ? electing.lease().toMillis() : lasts));
+      longest = Math.max(longest, begins + limit);
+      previous = step;
+    }
+    return new Drawn(faults, rest + likely + RECOVERY_MILLIS, longest);
+  }
+
+  private ObjectNode keys(Step step, long millis, boolean held) {
     String members = base.store().traits().writers().label();
-    for (int i = 0; i < move.steps().size(); i++) {
-      Step step = move.steps().get(i);
-      String fault = "faults." + (index + i) + ".";
-      file =
-          file.set(fault + "at=" + (at + (long) (step.after() * stretch)) + "ms")
-              .set(fault + "action=" + step.action())
-              .set(
-                  fault
-                      + "target="
-                      + (step.target().equals(Moves.MEMBERS) ? members : step.target()));
-      file =
-          step.lasts() == 0
-              ? file
-              : file.set(fault + "for=" + (long) (step.lasts() * stretch) + "ms");
-      file = step.keys().isEmpty() ? file : file.set(fault + step.keys());
+    ObjectNode fault =
+        Json.MAPPER
+            .createObjectNode()
+            .put("action", step.action())
+            .put("target", step.target().equals(Moves.MEMBERS) ? members : step.target())
+            .put("timeout", Units.timeText(base.campaign().timeout()));
+    step.keys().forEach(fault::put);
+    if (millis > 0) {
+      fault.put("for", millis + "ms");
     }
-    return file;
+    return held ? fault.put("until", Spelling.word(Plan.Until.LEADER_CHANGED)) : fault;
   }
 
-  private static long last(Move move, ToLongFunction<Step> millis, double stretch) {
-    return (long) (move.steps().stream().mapToLong(millis).max().orElseThrow() * stretch);
+  /** The plan's own longest pause is left for the store to recover in. */
+  private Plan with(long seed, List<Drawn> list) {
+    ObjectNode tree = ((ObjectNode) base.toTree()).put("seed", seed);
+    long longest = list.stream().mapToLong(Drawn::longestMillis).max().orElseThrow();
+    tree.withObjectProperty("pass")
+        .put("min_load", Math.min(MIN_LOAD, base.pass().minLoad()))
+        .put(
+            "max_pause",
+            Units.timeText(base.pass().maxPause().plusSeconds((longest + 999) / 1000)));
+    list.forEach(move -> tree.withArrayProperty("faults").addAll(move.faults));
+    return PlanFile.of("the plan", Plan.toToml(tree)).plan();
   }
 }

@@ -1,6 +1,9 @@
 package io.ledgerwatch.cli.hunt;
 
+import io.ledgerwatch.cli.plan.Action;
+import io.ledgerwatch.cli.plan.Plan;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** The faults that a campaign draws from. A move is a few faults, timed to meet at a bad moment. */
@@ -8,7 +11,8 @@ final class Moves {
   /** Actions that a store need not survive, so they are drawn only when asked for. */
   static final Set<String> ON_REQUEST = Set.of("wipe", "restore", "corrupt", "clock");
 
-  private static final String LEADER = "store-leader";
+  private static final String LEADER = Plan.Fault.STORE_LEADER;
+  private static final String STANDBYS = Plan.Fault.STORE_STANDBY;
 
   /** The processes of the store that hold its data: a real store's, or the reference store's. */
   static final String MEMBERS = "members";
@@ -16,68 +20,108 @@ final class Moves {
   /**
    * One fault.
    *
-   * @param after milliseconds from the start of its move
+   * @param after milliseconds from the fault before it in its move
    * @param lasts in milliseconds, before the draw stretches it; 0 for a failover
-   * @param keys more of its keys, as TOML
+   * @param keys more of its keys
    */
-  record Step(long after, String action, String target, long lasts, String keys) {}
+  record Step(long after, String action, String target, long lasts, Map<String, String> keys) {
+    Step(long after, String action, String target, long lasts) {
+      this(after, action, target, lasts, Map.of());
+    }
 
-  /** A move, which is drawn in proportion to its weight. */
-  record Move(String name, int weight, List<Step> steps) {}
+    boolean killsStandby() {
+      return target.equals(STANDBYS) && action.equals(Action.KILL.verb());
+    }
 
-  private static final String ONE = "share = '1/3'";
+    /** Whether a store that elects must replace its leader, if this lasts. */
+    boolean deposes() {
+      return target.equals(LEADER)
+          && Action.of(action).filter(known -> known.stops() || known.cuts()).isPresent();
+    }
+  }
+
+  /**
+   * A move, which is drawn in proportion to its weight.
+   *
+   * @param inTurn whether it is one of the few that seeds take in turn, so that none is left to
+   *     luck
+   */
+  record Move(String name, int weight, boolean inTurn, List<Step> steps) {}
+
+  private static final Map<String, String> ONE = Map.of("share", "1/100");
 
   static final List<Move> ALL =
       List.of(
-          move("the leader loses power", 3, new Step(0, "power-loss", LEADER, 1000, "")),
-          move("every member loses power", 5, new Step(0, "power-loss", MEMBERS, 1000, "")),
-          move("the leader is killed", 2, new Step(0, "kill", LEADER, 2000, "")),
-          move("every member is killed", 2, new Step(0, "kill", MEMBERS, 1000, "")),
-          move("the leader is paused", 1, new Step(0, "pause", LEADER, 3000, "")),
-          move("the leader is cut off", 2, new Step(0, "partition", LEADER, 4000, "")),
+          inTurn("the leader is isolated", 3, new Step(0, "isolate", LEADER, 4000)),
+          inTurn("the leader is killed", 2, new Step(0, "kill", LEADER, 2000)),
+          inTurn(
+              "the leader dies while the standbys are isolated",
+              1,
+              new Step(0, "isolate", STANDBYS, 3000),
+              new Step(700, "kill", LEADER, 4000)),
+          inTurn("the leader is paused", 1, new Step(0, "pause", LEADER, 3000)),
+          inTurn(
+              "the leader dies while it is ahead of the others",
+              4,
+              new Step(0, "slow", LEADER, 3000, Map.of("delay", "400ms")),
+              new Step(1200, "kill", LEADER, 8000)),
+          inTurn("the leader is cut off", 2, new Step(0, "partition", LEADER, 4000)),
+          inTurn(
+              "the leader dies while the standbys are paused",
+              1,
+              new Step(0, "pause", STANDBYS, 6000),
+              new Step(3000, "kill", LEADER, 4000)),
+          inTurn("the leader loses power", 3, new Step(0, "power-loss", LEADER, 1000)),
+          move("every member loses power", 7, new Step(0, "power-loss", MEMBERS, 1000)),
+          move("every member is killed", 3, new Step(0, "kill", MEMBERS, 1000)),
           move(
               "the leader is not heard",
               1,
-              new Step(0, "partition", LEADER, 3000, "direction = 'outbound'")),
-          move(
-              "the leader dies while it is ahead of the others",
-              4,
-              new Step(0, "slow", LEADER, 1500, "delay = '400ms'"),
-              new Step(1200, "kill", LEADER, 8000, "")),
+              new Step(0, "partition", LEADER, 3000, Map.of("direction", "outbound"))),
           move(
               "the new leader dies in a failover",
               2,
-              new Step(0, "failover", LEADER, 0, ""),
-              new Step(300, "kill", LEADER, 2000, "")),
+              new Step(0, "failover", LEADER, 0),
+              new Step(300, "kill", LEADER, 2000)),
           move(
               "the members die again just after a restart",
-              2,
-              new Step(0, "kill", MEMBERS, 1000, ""),
-              new Step(3500, "power-loss", MEMBERS, 1000, "")),
+              3,
+              new Step(0, "kill", MEMBERS, 1000),
+              new Step(3500, "power-loss", MEMBERS, 1000)),
           move(
               "the leader loses power on a slow disk",
               1,
-              new Step(0, "slow", LEADER, 1500, "what = 'disk'"),
-              new Step(1000, "power-loss", LEADER, 1000, "")),
+              new Step(0, "slow", LEADER, 1500, Map.of("what", "disk")),
+              new Step(1000, "power-loss", LEADER, 1000)),
           move(
               "a member and the leader go down together",
               1,
-              new Step(0, "kill", MEMBERS, 2000, ONE),
-              new Step(200, "kill", LEADER, 2000, "")),
+              new Step(0, "kill", STANDBYS, 2000, ONE),
+              new Step(200, "kill", LEADER, 2000)),
           move(
               "the leader and a third of the harness go down together",
               1,
-              new Step(0, "kill", "harness", 2000, ONE),
-              new Step(50, "kill", LEADER, 2000, "")),
+              new Step(0, "kill", "harness", 2000, Map.of("share", "1/3")),
+              new Step(50, "kill", LEADER, 2000)),
           move("a member is killed", 1, new Step(0, "kill", MEMBERS, 2000, ONE)),
+          move("a standby is isolated", 1, new Step(0, "isolate", STANDBYS, 4000, ONE)),
           move("a member is wiped", 3, new Step(0, "wipe", MEMBERS, 1000, ONE)),
           move("a member is restored", 3, new Step(0, "restore", MEMBERS, 1000, ONE)),
           move("a member's file is damaged", 3, new Step(0, "corrupt", MEMBERS, 1000, ONE)),
-          move("the leader's clock jumps", 3, new Step(0, "clock", LEADER, 4000, "")));
+          move("the leader's clock jumps", 3, new Step(0, "clock", LEADER, 4000)));
 
   private Moves() {}
 
+  /** An action of the plan's own. */
+  static Move own(String action) {
+    return move(action + " on a member", 3, new Step(0, action, MEMBERS, 2000, ONE));
+  }
+
   private static Move move(String name, int weight, Step... steps) {
-    return new Move(name, weight, List.of(steps));
+    return new Move(name, weight, false, List.of(steps));
+  }
+
+  private static Move inTurn(String name, int weight, Step... steps) {
+    return new Move(name, weight, true, List.of(steps));
   }
 }

@@ -120,7 +120,9 @@ final class Smaller {
         fault.target(),
         fault.share(),
         fault.lasts(),
-        null);
+        null,
+        fault.until(),
+        fault.after());
   }
 
   private static Plan with(Plan plan, Duration duration, Bank bank, List<Plan.Fault> faults) {
@@ -137,6 +139,7 @@ final class Smaller {
         null,
         plan.bugs(),
         List.copyOf(faults),
-        new Plan.Hooks(null));
+        new Plan.Hooks(null),
+        plan.campaign());
   }
 }

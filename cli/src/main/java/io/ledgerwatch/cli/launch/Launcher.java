@@ -7,6 +7,7 @@ import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.cli.fault.DeedBook;
 import io.ledgerwatch.cli.fault.Dues;
 import io.ledgerwatch.cli.fault.Leftovers;
+import io.ledgerwatch.cli.fault.ReadyCommand;
 import io.ledgerwatch.cli.node.Survivors;
 import io.ledgerwatch.cli.plan.ExitStatus;
 import io.ledgerwatch.cli.plan.Node;
@@ -227,7 +228,16 @@ public final class Launcher {
     // The store may answer nothing while they last.
     Leftovers.end(deployment.folder(), plan, deeds, reporter()::note);
     deployment.space().reserve();
-    deployment.connect();
+    // A throwaway cluster can be ready only once it is started, and another may not answer before.
+    boolean own = !plan.store().endpoints().isEmpty();
+    Optional<Reason> unwell = own ? awaitReady(deployment, interrupt) : Optional.empty();
+    if (unwell.isEmpty()) {
+      deployment.connect();
+      unwell = plan.store().throwaway() ? awaitReady(deployment, interrupt) : unwell;
+    }
+    if (unwell.isPresent()) {
+      return List.of(interrupt.happened() ? Interrupt.REASON : unwell.get());
+    }
     startReport(deployment);
     DeedExchange.report(deeds, reporter());
     reporter().coverage(Coverages.by(deployment));
@@ -272,6 +282,12 @@ public final class Launcher {
       }
     }
     return objections;
+  }
+
+  private Optional<Reason> awaitReady(Deployment deployment, Interrupt interrupt) {
+    return ReadyCommand.of(plan, deployment.folder())
+        .filter(any -> deployment.site().first() && !deployment.rejoined())
+        .flatMap(ready -> ready.await(interrupt::happened));
   }
 
   /** Every host waits for all log nodes, since each reads from its peers. */

@@ -27,6 +27,7 @@ import io.ledgerwatch.harness.facts.Deeds;
 import io.ledgerwatch.harness.facts.Outages;
 import io.ledgerwatch.harness.facts.Saved;
 import io.ledgerwatch.harness.log.writer.Courier;
+import io.ledgerwatch.harness.time.Unsettled;
 import io.ledgerwatch.hosted.Strike;
 import io.ledgerwatch.report.Reporter;
 import io.ledgerwatch.wire.ThreadLoop;
@@ -76,6 +77,7 @@ final class Watch {
   private final Pace saves = new Pace(Duration.ofMillis(500));
   private CompletableFuture<Void> saving = CompletableFuture.completedFuture(null);
   private final Pace checks = new Pace(Duration.ofMillis(200));
+  private final Pace signsOfLife = new Pace(Duration.ofSeconds(3));
   private final Pace readings = new Pace(Duration.ofSeconds(1));
 
   private @Nullable CompletableFuture<Optional<Known>> poll;
@@ -134,7 +136,12 @@ final class Watch {
   List<Reason> run() throws IOException {
     List<Reason> objections = new ArrayList<>();
     Injector.Listener listener =
-        new Injector.Listener(reporter::fault, this::faultFailed, reporter::warn);
+        new Injector.Listener(
+            reporter::fault,
+            this::faultFailed,
+            reporter::warn,
+            this::cause,
+            reporter.chronicle()::leader);
     Injector injector =
         new Injector(
             plan,
@@ -233,6 +240,19 @@ final class Watch {
         });
   }
 
+  private void holdLoad(boolean needed) {
+    List<Deeds.Step> steps = book.known().steps();
+    if (steps.contains(Deeds.Step.LOAD_RELEASED)) {
+      return;
+    }
+    if (needed && signsOfLife.due()) {
+      book.note(Deeds.of(Deeds.Step.LOAD_NEEDED));
+      exchange.beat();
+    } else if (!needed && steps.contains(Deeds.Step.LOAD_NEEDED)) {
+      book.note(Deeds.of(Deeds.Step.LOAD_RELEASED));
+    }
+  }
+
   private void noteRecurrences(Injector injector) {
     boolean closing = state().filter(now -> now.phase() == RunState.Phase.CLOSING).isPresent();
     if (site.first() && (ended() || (closing && injector.idle()))) {
@@ -295,6 +315,9 @@ final class Watch {
       if (state.phase() == RunState.Phase.CLOSING && known.orElseThrow().saved().facts().clean()) {
         woken.addAll(injector.wakeWorkers());
       }
+      if (site.first()) {
+        holdLoad(injector.needsLoad() && state.phase() == RunState.Phase.LOAD);
+      }
       if (injector.applying()) {
         exchange.beat();
       }
@@ -352,6 +375,8 @@ final class Watch {
       long millis = polled.elapsedMillis();
       faultClock.hear(millis, latest.saved().facts().clock().deadMillis());
       injector.postpone(faultClock.missedMillis());
+      Unsettled recent = latest.saved().facts().clock().recent();
+      injector.committed(recent == null ? 0 : recent.effort().commits().lastBegun());
       if (joins) {
         injector.joinAt(millis - site.linger().toMillis(), millis);
       }

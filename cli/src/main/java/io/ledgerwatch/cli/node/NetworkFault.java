@@ -1,21 +1,45 @@
 package io.ledgerwatch.cli.node;
 
+import io.ledgerwatch.cli.plan.Action;
 import io.ledgerwatch.cli.plan.Effect;
+import io.ledgerwatch.cli.plan.Node;
+import io.ledgerwatch.cli.plan.Topology;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * One fault of the network. In the file of cuts it is a line of names, which may end with {@code |
- * KIND DELAY}.
+ * KIND DELAY PEERS}.
  *
  * @param kind the direction of a partition, or {@link Effect#NETWORK} for a delay
+ * @param peers if there are any, each of the nodes is cut off from these alone
  */
-public record NetworkFault(Collection<String> nodes, String kind, long delayMillis) {
+public record NetworkFault(
+    Collection<String> nodes, String kind, long delayMillis, Collection<String> peers) {
+  /** Stands for a server of a throwaway cluster that is no node, such as its manager. */
+  public static final String MANAGER = "manager";
+
   /** Every message is held against the nodes, and a cut may have hundreds. */
   public NetworkFault {
     nodes = new LinkedHashSet<>(nodes);
+    peers = new LinkedHashSet<>(peers);
+  }
+
+  public NetworkFault(Collection<String> nodes, String kind, long delayMillis) {
+    this(nodes, kind, delayMillis, List.of());
+  }
+
+  /** What an effect on the network does to these nodes. */
+  public static NetworkFault of(Effect effect, List<String> nodes, Topology topology) {
+    if (effect.action() != Action.ISOLATE) {
+      return new NetworkFault(nodes, effect.variant(), effect.amount().toMillis());
+    }
+    Stream<String> members = topology.nodes().stream().filter(Node::inCluster).map(Node::name);
+    return new NetworkFault(
+        nodes, effect.verb(), 0, Stream.concat(members, Stream.of(MANAGER)).toList());
   }
 
   /** A partition that drops traffic both ways. */
@@ -35,6 +59,11 @@ public record NetworkFault(Collection<String> nodes, String kind, long delayMill
   public static boolean drops(List<NetworkFault> cuts, String from, String to) {
     for (NetworkFault cut : cuts) {
       boolean leaves = cut.nodes.contains(from);
+      if (!from.equals(to)
+          && ((leaves && cut.peers.contains(to))
+              || (cut.nodes.contains(to) && cut.peers.contains(from)))) {
+        return true;
+      }
       if (leaves != cut.nodes.contains(to)
           && (cut.kind.equals(Effect.BOTH)
               || cut.kind.equals(leaves ? Effect.OUTBOUND : Effect.INBOUND))) {
@@ -57,7 +86,8 @@ public record NetworkFault(Collection<String> nodes, String kind, long delayMill
 
   private String line() {
     return String.join(" ", nodes)
-        + (kind.equals(Effect.BOTH) ? "" : " | " + kind + " " + delayMillis);
+        + (kind.equals(Effect.BOTH) ? "" : " | " + kind + " " + delayMillis)
+        + peers.stream().map(peer -> " " + peer).collect(Collectors.joining());
   }
 
   private static NetworkFault ofLine(String line) {
@@ -66,6 +96,9 @@ public record NetworkFault(Collection<String> nodes, String kind, long delayMill
     return bar < 0
         ? around(words)
         : new NetworkFault(
-            words.subList(0, bar), words.get(bar + 1), Long.parseLong(words.get(bar + 2)));
+            words.subList(0, bar),
+            words.get(bar + 1),
+            Long.parseLong(words.get(bar + 2)),
+            words.subList(bar + 3, words.size()));
   }
 }

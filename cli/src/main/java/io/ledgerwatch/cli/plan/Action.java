@@ -3,7 +3,6 @@ package io.ledgerwatch.cli.plan;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 
 /** What a fault does to a node, and the keys of a plan that say how. */
@@ -11,6 +10,7 @@ public enum Action {
   KILL,
   PAUSE,
   PARTITION("direction", List.of(Effect.BOTH, Effect.INBOUND, Effect.OUTBOUND), "", 0),
+  ISOLATE,
   WIPE,
   POWER_LOSS,
   RESTORE("", List.of(""), "back", 5000),
@@ -49,12 +49,12 @@ public enum Action {
     return Arrays.stream(values()).filter(action -> action != NAMED).toList();
   }
 
-  static Optional<Action> of(String verb) {
+  public static Optional<Action> of(String verb) {
     return builtIn().stream().filter(action -> action.verb().equals(verb)).findFirst();
   }
 
   public String verb() {
-    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    return Spelling.word(this);
   }
 
   /** Whether it leaves the node dead. */
@@ -65,6 +65,11 @@ public enum Action {
   /** Whether the node does nothing while it lasts. */
   public boolean stops() {
     return kills() || this == PAUSE;
+  }
+
+  /** Whether it drops the node's traffic with its peers. */
+  public boolean cuts() {
+    return this == PARTITION || this == ISOLATE;
   }
 
   /** Whether it is no more than a kill unless the node starts again. */

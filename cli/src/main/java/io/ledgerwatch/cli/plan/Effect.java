@@ -1,7 +1,9 @@
 package io.ledgerwatch.cli.plan;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,9 +13,15 @@ import org.jspecify.annotations.Nullable;
  * @param variant a partition's direction, what is slow, or the kind of damage; else empty
  * @param amount the delay, the clock's offset, or how far a restore goes back; else zero
  * @param file a glob for the files that {@code corrupt} may damage; null for all
+ * @param timeout of the command that applies it, if one does
  */
 public record Effect(
-    Action action, String verb, String variant, Duration amount, @Nullable String file) {
+    Action action,
+    String verb,
+    String variant,
+    Duration amount,
+    @Nullable String file,
+    Duration timeout) {
   public static final String BOTH = "both";
   public static final String INBOUND = "inbound";
   public static final String OUTBOUND = "outbound";
@@ -28,6 +36,21 @@ public record Effect(
   /** The command that ends every fault that kills. */
   public static final String RESTART = "restart";
 
+  /** The command that ends every fault that cuts. */
+  static final String HEAL = "heal";
+
+  /** The command that tells whether the cluster is well. */
+  public static final String READY = "ready";
+
+  /** The command that prints a member's log. */
+  public static final String LOGS = "logs";
+
+  /** The commands that change nothing. */
+  static final List<String> QUESTIONS = List.of(READY, LOGS);
+
+  /** What a command gets, unless the plan says otherwise. */
+  public static final Duration TIMEOUT = Duration.ofMinutes(1);
+
   /** The command {@code undo-X} ends the action {@code X}, unless that has a verb of its own. */
   static final String UNDO = "undo-";
 
@@ -41,14 +64,19 @@ public record Effect(
     return switch (action) {
       case KILL, WIPE, POWER_LOSS, RESTORE, CORRUPT -> RESTART;
       case PAUSE -> "resume";
-      case PARTITION -> "heal";
+      case PARTITION, ISOLATE -> HEAL;
       case SLOW, CLOCK, FAILOVER, NAMED -> UNDO + command();
     };
   }
 
+  /** A short timeout must not leave a fault in force. */
+  public Duration undoTimeout() {
+    return Collections.max(List.of(TIMEOUT, timeout));
+  }
+
   /** Whether it acts on the traffic between nodes. */
   public boolean onNetwork() {
-    return action == Action.PARTITION || variant.equals(NETWORK);
+    return action.cuts() || variant.equals(NETWORK);
   }
 
   /** How it is done, for the report, or empty if the verb says all. */
@@ -63,13 +91,21 @@ public record Effect(
     };
   }
 
-  /** Every key of {@code [store.commands]} that has a meaning of its own. */
-  static List<String> commands() {
+  /** Whether one of the keys of {@code [store.commands]} has a meaning of its own. */
+  static boolean isBuiltIn(String key, Set<String> keys) {
+    return key.equals(Action.ISOLATE.verb())
+        ? keys.contains(HEAL) && !keys.contains(UNDO + key)
+        : commands().contains(key);
+  }
+
+  private static List<String> commands() {
     return Action.builtIn().stream()
         .flatMap(
             action ->
                 action.variants.stream()
-                    .map(each -> new Effect(action, action.verb(), each, Duration.ZERO, null)))
+                    .map(
+                        each ->
+                            new Effect(action, action.verb(), each, Duration.ZERO, null, TIMEOUT)))
         .flatMap(effect -> List.of(effect.command(), effect.undoCommand(), BACKUP).stream())
         .distinct()
         .toList();

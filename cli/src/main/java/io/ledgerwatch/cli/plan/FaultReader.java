@@ -29,7 +29,11 @@ final class FaultReader {
     for (int i = 0; i < tables.size(); i++) {
       PlanTable table = tables.get(i);
       Fault fault = plan.faults().get(i);
-      if (fault.at().compareTo(latestEnd(plan, fault.at())) > 0) {
+      if (fault.after() != null && plan.fleet() != null && !onOwnMembers(plan, fault)) {
+        throw table.error(
+            "after", "in a fleet, is only for faults on members of a cluster that you run");
+      }
+      if (fault.after() == null && fault.at().compareTo(latestEnd(plan, fault.at())) > 0) {
         throw table.error(
             "at",
             "would never come: it is %s, and the run's duration is %s"
@@ -47,6 +51,49 @@ final class FaultReader {
     }
   }
 
+  /** Reads {@code [campaign]}. */
+  static Plan.Drawing drawing(PlanTable table, Plan.Store store) {
+    table.only("lasts", "actions", "timeout");
+    List<Duration> lasts =
+        table.texts("lasts").stream()
+            .map(text -> Duration.ofMillis(Units.millis(text).orElse(0)))
+            .toList();
+    if (table.has("lasts")
+        && (lasts.size() != 2
+            || lasts.get(0).isZero()
+            || lasts.get(0).compareTo(lasts.get(1)) > 0
+            || lasts.get(1).toDays() > 0)) {
+      throw table.expected(
+          "lasts", "the least and the greatest time, under a day, as in [\"25s\", \"40s\"]");
+    }
+    List<String> actions = table.texts("actions");
+    for (String action : actions) {
+      if (!named(store).contains(action) || Effect.QUESTIONS.contains(action)) {
+        throw table.error(
+            "actions", "\"%s\" is no action of your own in [store.commands]".formatted(action));
+      }
+    }
+    return new Plan.Drawing(lasts, actions, timeout(table));
+  }
+
+  /** Only the first host applies those, so no other needs to know when. */
+  private static boolean onOwnMembers(Plan plan, Fault fault) {
+    return Topology.of(plan).candidates(fault.target()).stream()
+        .allMatch(node -> node.role() == Node.Role.MEMBER);
+  }
+
+  private static List<String> named(Plan.Store store) {
+    return store.commands().keySet().stream()
+        .filter(
+            key ->
+                !Effect.isBuiltIn(key, store.commands().keySet()) && !key.startsWith(Effect.UNDO))
+        .toList();
+  }
+
+  private static Duration timeout(PlanTable table) {
+    return table.time("timeout", Effect.TIMEOUT, Duration.ofSeconds(1));
+  }
+
   /** The clock of load stops in a pause, so each fault before this time may lengthen the run. */
   private static Duration latestEnd(Plan plan, Duration time) {
     Duration end = plan.duration().plus(plan.harness().auditDelay());
@@ -62,16 +109,16 @@ final class FaultReader {
   }
 
   private static Fault fault(PlanTable table, Plan.Store store) {
-    List<String> named =
-        store.commands().keySet().stream()
-            .filter(key -> !Effect.commands().contains(key) && !key.startsWith(Effect.UNDO))
-            .toList();
+    List<String> named = named(store);
     table.only(keys(Action.builtIn())).require("at", "action");
     String verb =
         table.choice(
             "action",
             Stream.concat(Action.builtIn().stream().map(Action::verb), named.stream()).toList());
-    Action action = Action.of(verb).orElse(Action.NAMED);
+    Action action = named.contains(verb) ? Action.NAMED : Action.of(verb).orElseThrow();
+    if (table.has("after")) {
+      table.forbid("a fault with `after` happens once", "every");
+    }
     for (String key : keys(Action.builtIn())) {
       if (!List.of(keys(List.of(action))).contains(key)) {
         table.forbid("means nothing to the action \"" + verb + "\"", key);
@@ -83,16 +130,23 @@ final class FaultReader {
             : action.variants.get(0);
     return new Fault(
         table.time("at", Duration.ZERO, Duration.ZERO),
-        new Effect(action, verb, variant, amount(table, action), glob(table)),
+        new Effect(action, verb, variant, amount(table, action), glob(table), timeout(table)),
         target(table, action),
         share(table),
         table.optionalTime("for", Duration.ZERO),
-        table.optionalTime("every", Duration.ofMillis(100)));
+        table.optionalTime("every", Duration.ofMillis(100)),
+        table.has("until")
+            ? table.choice("until", List.of(Plan.Until.values()), Spelling::word)
+            : null,
+        table.has("after")
+            ? table.choice("after", List.of(Plan.After.values()), Spelling::word)
+            : null);
   }
 
   private static String[] keys(List<Action> actions) {
     return Stream.of(
-            Stream.of("at", "action", "target", "share", "for", "every"),
+            Stream.of(
+                "at", "action", "target", "share", "for", "every", "until", "after", "timeout"),
             actions.stream().flatMap(action -> Stream.of(action.variantKey, action.amountKey)),
             Stream.of(actions.contains(Action.CORRUPT) ? "file" : ""))
         .flatMap(keys -> keys)

@@ -40,6 +40,13 @@ public record Node(String name, Role role, String label, String group) {
     return role.harness() ? "harness" : "store";
   }
 
+  /**
+   * Whether it is one of the store's own servers, which {@code isolate} cuts off from each other.
+   */
+  public boolean inCluster() {
+    return role == Role.COMMIT || role == Role.STORAGE || role == Role.MEMBER;
+  }
+
   /** Whether a fault with this target may draw this node. */
   boolean answersTo(String target) {
     return target.equals(name)

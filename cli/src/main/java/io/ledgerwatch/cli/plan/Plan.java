@@ -36,7 +36,8 @@ public record Plan(
     @Nullable Fleet fleet,
     List<PlannedBug> bugs,
     List<Fault> faults,
-    Hooks hooks) {
+    Hooks hooks,
+    Drawing campaign) {
 
   public Plan onOneMachine() {
     return new Plan(
@@ -52,7 +53,14 @@ public record Plan(
         null,
         bugs,
         faults,
-        hooks);
+        hooks,
+        campaign);
+  }
+
+  /** One of {@link Effect#QUESTIONS}, unless the plan has an action of its own by that name. */
+  public Optional<String> question(String name) {
+    return Optional.ofNullable(store.commands.get(name))
+        .filter(script -> faults.stream().noneMatch(fault -> fault.effect.verb().equals(name)));
   }
 
   /** What the run asks of its store. */
@@ -192,11 +200,35 @@ public record Plan(
   public record Hooks(@Nullable String onViolation) {}
 
   /**
+   * What a campaign draws.
+   *
+   * @param lasts the least and the greatest length of a fault, or empty for each move's own
+   * @param actions the plan's own, that are drawn too
+   * @param timeout of each drawn fault's command
+   */
+  public record Drawing(List<Duration> lasts, List<String> actions, Duration timeout) {}
+
+  /** What ends a fault before its time has run out. */
+  public enum Until {
+    LEADER_CHANGED,
+    READY
+  }
+
+  /** The moment from which a fault's {@code at} counts, in place of the start of load. */
+  public enum After {
+    /** The earlier faults are over, and the cluster is well. */
+    READY,
+    /** The fault before it in the plan has struck. */
+    PREVIOUS
+  }
+
+  /**
    * A fault to inject.
    *
    * @param at in wall time since load first started
    * @param lasts the plan's {@code for}, if it has one
    * @param every null if it happens once
+   * @param until with one, {@code lasts} is the longest wait for it
    */
   public record Fault(
       Duration at,
@@ -204,17 +236,42 @@ public record Plan(
       String target,
       Share share,
       @Nullable Duration lasts,
-      @Nullable Duration every) {
+      @Nullable Duration every,
+      @Nullable Until until,
+      @Nullable After after) {
+    private static final Duration LONGEST_WAIT = Duration.ofMinutes(5);
+
     /** The target that stands for the lead auditor of the moment. */
     public static final String LEADER = "leader";
 
     /** The target that stands for the member that takes writes at that moment. */
     public static final String STORE_LEADER = "store-leader";
 
-    /** How long until it is undone; null for never. */
+    /** The target that stands for the other members. */
+    public static final String STORE_STANDBY = "store-standby";
+
+    /** Whether its nodes depend on who leads the store. */
+    public boolean followsStoreLeader() {
+      return target.equals(STORE_LEADER) || target.equals(STORE_STANDBY);
+    }
+
+    /** Whether it cannot strike before the store's leader is known. */
+    public boolean needsStoreLeader() {
+      return followsStoreLeader() || until == Until.LEADER_CHANGED;
+    }
+
+    /** Whether the store has a say in when it begins or ends. */
+    public boolean waitsForStore() {
+      return until != null || after != null;
+    }
+
+    /** How long until it is undone, at the most; null for never. */
     public @Nullable Duration length() {
-      if (effect.action() == Action.FAILOVER) {
+      if (effect.action() == Action.FAILOVER && until == null) {
         return Duration.ZERO;
+      }
+      if (lasts == null && until != null) {
+        return LONGEST_WAIT;
       }
       return lasts == null && effect.action().showsOnRestart() ? Duration.ofSeconds(1) : lasts;
     }

@@ -46,6 +46,7 @@ final class PlanReader {
         "fleet",
         "bugs",
         "faults",
+        "campaign",
         "hooks");
     PlanTable bankTable = root.table("bank").only("accounts", "total");
     PlanTable loadTable =
@@ -98,7 +99,8 @@ final class PlanReader {
             fleet,
             BugReader.bugs(root, store),
             FaultReader.faults(root, store),
-            hooks(root.table("hooks")));
+            hooks(root.table("hooks")),
+            FaultReader.drawing(root.table("campaign"), store));
     BugReader.check(root, plan);
     FaultReader.check(root, plan);
     return plan;

@@ -87,12 +87,34 @@ final class PlanTree {
           .put("share", fault.share().parts() + "/" + fault.share().whole());
       time(entry, "for", fault.lasts());
       time(entry, "every", fault.every());
+      if (fault.until() != null) {
+        entry.put("until", Spelling.word(fault.until()));
+      }
+      if (fault.after() != null) {
+        entry.put("after", Spelling.word(fault.after()));
+      }
       effect(entry, fault.effect());
     }
+    campaign(root, plan.campaign());
     return root;
   }
 
+  private static void campaign(ObjectNode root, Plan.Drawing drawing) {
+    ObjectNode to = root.objectNode();
+    drawing.lasts().forEach(time -> to.withArrayProperty("lasts").add(Units.timeText(time)));
+    drawing.actions().forEach(action -> to.withArrayProperty("actions").add(action));
+    timeout(to, drawing.timeout());
+    if (!to.isEmpty()) {
+      root.set("campaign", to);
+    }
+  }
+
+  private static void timeout(ObjectNode to, Duration timeout) {
+    time(to, "timeout", timeout.equals(Effect.TIMEOUT) ? null : timeout);
+  }
+
   private static void effect(ObjectNode to, Effect effect) {
+    timeout(to, effect.timeout());
     if (!effect.action().variantKey.isEmpty()) {
       to.put(effect.action().variantKey, effect.variant());
     }

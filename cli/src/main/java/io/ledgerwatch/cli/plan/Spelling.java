@@ -12,6 +12,11 @@ public final class Spelling {
 
   private Spelling() {}
 
+  /** A constant as a plan writes it, such as {@code power-loss}. */
+  public static String word(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+
   /** Words that give the nearest valid name, and then the others. */
   public static String hint(String given, Collection<String> valid) {
     String lower = given.toLowerCase(Locale.ROOT);

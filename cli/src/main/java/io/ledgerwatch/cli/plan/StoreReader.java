@@ -70,7 +70,7 @@ final class StoreReader {
       if (commands.getOrDefault(key, "").isBlank()) {
         throw table.error(key, "is empty, so the fault would do nothing");
       }
-      if (Effect.commands().contains(key)) {
+      if (Effect.isBuiltIn(key, commands.keySet())) {
         if (throwaway) {
           throw table.error(key, "needs store.endpoints: it is for a cluster that you run");
         }

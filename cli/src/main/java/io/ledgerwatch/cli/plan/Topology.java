@@ -83,7 +83,7 @@ public record Topology(List<Node> nodes) {
   public List<Node> candidates(String target) {
     return switch (target) {
       case Plan.Fault.LEADER -> target(Role.AUDITOR.label());
-      case Plan.Fault.STORE_LEADER ->
+      case Plan.Fault.STORE_LEADER, Plan.Fault.STORE_STANDBY ->
           Stream.of(Role.COMMIT, Role.MEMBER).flatMap(r -> target(r.label()).stream()).toList();
       default -> target(target);
     };
@@ -95,16 +95,26 @@ public record Topology(List<Node> nodes) {
     if (hit.isEmpty()) {
       Set<String> valid =
           new LinkedHashSet<>(
-              List.of("harness", "store", Plan.Fault.LEADER, Plan.Fault.STORE_LEADER));
+              List.of(
+                  "harness",
+                  "store",
+                  Plan.Fault.LEADER,
+                  Plan.Fault.STORE_LEADER,
+                  Plan.Fault.STORE_STANDBY));
       nodes.forEach(node -> valid.addAll(List.of(node.role().label(), node.label())));
       nodes.forEach(node -> valid.add(node.name()));
       return Optional.of(
           "\"" + fault.target() + "\" is not in this run; " + Spelling.hint(fault.target(), valid));
     }
+    if (fault.target().equals(Plan.Fault.STORE_STANDBY) && hit.size() == 1) {
+      return Optional.of("a cluster of one member has no standby");
+    }
+    if (fault.effect().action() == Action.ISOLATE && !hit.stream().allMatch(Node::inCluster)) {
+      return Optional.of(
+          "\"isolate\" is for the store's members; use \"partition\" for other nodes");
+    }
     Plan.Store store = plan.store();
-    if (plan.fleet() != null
-        && store.endpoints().isEmpty()
-        && fault.target().equals(Plan.Fault.STORE_LEADER)) {
+    if (plan.fleet() != null && store.endpoints().isEmpty() && fault.followsStoreLeader()) {
       return Optional.of("the hosts of a fleet would each find another leader; name a commit node");
     }
     if (store.endpoints().isEmpty() || hit.stream().noneMatch(node -> node.role() == Role.MEMBER)) {

@@ -86,11 +86,10 @@ public final class Adapters {
   static void checkFaults(Plan plan, StoreAdapter adapter) {
     for (int i = 0; i < plan.faults().size(); i++) {
       Plan.Fault fault = plan.faults().get(i);
-      if (fault.target().equals(Plan.Fault.STORE_LEADER)
-          && inherits(adapter, StoreAdapter.class, "leader")) {
+      if (fault.needsStoreLeader() && inherits(adapter, StoreAdapter.class, "leader")) {
         throw new UsageException(
-            "faults[%d].target: needs an adapter that can tell who leads (StoreAdapter.leader)"
-                .formatted(i));
+            "faults[%d].%s: needs an adapter that can tell who leads (StoreAdapter.leader)"
+                .formatted(i, fault.followsStoreLeader() ? "target" : "until"));
       }
       if (fault.effect().action() == Action.FAILOVER
           && plan.store().endpoints().isEmpty()

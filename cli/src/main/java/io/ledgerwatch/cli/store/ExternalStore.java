@@ -185,6 +185,11 @@ public final class ExternalStore implements RunStore, MemberProbe {
   }
 
   @Override
+  public Optional<String> ailment() {
+    return adapter.ailment(settings);
+  }
+
+  @Override
   public void failover(String leader) {
     Objects.requireNonNull(throwaway, "a user's cluster fails over by a command").failover();
   }

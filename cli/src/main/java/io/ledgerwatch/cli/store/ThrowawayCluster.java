@@ -184,6 +184,8 @@ final class ThrowawayCluster implements AutoCloseable {
         .anyMatch(
             fault ->
                 fault.effect().onNetwork()
-                    && fault.target().matches("store|store-leader|(member|follower)(-\\d+)?"));
+                    && fault
+                        .target()
+                        .matches("store(-leader|-standby)?|(member|follower)(-\\d+)?"));
   }
 }

@@ -59,7 +59,8 @@ class ActionsTest {
         new Equipment(plan, topology)
             .fit(folder, topology.target("member").get(0), "", data, program);
     supervisor.start(List.of(member));
-    Injector.Listener listener = new Injector.Listener(reported::add, said::add, said::add);
+    Injector.Listener listener =
+        new Injector.Listener(reported::add, said::add, said::add, reason -> {}, (node, at) -> {});
     book = new DeedBook(folder, plan);
     injector =
         new Injector(

@@ -65,7 +65,9 @@ class InjectorTest {
   }
 
   private Injector injector() {
-    Injector.Listener listener = new Injector.Listener(reported::add, failed::add, text -> {});
+    Injector.Listener listener =
+        new Injector.Listener(
+            reported::add, failed::add, text -> {}, reason -> {}, (who, at) -> {});
     return new Injector(plan, Topology.of(plan), supervisor, new Leader(), true, book, listener);
   }
 

@@ -2,6 +2,7 @@ package io.ledgerwatch.cli.hunt;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ledgerwatch.api.Electing;
 import io.ledgerwatch.cli.launch.Preflight;
 import io.ledgerwatch.cli.plan.Action;
 import io.ledgerwatch.cli.plan.Plan;
@@ -12,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -20,6 +22,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The plans that a campaign draws, and those that a shrink tries. */
 class PlansTest {
+  private static final Optional<Electing> ELECTS =
+      Optional.of(Electing.after(Duration.ofSeconds(2)));
   private static final Plan BASE = PlanFile.quick().set("duration=30s").plan();
 
   @Test
@@ -27,8 +31,8 @@ class PlansTest {
     FaultDraw draw = new FaultDraw(BASE, Set.of());
     Set<List<Plan.Fault>> drawn = new HashSet<>();
     for (long seed = 1; seed <= 50; seed++) {
-      Plan plan = draw.plan(seed);
-      assertThat(plan).isEqualTo(draw.plan(seed));
+      Plan plan = draw.plan(seed, ELECTS);
+      assertThat(plan).isEqualTo(draw.plan(seed, ELECTS));
       assertThat(plan.faults())
           .isNotEmpty()
           .allSatisfy(
@@ -45,7 +49,8 @@ class PlansTest {
 
   @Test
   void theDrawnPlanOfANightReadsBackFromItsFile(@TempDir Path dir) throws IOException {
-    Plan night = new FaultDraw(PlanFile.quick().set("duration=8h").plan(), Set.of()).plan(1);
+    Plan night =
+        new FaultDraw(PlanFile.quick().set("duration=8h").plan(), Set.of()).plan(1, ELECTS);
     Path file = Files.writeString(dir.resolve("plan.toml"), night.toToml());
     assertThat(PlanFile.read(file).plan()).isEqualTo(night);
   }
@@ -53,7 +58,10 @@ class PlansTest {
   @Test
   void harsherFaultsAreDrawnWhenAskedFor() {
     FaultDraw draw = new FaultDraw(BASE, Set.of("wipe"));
-    assertThat(LongStream.range(0, 50).mapToObj(draw::plan).flatMap(plan -> plan.faults().stream()))
+    assertThat(
+            LongStream.range(0, 50)
+                .mapToObj(seed -> draw.plan(seed, ELECTS))
+                .flatMap(plan -> plan.faults().stream()))
         .anyMatch(fault -> fault.effect().action() == Action.WIPE);
   }
 

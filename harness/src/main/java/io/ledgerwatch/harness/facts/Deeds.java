@@ -43,6 +43,9 @@ public record Deeds(
   public enum Step {
     /** The first host will apply no fault again. */
     RECURRENCES_OVER,
+    /** The first host has faults that need load, however long they take. */
+    LOAD_NEEDED,
+    LOAD_RELEASED,
     HOOK_BEGUN,
     HOOK_ENDED,
     /** A launcher has seen the end, and has given all of its reasons. */

@@ -4,14 +4,18 @@ import io.ledgerwatch.harness.facts.Deeds;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
+import java.util.List;
 
 /**
- * Tells a close whether a launcher is still applying a fault, as by a slow command. The last audit
- * has to come after that, or the fault would have tested nothing.
+ * Tells whether a launcher is still at its faults, as by a slow command or while they wait for the
+ * store. The last audit has to come after that, or they would have tested nothing.
  */
 final class LateFaults {
   /** Ten of a launcher's polls. */
   private static final long QUIET_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** A launcher that needs load says so every few seconds, unless it is gone. */
+  private static final long GONE_NANOS = Duration.ofSeconds(30).toNanos();
 
   private final Loop loop;
   private final FactKeeper keeper;
@@ -31,6 +35,15 @@ final class LateFaults {
       heardAt = loop.nanoTime();
     }
     return pulse;
+  }
+
+  /** Whether load must go on beyond the plan's duration. */
+  boolean needLoad() {
+    List<Deeds.Step> steps = keeper.facts().part(Deeds.NONE).steps();
+    return steps.contains(Deeds.Step.LOAD_NEEDED)
+        && !steps.contains(Deeds.Step.LOAD_RELEASED)
+        && pulse() > 0
+        && loop.nanoTime() - heardAt < GONE_NANOS;
   }
 
   /** A run that cannot pass waits for none. */

@@ -135,7 +135,9 @@ public final class Leader {
     }
     pin = new Pin(scope, tools.store().pins(), keeper);
     pacing = new Pacing(scope, spec, heartbeats, pin, workers, keeper.view().gauges().pace());
-    timer = new LoadTimer(spec, keeper, tools.time(), heartbeats.blackout());
+    timer =
+        new LoadTimer(
+            spec, keeper, tools.time(), heartbeats.blackout(), new LateFaults(scope, keeper));
     viewer = new Viewer(spec, auditors.layout(), pin, pacing, workers, log);
     scope.schedule(SETTLING_IN, () -> settledIn = true);
     int slowdown = auditors.layout().partitions() > WIDE_PARTITIONS ? 2 : 1;
@@ -185,7 +187,7 @@ public final class Leader {
     advance(current);
     if (facts.phase() == Phase.CLOSING
         || !facts.clean()
-        || facts.clock().loadMillis() >= spec.duration().toMillis()) {
+        || facts.clock().loadMillis() >= timer.dueMillis()) {
       timer.judge(true, current.audit.progress().position());
       close(current, millis, stalled);
     } else if (facts.phase() == Phase.LOAD) {

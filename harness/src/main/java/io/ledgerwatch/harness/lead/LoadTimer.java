@@ -46,15 +46,22 @@ final class LoadTimer {
   private final RunTime time;
   private final Blackout blackout;
   private final PauseFinder finder;
+  private final LateFaults faults;
   private long ledMillis;
   private long informedMillis;
 
-  LoadTimer(RunSpec spec, FactKeeper keeper, RunTime time, Blackout blackout) {
+  LoadTimer(RunSpec spec, FactKeeper keeper, RunTime time, Blackout blackout, LateFaults faults) {
     this.blackout = blackout;
+    this.faults = faults;
     this.spec = spec;
     this.keeper = keeper;
     this.time = time;
     finder = new PauseFinder(spec);
+  }
+
+  /** The time under load after which the run closes, as far as is known now. */
+  long dueMillis() {
+    return faults.needLoad() ? Long.MAX_VALUE : spec.duration().toMillis();
   }
 
   void start() {
@@ -108,9 +115,7 @@ final class LoadTimer {
       keeper.learn(Facts.of(new Outages(found.settled().outages())));
     }
     keeper.learn(
-        Facts.of(
-            Phase.LOAD,
-            clock.loaded(millis, reachesStore ? millis : 0, found, spec.duration().toMillis())));
+        Facts.of(Phase.LOAD, clock.loaded(millis, reachesStore ? millis : 0, found, dueMillis())));
   }
 
   /** Rules out a pass if a pause was too long. Under load, only once this leader can know. */
@@ -128,7 +133,9 @@ final class LoadTimer {
       }
     }
     long paused = clock.elapsedMillis() - clock.loadMillis();
-    if (!closing && paused > MOST_STRETCH * (spec.duration().toMillis() + limit)) {
+    if (!closing
+        && paused
+            > MOST_STRETCH * (Math.max(spec.duration().toMillis(), clock.loadMillis()) + limit)) {
       Reason why = new Reason(ReasonCode.LOAD_LOST, "Transfers commit only now and then.");
       ruleOutPass(why, "nearly all the time", verifiedVersion);
     }

@@ -96,6 +96,11 @@ public record Spans(@JsonValue List<Span> all) {
     return all.isEmpty() ? 0 : Math.max(last().from, last().to);
   }
 
+  /** A moment before which the last event had not begun; 0 if there are none. */
+  public long lastBegun() {
+    return all.isEmpty() ? 0 : last().to;
+  }
+
   /** The gaps between the spans, in order. */
   List<Gap> gaps() {
     return IntStream.range(1, all.size())

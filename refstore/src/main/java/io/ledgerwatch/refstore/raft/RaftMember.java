@@ -38,6 +38,10 @@ public final class RaftMember<M extends StateMachine> implements AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(RaftMember.class);
   private static final Method STANDING = new Method("raft.standing");
+
+  /** Refused until the member has caught up, for which it needs both of its peers. */
+  public static final Method VOTES = new Method("raft.votes");
+
   private static final Duration STANDING_TIMEOUT = Duration.ofMillis(1500);
   private static final Duration PERIOD = Duration.ofMillis(50);
   private static final Duration WATCH_PERIOD = Duration.ofMillis(20);
@@ -82,6 +86,7 @@ public final class RaftMember<M extends StateMachine> implements AutoCloseable {
         RaftPulse.METHOD,
         (caller, body) -> CompletableFuture.completedFuture(new Out().json(pulse())));
     serve(STANDING, (running, body) -> new Out().json(running.standing()));
+    network.serve(VOTES, (caller, body) -> votes());
     serve(
         Transport.VOTE,
         (running, body) ->
@@ -132,6 +137,14 @@ public final class RaftMember<M extends StateMachine> implements AutoCloseable {
       consultPeers(running);
     }
     keeper.schedule(server == null ? RESTART_PAUSE : PERIOD, this::keep);
+  }
+
+  private CompletableFuture<Out> votes() {
+    RatisServer<M> running = server;
+    if (running == null || !running.admission().caughtUp()) {
+      throw CallException.refusal(0, network.self() + " has not caught up");
+    }
+    return CompletableFuture.completedFuture(new Out(0));
   }
 
   private RaftPulse pulse() {

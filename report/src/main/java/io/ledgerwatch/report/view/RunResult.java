@@ -1,5 +1,7 @@
 package io.ledgerwatch.report.view;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.report.AppliedFault;
 import io.ledgerwatch.report.Report;
@@ -16,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param failure the first violation's kind, and on how many copies; null unless it failed
  * @param text what happened, in a sentence
  * @param faults how often each action was applied
+ * @param elections the changes of the store's leader that no failover ordered
  * @param atMillis when it ended, from the start of the campaign
  */
 public record RunResult(
@@ -25,9 +28,14 @@ public record RunResult(
     @Nullable String failure,
     String text,
     Map<String, Long> faults,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) long elections,
     long verified,
     long atMillis) {
-  public static RunResult of(String name, long seed, Report report, long atMillis) {
+  /**
+   * Unless it {@code mayElect}, the store's "leader" is only the first member that takes writes.
+   */
+  public static RunResult of(
+      String name, long seed, Report report, boolean mayElect, long atMillis) {
     Optional<Violation> first = report.violations().stream().findFirst();
     return new RunResult(
         name,
@@ -42,12 +50,13 @@ public record RunResult(
         report.faults().stream()
             .collect(
                 Collectors.groupingBy(AppliedFault::action, TreeMap::new, Collectors.counting())),
+        mayElect ? Elections.in(report.story().leaders(), report.faults()) : 0,
         report.transfers().verified(),
         atMillis);
   }
 
   /** A run that left no report. */
   public static RunResult broken(String name, long seed, String why, long atMillis) {
-    return new RunResult(name, Verdict.INCONCLUSIVE, seed, null, why, Map.of(), 0, atMillis);
+    return new RunResult(name, Verdict.INCONCLUSIVE, seed, null, why, Map.of(), 0, 0, atMillis);
   }
 }

@@ -1,0 +1,59 @@
+package io.ledgerwatch.cli.fault;
+
+import io.ledgerwatch.audit.Reason;
+import io.ledgerwatch.audit.ReasonCode;
+import io.ledgerwatch.cli.node.RunFolder;
+import io.ledgerwatch.cli.plan.Effect;
+import io.ledgerwatch.cli.plan.Plan;
+import io.ledgerwatch.cli.process.Shell;
+import io.ledgerwatch.cli.process.ToolLogin;
+import io.ledgerwatch.report.Words;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+
+/** The plan's {@code store.commands.ready}. */
+public record ReadyCommand(String script, RunFolder folder, Duration patience) {
+  private static final Duration BETWEEN_TRIES = Duration.ofMillis(500);
+
+  public static Optional<ReadyCommand> of(Plan plan, RunFolder folder) {
+    return plan.question(Effect.READY)
+        .map(script -> new ReadyCommand(script, folder, plan.pass().maxPause()));
+  }
+
+  /** The reason of a run whose cluster has stayed unwell. */
+  static Reason neverCame(Duration patience, String when, String ailment) {
+    return new Reason(
+        ReasonCode.NOT_READY,
+        "The cluster was not ready %s, within %s (pass.max_pause): %s."
+            .formatted(when, Words.span(patience.toMillis()), ailment));
+  }
+
+  /** Waits before a run, and says why that cannot begin, if it cannot. */
+  public Optional<Reason> await(BooleanSupplier cutShort) {
+    long deadline = System.nanoTime() + patience.toNanos();
+    Optional<String> ailment = ask(cutShort);
+    while (ailment.isPresent() && !cutShort.getAsBoolean() && System.nanoTime() - deadline < 0) {
+      var unused = Shell.await(cutShort, System.nanoTime() + BETWEEN_TRIES.toNanos());
+      ailment = ask(cutShort);
+    }
+    return ailment.map(why -> neverCame(patience, "before the run", why));
+  }
+
+  /** Runs it once, and gives how it failed. */
+  Optional<String> ask(BooleanSupplier cutShort) {
+    Path log = folder.log(Effect.READY);
+    return Shell.run(
+            ToolLogin.before(folder, script),
+            List.of(),
+            Map.of("LEDGERWATCH_RUN", folder.root().toString()),
+            log,
+            Collections.min(List.of(Effect.TIMEOUT, patience)),
+            cutShort)
+        .map(how -> "store.commands.ready %s; see %s".formatted(how, log));
+  }
+}

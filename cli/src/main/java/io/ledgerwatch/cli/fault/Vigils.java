@@ -1,0 +1,80 @@
+package io.ledgerwatch.cli.fault;
+
+import io.ledgerwatch.cli.plan.Node;
+import io.ledgerwatch.cli.plan.Plan;
+import io.ledgerwatch.cli.plan.Topology;
+import io.ledgerwatch.cli.process.Shell;
+import io.ledgerwatch.wire.Threads;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+
+/** Starts the waits that faults have. */
+final class Vigils implements AutoCloseable {
+  private final StoreControl store;
+  private final Leaders leaders;
+  private final List<String> members;
+  private final Optional<ReadyCommand> command;
+  private final boolean asksForLeader;
+  private final ExecutorService threads = Executors.newCachedThreadPool(Threads.daemons("vigil"));
+  private volatile Set<String> excused = Set.of();
+
+  Vigils(
+      Plan plan,
+      Topology topology,
+      StoreControl store,
+      Leaders leaders,
+      Optional<ReadyCommand> command) {
+    this.store = store;
+    this.leaders = leaders;
+    this.command = command;
+    members = topology.candidates(Plan.Fault.STORE_LEADER).stream().map(Node::name).toList();
+    // Not every adapter can tell.
+    asksForLeader = plan.faults().stream().anyMatch(Plan.Fault::needsStoreLeader);
+  }
+
+  /** These are kept down for good, or again and again, so the cluster is never better than that. */
+  void excuse(Set<String> nodes) {
+    excused = nodes;
+  }
+
+  Vigil forSuccessorOf(String leader) {
+    return new Vigil(
+        () ->
+            Optional.of("no other member took the writes")
+                .filter(lack -> leaders.now().orElse(leader).equals(leader)),
+        threads);
+  }
+
+  Vigil forReadiness() {
+    return new Vigil(this::ailment, threads);
+  }
+
+  /** Waits until a command that is running has been killed. */
+  @Override
+  public void close() {
+    threads.shutdown();
+    if (command.isPresent()) {
+      var unused =
+          Shell.await(threads::isTerminated, System.nanoTime() + TimeUnit.SECONDS.toNanos(1));
+    }
+  }
+
+  private Optional<String> ailment() {
+    List<String> expected = members.stream().filter(Predicate.not(excused::contains)).toList();
+    boolean whole = expected.equals(members);
+    Optional<ReadyCommand> ready = command.filter(any -> whole);
+    return ready
+        .flatMap(script -> script.ask(threads::isShutdown))
+        .or(() -> store.silent(expected).map(member -> member + " does not answer"))
+        .or(
+            () ->
+                Optional.of("no member leads")
+                    .filter(lack -> asksForLeader && leaders.now().isEmpty()))
+        .or(() -> whole && ready.isEmpty() ? store.ailment() : Optional.empty());
+  }
+}
