@@ -3,6 +3,7 @@ package io.ledgerwatch.api;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.IntSupplier;
 import java.util.function.IntUnaryOperator;
 
@@ -31,6 +32,19 @@ public interface LocalCluster {
       throw new IllegalArgumentException("this store's adapter takes no [store.settings]");
     }
     return members(dir, freePorts, front, settings.options());
+  }
+
+  /**
+   * A server that the members as laid out need beside them, such as the etcd of their manager. It
+   * becomes the node {@code manager}, which is the target of no fault.
+   */
+  default Optional<Member> manager() {
+    return Optional.empty();
+  }
+
+  /** Why the members as laid out cannot be given a fault, by the name of its action. */
+  default Optional<String> refusal(String action) {
+    return Optional.empty();
   }
 
   /** Options that let the adapter into the cluster as laid out. They override the plan's. */

@@ -1,5 +1,6 @@
 package io.ledgerwatch.postgresql;
 
+import io.ledgerwatch.api.Electing;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.LocalCluster;
 import io.ledgerwatch.api.MemberInfo;
@@ -17,6 +18,7 @@ import io.ledgerwatch.postgresql.client.Lsn;
 import io.ledgerwatch.postgresql.client.Members;
 import io.ledgerwatch.postgresql.client.PostgresOptions;
 import io.ledgerwatch.postgresql.client.PostgresServer;
+import io.ledgerwatch.postgresql.client.Replication;
 import io.ledgerwatch.postgresql.client.SchemaNames;
 import io.ledgerwatch.postgresql.cluster.LocalPostgres;
 import io.ledgerwatch.postgresql.history.SlotGuard;
@@ -55,7 +57,7 @@ public final class PostgresAdapter implements StoreAdapter {
       return;
     }
     PostgresServer.all(settings).forEach(PostgresServer::close);
-    for (String name : List.of("binary", "subscriber", "promote")) {
+    for (String name : List.of("binary", "subscriber", "promote", "manager")) {
       if (settings.options().containsKey(name)) {
         throw new IllegalArgumentException(
             "store.options." + name + " is for a throwaway cluster, and this plan has endpoints");
@@ -80,6 +82,21 @@ public final class PostgresAdapter implements StoreAdapter {
   public OptionalInt leader(StoreSettings settings) {
     try (Members members = new Members(settings)) {
       return members.findPrimary();
+    }
+  }
+
+  /** Nothing in PostgreSQL says whether a user's cluster has a manager. */
+  @Override
+  public Optional<Electing> electing(StoreSettings settings) {
+    return settings.owned()
+        ? Optional.of(Electing.after(LocalPostgres.lease(settings)))
+        : Optional.empty();
+  }
+
+  @Override
+  public Optional<String> ailment(StoreSettings settings) {
+    try (Members members = new Members(settings)) {
+      return Replication.ailment(members.servers());
     }
   }
 

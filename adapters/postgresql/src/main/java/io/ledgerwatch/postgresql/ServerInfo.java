@@ -49,6 +49,7 @@ record ServerInfo(Map<String, String> settings, String release, boolean mayRepli
   }
 
   static MemberInfo member(PostgresServer server, boolean owned) {
+    boolean named = owned && server.options().manager().isEmpty();
     return server.call(
         PostgresServer.QUICK,
         connection -> {
@@ -59,7 +60,7 @@ record ServerInfo(Map<String, String> settings, String release, boolean mayRepli
                       new MemberInfo(
                           server.endpoint().toString(),
                           row.getString(1),
-                          row.getString(owned ? 2 : 3),
+                          row.getString(named ? 2 : 3),
                           "PostgreSQL " + facts.release,
                           facts.settings),
                   IDENTITY)

@@ -23,7 +23,7 @@ import java.util.Map;
 public record ClusterKeys(Path folder) {
   private static final String CERTIFICATE =
       "-genkeypair -alias cluster -keyalg EC -dname CN=ledgerwatch -startdate -3650d"
-          + " -validity 7300 -ext bc:c -ext san=ip:127.0.0.1,dns:localhost"
+          + " -validity 7300 -ext bc:c"
           + " -storepass:env STORE_PASSWORD -J-XX:TieredStopAtLevel=1 -J-XX:+UseSerialGC -J-Xmx64m";
 
   /** The keys of the cluster whose members' folders are in {@code dir}. */
@@ -64,12 +64,17 @@ public record ClusterKeys(Path folder) {
 
   /** One certificate for loopback, which is its own authority and serves members and clients. */
   public void makeCertificate() {
+    makeCertificate("ip:127.0.0.1,dns:localhost");
+  }
+
+  /** The same for other names, as {@code keytool} spells them. */
+  public void makeCertificate(String names) {
     String password = random();
     try {
       Path store = create().resolve("cluster.p12");
       List<String> command = new ArrayList<>(List.of(CERTIFICATE.split(" ", -1)));
       command.add(0, Path.of(System.getProperty("java.home"), "bin", "keytool").toString());
-      command.addAll(List.of("-keystore", store.toString()));
+      command.addAll(List.of("-ext", "san=" + names, "-keystore", store.toString()));
       ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
       builder.environment().put("STORE_PASSWORD", password);
       Process keytool = builder.start();

@@ -130,15 +130,10 @@ public final class Options {
 
   /** The program that the option {@code binary} names, or else the one on the path. */
   public String binary(String program, String howToInstall) {
-    Stream<Path> onPath =
-        Stream.of(System.getenv().getOrDefault("PATH", "").split(File.pathSeparator))
-            .map(folder -> Path.of(folder, program));
     return text("binary")
-        .map(path -> Stream.of(Path.of(path)))
-        .orElse(onPath)
-        .filter(path -> Files.isRegularFile(path) && Files.isExecutable(path))
-        .map(path -> path.toAbsolutePath().toString())
-        .findFirst()
+        .map(path -> firstProgram(Stream.of(Path.of(path))))
+        .orElseGet(() -> onPath(program))
+        .map(Path::toString)
         .orElseThrow(
             () ->
                 new IllegalArgumentException(
@@ -147,6 +142,20 @@ public final class Options {
                         + ": "
                         + howToInstall
                         + ", or give its path in store.options.binary, or give store.endpoints"));
+  }
+
+  /** The first program of that name on the path. */
+  public static Optional<Path> onPath(String program) {
+    return firstProgram(
+        Stream.of(System.getenv().getOrDefault("PATH", "").split(File.pathSeparator))
+            .map(folder -> Path.of(folder, program)));
+  }
+
+  private static Optional<Path> firstProgram(Stream<Path> candidates) {
+    return candidates
+        .filter(path -> Files.isRegularFile(path) && Files.isExecutable(path))
+        .map(Path::toAbsolutePath)
+        .findFirst();
   }
 
   static IllegalArgumentException bad(String name, String why) {

@@ -16,6 +16,7 @@ final class MemberEnvironment {
           "ETCD",
           "MONGO",
           "PG",
+          "PATRONI",
           "MYSQL",
           "MARIADB",
           "WSREP",

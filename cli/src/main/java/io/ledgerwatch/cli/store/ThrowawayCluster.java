@@ -41,6 +41,7 @@ import org.slf4j.LoggerFactory;
 final class ThrowawayCluster implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ThrowawayCluster.class);
   private static final long TEND_MILLIS = 500;
+  private static final Node MANAGER = new Node("manager", Node.Role.MEMBER, "manager", "manager");
 
   private final Plan plan;
   private final RunFolder folder;
@@ -116,6 +117,12 @@ final class ThrowawayCluster implements AutoCloseable {
       processes.add(
           equipment.fit(
               folder, node, member.endpoint(), member.dataDir(), program.through(environment)));
+    }
+    for (Member manager : cluster.manager().stream().toList()) {
+      NodeProcess.Program program =
+          NodeProcess.Program.always(manager.command()).through(environment);
+      processes.add(
+          new NodeProcess(folder, MANAGER, manager.endpoint(), manager.dataDir(), program));
     }
     supervisor.start(processes);
     CompletableFuture<Void> formed =

@@ -3,6 +3,7 @@ package io.ledgerwatch.postgresql.client;
 import io.ledgerwatch.api.kit.Options;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * The adapter's options.
@@ -45,6 +46,9 @@ public record PostgresOptions(
             "raw_wal",
             "subscriber",
             "promote",
+            "manager",
+            "synchronous_mode",
+            "ttl",
             "downstream",
             "history",
             "atomic");
@@ -95,7 +99,18 @@ public record PostgresOptions(
 
   /** How a throwaway cluster feeds its subscriber. */
   public String subscriber() {
-    return all.choice("subscriber", "behind-standbys", "direct", "new-slot", "none");
+    return manager().isPresent() && all.text("subscriber").isEmpty()
+        ? "none"
+        : all.choice("subscriber", "behind-standbys", "direct", "new-slot", "none");
+  }
+
+  /** Whether there is a subscriber, and a promoted standby has its slot. */
+  public boolean keepsSubscriberSlot() {
+    return !List.of("new-slot", "none").contains(subscriber());
+  }
+
+  public Optional<Manager> manager() {
+    return Manager.of(all);
   }
 
   public boolean promotesMostAdvanced() {

@@ -1,11 +1,13 @@
 package io.ledgerwatch.postgresql.cluster;
 
+import io.ledgerwatch.postgresql.client.Manager;
 import io.ledgerwatch.postgresql.client.PostgresServer;
 import io.ledgerwatch.postgresql.client.SchemaNames;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 
 /** The text of a throwaway cluster's configuration files. */
@@ -17,15 +19,14 @@ final class Configuration {
       """
       host all admin 127.0.0.1/32 scram-sha-256
       host all postgres 127.0.0.1/32 scram-sha-256
+      host replication admin 127.0.0.1/32 scram-sha-256
       host replication postgres 127.0.0.1/32 scram-sha-256""";
 
   /** The plan's settings come after these, and win. */
   private static final String DEFAULTS =
       """
-      listen_addresses = '127.0.0.1'
       unix_socket_directories = ''
       wal_level = logical
-      synchronous_standby_names = 'ANY 1 ("member-1", "member-2", "member-3")'
       hot_standby_feedback = on
       max_connections = 400
       max_wal_senders = 40
@@ -48,6 +49,13 @@ final class Configuration {
       min_dynamic_shared_memory = 16MB
       """;
 
+  /** What Patroni sets by itself. */
+  private static final String WITHOUT_MANAGER =
+      """
+      listen_addresses = '127.0.0.1'
+      synchronous_standby_names = 'ANY 1 ("member-1", "member-2", "member-3")'
+      """;
+
   /** What the cluster sets for each server, or cannot work without. */
   private static final List<String> RESERVED =
       List.of(
@@ -68,7 +76,7 @@ final class Configuration {
 
   private Configuration() {}
 
-  static void requireAllowed(Map<String, String> settings) {
+  static void requireAllowed(Map<String, String> settings, Optional<Manager> manager) {
     for (String name : settings.keySet()) {
       if (!name.matches("[A-Za-z_][A-Za-z0-9_.]*")) {
         throw new IllegalArgumentException("store.settings: a name has only letters, digits and _");
@@ -76,6 +84,12 @@ final class Configuration {
       if (RESERVED.contains(name.toLowerCase(Locale.ROOT))) {
         throw new IllegalArgumentException(
             "store.settings." + name + " is set by the throwaway cluster itself");
+      }
+      if (manager.isPresent()
+          && (name.equalsIgnoreCase("wal_log_hints")
+              || (manager.get().synchronous()
+                  && name.equalsIgnoreCase("synchronous_standby_names")))) {
+        throw new IllegalArgumentException("store.settings." + name + " is set by Patroni itself");
       }
     }
   }
@@ -88,7 +102,19 @@ final class Configuration {
     settings.putAll(own);
     return settings.entrySet().stream()
         .map(each -> each.getKey() + " = '" + escaped(each.getValue()) + "'")
-        .collect(Collectors.joining("\n", DEFAULTS, ""));
+        .collect(Collectors.joining("\n", DEFAULTS + WITHOUT_MANAGER, ""));
+  }
+
+  /** What a manager gives to every member. */
+  static Map<String, String> shared(Map<String, String> plan) {
+    Map<String, String> settings = new LinkedHashMap<>();
+    DEFAULTS
+        .lines()
+        .filter(line -> !line.startsWith("#"))
+        .map(line -> line.replace("'", "").split(" = ", 2))
+        .forEach(setting -> settings.put(setting[0], setting[1]));
+    plan.forEach((name, value) -> settings.put(name.toLowerCase(Locale.ROOT), value));
+    return settings;
   }
 
   /** What a new server is given before its first start, one statement a line. */

@@ -3,6 +3,7 @@ package io.ledgerwatch.postgresql.cluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.ledgerwatch.api.kit.Confinement;
+import io.ledgerwatch.api.kit.Options;
 import io.ledgerwatch.api.kit.Release;
 import io.ledgerwatch.postgresql.client.PostgresOptions;
 import java.io.File;
@@ -55,6 +56,37 @@ record Installation(Path bin) {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** A further program that the cluster needs. */
+  static Path onPath(String program, String howToInstall) {
+    return Options.onPath(program)
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "cannot find the program " + program + " on the path: " + howToInstall));
+  }
+
+  /** Asks a program as the servers' user, who must be able to find it and run it. */
+  static Release releaseOf(String program) {
+    String said =
+        Release.ask(
+                Stream.concat(AS_NOBODY.stream(), Stream.of("env", program, "--version"))
+                    .toArray(String[]::new))
+            .strip();
+    return said.lines()
+        .filter(line -> line.matches("\\w+ [0-9]\\S+"))
+        .flatMap(line -> Release.in(line).stream())
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "a throwaway server cannot run " + program + ": " + said));
+  }
+
+  /** What {@code member.sh} also needs under Patroni. */
+  static String patroniEnvironment() {
+    return "patroni=" + word(Patroni.program().toString()) + "\n";
   }
 
   void requireRelease() {
@@ -127,8 +159,8 @@ record Installation(Path bin) {
         "gate() { LC_ALL=$launchers_locale; exec " + tied + gate + "; }");
   }
 
-  static String script() {
-    try (InputStream script = Installation.class.getResourceAsStream("member.sh")) {
+  static String script(String name) {
+    try (InputStream script = Installation.class.getResourceAsStream(name)) {
       return new String(Objects.requireNonNull(script).readAllBytes(), UTF_8);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -6,15 +6,19 @@ import io.ledgerwatch.api.kit.ClientTls;
 import io.ledgerwatch.api.kit.ClusterKeys;
 import io.ledgerwatch.api.kit.Release;
 import io.ledgerwatch.api.kit.Retry;
+import io.ledgerwatch.postgresql.client.Manager;
 import io.ledgerwatch.postgresql.client.PostgresOptions;
 import io.ledgerwatch.postgresql.client.PostgresServer;
 import io.ledgerwatch.postgresql.client.SchemaNames;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
@@ -32,6 +36,7 @@ public final class LocalPostgres implements LocalCluster {
   private final List<ManagedServer.Place> places = new ArrayList<>();
   private @Nullable Control control;
   private @Nullable ClusterKeys keys;
+  private @Nullable Patroni patroni;
   private int gatePort;
   private volatile @Nullable RunningCluster cluster;
 
@@ -41,17 +46,27 @@ public final class LocalPostgres implements LocalCluster {
     if (ClientTls.of(options.all()).isPresent()) {
       throw new IllegalArgumentException("a throwaway PostgreSQL cluster has no TLS");
     }
-    Configuration.requireAllowed(settings.settings());
+    Configuration.requireAllowed(settings.settings(), options.manager());
     Installation installation = Installation.find(options);
     installation.requireRelease();
     installation.requireReach();
     installation.requireValid(settings.settings());
+    options.manager().ifPresent(Patroni::validate);
+  }
+
+  /** How long the primary must be away before another is chosen. */
+  public static Duration lease(StoreSettings settings) {
+    return PostgresOptions.of(settings.options())
+        .manager()
+        .map(Manager::ttl)
+        .orElse(PostgresOperator.SUSPICION);
   }
 
   @Override
   public List<Member> members(
       Path dir, IntSupplier freePorts, IntUnaryOperator front, Map<String, String> values) {
-    boolean subscribes = !PostgresOptions.of(values).subscriber().equals("none");
+    PostgresOptions options = PostgresOptions.of(values);
+    boolean subscribes = !options.subscriber().equals("none");
     Path folder = dir.toAbsolutePath().resolve("postgresql");
     control = new Control(folder);
     keys = ClusterKeys.under(dir);
@@ -68,6 +83,11 @@ public final class LocalPostgres implements LocalCluster {
           List.of("/bin/sh", "-c", START, name, folder.toString(), name, home.toString());
       members.add(new Member("127.0.0.1:" + place.front(), home, command, i > MEMBERS));
     }
+    patroni =
+        options
+            .manager()
+            .map(manager -> new Patroni(manager, dir, places.subList(0, MEMBERS), freePorts, front))
+            .orElse(null);
     return members;
   }
 
@@ -75,6 +95,18 @@ public final class LocalPostgres implements LocalCluster {
   public List<Member> members(
       Path dir, IntSupplier freePorts, IntUnaryOperator front, StoreSettings settings) {
     return members(dir, freePorts, front, settings.options());
+  }
+
+  @Override
+  public Optional<Member> manager() {
+    return Optional.ofNullable(patroni).map(each -> each.etcd().process());
+  }
+
+  /** Patroni takes a server for a stranger if its start time is not the kernel's. */
+  @Override
+  public Optional<String> refusal(String action) {
+    return Optional.of("Patroni would lose sight of a server whose clock alone is shifted")
+        .filter(any -> patroni != null && action.equals("clock"));
   }
 
   @Override
@@ -89,8 +121,12 @@ public final class LocalPostgres implements LocalCluster {
         places.stream()
             .map(place -> "127.0.0.1:" + place.front() + ":*:*:" + password)
             .collect(Collectors.joining("\n"));
+    Map<String, String> variables =
+        new HashMap<>(patroni == null ? Map.of() : patroni.makeKeys(password));
+    variables.put("PGPASSFILE", keys.write("pgpass", lines).toString());
     // A password in the environment would be tried instead of the file's.
-    return Map.of("PGPASSFILE", keys.write("pgpass", lines).toString(), "PGPASSWORD", "");
+    variables.put("PGPASSWORD", "");
+    return variables;
   }
 
   @Override
@@ -101,10 +137,12 @@ public final class LocalPostgres implements LocalCluster {
     folder.create(Objects.requireNonNull(keys).password());
     folder.write("logins.conf", Configuration.LOGINS);
     String holds = Boolean.toString(options.subscriber().equals("behind-standbys"));
+    Installation installation = Installation.find(options);
     folder.write(
         "environment.sh",
-        Installation.find(options)
-            .environment(List.of(folder.folder().toString(), Integer.toString(gatePort), holds)));
+        (patroni == null ? "" : Installation.patroniEnvironment())
+            + installation.environment(
+                List.of(folder.folder().toString(), Integer.toString(gatePort), holds)));
     List<ManagedServer> members = new ArrayList<>();
     Subscriber subscriber = null;
     for (ManagedServer.Place place : places) {
@@ -114,13 +152,21 @@ public final class LocalPostgres implements LocalCluster {
       if (member) {
         node.follow(null);
         members.add(node);
+        if (patroni != null) {
+          folder.write(
+              place.name() + ".yml", patroni.memberConfiguration(place, installation.bin()));
+        }
       } else {
         subscriber = new Subscriber(node, gatePort);
         subscriber.create();
       }
     }
-    RunningCluster forming = new RunningCluster(members, subscriber, folder, options);
-    folder.write("member.sh", Installation.script());
+    RunningCluster forming =
+        new RunningCluster(
+            members, subscriber, ready -> operator(members, settings, ready), options);
+    for (String script : List.of("keeper.py", "member.sh")) {
+      folder.write(script, Installation.script(script));
+    }
     Retry.within(Duration.ofSeconds(60), "PostgreSQL did not form a cluster", forming::form);
     cluster = forming;
   }
@@ -132,10 +178,17 @@ public final class LocalPostgres implements LocalCluster {
 
   @Override
   public void failover(StoreSettings settings) {
-    PostgresOperator operator = Objects.requireNonNull(cluster).operator();
-    // While there is no primary, the election that is due does the same.
-    ManagedServer old = operator.primary().orElse(null);
-    Retry.within(
-        Duration.ofSeconds(20), "PostgreSQL did not fail over", () -> operator.depose(old));
+    Objects.requireNonNull(cluster).operator().failover();
+  }
+
+  private Operator operator(
+      List<ManagedServer> members, StoreSettings settings, Consumer<ManagedServer> ready) {
+    Control folder = Objects.requireNonNull(control);
+    PostgresServer any = members.get(0).asRun();
+    return patroni == null
+        ? new PostgresOperator(
+            members, folder, StandbySlots.of(any), any.options().promotesMostAdvanced(), ready)
+        : new PatroniOperator(
+            members, folder, patroni, patroni.clusterConfiguration(settings), ready);
   }
 }

@@ -9,6 +9,7 @@ import io.ledgerwatch.postgresql.client.PostgresOptions;
 import io.ledgerwatch.postgresql.client.PostgresServer;
 import io.ledgerwatch.postgresql.client.SchemaNames;
 import io.ledgerwatch.sql.Sql;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
@@ -87,8 +88,18 @@ final class ManagedServer {
 
   /** Empty if it does not answer, or has no current data. */
   Optional<State> state() {
+    return hasData() ? answer().filter(any -> hasData()) : Optional.empty();
+  }
+
+  /** Whether its folder holds a database, of whatever age. A clone gets this file last. */
+  boolean hasFiles() {
+    return Files.exists(place.home.resolve("data/global/pg_control"));
+  }
+
+  /** Empty if it does not answer. */
+  Optional<State> answer() {
     try {
-      return hasData() ? Optional.of(ask()).filter(any -> hasData()) : Optional.empty();
+      return Optional.of(ask());
     } catch (StoreException e) {
       return Optional.empty();
     }
@@ -166,7 +177,8 @@ final class ManagedServer {
     control.write(place.name + ".conf", Configuration.of(planSettings, own));
   }
 
-  private void order(String action) {
+  /** Tells its script what to do when it has no current data. */
+  synchronized void order(String action) {
     control.write(place.name + ".orders", generation + " " + action);
   }
 }

@@ -2,6 +2,7 @@ package io.ledgerwatch.postgresql.cluster;
 
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.kit.Pool;
+import io.ledgerwatch.api.kit.Retry;
 import io.ledgerwatch.postgresql.client.PostgresServer;
 import io.ledgerwatch.postgresql.cluster.ManagedServer.State;
 import io.ledgerwatch.sql.Sql;
@@ -25,9 +26,9 @@ import org.jspecify.annotations.Nullable;
  * acknowledge nothing more. It promotes the voter with the most WAL, and discards the data of any
  * member that did not vote. So all current data lies on one history, and LSNs can be compared.
  */
-final class PostgresOperator {
+final class PostgresOperator implements Operator {
   /** How long no standby must have streamed before the primary is given up. */
-  private static final Duration SUSPICION = Duration.ofMillis(1500);
+  static final Duration SUSPICION = Duration.ofMillis(1500);
 
   /** How long one standby may fail to stream while another does, before it is cloned anew. */
   private static final Duration STUCK = Duration.ofSeconds(20);
@@ -37,6 +38,7 @@ final class PostgresOperator {
 
   private final List<ManagedServer> members;
   private final Control control;
+  private final StandbySlots standbySlots;
   private final boolean promotesMostAdvanced;
   private final Consumer<ManagedServer> ready;
   private final Pool questions = new Pool("tend", 3, PostgresServer.USUAL);
@@ -52,20 +54,24 @@ final class PostgresOperator {
   PostgresOperator(
       List<ManagedServer> members,
       Control control,
+      StandbySlots standbySlots,
       boolean promotesMostAdvanced,
       Consumer<ManagedServer> ready) {
     this.members = members;
     this.control = control;
+    this.standbySlots = standbySlots;
+    control.write("slots", standbySlots.names());
     this.promotesMostAdvanced = promotesMostAdvanced;
     this.ready = ready;
   }
 
-  Optional<ManagedServer> primary() {
+  @Override
+  public Optional<ManagedServer> primary() {
     return Optional.ofNullable(primary);
   }
 
-  /** Takes the next step that the cluster needs, and returns how many standbys stream. */
-  synchronized long tend() {
+  @Override
+  public synchronized boolean tend() {
     Map<ManagedServer, State> states = states();
     noteStreams(states);
     State own = states.get(elected);
@@ -83,11 +89,25 @@ final class PostgresOperator {
       states.forEach(ManagedServer::reload);
       cloneStuck(states);
     }
-    return states.values().stream().filter(State::streaming).count();
+    return states.values().stream().filter(State::streaming).count() == members.size() - 1;
+  }
+
+  @Override
+  public void keepUp(ManagedServer standby, ManagedServer primary) {
+    if (!standbySlots.mirror(primary, standby)) {
+      reseed(standby, primary);
+    }
+  }
+
+  /** While there is no primary, the election that is due does the same. */
+  @Override
+  public void failover() {
+    ManagedServer old = primary;
+    Retry.within(Duration.ofSeconds(20), "PostgreSQL did not fail over", () -> depose(old));
   }
 
   /** Promotes another member than this one, unless that has happened. */
-  synchronized void depose(@Nullable ManagedServer old) {
+  private synchronized void depose(@Nullable ManagedServer old) {
     if (old != null && old.equals(primary)) {
       Map<ManagedServer, State> states = states();
       states.remove(old);
@@ -102,7 +122,7 @@ final class PostgresOperator {
   }
 
   /** Has a standby cloned anew. */
-  synchronized void reseed(ManagedServer standby, ManagedServer ofPrimary) {
+  private synchronized void reseed(ManagedServer standby, ManagedServer ofPrimary) {
     if (ofPrimary.equals(primary) && !standby.equals(primary)) {
       standby.discardData();
       standby.follow(primary);

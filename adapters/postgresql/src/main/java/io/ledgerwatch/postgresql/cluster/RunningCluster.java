@@ -9,24 +9,23 @@ import io.ledgerwatch.postgresql.client.SchemaNames;
 import io.ledgerwatch.postgresql.history.Slot;
 import io.ledgerwatch.sql.Sql;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A running throwaway cluster, and the chores that keep it whole. */
 final class RunningCluster {
-  private static final Duration BETWEEN_SLOT_MOVES = Duration.ofSeconds(5);
+  private static final Duration BETWEEN_UPKEEPS = Duration.ofSeconds(5);
 
   private final List<ManagedServer> members;
   private final @Nullable Subscriber subscriber;
   private final SchemaNames layout;
   private final boolean keepsSubscriberSlot;
-  private final PostgresOperator operator;
-  private final StandbySlots standbySlots;
+  private final Operator operator;
 
   /** Chores can take seconds, and must not hold an election up. Each server has one at a time. */
   private final Pool threads = new Pool("chore", 4, Duration.ofSeconds(1));
@@ -35,27 +34,22 @@ final class RunningCluster {
 
   private record Chore(CompletableFuture<Void> done, long startedNanos) {}
 
+  /** The operator is made with the step that readies a new primary. */
   RunningCluster(
       List<ManagedServer> members,
       @Nullable Subscriber subscriber,
-      Control control,
+      Function<Consumer<ManagedServer>, Operator> operatorOf,
       PostgresOptions options) {
     this.members = members;
     this.subscriber = subscriber;
     layout = members.get(0).asRun().layout();
-    keepsSubscriberSlot = subscriber != null && !options.subscriber().equals("new-slot");
-    List<Slot> slots = new ArrayList<>(List.of(Slot.of(layout)));
-    if (keepsSubscriberSlot) {
-      slots.add(Subscriber.SLOT);
-    }
-    standbySlots = new StandbySlots(slots);
-    control.write("slots", slots.stream().map(Slot::name).collect(Collectors.joining("\n")));
-    operator = new PostgresOperator(members, control, options.promotesMostAdvanced(), this::ready);
+    keepsSubscriberSlot = options.keepsSubscriberSlot();
+    operator = operatorOf.apply(this::ready);
   }
 
   /** Takes the next steps towards a first start, and fails as "unavailable" until it is done. */
   void form() {
-    if (operator.tend() < members.size() - 1) {
+    if (!operator.tend()) {
       throw new StoreException(
           StoreException.Kind.UNAVAILABLE, "its standbys do not stream; see the members' logs");
     }
@@ -69,21 +63,14 @@ final class RunningCluster {
     operator.primary().ifPresent(this::startChores);
   }
 
-  PostgresOperator operator() {
+  Operator operator() {
     return operator;
   }
 
   private synchronized void startChores(ManagedServer primary) {
     for (ManagedServer standby : members) {
       if (!standby.equals(primary) && standby.hasData()) {
-        start(
-            standby,
-            BETWEEN_SLOT_MOVES,
-            () -> {
-              if (!standbySlots.mirror(primary, standby)) {
-                operator.reseed(standby, primary);
-              }
-            });
+        start(standby, BETWEEN_UPKEEPS, () -> operator.keepUp(standby, primary));
       }
     }
     Subscriber fed = subscriber;

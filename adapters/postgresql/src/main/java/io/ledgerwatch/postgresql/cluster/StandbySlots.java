@@ -5,12 +5,24 @@ import io.ledgerwatch.postgresql.history.Slot;
 import io.ledgerwatch.sql.Sql;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
 
 /**
  * Keeps a standby's copies of the logical slots up with the primary's, as Patroni does. A promoted
  * standby then has the audit's history, and the subscriber's place in it.
  */
 record StandbySlots(List<Slot> slots) {
+  static StandbySlots of(PostgresServer server) {
+    Slot run = Slot.of(server.layout());
+    return new StandbySlots(
+        server.options().keepsSubscriberSlot() ? List.of(run, Subscriber.SLOT) : List.of(run));
+  }
+
+  /** One a line. */
+  String names() {
+    return slots.stream().map(Slot::name).collect(Collectors.joining("\n"));
+  }
+
   /** False if the standby has lost one, and needs to be cloned anew. */
   boolean mirror(ManagedServer primary, ManagedServer standby) {
     for (Slot slot : slots) {

@@ -8,7 +8,7 @@
 control=$1 name=$2 home=$3
 data=$home/data next=$home/next
 server=''
-bin='' here='' shared=''
+bin='' here='' shared='' patroni=''
 # It sets bin, and here and shared, which are the two folders as the server reaches them.
 # It defines own, and two functions that replace their shell: unprivileged and gate.
 # shellcheck source=/dev/null
@@ -108,10 +108,33 @@ serve() {
   stop
 }
 
+# Under Patroni the only order is to create the first database. The rest is Patroni's business.
+manage() {
+  until [ -e "$control/etcd-is-up" ]; do sleep 0.05; done
+  rm -f "$data/postmaster.pid"
+  login=$(dirname "$(readlink "$control/password")")
+  LEDGERWATCH_PEM=$(cat "$login/cert.pem" "$login/key.pem")
+  export LEDGERWATCH_PEM PATRONI_RESTAPI_USERNAME=admin PATRONI_RESTAPI_PASSWORD="$PGPASSWORD" TZ=UTC
+  while read_orders; do
+    if [ "$action" = create ] && [ ! -e "$data/global/pg_control" ]; then
+      stop
+      replace_data create
+    fi
+    if [ -z "$server" ]; then
+      unprivileged env python3 -IS "$shared/keeper.py" $$ "$patroni" "$shared/$name.yml" "$here" &
+      server=$!
+    fi
+    serving || break
+    sleep 0.2
+  done
+  exit 1
+}
+
 trap 'stop; exit 0' TERM INT
 own "$home"
 cd / || exit
 [ "$name" != subscriber ] || gate &
+[ ! -e "$control/$name.yml" ] || manage
 failures=0
 while read_orders; do
   held=$(cat "$data/generation" 2>/dev/null)

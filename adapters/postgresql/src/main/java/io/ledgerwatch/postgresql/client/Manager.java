@@ -1,0 +1,48 @@
+package io.ledgerwatch.postgresql.client;
+
+import io.ledgerwatch.api.kit.Options;
+import java.time.Duration;
+import java.util.Optional;
+
+/** The options of a throwaway cluster that runs under Patroni. */
+public record Manager(boolean synchronous, Duration ttl) {
+  private static final int SHORTEST_TTL = 5;
+  private static final int LONGEST_TTL = 600;
+
+  /** Empty if the plan has no manager. */
+  static Optional<Manager> of(Options all) {
+    if (all.choice("manager", "none", "patroni").equals("none")) {
+      refuse(all, "synchronous_mode", "needs manager = \"patroni\"");
+      refuse(all, "ttl", "needs manager = \"patroni\"");
+      return Optional.empty();
+    }
+    refuse(all, "promote", "cannot be set under Patroni, which chooses by itself");
+    String ttl = all.text("ttl").orElse("20s");
+    long seconds =
+        ttl.matches("[0-9]{1,6}[sm]")
+            ? Long.parseLong(ttl.substring(0, ttl.length() - 1)) * (ttl.endsWith("m") ? 60 : 1)
+            : 0;
+    if (seconds < SHORTEST_TTL || seconds > LONGEST_TTL) {
+      throw new IllegalArgumentException(
+          "store.options.ttl must be whole seconds or minutes from \"%ds\" to \"%ds\""
+              .formatted(SHORTEST_TTL, LONGEST_TTL));
+    }
+    boolean synchronous = all.choice("synchronous_mode", "true", "false").equals("true");
+    return Optional.of(new Manager(synchronous, Duration.ofSeconds(seconds)));
+  }
+
+  public long loopWaitSeconds() {
+    return Math.max(1, ttl.toSeconds() / 20);
+  }
+
+  /** Patroni's rule is that one loop and two of these fit in the lease. */
+  public long retryTimeoutSeconds() {
+    return (ttl.toSeconds() + 2) / 3;
+  }
+
+  private static void refuse(Options all, String name, String why) {
+    if (all.text(name).isPresent()) {
+      throw new IllegalArgumentException("store.options." + name + " " + why);
+    }
+  }
+}
