@@ -6,9 +6,9 @@ import static io.ledgerwatch.postgresql.TestCluster.NEEDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.postgresql.Bank.Change;
 import io.ledgerwatch.sql.Sql;
-import io.ledgerwatch.testing.KnownIssue;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -20,6 +20,8 @@ import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Several runs go through one promotion of a standby that has none of their slots. Before any reads
@@ -43,7 +45,13 @@ class PromotedHistoryTest extends OnASharedServer {
               "ALTER TABLE account ADD a int, ADD b int, ADD c int, ADD d int, ADD e int, ADD f int;"
                   + " UPDATE account SET seen = 1; UPDATE receipt SET note = repeat('é', 900000)"),
           "rewritten",
-          List.of("", "VACUUM FULL account"));
+          List.of("", "VACUUM FULL account"),
+          "retyped",
+          List.of(
+              "CLUSTER receipt USING receipt_pkey",
+              "ALTER TABLE account ALTER id TYPE int, ALTER balance TYPE numeric(20, 2)"),
+          "swapped",
+          List.of("", SharedServer.SWAP));
 
   private static final Map<String, Bank> BANKS = new HashMap<>();
   private static long early;
@@ -60,12 +68,13 @@ class PromotedHistoryTest extends OnASharedServer {
       claim(run);
     }
     Bank held = BANKS.get("held");
+    long pin = held.newest("primary");
     for (int standby : List.of(1, 2)) {
       try (Connection admin = server.cluster.asSuperuser(standby)) {
         soon()
             .until(
                 () -> {
-                  held.store().pins().get().pin("audit", 1, Duration.ofMinutes(1)).join();
+                  held.store().pins().get().pin("audit", pin, Duration.ofMinutes(1)).join();
                   return slotsAreBeyond(admin, "temporary", early);
                 });
       }
@@ -105,17 +114,25 @@ class PromotedHistoryTest extends OnASharedServer {
   }
 
   @Test
-  void walThatIsGoneCountsAsLostAndNotAsReplaced() {
-    assertThat(history("unheld", early)).isEqualTo(COLLECTED);
-    soon().until(() -> BANKS.get("unheld").store().state(copy).join().historyBegan() < early);
+  void walThatThePrimaryLacksComesFromAStandby() {
+    assertThat(history("unheld", early)).containsExactly("1", "2");
   }
 
   @Test
-  @KnownIssue(
-      value = "the raw reader knows only a table's present file",
-      failsWith = "Expecting actual:\\s+\\[.collected.]")
-  void aRewriteIsReadAcross() {
-    assertThat(history("rewritten", start)).containsExactly("1", "a", "2", "b");
+  void walThatIsGoneCountsAsLostAndNotAsReplaced() {
+    StoreSettings all = server.settings("unheld");
+    List<String> leader = List.of(all.endpoints().get(ADAPTER.leader(all).orElseThrow()));
+    try (Bank alone =
+        new Bank(ADAPTER.open(new StoreSettings(leader, "unheld", false, all.options())))) {
+      assertThat(history(alone, "primary", early)).isEqualTo(COLLECTED);
+      soon().until(() -> alone.store().state("primary").join().historyBegan() < early);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"rewritten", "retyped", "swapped"})
+  void aRewriteIsReadAcross(String run) {
+    assertThat(history(run, start)).containsExactly("1", "a", "2", "b");
   }
 
   private static Bank claim(String run) {
@@ -158,11 +175,15 @@ class PromotedHistoryTest extends OnASharedServer {
   }
 
   private static List<String> history(String run, long after) {
+    return history(BANKS.get(run), copy, after);
+  }
+
+  private static List<String> history(Bank bank, String copy, long after) {
     return soon()
         .until(
             () -> {
               try {
-                return BANKS.get(run).changes(copy, after).stream().map(Change::after).toList();
+                return bank.changes(copy, after).stream().map(Change::after).toList();
               } catch (CompletionException e) {
                 return StoreException.of(e).kind() == StoreException.Kind.COLLECTED
                     ? COLLECTED

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.postgresql.Bank.Change;
+import io.ledgerwatch.postgresql.history.Slot;
 import io.ledgerwatch.sql.Sql;
 import java.nio.file.Files;
 import java.sql.Connection;
@@ -44,19 +45,15 @@ class PromotionTest extends OnASharedServer {
       try (Connection admin = server.cluster.asSuperuser(leader)) {
         Sql.execute(admin, "COMMIT PREPARED 'pending'");
       }
-      CopyState state =
-          soon()
-              .until(
-                  () -> {
-                    bank.store().pins().get().pin("audit", 1, Duration.ofMinutes(1)).join();
-                    return bank.store().state(copy).join();
-                  },
-                  now -> now.history().contains(" before ") && now.historyBegan() <= start);
+      awaitSlot(bank, settings, leader);
+      CopyState state = bank.store().state(copy).join();
+      assertThat(state.historyBegan()).isLessThanOrEqualTo(start);
       bank.insist(1, "6");
 
       assertThat(after(bank, copy, start)).containsExactly("1", "2", "5", "3", "6");
       try (Bank later = new Bank(ADAPTER.open(settings))) {
-        assertThat(after(later, copy, state.historyStart())).containsExactly("5", "3", "6");
+        assertThat(after(later, copy, state.historyStart()))
+            .containsExactly("1", "2", "5", "3", "6");
       }
     }
   }
@@ -79,17 +76,33 @@ class PromotionTest extends OnASharedServer {
 
       crashAndPromote();
       bank.insist(1, "2");
-      soon()
-          .until(
-              () -> {
-                bank.store().pins().get().pin("audit", 1, Duration.ofMinutes(1)).join();
-                return bank.store().state("primary").join().history().contains(" before ");
-              });
+      awaitSlot(bank, settings, TestCluster.SUBSCRIBER);
       bank.insist(1, "3");
       crashAndPromote();
       bank.insist(1, "4");
 
       assertThat(after(bank, "primary", start)).containsExactly("1", "2", "3", "4");
+
+      // The server writes this record's full pages, and the crash takes the rest.
+      onItsServer("SELECT pg_logical_emit_message(false, '', repeat('x', 20 << 20))");
+      server.cluster.kill(TestCluster.SUBSCRIBER);
+      server.cluster.start(TestCluster.SUBSCRIBER);
+      bank.insist(1, "5");
+      onItsServer("SELECT pg_drop_replication_slot('" + SharedServer.runName(settings) + "')");
+
+      assertThat(after(bank, "primary", start)).containsExactly("1", "2", "3", "4", "5");
+    }
+  }
+
+  private static void awaitSlot(Bank bank, StoreSettings settings, int member) throws Exception {
+    Slot slot = new Slot(SharedServer.runName(settings));
+    try (Connection admin = server.cluster.asSuperuser(member)) {
+      soon()
+          .until(
+              () -> {
+                bank.store().pins().get().pin("audit", 1, Duration.ofMinutes(1)).join();
+                return slot.start(admin).isPresent();
+              });
     }
   }
 

@@ -4,14 +4,19 @@ import static io.ledgerwatch.postgresql.Bank.soon;
 import static io.ledgerwatch.postgresql.TestCluster.ADAPTER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.postgresql.Bank.Change;
+import io.ledgerwatch.postgresql.client.Lsn;
 import io.ledgerwatch.sql.Sql;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -46,6 +51,59 @@ class RawWalTest {
         IF i % 7 = 0 THEN ROLLBACK; ELSE COMMIT; END IF;
       END LOOP; PERFORM pg_logical_emit_message(true, '', repeat('x', 30000)); END $$""";
 
+  /** What a ledger's function, and its careless administrator, may do. It takes the seed. */
+  private static final String LEDGER_WRITES =
+      """
+      DO $$ DECLARE n int; words text; BEGIN PERFORM setseed(%s); FOR i IN 1..700 LOOP
+        SET LOCAL synchronous_commit = off;
+        FOR j IN 0..mod(i, 6) LOOP
+          n := random() * 30 - 2;
+          words := CASE (random() * 7)::int WHEN 0 THEN NULL WHEN 1 THEN repeat('é', mod(i, 130))
+            WHEN 2 THEN repeat(md5(i::text), i) WHEN 3 THEN repeat('x', 600 * i)
+            WHEN 4 THEN (SELECT string_agg(repeat(md5(g::text), mod(i, 3) + 1), '')
+              FROM generate_series(0, i) g)
+            ELSE left('abcdefgh', mod(i, 9)) END;
+          BEGIN
+            CASE (random() * 13)::int
+              WHEN 0, 1 THEN INSERT INTO account (id, balance, note) VALUES (n, n * 100, words)
+                ON CONFLICT (id) DO UPDATE SET balance = account.balance + 1, seen = clock_timestamp();
+              WHEN 2 THEN UPDATE account SET balance = balance + 7, seen = clock_timestamp()
+                WHERE id BETWEEN n AND n + 9;
+              WHEN 3 THEN UPDATE account SET seen = clock_timestamp(), note = words WHERE id = n;
+              WHEN 4 THEN UPDATE account SET seen = clock_timestamp(), balance =
+                round((random() - 0.5)::numeric * 10.0 ^ (3 * n), mod(i, 3) * mod(i, 40)) WHERE id = n;
+              WHEN 5 THEN UPDATE account SET seen = clock_timestamp(), balance =
+                ('{NaN,Infinity,-Infinity,0.00,1e300,-1e-300,10000,NULL}'::numeric[])[mod(i, 8) + 1]
+                WHERE id = n;
+              WHEN 6 THEN UPDATE account SET id = id + 1 WHERE id = n;
+              WHEN 7 THEN DELETE FROM account WHERE id = n; DELETE FROM marker WHERE id = n;
+              WHEN 8 THEN PERFORM FROM account FOR KEY SHARE;
+              WHEN 9 THEN INSERT INTO receipt VALUES (n, words)
+                ON CONFLICT (id) DO UPDATE SET body = excluded.body, seen = clock_timestamp();
+              WHEN 10 THEN UPDATE receipt SET id = id + 1 WHERE id = n;
+              WHEN 11 THEN DELETE FROM receipt WHERE id = n; INSERT INTO public.theirs VALUES (words);
+              ELSE INSERT INTO marker VALUES (n, words) ON CONFLICT DO NOTHING;
+            END CASE;
+            IF random() < 0.2 THEN RAISE 'undone'; END IF;
+          EXCEPTION WHEN raise_exception OR unique_violation OR numeric_value_out_of_range
+            OR feature_not_supported THEN NULL; END;
+          UPDATE account SET balance = i, seen = clock_timestamp() WHERE id = n AND random() < 0.2;
+        END LOOP;
+        IF mod(i, 7) = 0 THEN ROLLBACK; ELSE COMMIT; END IF;
+      END LOOP; END $$""";
+
+  /** The index of markers finds some conflicts only after the row was written, as a race does. */
+  private static final String LEDGER =
+      """
+      DROP TABLE account; %s; ALTER TABLE account REPLICA IDENTITY FULL, DROP gone;
+      ALTER TABLE receipt ADD seen timestamptz, ALTER body SET COMPRESSION lz4;
+      CREATE FUNCTION drawn(bigint) RETURNS int IMMUTABLE LANGUAGE plpgsql
+        AS 'BEGIN RETURN random() * 20; END';
+      CREATE UNIQUE INDEX ON marker (drawn(id))""";
+
+  private static final Pattern COMMIT = Pattern.compile("lsn: (\\S+), prev \\S+ desc: COMMIT");
+  private static final Pattern TAKEN_BACK = Pattern.compile("desc: DELETE .*flags:? 0x0[8A]");
+
   @TempDir static Path dir;
   private static TestCluster cluster;
   private static Connection admin;
@@ -71,14 +129,8 @@ class RawWalTest {
   @Order(1)
   @ValueSource(
       strings = {
-        "UPDATE account SET balance = NULL",
-        "UPDATE account SET id = 9",
-        "INSERT INTO receipt VALUES (1, repeat('long', 100000))",
-        "INSERT INTO receipt VALUES (1, 'é')",
-        "BEGIN; SAVEPOINT s; UPDATE account SET balance = 2; COMMIT",
-        "COPY account FROM PROGRAM 'echo 5,5; echo 6,6' CSV",
         "BEGIN; TRUNCATE account; INSERT INTO account VALUES (1, 7); COMMIT",
-        "ALTER TABLE account ADD COLUMN note text",
+        "ALTER TABLE account ALTER balance TYPE float8",
         "BEGIN; SAVEPOINT s; TRUNCATE account; INSERT INTO account VALUES (1, 7); COMMIT",
         "BEGIN; CREATE TABLE other (); COMMIT; BEGIN; DROP TABLE other; TRUNCATE account;"
             + " INSERT INTO account VALUES (1, 7); COMMIT",
@@ -111,8 +163,61 @@ class RawWalTest {
     soon().until(() -> decodingSlots(admin) == 0);
   }
 
-  @Test
+  @ParameterizedTest
   @Order(2)
+  @ValueSource(
+      strings = {
+        "CREATE TABLE account (pk uuid PRIMARY KEY DEFAULT gen_random_uuid(), open bool DEFAULT true,"
+            + " note text, gone int, seen timestamptz, a int2, b int2 DEFAULT 1, c int, d text,"
+            + " balance numeric, id int UNIQUE)",
+        "CREATE DOMAIN cents AS int; CREATE TABLE account"
+            + " (id int2 UNIQUE, note text, balance cents, gone text, seen timestamptz)"
+      })
+  void aLedgersWritesComeAsTheServerDecodesThem(String accounts) throws Exception {
+    String schema = "ledger" + schemas++;
+    StoreSettings all = cluster.settings;
+    StoreSettings settings = new StoreSettings(all.endpoints(), schema, false, all.options());
+    try (Bank raw = open(settings, true);
+        Bank decoded = open(settings, false)) {
+      ADAPTER.claim(settings, TestCluster.NEEDS);
+      Sql.execute(admin, "SET search_path = " + schema + "; SET ROLE postgres");
+      Sql.execute(admin, LEDGER.formatted(accounts) + "; RESET ROLE");
+      // This publishes the new table.
+      soon().until(() -> raw.changes("primary", Lsn.ERA - 1).isEmpty());
+      raw.insist(100, "1");
+      long start = raw.newest("primary");
+      Sql.execute(admin, LEDGER_WRITES.formatted(System.getProperty("seed", "0.25")));
+      Sql.execute(
+          admin, "COPY account (id, note, balance) FROM PROGRAM 'seq -f %g,odd,5 200 900' CSV");
+      Sql.execute(
+          admin,
+          "COPY receipt (id, body) FROM PROGRAM 'for n in 90 91; do echo $n,$(seq $n 9999); done' CSV");
+
+      List<Change> parsed = soon().until(() -> raw.changes("primary", start), Objects::nonNull);
+
+      assertThat(decodingSlots(admin)).isZero();
+      assertThat(parsed).hasSizeGreaterThan(1500);
+      assertThat(parsed)
+          .containsExactlyElementsOf(
+              soon().until(() -> decoded.changes("primary", start), Objects::nonNull));
+      assertThat(parsed.stream().filter(one -> Keys.table(one.key()) == Keys.ACCOUNTS))
+          .extracting(Change::version, Change::key)
+          .doesNotHaveDuplicates();
+      Map<Long, String> rows = new HashMap<>();
+      parsed.forEach(one -> assertThat(rows.put(one.key(), one.after())).isEqualTo(one.before()));
+      String dump =
+          cluster.walDump(
+              admin, "-s", Lsn.text(start + 1), "-e", Lsn.text(raw.newest("primary") + 1));
+      assertThat(TAKEN_BACK.matcher(dump).find()).as("an insert was taken back").isTrue();
+      assertThat(COMMIT.matcher(dump).results().map(found -> Lsn.parse(found.group(1))))
+          .containsAll(parsed.stream().map(Change::version).toList());
+    }
+    ADAPTER.release(settings);
+    soon().until(() -> decodingSlots(admin) == 0);
+  }
+
+  @Test
+  @Order(3)
   void plainWritesComeAsTheServerDecodesThemAcrossSegmentsAndTimelines() throws Exception {
     try (Bank raw = open(cluster.settings, true);
         Bank decoded = open(cluster.settings, false)) {

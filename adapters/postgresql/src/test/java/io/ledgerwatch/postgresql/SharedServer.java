@@ -14,6 +14,17 @@ import java.util.Map;
 
 /** A cluster that the adapter takes for a user's, and its administrator. */
 final class SharedServer implements AutoCloseable {
+  /** Makes a copy of the accounts on the search path, as an online schema change does. */
+  static final String SHADOW =
+      "BEGIN; CREATE TABLE shadow (note text DEFAULT 'a', LIKE account INCLUDING ALL);"
+          + " ALTER TABLE shadow REPLICA IDENTITY FULL, OWNER TO postgres;"
+          + " INSERT INTO shadow (id, balance) TABLE account; COMMIT;";
+
+  static final String RENAME =
+      "BEGIN; ALTER TABLE account RENAME TO old; ALTER TABLE shadow RENAME TO account; COMMIT;";
+
+  static final String SWAP = SHADOW + RENAME + "DROP TABLE old";
+
   final TestCluster cluster;
   private final Connection admin;
 

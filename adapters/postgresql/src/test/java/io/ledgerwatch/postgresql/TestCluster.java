@@ -1,5 +1,6 @@
 package io.ledgerwatch.postgresql;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.ledgerwatch.api.LocalCluster;
@@ -8,6 +9,7 @@ import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.Style;
 import io.ledgerwatch.api.kit.Ports;
+import io.ledgerwatch.sql.Sql;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -108,6 +110,16 @@ final class TestCluster implements AutoCloseable {
         "jdbc:postgresql://" + members.get(member).endpoint() + "/postgres",
         "admin",
         Files.readString(control().resolve("password")).strip());
+  }
+
+  /** What {@code pg_waldump} prints of the first member's first timeline. */
+  String walDump(Connection admin, String... arguments) throws SQLException, IOException {
+    String bin = Sql.text(admin, "SELECT setting FROM pg_config WHERE name = 'BINDIR'").get();
+    List<String> command =
+        new ArrayList<>(List.of(bin + "/pg_waldump", "-t2", "-p", data(0) + "/pg_wal"));
+    command.addAll(List.of(arguments));
+    Process dump = new ProcessBuilder(command).redirectErrorStream(true).start();
+    return new String(dump.getInputStream().readAllBytes(), UTF_8);
   }
 
   Path control() {

@@ -103,7 +103,7 @@ class UpkeepTest extends OnASharedServer {
         "anew  | DROP PUBLICATION %s"
             + "| CREATE PUBLICATION %s FOR TABLE anew.account, anew.receipt, anew.marker"
       })
-  void aPublicationThatWasPutBackVouchesForNothing(String schema, String change, String undo)
+  void aPublicationThatWasPutBackHidesNothing(String schema, String change, String undo)
       throws SQLException {
     try (Run run = new Run(schema)) {
       long start = run.bank.newest("primary");
@@ -112,25 +112,61 @@ class UpkeepTest extends OnASharedServer {
       server.execute(undo.formatted(run.name));
       server.execute("ALTER PUBLICATION " + run.name + " OWNER TO postgres");
 
-      assertThatThrownBy(() -> run.bank.changes("primary", start))
-          .hasMessageContaining("was dropped or altered");
+      assertThat(run.changes(start)).extracting(Change::after).containsExactly("5");
     }
   }
 
   @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      value = {
-        "swapped | the table account was swapped | SET ROLE postgres; CREATE TABLE %1$s.new (LIKE %1$s.account INCLUDING ALL);"
-            + " ALTER TABLE %1$s.new REPLICA IDENTITY FULL; DROP TABLE %1$s.account; ALTER TABLE %1$s.new RENAME TO account; RESET ROLE",
-        "keyed | lost its REPLICA IDENTITY FULL | ALTER TABLE %1$s.account REPLICA IDENTITY DEFAULT; INSERT INTO %1$s.account VALUES (9, 9);"
-            + " DELETE FROM %1$s.account; ALTER TABLE %1$s.account REPLICA IDENTITY FULL"
-      })
-  void aHistoryThatIsGoneForGoodIsFollowedByANewOne(String schema, String cause, String change)
+  @CsvSource({"swapped, postgres", "swapped_by_another, admin"})
+  void aSwapIsReadAcrossAndListsTheRowsThatItSetsBack(String schema, String owner)
       throws SQLException {
     try (Run run = new Run(schema)) {
       long start = run.bank.newest("primary");
-      server.execute(change.formatted(schema));
+      run.bank.insist(1, "5");
+      run.bank.insist(2, "5");
+      server.execute("SET search_path = " + schema + ";" + SharedServer.SHADOW);
+      server.execute("ALTER TABLE shadow OWNER TO " + owner + "; GRANT ALL ON shadow TO postgres");
+      run.bank.insist(2, "6");
+      assertThat(run.changes(start)).hasSize(3);
+      server.execute(SharedServer.RENAME + "UPDATE old SET balance = 0; RESET search_path");
+      run.bank.insist(1, "7");
+
+      assertThat(run.changes(start))
+          .extracting(Change::key, Change::before, Change::after)
+          .containsExactly(
+              tuple(1L, null, "5"),
+              tuple(2L, null, "5"),
+              tuple(2L, "5", "6"),
+              tuple(2L, "6", "5"),
+              tuple(1L, "5", "7"));
+    }
+  }
+
+  @Test
+  void aFileThatNobodyListedLeavesAGapAndNoHalfCommits() throws SQLException {
+    try (Run run = new Run("hasty")) {
+      long start = run.bank.newest("primary");
+      server.execute("VACUUM FULL hasty.account");
+      server.execute("SELECT pg_switch_wal(); CHECKPOINT");
+      long between = run.bank.newest("primary");
+      run.bank.insist(1, "5");
+      server.execute("VACUUM FULL hasty.account");
+      server.column("SELECT pg_drop_replication_slot(?)", run.name);
+
+      for (long after : List.of(start, between)) {
+        soon().untilAsserted(() -> assertCollected(run, after, "replaced twice"));
+      }
+    }
+  }
+
+  @Test
+  void aHistoryThatIsGoneForGoodIsFollowedByANewOne() throws SQLException {
+    String cause = "lost its REPLICA IDENTITY FULL";
+    try (Run run = new Run("keyed")) {
+      long start = run.bank.newest("primary");
+      server.execute(
+          "ALTER TABLE keyed.account REPLICA IDENTITY DEFAULT; INSERT INTO keyed.account VALUES (9, 9);"
+              + " DELETE FROM keyed.account; ALTER TABLE keyed.account REPLICA IDENTITY FULL");
       run.bank.insist(1, "5");
 
       soon().untilAsserted(() -> assertCollected(run, start, cause));
@@ -179,7 +215,9 @@ class UpkeepTest extends OnASharedServer {
 
       assertThat(run.bank.newest("primary")).isGreaterThan(start + Lsn.ERA - 1);
       assertCollected(run, start, "another cluster");
-      long begun = run.bank.store().state("primary").join().historyStart();
+      CopyState state = run.bank.store().state("primary").join();
+      long begun = state.historyStart();
+      assertThat(state.historyBegan()).as("a replacement").isEqualTo(begun);
       run.bank.insist(1, "5");
 
       long version =
@@ -216,13 +254,11 @@ class UpkeepTest extends OnASharedServer {
       CopyState before = run.bank.store().state("primary").join();
       run.bank.insist(1, "5");
       server.column("SELECT pg_drop_replication_slot(?)", run.name);
-      assertThatThrownBy(() -> run.bank.changes("primary", before.historyStart()))
-          .hasMessageContaining("the replication slot starts at");
+      assertThat(run.changes(before.historyStart())).extracting(Change::after).containsExactly("5");
+      soon().until(() -> server.column(SLOTS, run.name).contains("f"));
 
       CopyState after = run.bank.store().state("primary").join();
-      assertThat(after.historyBegan())
-          .isEqualTo(before.historyStart())
-          .isLessThan(after.historyStart());
+      assertThat(after.historyBegan()).isEqualTo(before.historyStart());
     }
   }
 
@@ -314,12 +350,15 @@ class UpkeepTest extends OnASharedServer {
   }
 
   @Test
-  void aPreparedTransactionThatKeepsASlotFromBeingMadeIsNamed() throws SQLException {
+  void aPreparedTransactionThatKeepsANeededSlotFromBeingMadeIsNamed() throws SQLException {
     try (Run run = new Run("prepared")) {
       long start = run.bank.newest("primary");
       server.execute("BEGIN; SELECT pg_current_xact_id(); PREPARE TRANSACTION 'xa-1'");
       try {
         server.column("SELECT pg_drop_replication_slot(?)", run.name);
+        assertThat(run.changes(start)).isEmpty();
+        server.execute("ALTER TABLE prepared.account ALTER balance TYPE money");
+        server.execute("INSERT INTO prepared.account VALUES (1, 1)");
         soon()
             .untilAsserted(
                 () ->
@@ -549,6 +588,10 @@ class UpkeepTest extends OnASharedServer {
       name = SharedServer.runName(settings);
       bank = new Bank(ADAPTER.open(settings));
       ADAPTER.claim(settings, NEEDS);
+    }
+
+    List<Change> changes(long after) {
+      return soon().until(() -> bank.changes("primary", after), Objects::nonNull);
     }
 
     @Override

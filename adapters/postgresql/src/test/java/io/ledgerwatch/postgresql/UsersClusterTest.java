@@ -15,7 +15,6 @@ import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Snapshots;
 import io.ledgerwatch.api.Store;
-import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.Style;
 import io.ledgerwatch.api.Transactions;
@@ -111,9 +110,7 @@ class UsersClusterTest {
       assertThat(row).containsPattern("\\|  ?7 \\| +95");
       String xid = row.lines().toList().get(2).split("\\|", -1)[0].strip();
       String label = ADAPTER.label(settings, changes.get(1).version());
-      String bin = Sql.text(admin, "SELECT setting FROM pg_config WHERE name = 'BINDIR'").get();
-      String wal = cluster.data(0).resolve("pg_wal").toString();
-      assertThat(output(List.of(bin + "/pg_waldump", "-p", wal, "-t", "2", "-n1", "-s", label)))
+      assertThat(cluster.walDump(admin, "-n1", "-s", label))
           .containsPattern("tx: +" + xid + ", lsn: " + label + ", .* desc: COMMIT");
     }
     ADAPTER.remove(settings);
@@ -243,17 +240,15 @@ class UsersClusterTest {
   }
 
   @Test
-  void aSlotThatIsGoneLeavesAGapAndIsMadeAgain() throws SQLException {
+  void aSlotThatIsGoneLeavesNoGapAndIsMadeAgain() throws SQLException {
     StoreSettings settings = settings("gap");
     ADAPTER.claim(settings, NEEDS);
     try (Bank bank = new Bank(ADAPTER.open(settings))) {
       long start = bank.newest("primary");
       bank.insist(1, "1");
       Sql.text(admin, "SELECT pg_drop_replication_slot(?)", layout(settings).runName());
-      assertThatThrownBy(() -> bank.changes("primary", start))
-          .cause()
-          .extracting(cause -> ((StoreException) cause).kind())
-          .isEqualTo(StoreException.Kind.COLLECTED);
+      assertThat(bank.changes("primary", start)).extracting(Change::after).containsExactly("1");
+      soon().until(() -> leftOf(settings).contains("slot"));
       long again = bank.newest("primary");
       bank.insist(1, "2");
       assertThat(bank.changes("primary", again)).extracting(Change::after).containsExactly("2");
@@ -274,9 +269,10 @@ class UsersClusterTest {
 
       CopyState moved = store.state("primary").join();
       assertThat(moved.history()).isEqualTo(made.history());
-      assertThat(moved.historyBegan())
-          .isEqualTo(made.historyStart())
-          .isLessThan(moved.historyStart());
+      assertThat(moved.historyBegan()).isEqualTo(made.historyStart());
+      assertThat(bank.changes("primary", made.historyStart()))
+          .extracting(Change::after)
+          .containsExactly("1");
     }
     ADAPTER.release(settings);
   }

@@ -115,7 +115,7 @@ class ContinuityIT {
   }
 
   @Test
-  void oneKilledBackendChangesPostgresTailAndANewSlotExcusesNoLostHistory() throws Exception {
+  void oneKilledBackendChangesPostgresTailAndADroppedSlotLosesNoHistory() throws Exception {
     Program.assumeInstalled("psql", "pg_config");
     try (Run run = Run.openEnded(dir, "postgresql.toml")) {
       run.awaitLoad();
@@ -150,10 +150,9 @@ class ContinuityIT {
       List<String> gone = List.of(states.get(1).history(), "");
       try (RunConnection connection = connect();
           Store store = connection.openStore()) {
-        eventually(() -> store.state("primary").join().historyStart() > 0);
-        assertThat(store.state("primary").join().history()).isNotIn(gone);
+        eventually(() -> !gone.contains(store.state("primary").join().history()));
       }
-      run.finish().expectLostHistory();
+      run.finish().expectPass();
     }
   }
 

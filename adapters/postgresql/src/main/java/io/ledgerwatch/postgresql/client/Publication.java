@@ -4,23 +4,21 @@ import io.ledgerwatch.sql.Sql;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 
 /**
  * The run's publication. The first line of its comment is a seal, which names the transactions that
  * wrote its rows in the catalog. Any later change breaks it, also one that is undone. The second
- * line is a note on the slot of the same name, and the third its {@link Origin}.
+ * line is a note on the slot of the same name, the third its {@link Origin}, and the fourth lists
+ * the files that its tables have had.
  */
 public record Publication(String name) {
   private static final String SEAL =
       "concat_ws(' ', 'Made by Ledgerwatch:', p.oid, p.xmin, (SELECT string_agg("
           + "prrelid || '/' || r.xmin, ' ' ORDER BY prrelid) FROM pg_publication_rel r"
           + " WHERE prpubid = p.oid))";
-
-  private static final String FILES =
-      "(SELECT string_agg(' #' || relfilenode, '') FROM pg_publication_rel"
-          + " JOIN pg_class c ON c.oid = prrelid WHERE prpubid = p.oid)";
 
   /** Where a subscription last finished copying one of its tables; null if none has. */
   private static final String COPIED =
@@ -105,19 +103,17 @@ public record Publication(String name) {
   public void publish(Connection connection, SchemaNames layout) throws SQLException {
     if (exists(connection)) {
       Sql.execute(connection, "ALTER PUBLICATION " + name + " SET TABLE " + layout.tablesAlone());
-      comment(connection, seal(connection, SEAL), note(connection));
+      setLine(connection, 1, seal(connection, SEAL));
     } else {
-      create(connection, layout, "", 0, "");
+      create(connection, layout, "", new Origin(cluster(connection), 0, 0, ""));
     }
   }
 
-  /** Makes it, with the note on its slot and the start and cause of its {@link Origin}. */
-  public void create(
-      Connection connection, SchemaNames layout, String note, long start, String cause)
+  /** Makes it, with the note on its slot and its {@link Origin}. */
+  public void create(Connection connection, SchemaNames layout, String note, Origin origin)
       throws SQLException {
     Sql.execute(connection, "CREATE PUBLICATION " + name + " FOR TABLE " + layout.tablesAlone());
-    Origin origin = new Origin(cluster(connection), start, cause);
-    comment(connection, seal(connection, SEAL + " || " + FILES), note, origin.line());
+    comment(connection, seal(connection, SEAL), note, origin.line(), "");
   }
 
   /** The system identifier of the server's cluster. */
@@ -132,7 +128,7 @@ public record Publication(String name) {
   public Origin origin(Connection connection) throws SQLException {
     return Sql.list(connection, row -> origin(row, 1), "SELECT " + ORIGIN + ITSELF, name).stream()
         .findFirst()
-        .orElse(Origin.parse(""));
+        .orElse(Origin.UNKNOWN);
   }
 
   private static Origin origin(ResultSet row, int column) throws SQLException {
@@ -142,11 +138,6 @@ public record Publication(String name) {
   private String seal(Connection connection, String expression) throws SQLException {
     return Sql.text(connection, "SELECT concat(" + expression + ", " + COPIED + ")" + ITSELF, name)
         .orElseThrow();
-  }
-
-  /** Whether one of its tables had this file when it was made. No table returns to an old file. */
-  public boolean beganWith(Connection connection, long file) throws SQLException {
-    return (line(connection, 1, "").orElse("") + " ").contains(" #" + file + " ");
   }
 
   public void drop(Connection connection) throws SQLException {
@@ -169,7 +160,7 @@ public record Publication(String name) {
             : "the run's publication "
                 + name
                 + " and its slot are gone, as after a cut-over to another cluster";
-    return new State(Origin.parse(""), breach, false);
+    return new State(Origin.UNKNOWN, breach, false);
   }
 
   /** No dump has a slot. */
@@ -202,11 +193,28 @@ public record Publication(String name) {
     return line(connection, 2, "").orElse("");
   }
 
-  /** Does nothing unless it is there, and is this role's. */
   public void note(Connection connection, String note) throws SQLException {
-    Optional<String> seal = line(connection, 1, " AND pg_has_role(pubowner, 'USAGE')");
-    if (seal.isPresent()) {
-      comment(connection, seal.get(), note);
+    setLine(connection, 2, note);
+  }
+
+  /** The empty text if there are none. */
+  public String listings(Connection connection) throws SQLException {
+    return line(connection, 4, "").orElse("");
+  }
+
+  public void listings(Connection connection, String listings) throws SQLException {
+    setLine(connection, 4, listings);
+  }
+
+  /** Does nothing unless it is there, and is this role's. */
+  private void setLine(Connection connection, int number, String text) throws SQLException {
+    Optional<String> old =
+        Sql.text(
+            connection, "SELECT " + COMMENT + ITSELF + " AND pg_has_role(pubowner, 'USAGE')", name);
+    if (old.isPresent()) {
+      String[] lines = Arrays.copyOf((old.get() + "\n\n\n").split("\n", -1), 4);
+      lines[number - 1] = text;
+      comment(connection, lines);
     }
   }
 
@@ -219,13 +227,8 @@ public record Publication(String name) {
         name);
   }
 
-  private void comment(Connection connection, String seal, String note) throws SQLException {
-    comment(connection, seal, note, line(connection, 3, "").orElse(""));
-  }
-
-  private void comment(Connection connection, String seal, String note, String origin)
-      throws SQLException {
-    String text = String.join("\n", seal, note, origin);
+  private void comment(Connection connection, String... lines) throws SQLException {
+    String text = String.join("\n", lines);
     Sql.execute(connection, "COMMENT ON PUBLICATION " + name + " IS " + SchemaNames.literal(text));
   }
 }

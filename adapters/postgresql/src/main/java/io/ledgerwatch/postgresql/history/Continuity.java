@@ -5,7 +5,6 @@ import io.ledgerwatch.postgresql.client.Origin;
 import io.ledgerwatch.postgresql.client.Position;
 import io.ledgerwatch.postgresql.client.PostgresServer;
 import io.ledgerwatch.postgresql.client.Publication;
-import io.ledgerwatch.postgresql.client.Subscription;
 import io.ledgerwatch.sql.Sql;
 import java.util.Optional;
 
@@ -32,39 +31,27 @@ public final class Continuity {
         });
   }
 
-  /** The same, with the history that the primary's slot gives. */
+  /** The same, with the history that the primary gives. */
   public static CopyState withHistory(CopyState own, PostgresServer primary) {
     Slot slot = Slot.of(primary.layout());
     return primary.call(
         PostgresServer.QUICK,
         connection -> {
           long timeline = Position.on(connection).timeline();
-          // Asked first: a slot is named before it is made, so its start never gets an older name.
-          long start = slot.start(connection).orElse(0L);
           String note = slot.note(connection);
-          Optional<Long> promotion = slot.promotion(connection);
-          String kind = start == 0 ? " after " : promotion.isPresent() ? " before " : " ";
-          String history = timeline + kind + Slot.identity(note);
-          long served = promotion.orElse(start);
           Origin origin = Publication.of(primary.layout()).origin(connection);
-          long from = Math.max(origin.start(), origin.era() + served - 1);
-          if (origin.cause().equals(Subscription.RELOADED)) {
-            return new CopyState(
-                    own.life(),
-                    own.tail(),
-                    history + " from " + origin.start(),
-                    from,
-                    own.mayGoBack())
-                .begunAt(origin.start());
-          }
-          // A promoted server goes on with the old primary's WAL, so whatever it lacks is lost. So
-          // is what came before a renewal: nobody saw what was done to the tables meanwhile.
-          long began =
-              Slot.wasPromoted(note, timeline) || origin.start() > 0
-                  ? 0
-                  : Slot.began(note, timeline).map(lsn -> lsn - 1).orElse(CopyState.NOT_RECORDED);
-          return new CopyState(own.life(), own.tail(), history, from, own.mayGoBack())
+          String history = timeline + " " + Slot.identity(note) + " from " + origin.start();
+          Optional<Long> from = start(origin, note);
+          // A promoted server goes on with the old primary's WAL, and so does a new slot. So
+          // whatever is gone above the start was lost.
+          long began = origin.followsALoss() ? 0 : from.orElse(CopyState.NOT_RECORDED);
+          return new CopyState(own.life(), own.tail(), history, from.orElse(0L), own.mayGoBack())
               .begunAt(began);
         });
+  }
+
+  /** The version above which the WAL is the run's history; empty until it has had a slot. */
+  static Optional<Long> start(Origin origin, String note) {
+    return origin.start() > 0 ? Optional.of(origin.start()) : Slot.began(note).map(lsn -> lsn - 1);
   }
 }

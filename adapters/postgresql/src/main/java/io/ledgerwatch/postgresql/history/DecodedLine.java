@@ -30,7 +30,7 @@ record DecodedLine(@Nullable Row before, @Nullable Row after) {
     for (boolean more = true; more; ) {
       more = word.find();
       if (!more || word.group(1) != null) {
-        Row row = id == null ? null : new Row(key(table, id), value);
+        Row row = id == null ? null : new Row(RowChange.key(table, id), value);
         before = old ? row : before;
         after = old ? null : row;
         old = more && word.group(1).equals("old-key:");
@@ -42,14 +42,6 @@ record DecodedLine(@Nullable Row before, @Nullable Row after) {
       }
     }
     return new DecodedLine(before, after);
-  }
-
-  private static long key(SqlTable table, String id) {
-    try {
-      return table.key(Long.parseLong(SqlTable.plain(id)));
-    } catch (NumberFormatException e) {
-      return table.key(-1 - Integer.toUnsignedLong(id.hashCode()));
-    }
   }
 
   private static @Nullable String text(String literal) {

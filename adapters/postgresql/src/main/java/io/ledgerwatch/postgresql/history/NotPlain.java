@@ -8,6 +8,15 @@ sealed class NotPlain extends Exception {
     super(what);
   }
 
+  /** A reader that lists the tables again may understand it. */
+  static final class Outdated extends NotPlain {
+    private static final long serialVersionUID = 1;
+
+    Outdated(String what) {
+      super(what);
+    }
+  }
+
   /** A reader that starts earlier may understand it. */
   static final class LateStart extends NotPlain {
     private static final long serialVersionUID = 1;

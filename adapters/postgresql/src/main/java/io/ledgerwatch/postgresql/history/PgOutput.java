@@ -22,40 +22,15 @@ final class PgOutput {
   private static final byte[] NULL = SqlTable.value(null);
 
   private final Map<Integer, Relation> relations = new HashMap<>();
-  private final Row old = new Row();
-  private final Row now = new Row();
+  private final List<RowChange> writes = new ArrayList<>();
   private long commit;
   private byte[] bytes = NULL;
 
   private record Relation(SqlTable table, int idColumn, int valueColumn) {}
 
-  /** A row's key, and where its value lies. */
-  private static final class Row {
-    long key;
-    byte[] bytes = NULL;
-    int offset;
-    int length;
-
-    /** Where the tuple starts in its message. */
-    int start;
-
-    void point(byte[] source, int from, int count) {
-      bytes = source;
-      offset = from;
-      length = count;
-    }
-  }
-
-  /** The cause of a failure at a commit that no reader will ever get past. */
-  static final class Undecodable extends Exception {
-    private static final long serialVersionUID = 1;
-
-    final long lsn;
-
-    private Undecodable(long lsn) {
-      this.lsn = lsn;
-    }
-  }
+  /** {@code start} is where the tuple starts in its message. */
+  @SuppressWarnings("ArrayRecordComponent") // Rows are never compared.
+  private record Row(long key, byte[] value, int start) {}
 
   boolean inTransaction() {
     return commit != 0;
@@ -67,9 +42,13 @@ final class PgOutput {
     byte type = message.get();
     switch (type) {
       case 'B' -> commit = message.getLong();
-      case 'C' -> commit = 0;
+      case 'C' -> {
+        RowChange.commit(commit, writes, into);
+        writes.clear();
+        commit = 0;
+      }
       case 'R' -> relation(message);
-      case 'I', 'U', 'D' -> change(type, message, into);
+      case 'I', 'U', 'D' -> change(type, message);
       default -> {} // Origins, types and truncations.
     }
   }
@@ -94,45 +73,32 @@ final class PgOutput {
     relations.put(id, new Relation(table, columns.indexOf("id"), columns.indexOf(table.column())));
   }
 
-  private void change(byte type, ByteBuffer message, Changes into) {
+  private void change(byte type, ByteBuffer message) {
     Relation relation = relations.get(message.getInt());
     if (relation == null) {
       throw unusable("a change came before its table was described");
     }
-    if (type != 'I') {
-      if (message.get() != 'O') {
-        throw unusable("the table " + relation.table.label() + " lost its REPLICA IDENTITY FULL");
-      }
-      row(relation, message, old);
+    if (type != 'I' && message.get(message.position()) != 'O') {
+      throw Undecodable.noOldRow(commit, relation.table);
     }
-    if (type != 'D') {
-      message.get(); // Says that the new row follows.
-      row(relation, message, now);
-    }
-    if (type == 'U' && old.key == now.key) {
-      if (!changesOnlyOtherColumns()) {
-        add(into, true, true);
-      }
-      return;
-    }
-    if (type != 'I') {
-      add(into, true, false);
-    }
-    if (type != 'D') {
-      add(into, false, true);
+    Row first = row(relation, message, NULL);
+    switch (type) {
+      case 'I' -> writes.add(new RowChange(first.key, null, first.value));
+      case 'D' -> writes.add(new RowChange(first.key, first.value, null));
+      default -> update(first, row(relation, message, first.value));
     }
   }
 
-  private boolean changesOnlyOtherColumns() {
-    if (!Arrays.equals(
-        old.bytes,
-        old.offset,
-        old.offset + old.length,
-        now.bytes,
-        now.offset,
-        now.offset + now.length)) {
-      return false;
+  private void update(Row old, Row now) {
+    if (old.key != now.key) {
+      writes.add(new RowChange(old.key, old.value, null));
+      writes.add(new RowChange(now.key, null, now.value));
+    } else if (!Arrays.equals(old.value, now.value) || !differ(old, now)) {
+      writes.add(new RowChange(old.key, old.value, now.value));
     }
+  }
+
+  private boolean differ(Row old, Row now) {
     ByteBuffer was = ByteBuffer.wrap(bytes).position(old.start);
     ByteBuffer is = ByteBuffer.wrap(bytes).position(now.start);
     for (int left = Math.min(was.getShort(), is.getShort()); left > 0; left--) {
@@ -152,50 +118,27 @@ final class PgOutput {
     return tuple.position(at + length).slice(at, length);
   }
 
-  private void add(Changes into, boolean before, boolean after) {
-    into.versions().add(commit);
-    into.keys().add(before ? old.key : now.key);
-    if (before) {
-      into.before().add(old.bytes, old.offset, old.length);
-    } else {
-      into.before().addAbsent();
-    }
-    if (after) {
-      into.after().add(now.bytes, now.offset, now.length);
-    } else {
-      into.after().addAbsent();
-    }
-  }
-
-  private void row(Relation relation, ByteBuffer message, Row into) {
-    into.start = message.position();
+  /** A long value that an update leaves {@code unchanged} is not sent again. */
+  private Row row(Relation relation, ByteBuffer message, byte[] unchanged) {
+    message.get(); // Says whether it is old or new.
+    int start = message.position();
+    String id = "NULL";
+    byte[] value = NULL;
     int columns = message.getShort();
     for (int column = 0; column < columns; column++) {
       byte kind = message.get();
       int length = kind == 't' ? message.getInt() : 0;
       int at = message.position();
-      if (column == relation.idColumn) {
-        String id = new String(bytes, at, length, UTF_8);
-        into.key =
-            relation.table.key(Long.parseLong(id.indexOf('.') < 0 ? id : SqlTable.plain(id)));
-      } else if (column == relation.valueColumn) {
-        switch (kind) {
-          case 't' -> value(relation.table, at, length, into);
-          case 'u' -> into.point(old.bytes, old.offset, old.length); // A long value, unchanged.
-          default -> into.point(NULL, 0, NULL.length);
-        }
+      if (column == relation.idColumn && kind == 't') {
+        id = new String(bytes, at, length, UTF_8);
+      } else if (column == relation.valueColumn && kind == 't') {
+        value = RowChange.value(relation.table, Arrays.copyOfRange(bytes, at, at + length));
+      } else if (column == relation.valueColumn && kind == 'u') {
+        value = unchanged;
       }
       message.position(at + length);
     }
-  }
-
-  private void value(SqlTable table, int at, int length, Row into) {
-    if (table.isAsRead(bytes, at, length)) {
-      into.point(bytes, at, length);
-    } else {
-      byte[] value = table.read(new String(bytes, at, length, UTF_8));
-      into.point(value, 0, value.length);
-    }
+    return new Row(RowChange.key(relation.table, id), value, start);
   }
 
   private String text(ByteBuffer message) {
@@ -208,6 +151,6 @@ final class PgOutput {
   }
 
   private StoreException unusable(String why) {
-    return new StoreException(StoreException.Kind.UNAVAILABLE, why, new Undecodable(commit));
+    return Undecodable.at(commit, why);
   }
 }

@@ -41,7 +41,7 @@ final class RawFeed implements Feed {
   }
 
   /**
-   * Empty if the tables or the server are not plain.
+   * Empty if the server is not plain, or the tables have got other files since.
    *
    * @param gaveUp told the LSN of what ended it, if that is for the server to decode
    */
@@ -56,15 +56,20 @@ final class RawFeed implements Feed {
                   START,
                   server.layout().runName());
           // Asked second, so that any later change to the tables is in the WAL that is read.
-          Optional<RawTables> tables =
-              RawTables.on(connection, server.layout()).flatMap(RawTables::onlyBare);
+          List<Listing> listings = Listing.update(connection, server.layout());
+          Listing last = listings.get(listings.size() - 1);
           Optional<RawWal.Format> format = RawWal.Format.on(connection);
-          if (tables.isEmpty() || format.isEmpty() || starts.isEmpty()) {
+          if (last.seenAt > after + 1) {
+            gaveUp.accept(last.seenAt);
+            return Optional.empty();
+          }
+          if (!last.logged || format.isEmpty() || starts.isEmpty()) {
             return Optional.empty();
           }
           WalStream.requireKept(starts.get(0).confirmed(), after);
+          RawTables tables = new RawTables(listings, after);
           RawCommits commits =
-              new RawCommits(tables.get(), after, format.get().release(), Horizon.ofASlot());
+              new RawCommits(tables, after, format.get().release(), Horizon.ofASlot());
           RawWal wal = new RawWal(server, format.get(), starts.get(0).restart());
           return Optional.of(new RawFeed(server, after, wal, commits, gaveUp));
         });

@@ -1,101 +1,220 @@
 package io.ledgerwatch.postgresql.history;
 
-import io.ledgerwatch.postgresql.client.FoundTable;
-import io.ledgerwatch.postgresql.client.Publication;
-import io.ledgerwatch.postgresql.client.SchemaNames;
-import io.ledgerwatch.sql.Sql;
-import io.ledgerwatch.sql.SqlTable;
-import java.sql.Connection;
-import java.sql.SQLException;
+import io.ledgerwatch.postgresql.history.RawTransaction.Act;
+import io.ledgerwatch.postgresql.history.RawTransaction.Creates;
+import io.ledgerwatch.postgresql.history.RawTransaction.Is;
+import io.ledgerwatch.postgresql.history.RawTransaction.Locks;
+import io.ledgerwatch.postgresql.history.RawTransaction.Removes;
+import io.ledgerwatch.postgresql.history.RawTransaction.Truncates;
+import io.ledgerwatch.postgresql.history.RawTransaction.Written;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
 
 /**
- * The run's tables, by the numbers that the WAL has for them.
+ * Follows which files are the run's tables, through one reading of the WAL. It starts from the last
+ * {@link Listing} before the first commit that it must give. A file of a later listing takes over
+ * at the commit that rewrote the table into it, or gave it the table's name.
  *
- * @param furtherColumns whether a row may have columns after the two that Ledgerwatch makes
+ * <p>Only that commit shows that no unlisted file came between. So while it {@link #awaitsFiles},
+ * what it gives is not to be trusted.
  */
-record RawTables(List<Table> tables, boolean furtherColumns) {
-  /** A table that begins with the columns that Ledgerwatch makes. */
-  private static final String PLAIN =
-      """
-      SELECT c.relnatts, coalesce(nullif(c.reltablespace, 0), d.dattablespace), d.oid, c.relfilenode,
-        c.xmin::text::bigint, age(c.xmin) >= (SELECT age(xmin) FROM pg_publication WHERE pubname = ?)
-      FROM pg_class c, pg_database d
-      WHERE c.oid = to_regclass(?) AND d.datname = current_database()
-        AND c.relkind = 'r' AND c.relpersistence = 'p' AND c.relreplident = 'f'
-        AND c.relam = (SELECT oid FROM pg_am WHERE amname = 'heap')
-        AND ? = (SELECT string_agg(attname || ' ' || atttypid::regtype, ', ' ORDER BY attnum)
-          FROM pg_attribute WHERE attrelid = c.oid AND attnum IN (1, 2))""";
+final class RawTables {
+  /** A file that has yet to take over, and the first listing that has it. */
+  private record Coming(TableFile file, Listing listing) {}
 
-  /**
-   * @param since the transaction that made it, or last altered it
-   * @param unaltered whether it has had this file since before the run
-   */
-  record Table(
-      SqlTable kind,
-      int columns,
-      int tablespace,
-      int database,
-      int file,
-      int since,
-      boolean unaltered) {}
+  private final long after;
+  private final boolean logged;
+  private final int database;
+  private final List<TableFile> files;
+  private final List<TableFile> newest;
+  private final Deque<Listing> later = new ArrayDeque<>();
+  private final List<Coming> coming = new ArrayList<>();
+  private final Set<TableFile> current = new HashSet<>();
+  private final SeenRows seen = new SeenRows();
 
-  /** Empty unless all are plain. */
-  static Optional<RawTables> on(Connection connection, SchemaNames layout) throws SQLException {
-    Publication publication = Publication.of(layout);
-    List<Table> tables = new ArrayList<>();
-    for (SqlTable kind : SqlTable.values()) {
-      tables.addAll(
-          Sql.list(
-              connection,
-              row ->
-                  new Table(
-                      kind,
-                      row.getInt(1),
-                      (int) row.getLong(2),
-                      (int) row.getLong(3),
-                      (int) row.getLong(4),
-                      (int) row.getLong(5),
-                      row.getBoolean(6) || publication.beganWith(connection, row.getLong(4))),
-              PLAIN,
-              layout.runName(),
-              layout.name(kind),
-              FoundTable.columns(kind)));
+  /** Whether {@code current} has all the tables, and not only those that have taken over. */
+  private boolean known;
+
+  /** Gives the commits above {@code after}. */
+  RawTables(List<Listing> listings, long after) {
+    this.after = after;
+    int past = (int) listings.stream().takeWhile(listing -> listing.seenAt <= after + 1).count();
+    List<Listing> needed = listings.subList(Math.max(0, past - 1), listings.size());
+    files = needed.stream().flatMap(listing -> listing.files.stream()).distinct().toList();
+    logged = needed.stream().allMatch(listing -> listing.logged);
+    database = logged ? files.get(0).database : 0;
+    newest = needed.get(needed.size() - 1).files;
+    known = past > 0;
+    List<TableFile> last = known ? needed.get(0).files : List.of();
+    become(last);
+    for (Listing listing : listings.subList(past, listings.size())) {
+      later.add(listing);
+      for (TableFile file : listing.files) {
+        if (!last.contains(file)) {
+          coming.add(new Coming(file, listing));
+        }
+      }
+      last = listing.files;
     }
-    return Optional.of(new RawTables(tables, true))
-        .filter(all -> tables.size() == SqlTable.values().length);
-  }
-
-  /** For a reader that can leave further columns to the server, which knows them by name. */
-  Optional<RawTables> onlyBare() {
-    return Optional.of(new RawTables(tables, false))
-        .filter(any -> tables.stream().allMatch(table -> table.columns == 2));
-  }
-
-  /** Whether all have had their files since the run began. */
-  boolean areUnaltered() {
-    return tables.stream().allMatch(Table::unaltered);
   }
 
   int database() {
-    return tables.get(0).database;
+    return database;
   }
 
-  /** Whether all were as they are before a transaction began. Its id may have wrapped around. */
-  boolean areOlderThan(int xid) {
-    return tables.stream().allMatch(table -> xid - table.since > 0);
+  /** All that are one of the tables at some time. */
+  List<TableFile> files() {
+    return files;
   }
 
-  /** The table that has a file. */
-  @Nullable SqlTable of(int tablespace, int database, int file) {
-    for (Table table : tables) {
-      if (table.file == file && table.database == database && table.tablespace == tablespace) {
-        return table.kind;
+  boolean awaitsFiles() {
+    return !coming.isEmpty();
+  }
+
+  /** The copy of a large bank into a coming file would not fit in memory. */
+  boolean wants(TableFile file, RawTransaction transaction) {
+    boolean wanted = transaction.writes.size() < SeenRows.MOST || current.contains(file);
+    if (!wanted) {
+      transaction.unread.add(file);
+    }
+    return wanted;
+  }
+
+  /** Takes the place of each record. */
+  void reach(long lsn) throws NotPlain {
+    if (!logged) {
+      throw new NotPlain("no old rows of the run's tables, which need REPLICA IDENTITY FULL");
+    }
+    while (!later.isEmpty() && later.element().seenAt <= lsn) {
+      Listing listing = later.remove();
+      if (coming.stream().anyMatch(each -> each.listing.equals(listing))) {
+        throw new NotPlain.LateStart("a table that got its file earlier");
+      }
+      become(listing.files);
+    }
+    if (lsn > after && !known) {
+      throw new NotPlain.LateStart("tables that were made or altered since");
+    }
+  }
+
+  /** Takes a note of the oldest transaction that is running. Ids wrap around. */
+  void running(long lsn, int oldest) {
+    for (Coming each : List.copyOf(coming)) {
+      if (lsn <= after && oldest - each.file.since > 0) {
+        takeOver(each);
       }
     }
-    return null;
+  }
+
+  /** Takes each commit in the run's database, and gives its writes to the tables if they count. */
+  List<RowChange> commit(long lsn, RawTransaction transaction) throws NotPlain {
+    List<RowChange> changes = new ArrayList<>(transaction.writes.size());
+    for (Written write : transaction.writes) {
+      if (lsn > after && current.contains(write.file())) {
+        changes.add(change(lsn, write));
+      }
+    }
+    for (Act act : transaction.acts) {
+      if (act instanceof Removes gone
+          && newest.stream().anyMatch(file -> file.locator().equals(gone.file()))) {
+        throw new NotPlain.Outdated("a commit that takes its file from one of the run's tables");
+      }
+    }
+    if (awaitsFiles()) {
+      requireNoEarlyUse(transaction);
+      seen.take(transaction);
+      for (Coming each : List.copyOf(coming)) {
+        if (brings(transaction, each.file)) {
+          List<TableFile> old = takeOver(each);
+          if (lsn > after) {
+            changes.addAll(changesOfTakeOver(lsn, transaction, old, each.file));
+          }
+        }
+      }
+    }
+    return changes;
+  }
+
+  private static RowChange change(long lsn, Written write) throws NotPlain {
+    if (write.obstacle() != null) {
+      throw write.obstacle();
+    }
+    if (write.change() == null) {
+      throw Undecodable.noOldRow(lsn, write.file().kind);
+    }
+    return write.change();
+  }
+
+  private void become(List<TableFile> listed) {
+    current.clear();
+    // These very objects are asked for at each write, and are found the soonest.
+    files.stream().filter(listed::contains).forEach(current::add);
+  }
+
+  /** A transfer that writes a coming file in place of the table shows that it has taken over. */
+  private void requireNoEarlyUse(RawTransaction transaction) throws NotPlain {
+    List<TableFile> written = transaction.writes.stream().map(Written::file).distinct().toList();
+    var kinds = written.stream().filter(current::contains).map(file -> file.kind).toList();
+    for (Coming each : coming) {
+      if (written.contains(each.file)
+          && !kinds.isEmpty()
+          && !kinds.contains(each.file.kind)
+          && !brings(transaction, each.file)) {
+        throw new NotPlain.LateStart("a table that got its file earlier");
+      }
+    }
+  }
+
+  private boolean brings(RawTransaction transaction, TableFile file) {
+    List<Act> acts = transaction.acts;
+    return acts.contains(new Is(file.since))
+        || (acts.contains(new Creates(file.locator()))
+            && current.stream()
+                .anyMatch(old -> old.oid == file.oid && acts.contains(new Removes(old.locator()))));
+  }
+
+  /** Gives the files that it replaces: its table's own, or else those of tables that are gone. */
+  private List<TableFile> takeOver(Coming next) {
+    List<TableFile> old = current.stream().filter(file -> file.oid == next.file.oid).toList();
+    if (old.isEmpty()) {
+      old =
+          current.stream()
+              .filter(file -> file.kind == next.file.kind)
+              .filter(file -> next.listing.files.stream().noneMatch(kept -> kept.oid == file.oid))
+              .toList();
+    }
+    old.forEach(current::remove);
+    current.add(next.file);
+    coming.remove(next);
+    known |= coming.stream().noneMatch(each -> each.listing.equals(next.listing));
+    return old;
+  }
+
+  private List<RowChange> changesOfTakeOver(
+      long lsn, RawTransaction transaction, List<TableFile> old, TableFile next) throws NotPlain {
+    List<Act> acts = transaction.acts;
+    for (TableFile file : old) {
+      boolean rewrites = file.oid == next.oid && acts.contains(new Creates(next.locator()));
+      if (!acts.contains(rewrites ? new Removes(file.locator()) : new Locks(file.oid))) {
+        throw new NotPlain("a table that was replaced twice before anyone listed its files");
+      }
+    }
+    if (!acts.contains(new Truncates(next.oid))) {
+      return seen.differences(old, next);
+    }
+    if (transaction.unread.contains(next)) {
+      throw new NotPlain("a large table that is emptied and filled again in one commit");
+    }
+    List<RowChange> changes = new ArrayList<>();
+    for (Written write : transaction.writes) {
+      if (write.file().equals(next)) {
+        changes.add(change(lsn, write));
+      }
+    }
+    return changes;
   }
 }

@@ -17,7 +17,7 @@ final class RawWal implements AutoCloseable {
       SELECT pg_size_bytes(current_setting('wal_segment_size')),
         current_setting('server_version_num')::int / 10000
       WHERE current_setting('wal_block_size')::int = ?
-        AND current_setting('server_version_num')::int < 190000""";
+        AND current_setting('server_version_num')::int < 200000""";
 
   record Format(long segmentBytes, int release) {
     /** Empty if it is not known. */
@@ -32,12 +32,9 @@ final class RawWal implements AutoCloseable {
     }
   }
 
-  /** An earlier timeline, and where the next one took over. */
-  private record Timeline(long id, long end) {}
-
   private final PostgresServer server;
   private final WalRecords records;
-  private final Deque<Timeline> timelines = new ArrayDeque<>();
+  private final Deque<Lineage.Stretch> timelines = new ArrayDeque<>();
   private Sender sender;
 
   /** {@code from} is where a record or a segment starts. */
@@ -48,7 +45,7 @@ final class RawWal implements AutoCloseable {
         Sender.open(
             server,
             connection -> {
-              findTimelines(connection);
+              findTimelines(connection, format.segmentBytes());
               return command();
             });
   }
@@ -100,20 +97,19 @@ final class RawWal implements AutoCloseable {
     records.add(message, Sender.DATA_HEADER, Sender.DATA_HEADER + (int) count, sink);
   }
 
-  /** Each line of a history file has a timeline, the LSN at which it ended, and the reason. */
-  private void findTimelines(Connection connection) throws SQLException {
-    long now = Sql.list(connection, row -> row.getLong(2), "IDENTIFY_SYSTEM").get(0);
-    if (now > 1) {
-      Sql.list(connection, row -> row.getString(2), "TIMELINE_HISTORY " + now)
-          .get(0)
-          .lines()
-          .filter(line -> line.matches("\\d+\t.*"))
-          .map(line -> line.split("\t", -1))
-          .map(fields -> new Timeline(Long.parseLong(fields[0]), Lsn.parse(fields[1])))
-          .filter(timeline -> timeline.end() > position())
-          .forEach(timelines::add);
+  /**
+   * A segment is read from the last timeline that began in it. That file starts with what the
+   * earlier ones had there, and a server that was cloned since has no other.
+   */
+  private void findTimelines(Connection connection, long segmentBytes) throws SQLException {
+    long from = position();
+    for (Lineage.Stretch timeline : Lineage.on(connection).timelines()) {
+      long end = timeline.end() - timeline.end() % segmentBytes;
+      if (end > from) {
+        timelines.add(new Lineage.Stretch(timeline.id(), end));
+        from = end;
+      }
     }
-    timelines.add(new Timeline(now, Long.MAX_VALUE));
   }
 
   private String command() {

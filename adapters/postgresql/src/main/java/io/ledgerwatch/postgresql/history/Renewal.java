@@ -7,14 +7,16 @@ import io.ledgerwatch.postgresql.client.PostgresSchema;
 import io.ledgerwatch.postgresql.client.PostgresServer;
 import io.ledgerwatch.postgresql.client.Publication;
 import io.ledgerwatch.postgresql.client.SchemaNames;
+import io.ledgerwatch.postgresql.client.Subscription;
 import io.ledgerwatch.sql.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Optional;
 
 /**
- * Begins a new history where the last is gone for good, so that the audit can go on to what the
- * tables hold now. Any reader may do it, and the first one does.
+ * Makes the publication anew once it no longer gives every change to the tables. Any reader may do
+ * it, and the first one does. What it missed is read from the raw WAL. Where that lacks it too, a
+ * new history begins, so that the audit can go on to what the tables hold now.
  */
 final class Renewal {
   private final PostgresServer primary;
@@ -29,12 +31,16 @@ final class Renewal {
     slot = Slot.of(layout);
   }
 
-  /** Fails as "collected" unless the publication has given every change above a version. */
+  /** Fails as "collected" unless the history has every change above a version. */
   Origin requireWhole(long after) {
     Publication.State state =
         primary.call(PostgresServer.QUICK, on -> publication.state(on, layout));
-    if (!state.breach().isEmpty()) {
+    boolean broken = !state.breach().isEmpty();
+    if (broken && !primary.call(PostgresServer.USUAL, on -> goesOn(on, state))) {
       throw ended(after, state.breach(), Long.MIN_VALUE);
+    }
+    if (broken) {
+      var unusedObstacle = renew(after, state.breach(), Long.MIN_VALUE);
     }
     if (after < state.origin().start()) {
       throw new StoreException(StoreException.Kind.COLLECTED, state.origin().cause());
@@ -46,7 +52,7 @@ final class Renewal {
               + publication.name()
               + ", or loading its tables");
     }
-    return state.origin();
+    return broken ? state.origin().unpublished() : state.origin();
   }
 
   /**
@@ -56,35 +62,58 @@ final class Renewal {
     return ended(version, cause, version);
   }
 
+  /** Whether the raw WAL has what the publication has missed. */
+  private boolean goesOn(Connection on, Publication.State state) throws SQLException {
+    return !hasMoved(on, state.origin())
+        && !state.breach().equals(Subscription.RELOADED)
+        && isInUse(on)
+        && Listing.now(on, layout).logged;
+  }
+
+  private boolean hasMoved(Connection on, Origin last) throws SQLException {
+    return last.cluster().isEmpty()
+        ? !publication.hasItsSlot(on)
+        : !last.cluster().equals(Publication.cluster(on));
+  }
+
   private StoreException ended(long known, String cause, long unread) {
+    Optional<String> obstacle = renew(known, cause, unread);
+    return new StoreException(
+        StoreException.Kind.COLLECTED,
+        cause + obstacle.map(lack -> "; to begin a new history, a run " + lack).orElse(""));
+  }
+
+  /** Gives what the run lacks for that. */
+  private Optional<String> renew(long known, String cause, long unread) {
     try {
-      Optional<String> obstacle =
-          primary.call(
-              PostgresServer.USUAL,
-              on -> {
-                new PostgresSchema(layout).begin(on);
-                slot.lock(on);
-                Publication.State state = publication.state(on, layout);
-                boolean due = !state.breach().isEmpty() || state.origin().start() < unread;
-                Optional<String> lack = due ? obstacle(on) : Optional.empty();
-                if (due && lack.isEmpty()) {
-                  begin(on, state.origin(), known, cause);
-                }
-                Sql.execute(on, "COMMIT");
-                return lack;
-              });
-      return new StoreException(
-          StoreException.Kind.COLLECTED,
-          cause + obstacle.map(lack -> "; to begin a new history, a run " + lack).orElse(""));
+      return primary.call(
+          PostgresServer.USUAL,
+          on -> {
+            new PostgresSchema(layout).begin(on);
+            slot.lock(on);
+            Publication.State state = publication.state(on, layout);
+            boolean lost = state.origin().start() < unread;
+            boolean due = lost || !state.breach().isEmpty();
+            Optional<String> lack = due ? obstacle(on) : Optional.empty();
+            if (due && lack.isEmpty()) {
+              begin(on, state.origin(), known, !lost && goesOn(on, state) ? "" : cause);
+            }
+            Sql.execute(on, "COMMIT");
+            return lack;
+          });
     } catch (StoreException e) {
-      return new StoreException(StoreException.Kind.UNAVAILABLE, cause + "; " + e.getMessage(), e);
+      throw new StoreException(StoreException.Kind.UNAVAILABLE, cause + "; " + e.getMessage(), e);
     }
   }
 
   /** The publication goes when the run ends, and nobody would drop a later one. */
+  private boolean isInUse(Connection on) throws SQLException {
+    return publication.exists(on)
+        || new PostgresSchema(layout).mark(on).filter(PostgresSchema.Mark::inUse).isPresent();
+  }
+
   private Optional<String> obstacle(Connection on) throws SQLException {
-    if (!publication.exists(on)
-        && new PostgresSchema(layout).mark(on).filter(PostgresSchema.Mark::inUse).isEmpty()) {
+    if (!isInUse(on)) {
       return Optional.of("needs its publication, or its line in the comment on marker");
     }
     if (!Sql.text(on, "SHOW wal_level").equals(Optional.of("logical"))) {
@@ -100,17 +129,25 @@ final class Renewal {
    * Writers wait for a moment, so no transaction has changes on both sides of the start.
    *
    * @param known any version that the run has had
+   * @param cause what ended the history; empty if it goes on
    */
   private void begin(Connection on, Origin last, long known, String cause) throws SQLException {
-    boolean moved =
-        last.cluster().isEmpty()
-            ? !publication.hasItsSlot(on)
-            : !last.cluster().equals(Publication.cluster(on));
+    boolean moved = hasMoved(on, last);
     long era = last.cluster().isEmpty() ? Lsn.era(known) + (moved ? Lsn.ERA : 0) : last.era();
     String note = moved ? "" : publication.note(on);
     Sql.execute(on, "LOCK " + layout.tables() + " IN SHARE MODE");
-    long start = Lsn.parse(Sql.text(on, "SELECT pg_current_wal_insert_lsn()::text").orElseThrow());
+    Listing now = Listing.now(on, layout);
+    long start = now.seenAt;
+    String listings = cause.isEmpty() ? publication.listings(on) : now.toString();
     publication.drop(on);
-    publication.create(on, layout, note, era + start, cause);
+    String cluster = Publication.cluster(on);
+    publication.create(
+        on,
+        layout,
+        note,
+        cause.isEmpty()
+            ? new Origin(cluster, Math.max(era, last.start()), era + start, last.cause())
+            : new Origin(cluster, era + start, era + start, cause));
+    publication.listings(on, listings);
   }
 }

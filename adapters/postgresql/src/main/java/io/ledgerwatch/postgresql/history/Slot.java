@@ -2,7 +2,6 @@ package io.ledgerwatch.postgresql.history;
 
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.postgresql.client.Lsn;
-import io.ledgerwatch.postgresql.client.Position;
 import io.ledgerwatch.postgresql.client.PostgresServer;
 import io.ledgerwatch.postgresql.client.Publication;
 import io.ledgerwatch.postgresql.client.SchemaNames;
@@ -29,8 +28,7 @@ public record Slot(String name) {
   private static final Duration MAKING = Duration.ofMinutes(10);
 
   private static final String UNDEFINED_FILE = "58P01";
-  private static final String BEGAN = ", on timeline ";
-  private static final String PROMOTED = " after a promotion";
+  private static final String BEGAN = ", first from ";
 
   /** Temporary slots that are named after it: the readers' copies, and one that is being made. */
   private static final String TEMPORARY =
@@ -55,24 +53,6 @@ public record Slot(String name) {
               ELSE confirmed_flush_lsn <= pg_current_wal_insert_lsn() END""",
             name)
         .map(Lsn::parse);
-  }
-
-  /**
-   * Where the server was promoted, while the audit may need commits from before the slot's start:
-   * it has had no slot since, or its first one has not moved. 0 if it has restarted, and forgotten,
-   * or has been promoted again since it got that slot.
-   */
-  Optional<Long> promotion(Connection connection) throws SQLException {
-    Optional<Long> start = start(connection);
-    String note = note(connection);
-    long timeline = Position.on(connection).timeline();
-    Optional<Long> began = began(note, timeline);
-    if (!wasPromoted(note, timeline) || (began.isPresent() && !began.equals(start))) {
-      return Optional.empty();
-    }
-    return Sql.text(connection, "SELECT coalesce(pg_last_wal_replay_lsn(), '0/0')::text")
-        .map(Lsn::parse)
-        .map(at -> at < start.orElse(Long.MAX_VALUE) ? at : 0);
   }
 
   /** Where reading must begin, to see all of the transactions that it has; 0 if it is missing. */
@@ -115,10 +95,7 @@ public record Slot(String name) {
     return true;
   }
 
-  /**
-   * Fails if it is missing, and cannot be made before someone ends a prepared transaction. After a
-   * {@link #promotion} the history does not wait for it.
-   */
+  /** Fails if it is missing, and cannot be made before someone ends a prepared transaction. */
   void requireNotHeldUp(Connection connection) throws SQLException {
     Optional<String> prepared =
         Sql.text(
@@ -129,7 +106,7 @@ public record Slot(String name) {
               AND NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = ?)
             ORDER BY prepared""",
             name);
-    if (prepared.isPresent() && promotion(connection).isEmpty()) {
+    if (prepared.isPresent()) {
       throw new StoreException(
           StoreException.Kind.UNAVAILABLE,
           "no replication slot can be made until the prepared transaction %s is committed or rolled back"
@@ -154,8 +131,7 @@ public record Slot(String name) {
    * from the oldest temporary one, and so loses nothing that a reader still holds.
    */
   private boolean restore(Connection connection) throws SQLException {
-    if (start(connection).isPresent()
-        && began(note(connection), Position.on(connection).timeline()).isPresent()) {
+    if (start(connection).isPresent() && began(note(connection)).isPresent()) {
       return true;
     }
     Sql.execute(connection, "BEGIN");
@@ -179,15 +155,8 @@ public record Slot(String name) {
     }
     Optional<Long> start = start(connection);
     String note = note(connection);
-    long timeline = Position.on(connection).timeline();
-    if (start.isPresent() && began(note, timeline).isEmpty()) {
-      new Publication(name)
-          .note(
-              connection,
-              identity(note)
-                  + beganOn(timeline)
-                  + Lsn.text(start.get())
-                  + (note.contains(BEGAN) ? PROMOTED : ""));
+    if (start.isPresent() && began(note).isEmpty()) {
+      new Publication(name).note(connection, note + BEGAN + Lsn.text(start.get()));
     }
     return start.isPresent();
   }
@@ -221,24 +190,9 @@ public record Slot(String name) {
     return note.split(BEGAN, 2)[0];
   }
 
-  /**
-   * The {@link #start} of the first slot that the run had on a timeline. A later slot does not move
-   * it: what lies before that is lost.
-   */
-  static Optional<Long> began(String note, long timeline) {
-    return Stream.of(note.split(beganOn(timeline), 2))
-        .skip(1)
-        .findFirst()
-        .map(rest -> Lsn.parse(rest.replace(PROMOTED, "")));
-  }
-
-  /** Whether the run had its slot on another timeline before this one. */
-  static boolean wasPromoted(String note, long timeline) {
-    return began(note, timeline).isEmpty() ? note.contains(BEGAN) : note.endsWith(PROMOTED);
-  }
-
-  private static String beganOn(long timeline) {
-    return BEGAN + timeline + " from ";
+  /** The {@link #start} of the first slot that the run had in this cluster. */
+  static Optional<Long> began(String note) {
+    return Stream.of(note.split(BEGAN, 2)).skip(1).findFirst().map(Lsn::parse);
   }
 
   /** A file is missing, or the sender finds no record where the slot says that one begins. */

@@ -49,7 +49,7 @@ public final class SlotPins implements Pins, AutoCloseable {
 
   private record Pin(long version, long untilNanos) {}
 
-  /** {@code owned} is for a throwaway cluster, which tends the slots on its standbys itself. */
+  /** {@code owned} is for a throwaway cluster, where no slot can be left behind. */
   public SlotPins(Members members, long budgetBytes, boolean owned) {
     strays = owned ? Optional.empty() : Optional.of(new StraySlots(members));
     holds = new WalHolds(members);
@@ -61,10 +61,10 @@ public final class SlotPins implements Pins, AutoCloseable {
   public CompletableFuture<Double> pin(String name, long version, Duration lease) {
     // A move that fails is made up for by the next, and until then shows in the share.
     note(name, version, lease).ifPresent(lowest -> moves.run(() -> move(lowest)));
-    if (strays.isPresent() && sweepIsDue()) {
-      var unusedSweep = sweeps.run(strays.get()::sweep);
+    if (sweepIsDue()) {
+      strays.ifPresent(slots -> sweeps.run(slots::sweep));
       var unusedKeep = keeping.run(() -> keep(version));
-      var unusedHold = holding.run(holds::renew);
+      var unusedHold = holding.run(() -> holds.renew(lowest()));
     }
     return questions.call(
         () -> {
@@ -101,7 +101,7 @@ public final class SlotPins implements Pins, AutoCloseable {
    */
   private void keep(long version) {
     PostgresServer primary = members.primary();
-    Slot.of(primary.layout()).keep(primary, true);
+    Slot.of(primary.layout()).keep(primary, strays.isPresent());
     new Renewal(primary).requireWhole(version);
   }
 
@@ -125,7 +125,11 @@ public final class SlotPins implements Pins, AutoCloseable {
       return OptionalLong.empty();
     }
     movedAt = now;
-    return pins.values().stream().mapToLong(Pin::version).min();
+    return OptionalLong.of(lowest());
+  }
+
+  private synchronized long lowest() {
+    return pins.values().stream().mapToLong(Pin::version).min().orElse(0);
   }
 
   private void move(long version) {

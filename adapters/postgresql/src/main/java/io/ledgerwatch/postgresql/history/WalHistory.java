@@ -9,9 +9,12 @@ import io.ledgerwatch.api.kit.Pool;
 import io.ledgerwatch.api.kit.StreamedHistory;
 import io.ledgerwatch.postgresql.client.Members;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 
 /** The history that the members share: what the feeds list, with what rewrites have changed. */
 public final class WalHistory implements RowHistory, AutoCloseable {
@@ -44,7 +47,7 @@ public final class WalHistory implements RowHistory, AutoCloseable {
                 through - era,
                 era == 0 ? pages : page -> pages.accept(inEra(era, page)));
           } catch (StoreException e) {
-            if (e.getCause() instanceof PgOutput.Undecodable commit) {
+            if (e.getCause() instanceof Undecodable commit) {
               throw new Renewal(members.primary())
                   .undecodable(era + commit.lsn, String.valueOf(e.getMessage()));
             }
@@ -57,11 +60,23 @@ public final class WalHistory implements RowHistory, AutoCloseable {
       throws InterruptedException {
     long at = after;
     for (Map.Entry<Long, Changes> rewrite : rewrites.between(after, through).entrySet()) {
-      listed.changes(range, at, rewrite.getKey(), pages);
-      at = rewrite.getKey();
-      pass(at, rewrite.getValue(), range, pages);
+      long version = rewrite.getKey();
+      // A feed of the raw WAL may have listed some of them.
+      Set<Long> given = new HashSet<>();
+      listed.changes(range, at, version, page -> pages.accept(noting(version, page, given)));
+      pass(version, rewrite.getValue(), key -> range.contains(key) && !given.contains(key), pages);
+      at = version;
     }
     listed.changes(range, at, through, pages);
+  }
+
+  private static Changes noting(long version, Changes page, Set<Long> itsKeys) {
+    for (int i = 0; i < page.size(); i++) {
+      if (page.versions().get(i) == version) {
+        itsKeys.add(page.keys().get(i));
+      }
+    }
+    return page;
   }
 
   private static Changes inEra(long era, Changes page) {
@@ -80,11 +95,12 @@ public final class WalHistory implements RowHistory, AutoCloseable {
     reads.close();
   }
 
-  private static void pass(long version, Changes all, KeyRange range, Consumer<Changes> pages) {
+  private static void pass(
+      long version, Changes all, LongPredicate wanted, Consumer<Changes> pages) {
     for (int from = 0; from < all.size(); from += PAGE_CHANGES) {
       Changes page = new Changes(16);
       for (int i = from; i < Math.min(all.size(), from + PAGE_CHANGES); i++) {
-        if (range.contains(all.keys().get(i))) {
+        if (wanted.test(all.keys().get(i))) {
           page.add(version, all.keys().get(i), all.before().get(i), all.after().get(i));
         }
       }

@@ -3,7 +3,7 @@ package io.ledgerwatch.postgresql.history;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
-import java.util.Set;
+import java.util.Map;
 import java.util.zip.CRC32C;
 
 /**
@@ -33,8 +33,12 @@ final class WalRecords {
   private static final int XLOG_SWITCH = 0x40;
   private static final int MAX_RECORD_BYTES = 64 << 20;
 
-  /** Releases 15 to 18, on a little-endian machine. */
-  private static final Set<Integer> MAGIC = Set.of(0xD110, 0xD113, 0xD116, 0xD118);
+  /**
+   * The magic numbers of releases 15 to 19, on a little-endian machine. With each is the flag of a
+   * page that was written in place of the rest of a record, which a crash had cut short.
+   */
+  private static final Map<Integer, Integer> ABANDONS_RECORD =
+      Map.of(0xD110, 8, 0xD113, 8, 0xD116, 8, 0xD118, 8, 0xD122, 4);
 
   /** Takes a record, which is from 0 to the buffer's limit until the call returns. */
   interface Sink {
@@ -114,11 +118,13 @@ final class WalRecords {
 
   private void checkPage(long address, int header) throws NotPlain {
     boolean continues = (page.getShort(2) & CONTINUES_RECORD) != 0;
+    Integer abandons = ABANDONS_RECORD.get((int) page.getChar(0));
+    if (abandons != null && (page.getShort(2) & abandons) != 0) {
+      have = 0;
+    }
     boolean skips = continues && previous == 0 && have == 0;
-    if (!MAGIC.contains((int) page.getChar(0))
-        || page.getLong(8) != address
-        || continues != (have > 0 || skips)) {
-      throw new NotPlain("a page of another release, or one that a crash cut short");
+    if (abandons == null || page.getLong(8) != address || continues != (have > 0 || skips)) {
+      throw new NotPlain("a page that is damaged, or of another release");
     }
     if (skips) {
       next =

@@ -4,11 +4,16 @@ import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.kit.Feed;
 import io.ledgerwatch.api.kit.FeedSource;
 import io.ledgerwatch.api.kit.Pool;
+import io.ledgerwatch.postgresql.client.Lsn;
 import io.ledgerwatch.postgresql.client.Members;
 import io.ledgerwatch.postgresql.client.Origin;
 import io.ledgerwatch.postgresql.client.Position;
 import io.ledgerwatch.postgresql.client.PostgresServer;
 import io.ledgerwatch.postgresql.client.Publication;
+import io.ledgerwatch.postgresql.client.SchemaNames;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongFunction;
 
@@ -16,17 +21,19 @@ import java.util.function.LongFunction;
 public final class WalSource implements FeedSource, AutoCloseable {
   private final Members members;
   private final boolean guarded;
+  private final WalKeepers keepers;
   private final Pool making = new Pool("make-slot", 1, PostgresServer.QUICK);
 
   /** Where the raw WAL last had something that only the server can decode. */
   private final AtomicLong notPlainAt = new AtomicLong(-1);
 
-  private volatile Origin origin = new Origin("", 0, "");
+  private volatile Origin origin = Origin.UNKNOWN;
 
   /** {@code guarded} is for a server that outlives the run: see {@link SlotGuard}. */
   public WalSource(Members members, boolean guarded) {
     this.members = members;
     this.guarded = guarded;
+    keepers = new WalKeepers(members);
   }
 
   /**
@@ -45,30 +52,49 @@ public final class WalSource implements FeedSource, AutoCloseable {
     return position(members.primary()).newest();
   }
 
+  /** A feed also ends with the publication or the files that it reads by. */
   @Override
   public String branch() {
     PostgresServer primary = members.primary();
     Position at = position(primary);
-    return primary.endpoint() + " " + at.timeline() + " " + at.started() + " " + origin.start();
+    return primary.call(
+        PostgresServer.USUAL,
+        on -> {
+          List<Listing> listings = Listing.update(on, primary.layout());
+          Publication.State state = Publication.of(primary.layout()).state(on, primary.layout());
+          return List.of(
+                  primary.endpoint(),
+                  at.timeline(),
+                  at.started(),
+                  state.origin(),
+                  state.breach(),
+                  listings.get(listings.size() - 1).files)
+              .toString();
+        });
   }
 
   @Override
   public void requireKept(long after) {
-    PostgresServer primary = members.primary();
-    new Renewal(primary).requireWhole(origin.era() + after);
-    primary.run(PostgresServer.QUICK, Slot.of(primary.layout())::requireNotHeldUp);
+    new Renewal(members.primary()).requireWhole(origin.era() + after);
   }
 
   @Override
   public Feed feed(long after) {
     PostgresServer primary = members.primary();
     Slot slot = Slot.of(primary.layout());
-    if (primary.call(PostgresServer.USUAL, slot::promotion).isEmpty()
-        || primary.call(PostgresServer.USUAL, slot::start).orElse(Long.MAX_VALUE) <= after + 1) {
-      return fromSlot(primary, after);
+    if (start(primary).isEmpty()) {
+      slot.keep(primary, guarded);
+    } else {
+      var unused = making.run(() -> slot.keep(primary, guarded));
     }
-    var unused = making.run(() -> slot.keep(primary, guarded));
-    return new PromotionFeed(primary, after, from -> fromSlot(primary, from));
+    WalStream.requireKept(start(primary).orElse(Long.MAX_VALUE), after);
+    return decoded(primary, after)
+        .orElseGet(
+            () ->
+                new GapFeed(
+                    primary,
+                    new GapReader(primary, keepers, after),
+                    from -> decoded(primary, from)));
   }
 
   @Override
@@ -76,32 +102,58 @@ public final class WalSource implements FeedSource, AutoCloseable {
     making.close();
   }
 
+  /** The lowest LSN that is part of the run's history. */
+  private static Optional<Long> start(PostgresServer primary) {
+    Publication publication = Publication.of(primary.layout());
+    return primary
+        .call(
+            PostgresServer.USUAL,
+            on -> Continuity.start(publication.origin(on), publication.note(on)))
+        .map(version -> version % Lsn.ERA + 1);
+  }
+
+  /** Empty unless the slot and the publication have all the commits above an LSN. */
+  private Optional<Feed> decoded(PostgresServer primary, long after) {
+    SchemaNames layout = primary.layout();
+    Publication.State state =
+        primary.call(PostgresServer.USUAL, on -> Publication.of(layout).state(on, layout));
+    long start = primary.call(PostgresServer.USUAL, Slot.of(layout)::start).orElse(Long.MAX_VALUE);
+    if (!state.breach().isEmpty()
+        || state.origin().published() > state.origin().era() + after
+        || start > after + 1) {
+      return Optional.empty();
+    }
+    try {
+      return Optional.of(fromSlot(primary, after));
+    } catch (StoreException e) {
+      if (e.kind() == StoreException.Kind.COLLECTED) {
+        return Optional.empty(); // The slot has just moved on, or been replaced.
+      }
+      throw e;
+    }
+  }
+
   private Feed fromSlot(PostgresServer primary, long after) {
-    LongFunction<WalStream> streams =
-        from -> {
-          prepare(primary, from);
-          return new WalStream(primary, from);
-        };
+    LongFunction<WalStream> streams = from -> new WalStream(primary, from);
     if (!primary.options().readsRawWal(!guarded)) {
       return new WalFeed(primary, after, streams, Long.MAX_VALUE);
     }
-    long restart = prepare(primary, after);
-    long odd = notPlainAt.get();
-    // After a failover that place may lie far ahead, in WAL that has been given up.
-    if (restart <= odd && odd <= position(primary).newest() + 1) {
-      return new WalFeed(primary, after, streams, odd);
-    }
-    return RawFeed.open(primary, after, notPlainAt::set)
-        .orElseGet(() -> new WalFeed(primary, after, streams, Long.MAX_VALUE));
+    Optional<Feed> raw =
+        decodedUntil(primary).isPresent()
+            ? Optional.empty()
+            : RawFeed.open(primary, after, notPlainAt::set);
+    return raw.orElseGet(
+        () -> new WalFeed(primary, after, streams, decodedUntil(primary).orElse(Long.MAX_VALUE)));
   }
 
-  /** Gives the restart point of the run's slot. */
-  private long prepare(PostgresServer primary, long after) {
-    Slot slot = Slot.of(primary.layout());
-    slot.keep(primary, guarded);
-    long start = primary.call(PostgresServer.USUAL, slot::start).orElse(Long.MAX_VALUE);
-    WalStream.requireKept(start, after);
-    return primary.call(PostgresServer.QUICK, slot::restartPoint);
+  /** The place that the run's slot must pass before the raw WAL can be read again. */
+  private OptionalLong decodedUntil(PostgresServer primary) {
+    long restart = primary.call(PostgresServer.QUICK, Slot.of(primary.layout())::restartPoint);
+    long odd = notPlainAt.get();
+    // After a failover that place may lie far ahead, in WAL that has been given up.
+    return restart <= odd && odd <= position(primary).newest() + 1
+        ? OptionalLong.of(odd)
+        : OptionalLong.empty();
   }
 
   private static Position position(PostgresServer primary) {

@@ -37,6 +37,7 @@ class OwnColumnTest {
     PgOutput output = new PgOutput();
     output.read(relation.array(), 0, changes);
     output.read(update.array(), 0, changes);
+    output.read(new byte[] {'C'}, 0, changes);
     return changes.size();
   }
 

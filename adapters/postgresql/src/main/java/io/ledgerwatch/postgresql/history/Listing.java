@@ -1,0 +1,123 @@
+package io.ledgerwatch.postgresql.history;
+
+import io.ledgerwatch.postgresql.client.Publication;
+import io.ledgerwatch.postgresql.client.SchemaNames;
+import io.ledgerwatch.sql.Sql;
+import io.ledgerwatch.sql.SqlTable;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * The files that the run's tables had at one moment. The catalog knows only the present ones, and
+ * the raw WAL names nothing but files. So the latest listings are kept in the publication's
+ * comment, where every reader finds them, also on the next primary.
+ */
+public final class Listing {
+  private static final int KEPT = 16;
+
+  /** It takes no lock on the tables, which someone may be rewriting. */
+  private static final String NOW =
+      """
+      WITH RECURSIVE tree AS (
+        SELECT kind, id, value, c.oid, ARRAY[t.xmin] AS writers
+        FROM (VALUES (?, ?, ?, ?), (?, ?, ?, ?), (?, ?, ?, ?)) AS run (kind, name, id, value)
+          JOIN pg_class c ON c.oid = to_regclass(name) JOIN pg_type t ON t.oid = reltype
+        UNION ALL
+        SELECT kind, id, value, c.oid, writers || i.xmin
+        FROM tree JOIN pg_inherits i ON inhparent = tree.oid JOIN pg_class c ON c.oid = inhrelid
+        WHERE relispartition)
+      SELECT concat_ws(' ', pg_current_wal_insert_lsn() - '0/0',
+        (bool_and(relpersistence = 'p' AND relreplident = 'f' AND relkind = 'r'
+          AND relam = (SELECT oid FROM pg_am WHERE amname = 'heap')) IS TRUE)::text,
+        string_agg(concat_ws(',', kind, c.oid, coalesce(nullif(reltablespace, 0), dattablespace),
+          d.oid, relfilenode,
+          coalesce((SELECT relfilenode FROM pg_class WHERE oid = c.reltoastrelid AND varies), 0),
+          coalesce(columns, '1.1'),
+          (SELECT x FROM unnest(writers || altered || CASE WHEN relfilenode <> c.oid THEN c.xmin END) x
+            ORDER BY age(x) LIMIT 1)), ' ' ORDER BY c.oid))
+      FROM tree JOIN pg_class c ON c.oid = tree.oid AND relkind <> 'p'
+        JOIN pg_database d ON datname = current_database(),
+        LATERAL (
+          SELECT string_agg(concat_ws('.', attlen, 1 << (strpos('csid', attalign::text) - 1),
+              CASE WHEN role IS NULL THEN NULL
+                WHEN typoutput IN ('textout'::regproc, 'varcharout'::regproc)
+                  AND getdatabaseencoding() <> 'UTF8' THEN 'ascii'
+                ELSE regexp_replace(typoutput::text, '[^a-z0-9]', '_', 'g') END, role),
+              '/' ORDER BY attnum),
+            array_agg(a.xmin) FILTER (WHERE role IS NOT NULL),
+            bool_or(role = 'value' AND attlen < 0)
+          FROM pg_attribute a LEFT JOIN pg_type t ON t.oid = atttypid,
+            LATERAL (SELECT CASE attname::text WHEN id THEN 'id' WHEN value THEN 'value' END) AS r (role)
+          WHERE attrelid = c.oid AND attnum BETWEEN 1 AND (
+            SELECT max(attnum) FROM pg_attribute WHERE attrelid = c.oid AND attname::text IN (id, value))
+        ) AS own (columns, altered, varies)""";
+
+  /** Every commit that made the tables so starts below this LSN. */
+  final long seenAt;
+
+  /** Whether the WAL gets each of their changes, with the old row. */
+  final boolean logged;
+
+  final List<TableFile> files;
+  private final String text;
+
+  Listing(String text) {
+    this.text = text;
+    String[] words = text.split(" ", -1);
+    seenAt = Long.parseLong(words[0]);
+    logged = Boolean.parseBoolean(words[1]);
+    files = Stream.of(words).skip(2).map(TableFile::new).toList();
+  }
+
+  /** Puts the present one on record if it is new, and gives all on record, the oldest first. */
+  public static List<Listing> update(Connection connection, SchemaNames layout)
+      throws SQLException {
+    Publication publication = Publication.of(layout);
+    List<Listing> all = new ArrayList<>();
+    if (readAll(connection, layout, all)) {
+      Sql.execute(connection, "BEGIN");
+      Slot.of(layout).lock(connection);
+      all.clear();
+      if (readAll(connection, layout, all)) {
+        publication.listings(
+            connection,
+            all.stream()
+                .skip(Math.max(0, all.size() - KEPT))
+                .map(Listing::toString)
+                .collect(Collectors.joining(";")));
+      }
+      Sql.execute(connection, "COMMIT");
+    }
+    return all;
+  }
+
+  static Listing now(Connection connection, SchemaNames layout) throws SQLException {
+    Object[] names =
+        Stream.of(SqlTable.values())
+            .flatMap(table -> Stream.of(table.name(), layout.name(table), "id", table.column()))
+            .toArray();
+    return new Listing(Sql.text(connection, NOW, names).orElseThrow());
+  }
+
+  @Override
+  public String toString() {
+    return text;
+  }
+
+  /** Says whether the last that it adds is not on record. */
+  private static boolean readAll(Connection connection, SchemaNames layout, List<Listing> into)
+      throws SQLException {
+    Stream.of(Publication.of(layout).listings(connection).split(";", -1))
+        .filter(text -> !text.isEmpty())
+        .map(Listing::new)
+        .forEach(into::add);
+    Listing now = now(connection, layout);
+    Listing last = into.isEmpty() ? null : into.get(into.size() - 1);
+    return (last == null || last.logged != now.logged || !last.files.equals(now.files))
+        && into.add(now);
+  }
+}

@@ -1,0 +1,56 @@
+package io.ledgerwatch.postgresql.history;
+
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** What the WAL has shown so far of one transaction, or of one subtransaction. */
+final class RawTransaction {
+  /**
+   * A write to a file that is, or will be, one of the run's tables.
+   *
+   * @param change null if it cannot be read
+   * @param obstacle why not; null if the WAL lacks the old row
+   */
+  record Written(
+      long lsn, TableFile file, @Nullable RowChange change, @Nullable NotPlain obstacle) {}
+
+  /** What it does to tables and files, as opposed to their rows. */
+  sealed interface Act {}
+
+  /** It is this transaction, or has it as a subtransaction that was not rolled back. */
+  record Is(int xid) implements Act {}
+
+  /** An {@code ACCESS EXCLUSIVE} lock. */
+  record Locks(int oid) implements Act {}
+
+  record Truncates(int oid) implements Act {}
+
+  record Creates(TableFile.Locator file) implements Act {}
+
+  record Removes(TableFile.Locator file) implements Act {}
+
+  final List<Written> writes = new ArrayList<>(4);
+  final List<Act> acts = new ArrayList<>();
+
+  /** Files that have more writes than are listed. */
+  final Set<TableFile> unread = new HashSet<>();
+
+  /** By their ids, the long values of the row that is about to be written. */
+  final Map<Integer, ByteArrayOutputStream> pieces = new HashMap<>();
+
+  /** Takes in the subtransactions that commit with it. */
+  void adopt(List<RawTransaction> children) {
+    for (RawTransaction child : children) {
+      writes.addAll(child.writes);
+      acts.addAll(child.acts);
+    }
+    writes.sort(Comparator.comparingLong(Written::lsn));
+  }
+}
