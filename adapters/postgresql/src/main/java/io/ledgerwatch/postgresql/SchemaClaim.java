@@ -14,7 +14,7 @@ import io.ledgerwatch.postgresql.client.Publication;
 import io.ledgerwatch.postgresql.client.Room;
 import io.ledgerwatch.postgresql.client.RunRows;
 import io.ledgerwatch.postgresql.client.SchemaNames;
-import io.ledgerwatch.postgresql.history.Listing;
+import io.ledgerwatch.postgresql.history.FileListing;
 import io.ledgerwatch.postgresql.history.Slot;
 import io.ledgerwatch.postgresql.history.SlotGuard;
 import io.ledgerwatch.sql.Connections;
@@ -241,7 +241,7 @@ final class SchemaClaim implements AutoCloseable {
   /** A throwaway cluster has its slot already, with a copy on each standby. */
   private void makeSlot() {
     PostgresServer primary = members.primary();
-    primary.run(PostgresServer.SLOW, on -> Listing.update(on, layout));
+    primary.run(PostgresServer.SLOW, on -> FileListing.update(on, layout));
     if (!settings.owned()) {
       primary.run(PostgresServer.SLOW, slot::drop);
       primary.call(SLOT_MAKING, slot::ensure);

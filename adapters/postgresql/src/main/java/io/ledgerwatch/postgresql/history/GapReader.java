@@ -17,7 +17,7 @@ final class GapReader implements AutoCloseable {
 
   private final PostgresServer primary;
   private final WalKeepers keepers;
-  private final List<Listing> listings;
+  private final List<FileListing> listings;
   private final List<PostgresServer> tried = new ArrayList<>();
   private PostgresServer server;
   private @Nullable Reading reading;
@@ -37,7 +37,7 @@ final class GapReader implements AutoCloseable {
     this.keepers = keepers;
     server = primary;
     complete = after;
-    listings = primary.call(PostgresServer.USUAL, on -> Listing.update(on, primary.layout()));
+    listings = primary.call(PostgresServer.USUAL, on -> FileListing.update(on, primary.layout()));
   }
 
   /** Every commit up to this LSN has been given. */

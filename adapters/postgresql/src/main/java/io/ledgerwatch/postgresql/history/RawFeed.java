@@ -56,8 +56,8 @@ final class RawFeed implements Feed {
                   START,
                   server.layout().runName());
           // Asked second, so that any later change to the tables is in the WAL that is read.
-          List<Listing> listings = Listing.update(connection, server.layout());
-          Listing last = listings.get(listings.size() - 1);
+          List<FileListing> listings = FileListing.update(connection, server.layout());
+          FileListing last = listings.get(listings.size() - 1);
           Optional<RawWal.Format> format = RawWal.Format.on(connection);
           if (last.seenAt > after + 1) {
             gaveUp.accept(last.seenAt);

@@ -16,22 +16,22 @@ import java.util.Set;
 
 /**
  * Follows which files are the run's tables, through one reading of the WAL. It starts from the last
- * {@link Listing} before the first commit that it must give. A file of a later listing takes over
- * at the commit that rewrote the table into it, or gave it the table's name.
+ * {@link FileListing} before the first commit that it must give. A file of a later listing takes
+ * over at the commit that rewrote the table into it, or gave it the table's name.
  *
  * <p>Only that commit shows that no unlisted file came between. So while it {@link #awaitsFiles},
  * what it gives is not to be trusted.
  */
 final class RawTables {
   /** A file that has yet to take over, and the first listing that has it. */
-  private record Coming(TableFile file, Listing listing) {}
+  private record Coming(TableFile file, FileListing listing) {}
 
   private final long after;
   private final boolean logged;
   private final int database;
   private final List<TableFile> files;
   private final List<TableFile> newest;
-  private final Deque<Listing> later = new ArrayDeque<>();
+  private final Deque<FileListing> later = new ArrayDeque<>();
   private final List<Coming> coming = new ArrayList<>();
   private final Set<TableFile> current = new HashSet<>();
   private final SeenRows seen = new SeenRows();
@@ -40,10 +40,10 @@ final class RawTables {
   private boolean known;
 
   /** Gives the commits above {@code after}. */
-  RawTables(List<Listing> listings, long after) {
+  RawTables(List<FileListing> listings, long after) {
     this.after = after;
     int past = (int) listings.stream().takeWhile(listing -> listing.seenAt <= after + 1).count();
-    List<Listing> needed = listings.subList(Math.max(0, past - 1), listings.size());
+    List<FileListing> needed = listings.subList(Math.max(0, past - 1), listings.size());
     files = needed.stream().flatMap(listing -> listing.files.stream()).distinct().toList();
     logged = needed.stream().allMatch(listing -> listing.logged);
     database = logged ? files.get(0).database : 0;
@@ -51,7 +51,7 @@ final class RawTables {
     known = past > 0;
     List<TableFile> last = known ? needed.get(0).files : List.of();
     become(last);
-    for (Listing listing : listings.subList(past, listings.size())) {
+    for (FileListing listing : listings.subList(past, listings.size())) {
       later.add(listing);
       for (TableFile file : listing.files) {
         if (!last.contains(file)) {
@@ -90,7 +90,7 @@ final class RawTables {
       throw new NotPlain("no old rows of the run's tables, which need REPLICA IDENTITY FULL");
     }
     while (!later.isEmpty() && later.element().seenAt <= lsn) {
-      Listing listing = later.remove();
+      FileListing listing = later.remove();
       if (coming.stream().anyMatch(each -> each.listing.equals(listing))) {
         throw new NotPlain.LateStart("a table that got its file earlier");
       }

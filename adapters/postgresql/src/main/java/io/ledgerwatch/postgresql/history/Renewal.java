@@ -67,7 +67,7 @@ final class Renewal {
     return !hasMoved(on, state.origin())
         && !state.breach().equals(Subscription.RELOADED)
         && isInUse(on)
-        && Listing.now(on, layout).logged;
+        && FileListing.now(on, layout).logged;
   }
 
   private boolean hasMoved(Connection on, Origin last) throws SQLException {
@@ -136,7 +136,7 @@ final class Renewal {
     long era = last.cluster().isEmpty() ? Lsn.era(known) + (moved ? Lsn.ERA : 0) : last.era();
     String note = moved ? "" : publication.note(on);
     Sql.execute(on, "LOCK " + layout.tables() + " IN SHARE MODE");
-    Listing now = Listing.now(on, layout);
+    FileListing now = FileListing.now(on, layout);
     long start = now.seenAt;
     String listings = cause.isEmpty() ? publication.listings(on) : now.toString();
     publication.drop(on);

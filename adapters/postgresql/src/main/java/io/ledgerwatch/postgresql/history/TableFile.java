@@ -17,7 +17,7 @@ final class TableFile {
   private final int toastFile;
   private final String text;
 
-  /** Takes the fields with commas between them, as {@link Listing} asks for them. */
+  /** Takes the fields with commas between them, as {@link FileListing} asks for them. */
   TableFile(String text) {
     this.text = text;
     String[] fields = text.split(",", -1);

@@ -60,7 +60,7 @@ public final class WalSource implements FeedSource, AutoCloseable {
     return primary.call(
         PostgresServer.USUAL,
         on -> {
-          List<Listing> listings = Listing.update(on, primary.layout());
+          List<FileListing> listings = FileListing.update(on, primary.layout());
           Publication.State state = Publication.of(primary.layout()).state(on, primary.layout());
           return List.of(
                   primary.endpoint(),

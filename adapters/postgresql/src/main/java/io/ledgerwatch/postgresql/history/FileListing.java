@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  * the raw WAL names nothing but files. So the latest listings are kept in the publication's
  * comment, where every reader finds them, also on the next primary.
  */
-public final class Listing {
+public final class FileListing {
   private static final int KEPT = 16;
 
   /** It takes no lock on the tables, which someone may be rewriting. */
@@ -65,7 +65,7 @@ public final class Listing {
   final List<TableFile> files;
   private final String text;
 
-  Listing(String text) {
+  FileListing(String text) {
     this.text = text;
     String[] words = text.split(" ", -1);
     seenAt = Long.parseLong(words[0]);
@@ -74,10 +74,10 @@ public final class Listing {
   }
 
   /** Puts the present one on record if it is new, and gives all on record, the oldest first. */
-  public static List<Listing> update(Connection connection, SchemaNames layout)
+  public static List<FileListing> update(Connection connection, SchemaNames layout)
       throws SQLException {
     Publication publication = Publication.of(layout);
-    List<Listing> all = new ArrayList<>();
+    List<FileListing> all = new ArrayList<>();
     if (readAll(connection, layout, all)) {
       Sql.execute(connection, "BEGIN");
       Slot.of(layout).lock(connection);
@@ -87,7 +87,7 @@ public final class Listing {
             connection,
             all.stream()
                 .skip(Math.max(0, all.size() - KEPT))
-                .map(Listing::toString)
+                .map(FileListing::toString)
                 .collect(Collectors.joining(";")));
       }
       Sql.execute(connection, "COMMIT");
@@ -95,12 +95,12 @@ public final class Listing {
     return all;
   }
 
-  static Listing now(Connection connection, SchemaNames layout) throws SQLException {
+  static FileListing now(Connection connection, SchemaNames layout) throws SQLException {
     Object[] names =
         Stream.of(SqlTable.values())
             .flatMap(table -> Stream.of(table.name(), layout.name(table), "id", table.column()))
             .toArray();
-    return new Listing(Sql.text(connection, NOW, names).orElseThrow());
+    return new FileListing(Sql.text(connection, NOW, names).orElseThrow());
   }
 
   @Override
@@ -109,14 +109,14 @@ public final class Listing {
   }
 
   /** Says whether the last that it adds is not on record. */
-  private static boolean readAll(Connection connection, SchemaNames layout, List<Listing> into)
+  private static boolean readAll(Connection connection, SchemaNames layout, List<FileListing> into)
       throws SQLException {
     Stream.of(Publication.of(layout).listings(connection).split(";", -1))
         .filter(text -> !text.isEmpty())
-        .map(Listing::new)
+        .map(FileListing::new)
         .forEach(into::add);
-    Listing now = now(connection, layout);
-    Listing last = into.isEmpty() ? null : into.get(into.size() - 1);
+    FileListing now = now(connection, layout);
+    FileListing last = into.isEmpty() ? null : into.get(into.size() - 1);
     return (last == null || last.logged != now.logged || !last.files.equals(now.files))
         && into.add(now);
   }
