@@ -17,8 +17,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A PostgreSQL cluster with other tenants, publications and subscribers. After every test the stock
@@ -221,30 +219,47 @@ class SharedPostgresIT {
         .doesNotContain("conflict with recovery", "idle-in-transaction timeout");
   }
 
-  /** With no error, any release leaves such changes out, and 18 does if the publication is gone. */
-  @ParameterizedTest
-  @ValueSource(
-      strings = {"DROP PUBLICATION %s", "ALTER PUBLICATION %s DROP TABLE ledgerwatch.receipt"})
-  void aRunWhosePublicationIsTamperedWithSaysSoAndFindsNoViolation(String change) throws Exception {
+  /** With no error, release 18 leaves out the changes while the publication is gone. */
+  @Test
+  void aRunWhosePublicationIsDroppedMakesItAnewAndPasses() throws Exception {
     try (Program run = visitor.loadedRun("pass.max_pause=5s")) {
-      String name = sql("SELECT pubname FROM pg_publication WHERE pubname LIKE 'ledgerwatch%'");
-      sql(change.formatted(name));
+      String name = ourPublication();
+      sql("DROP PUBLICATION " + name);
       cluster.awaitTrue(
           0,
           "postgres",
           "SELECT count(*) = 3 FROM pg_publication_tables WHERE pubname = '" + name + "'");
       visitor.finish();
-      assertThat(run.expect(3)).contains(name + " was dropped or altered");
-      assertThat(visitor.report().get("violations")).isEmpty();
+      run.expect(0);
+      assertThat(visitor.report().get("not_checked").toString()).doesNotContain("had no history");
     } finally {
       visitor.clean();
     }
   }
 
   @Test
+  void moneyThatComesAndGoesWhileItsTableIsOutOfThePublicationIsFound() throws Exception {
+    String edit = "UPDATE ledgerwatch.account SET balance = balance %s 5 WHERE id = 7; COMMIT;";
+    try (Program run = visitor.loadedRun()) {
+      sql(
+          "BEGIN; ALTER PUBLICATION %s DROP TABLE ledgerwatch.account; %s BEGIN; %s"
+              .formatted(ourPublication(), edit.formatted("+"), edit.formatted("-")));
+      run.expect(1);
+      assertThat(visitor.report().at("/violations/0/accounts/0/account").asLong()).isEqualTo(7);
+      assertThat(visitor.report().at("/violations/0/first_proven").asBoolean()).isTrue();
+    } finally {
+      visitor.clean();
+    }
+  }
+
+  private String ourPublication() throws Exception {
+    return sql("SELECT pubname FROM pg_publication WHERE pubname LIKE 'ledgerwatch%'");
+  }
+
+  @Test
   void aCopyOfTheSlotOnAStandbyStaysUntilItHasStoppedFollowing() throws Exception {
     try (Program run = visitor.loadedRun()) {
-      String slot = sql("SELECT pubname FROM pg_publication WHERE pubname LIKE 'ledgerwatch%'");
+      String slot = ourPublication();
       cluster.copyToStandby(slot);
       String place =
           "SELECT confirmed_flush_lsn FROM pg_replication_slots WHERE slot_name = '" + slot + "'";
