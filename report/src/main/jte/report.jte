@@ -8,14 +8,10 @@
 <!doctype html>
 <html lang="en">
 <head>
-<meta charset="utf-8">
-<meta name="viewport" content="width=device-width, initial-scale=1">
-<meta http-equiv="Content-Security-Policy" content="default-src 'none'; style-src 'unsafe-inline'">
+@template.head(title = report.verdict().name() + ": " + Summary.headline(report))
 @if(!report.ended())
 <meta http-equiv="refresh" content="10">
 @endif
-<title>${report.verdict().name()}: ${Summary.headline(report)} - Ledgerwatch</title>
-@template.style()
 </head>
 <body>
 <header class="${Words.name(report.verdict())}">

@@ -45,7 +45,7 @@ details { margin-top: 28px; }
 summary { cursor: pointer; font-weight: 600; }
 .charts { display: grid; grid-template-columns: repeat(auto-fill, minmax(min(420px, 100%), 1fr)); align-items: end; gap: 14px 20px; margin-top: 12px; }
 figure { margin: 0; }
-figcaption { font-size: 13px; }
+figcaption { font-size: 13px; overflow-wrap: anywhere; }
 figcaption span { margin-left: 8px; color: var(--soft); font-size: 12px; white-space: nowrap; }
 svg { display: block; }
 .shared { position: absolute; width: 0; height: 0; }
@@ -66,6 +66,7 @@ text { fill: var(--soft); font-size: 11px; }
 .outage { stroke: var(--ink); stroke-width: 4; }
 .swatch.outage { height: 4px; margin-bottom: 2px; background: var(--ink); }
 .missed { color: var(--red); font-weight: 600; }
+.toned { color: var(--verdict); font-weight: 600; }
 .scroll { max-width: 100%; overflow-x: auto; }
 .name { min-width: 9em; overflow-wrap: anywhere; }
 #events td:last-child { overflow-wrap: anywhere; }

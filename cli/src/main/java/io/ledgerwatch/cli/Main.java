@@ -13,6 +13,7 @@ import io.ledgerwatch.cli.command.ReplayCommand;
 import io.ledgerwatch.cli.command.RunCommand;
 import io.ledgerwatch.cli.command.StatusCommand;
 import io.ledgerwatch.cli.hunt.ShrinkCommand;
+import io.ledgerwatch.cli.hunt.TrendCommand;
 import io.ledgerwatch.cli.plan.ExitStatus;
 import io.ledgerwatch.cli.plan.GivenPath;
 import io.ledgerwatch.cli.plan.UsageException;
@@ -56,6 +57,7 @@ import picocli.CommandLine.ScopeType;
       SelftestCommand.class,
       CampaignCommand.class,
       ShrinkCommand.class,
+      TrendCommand.class,
       GenerateCompletion.class,
       ReplayCommand.class,
       HistoryCommand.class,

@@ -53,9 +53,7 @@ public final class Hunt {
     Plan base = plan.file().plan();
     Preflight.check(base);
     List<RunResult> before =
-        earlier == null
-            ? List.of()
-            : Results.read(earlier.resolve("results.jsonl"), RunResult.class);
+        earlier == null ? List.of() : Results.ofCampaign(earlier.resolve("results.jsonl"));
     Campaign campaign =
         new Campaign(
             base,

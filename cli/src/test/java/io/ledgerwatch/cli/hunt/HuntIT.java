@@ -37,7 +37,7 @@ class HuntIT {
     Program campaign =
         Program.run(dir, "campaign plan.toml --seeds 1..9 --until-failure --jobs 1 --out night");
     assertThat(campaign.status()).as(campaign.errors()).isEqualTo(1);
-    assertThat(Results.read(dir.resolve("night/results.jsonl"), RunResult.class))
+    assertThat(Results.ofCampaign(dir.resolve("night/results.jsonl")))
         .singleElement()
         .extracting(RunResult::name, RunResult::verdict, RunResult::failure)
         .containsExactly("seed-1", Verdict.FAIL, "missing-leg on several copies");

@@ -24,7 +24,12 @@ public record Outages(List<Outage> all) implements Part<Outages> {
 
   /** All that these facts have, settled or not. */
   public static List<Outage> of(Facts facts) {
-    return kept(Stream.concat(facts.part(NONE).all.stream(), facts.clock().outages().stream()));
+    return facts.part(NONE).with(facts.clock());
+  }
+
+  /** These, and those that are not settled. */
+  public List<Outage> with(RunClock clock) {
+    return kept(Stream.concat(all.stream(), clock.outages().stream()));
   }
 
   /** The time from which a list that {@link #of} gave lacks none. */

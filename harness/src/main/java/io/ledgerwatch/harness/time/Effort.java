@@ -6,16 +6,18 @@ import java.util.List;
  * What workers have lately done.
  *
  * @param commits when transfers of the load committed
- * @param trickle when those of a trickle did, which end an outage, but no pause
+ * @param answers when the store acknowledged any, which ends an outage, but no pause
  * @param offers when some worker had an order to run, and could
  * @param tries when the store was being asked to commit, by a worker or by a leader that waited for
  *     it
  */
-public record Effort(Spans commits, Spans trickle, Spans offers, Spans tries) {
+public record Effort(Spans commits, Spans answers, Spans offers, Spans tries) {
   public static final Effort NONE = new Effort(Spans.NONE, Spans.NONE, Spans.NONE, Spans.NONE);
 
   /** The first order takes a moment to reach the workers. */
   private static final long FIRST_ORDER_MILLIS = 1000;
+
+  private static final long PROMPT_MILLIS = 1000;
 
   /** As if all had gone well until load starts, or until a moment of it. */
   public static Effort until(long millis) {
@@ -28,8 +30,10 @@ public record Effort(Spans commits, Spans trickle, Spans offers, Spans tries) {
     return new Effort(Spans.of(sentMillis, heardMillis), Spans.NONE, Spans.NONE, Spans.NONE);
   }
 
-  public static Effort trickled(long sentMillis, long heardMillis) {
-    return new Effort(Spans.NONE, Spans.of(sentMillis, heardMillis), Spans.NONE, Spans.NONE);
+  /** Late word may be of a commit from before an outage, and must not split that. */
+  public static Effort acknowledged(long sentMillis, long heardMillis) {
+    long earliest = heardMillis - sentMillis <= PROMPT_MILLIS ? heardMillis : sentMillis;
+    return new Effort(Spans.NONE, Spans.of(earliest, heardMillis), Spans.NONE, Spans.NONE);
   }
 
   public static Effort offered(long millis) {
@@ -43,14 +47,14 @@ public record Effort(Spans commits, Spans trickle, Spans offers, Spans tries) {
   public Effort plus(Effort other) {
     return new Effort(
         commits.plus(other.commits),
-        trickle.plus(other.trickle),
+        answers.plus(other.answers),
         offers.plus(other.offers),
         tries.plus(other.tries));
   }
 
   public Effort latest(int spans) {
     return new Effort(
-        commits.latest(spans), trickle.latest(spans), offers.latest(spans), tries.latest(spans));
+        commits.latest(spans), answers.latest(spans), offers.latest(spans), tries.latest(spans));
   }
 
   /** The latest time that a worker has told of. */

@@ -89,7 +89,8 @@ public final class PauseFinder {
       boolean plain = !isOpen && gap.millis() >= Spans.LEAST_GAP_MILLIS + turnsMillis;
       if (plain || !pauses.isEmpty()) {
         boolean withheld = pauses.stream().anyMatch(PauseFinder::wasOrdered);
-        for (Gap out : Gap.apart(gap.parts(effort.trickle().gapsUntil(now), 1))) {
+        for (Gap out :
+            Gap.apart(gap.parts(effort.answers().gapsUntil(now), Spans.LEAST_GAP_MILLIS))) {
           into.outages.addAll(Causes.of(out, effort, now, withheld));
         }
       }

@@ -16,7 +16,7 @@ public record Unsettled(long settledMillis, long pausedMillis, Effort effort) {
     effort =
         new Effort(
             commits,
-            effort.trickle().since(from).latest(MOST_SPANS),
+            effort.answers().since(from).latest(MOST_SPANS),
             effort.offers().since(from).latest(MOST_SPANS),
             effort.tries().since(from).latest(MOST_SPANS));
   }

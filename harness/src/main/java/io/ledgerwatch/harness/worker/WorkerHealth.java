@@ -76,10 +76,10 @@ final class WorkerHealth {
 
   /** Notes word of commits, whose transfers were not sent before that moment. */
   void committed(long sentAt, int transfers) {
-    note(
-        trickle.committed(sentAt, loop.nanoTime())
-            ? Effort.trickled(time.at(sentAt), time.now())
-            : Effort.committed(time.at(sentAt), time.now()));
+    note(Effort.acknowledged(time.at(sentAt), time.now()));
+    if (!trickle.committed(sentAt, loop.nanoTime())) {
+      note(Effort.committed(time.at(sentAt), time.now()));
+    }
     tenths.committed(time.now(), transfers);
   }
 

@@ -168,6 +168,18 @@ class PauseFinderTest {
   }
 
   @Test
+  void anOutageRunsFromOnePromptAcknowledgementToTheNext() {
+    for (long answerMillis : new long[] {100, 400, 200, 100, 400, 5000, 100}) {
+      pass(answerMillis, Workers.TRY);
+      told = Effort.acknowledged(now - answerMillis, now);
+      look();
+      commit(now - answerMillis);
+    }
+    pass(20_000, Workers.COMMIT);
+    assertThat(outages).containsExactly(new Outage(1200, 5100, Outage.Cause.STORE));
+  }
+
+  @Test
   void aNightOfPausesIsCountedWholeAndTakesNoRoom() {
     Random random = new Random(1);
     long paused = 0;

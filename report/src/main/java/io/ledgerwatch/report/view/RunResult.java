@@ -1,16 +1,17 @@
 package io.ledgerwatch.report.view;
 
-import com.fasterxml.jackson.annotation.JsonSetter;
-import com.fasterxml.jackson.annotation.Nulls;
 import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.report.AppliedFault;
 import io.ledgerwatch.report.Report;
+import io.ledgerwatch.report.ReportJson;
+import io.ledgerwatch.report.RunFigures;
 import io.ledgerwatch.report.Violation;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * One line of a campaign's {@code results.jsonl}.
@@ -28,9 +29,10 @@ public record RunResult(
     @Nullable String failure,
     String text,
     Map<String, Long> faults,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) long elections,
+    long elections,
     long verified,
-    long atMillis) {
+    long atMillis,
+    RunFigures figures) {
   /**
    * Unless it {@code mayElect}, the store's "leader" is only the first member that takes writes.
    */
@@ -52,11 +54,20 @@ public record RunResult(
                 Collectors.groupingBy(AppliedFault::action, TreeMap::new, Collectors.counting())),
         mayElect ? Elections.in(report.story().leaders(), report.faults()) : 0,
         report.transfers().verified(),
-        atMillis);
+        atMillis,
+        RunFigures.of(report));
   }
 
   /** A run that left no report. */
   public static RunResult broken(String name, long seed, String why, long atMillis) {
-    return new RunResult(name, Verdict.INCONCLUSIVE, seed, null, why, Map.of(), 0, 0, atMillis);
+    return new RunResult(
+        name, Verdict.INCONCLUSIVE, seed, null, why, Map.of(), 0, 0, atMillis, RunFigures.NONE);
+  }
+
+  /** Fields are only ever added, so a line of an earlier release lacks some. */
+  public static RunResult read(ObjectNode line) {
+    line.putIfAbsent("elections", line.numberNode(0));
+    line.putIfAbsent("figures", ReportJson.MAPPER.valueToTree(RunFigures.NONE));
+    return ReportJson.MAPPER.treeToValue(line, RunResult.class);
   }
 }

@@ -1,0 +1,119 @@
+package io.ledgerwatch.cli.hunt;
+
+import io.ledgerwatch.audit.Verdict;
+import io.ledgerwatch.cli.command.RunCommand;
+import io.ledgerwatch.cli.node.RunFolder;
+import io.ledgerwatch.cli.plan.UsageException;
+import io.ledgerwatch.report.Report;
+import io.ledgerwatch.report.ReportJson;
+import io.ledgerwatch.report.RunFigures;
+import io.ledgerwatch.report.Trend;
+import io.ledgerwatch.report.view.RunResult;
+import io.ledgerwatch.report.view.TrendPage;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Compares nights. */
+@Command(
+    name = "trend",
+    header = "Charts runs or campaigns, and compares the last with the others.",
+    description =
+        "It writes index.html and trend.json. It exits 4 if the last one's rate, latency or outage for a kind of fault is worse than the median of the others, and else 0, whatever their verdicts.",
+    footerHeading = "%nExample:%n",
+    footer = "  ledgerwatch trend nights/* --out trend")
+public final class TrendCommand implements Callable<Integer> {
+  private static final Pattern PERCENT = Pattern.compile("\\s*(\\d{1,6}(?:\\.\\d+)?)\\s*%\\s*");
+
+  @Parameters(
+      arity = "1..*",
+      paramLabel = "DIR",
+      description =
+          "The folders of runs or campaigns, oldest first. Only report.json or results.jsonl is read.")
+  private List<Path> dirs = new ArrayList<>();
+
+  @Option(
+      names = "--out",
+      paramLabel = "DIR",
+      description =
+          "Where the two files go, over those of an earlier trend. Default: a new folder under runs/.")
+  private Path out = RunCommand.newFolder();
+
+  @Option(
+      names = "--max-regression",
+      paramLabel = "PERCENT",
+      description = "By how much a figure may be worse. Default: 20%%.")
+  private String maxRegression = "20%";
+
+  @Override
+  public Integer call() {
+    Matcher percent = PERCENT.matcher(maxRegression);
+    if (!percent.matches()) {
+      throw new UsageException(
+          "--max-regression " + maxRegression + ": expected a percentage such as 20%");
+    }
+    if (isCampaign(out)) {
+      throw new UsageException(
+          out + " holds a campaign and its page; name another folder with --out");
+    }
+    Trend trend =
+        Trend.of(
+            dirs.stream().map(TrendCommand::read).toList(),
+            new BigDecimal(percent.group(1)).movePointLeft(2).doubleValue());
+    TrendPage page = new TrendPage(trend);
+    Path html = out.resolve("index.html");
+    try {
+      Files.createDirectories(out);
+      RunFolder.replace(
+          out.resolve("trend.json"),
+          ReportJson.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(trend) + "\n");
+      RunFolder.replace(html, page.html());
+    } catch (IOException e) {
+      throw new UsageException("cannot write the trend in " + out + ": " + e, e);
+    }
+    page.lines().forEach(System.out::println);
+    System.out.println("See " + html);
+    return trend.regressed() ? Report.OBJECTIVE_MISSED : 0;
+  }
+
+  private static Verdict worst(List<RunResult> runs) {
+    return Stream.of(Verdict.FAIL, Verdict.INCONCLUSIVE)
+        .filter(bad -> runs.stream().anyMatch(run -> run.verdict() == bad))
+        .findFirst()
+        .orElse(Verdict.PASS);
+  }
+
+  private static boolean isCampaign(Path dir) {
+    return Files.exists(dir.resolve("results.jsonl"));
+  }
+
+  private static Trend.Folder read(Path dir) {
+    if (isCampaign(dir)) {
+      List<RunResult> runs = Results.ofCampaign(dir.resolve("results.jsonl"));
+      return new Trend.Folder(
+          dir.toString(), worst(runs), true, runs.stream().map(RunResult::figures).toList());
+    }
+    if (!Files.exists(dir.resolve(Report.FILE))) {
+      throw new UsageException(
+          dir
+              + " is the folder of no run or campaign: it has neither report.json nor results.jsonl");
+    }
+    try {
+      Report report = Report.read(dir);
+      return new Trend.Folder(
+          dir.toString(), report.verdict(), false, List.of(RunFigures.of(report)));
+    } catch (IOException e) {
+      throw new UsageException(String.valueOf(e.getMessage()), e);
+    }
+  }
+}
