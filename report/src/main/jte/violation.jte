@@ -70,7 +70,7 @@
           <td>${transfer.id()}</td>
           <td class="number">${transfer.from()}</td>
           <td class="number">${transfer.to()}</td>
-          <td class="number">${transfer.amount()}</td>
+          <td class="number">${transfer.amount()}${transfer.extras()}</td>
           <td>${Words.name(transfer.outcome())}${transfer.version() == null ? "" : " at " + telling.label(transfer.version())}${telling.acknowledged(transfer.id()).map(reply -> ", " + reply).orElse("")}</td>
         </tr>
         @endfor
@@ -78,6 +78,24 @@
     </div>
     @endif
   </div>
+  @for(var check : violation.checks())
+  <h3>${check.more() ? "The first rows" : "The rows"} of the check "${check.name()}" on ${telling.named(check.copy())}</h3>
+  <pre>${check.query()}</pre>
+  <table class="accounts">
+    <tr>
+      @for(var column : check.columns())
+      <th>${column}</th>
+      @endfor
+    </tr>
+    @for(var row : check.rows())
+    <tr>
+      @for(int i = 0; i < row.size(); i++)
+      <td data-label="${check.columns().get(i)}" class="row">${Objects.toString(row.get(i), "null")}</td>
+      @endfor
+    </tr>
+    @endfor
+  </table>
+  @endfor
   <h3>See it again</h3>
   @if(violation.evidence() == null)
   <p class="aside">The evidence has not been collected from the nodes.</p>
@@ -88,7 +106,7 @@
   @if(!violation.lookups().isEmpty())
   <p class="aside">In the store, while it runs and keeps that version:</p>
   <pre>${String.join("\n", violation.lookups())}</pre>
-  @elseif(!violation.copies().isEmpty())
+  @elseif(!violation.copies().isEmpty() && violation.checks().isEmpty())
   <p class="aside">In the store, but only while the run lasts. If it cannot read the past, leave the version out:</p>
   <pre>ledgerwatch balances . --copy ${Words.argument(violation.copies().get(0))} --version ${telling.readAt()}</pre>
   @endif

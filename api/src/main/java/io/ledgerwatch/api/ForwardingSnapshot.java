@@ -33,6 +33,11 @@ public class ForwardingSnapshot implements Snapshots.Snapshot {
   }
 
   @Override
+  public CompletableFuture<CheckRows> check(CheckQuery query) {
+    return snapshot.check(query);
+  }
+
+  @Override
   public long rowsCompared() {
     return snapshot.rowsCompared();
   }

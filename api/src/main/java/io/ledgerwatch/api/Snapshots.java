@@ -36,6 +36,16 @@ public interface Snapshots {
       return CompletableFuture.completedFuture(List.of());
     }
 
+    /**
+     * Runs a query that {@link StoreAdapter#prepareCheck} has taken, and lets it write nothing. It
+     * may first move on to a later view, which later calls then see too. It may take all of its
+     * limit.
+     */
+    default CompletableFuture<CheckRows> check(CheckQuery query) {
+      return CompletableFuture.failedFuture(
+          new StoreException(StoreException.Kind.UNAVAILABLE, "its snapshots run no queries"));
+    }
+
     /** How many rows {@link #comparePaths} has read so far. It is asked while that call runs. */
     default long rowsCompared() {
       return 0;

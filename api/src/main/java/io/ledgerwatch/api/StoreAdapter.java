@@ -24,6 +24,11 @@ public interface StoreAdapter {
     return false;
   }
 
+  /** Whether its members' snapshots run a plan's checks: see {@link Snapshots.Snapshot#check}. */
+  default boolean takesChecks() {
+    return false;
+  }
+
   /** Refuses a plan for all that can be told without a connection. {@code check} calls it too. */
   default void validate(StoreSettings settings, Needs needs) {}
 
@@ -101,6 +106,9 @@ public interface StoreAdapter {
    * @return warnings for the user
    */
   List<String> claim(StoreSettings settings, Needs needs);
+
+  /** Called after {@link #claim}. Refuses a query that the store cannot prepare, or that writes. */
+  default void prepareCheck(StoreSettings settings, CheckQuery query) {}
 
   /**
    * Called once the run is over: a later claim may empty the prefix. An adapter whose claim never

@@ -8,5 +8,7 @@ public enum Check {
   AGREEMENT,
   LEDGER,
   PROBE,
-  HEARTBEAT
+  HEARTBEAT,
+  /** The plan's own. */
+  QUERY
 }

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A finding in plain words. */
@@ -22,6 +23,7 @@ public final class Explanation {
     lines.add(finding.summary());
     lines.add(commit(finding));
     details(finding, finding.transfers(), finding.accounts(), lines);
+    finding.checks().forEach(check -> rows(check, lines));
     unexamined(finding).ifPresent(lines::add);
     if (finding.count() > 1) {
       lines.add("It was seen " + finding.count() + " times; this is the first.");
@@ -93,6 +95,30 @@ public final class Explanation {
     return finding.firstProven()
         ? "First bad commit: " + finding.firstBadCommit() + "."
         : "Bad commit: " + finding.firstBadCommit() + ". It is not proven to be the first.";
+  }
+
+  private static void rows(Finding.FailedCheck check, List<String> lines) {
+    int count = check.rows().size();
+    lines.add(
+        "On %s, the check %s gave %s%d %s:"
+            .formatted(
+                check.copy(),
+                value(check.name()),
+                check.more() ? "over " : "",
+                count,
+                count == 1 ? "row" : "rows"));
+    list(
+        check.rows(),
+        row ->
+            IntStream.range(0, Math.min(row.size(), check.columns().size()))
+                .mapToObj(
+                    i ->
+                        printable(check.columns().get(i))
+                            + " = "
+                            + (row.get(i) == null ? "null" : value(row.get(i))))
+                .collect(Collectors.joining(", ")),
+        "rows",
+        lines);
   }
 
   private static String transfer(Transfer transfer) {

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param unexamined the copies that were out of reach, and so are neither blamed nor cleared
  * @param lost null unless the store lost acknowledged transfers
  * @param label the store's name for a bad commit that has no version, and so has only bounds
+ * @param checks the plan's checks that fail with it
  */
 public record Finding(
     String id,
@@ -41,7 +42,8 @@ public record Finding(
     Instant namedAt,
     List<String> unexamined,
     @Nullable Lost lost,
-    @Nullable String label) {
+    @Nullable String label,
+    List<FailedCheck> checks) {
   /** Stands for {@code badAt} while the store has given no version that is known to be wrong. */
   public static final long UNBOUNDED = Long.MAX_VALUE;
 
@@ -49,10 +51,86 @@ public record Finding(
   public static final Comparator<Finding> ORDER =
       Comparator.comparingLong(Finding::badAt).thenComparing(Finding::id);
 
-  /** A finding of format 1 may lack the unexamined copies. */
+  /** A stored finding may lack the unexamined copies, and the checks. */
   public Finding {
     unexamined = Objects.requireNonNullElse(unexamined, List.of());
+    checks = Objects.requireNonNullElse(checks, List.of());
   }
+
+  /** One with which no check of the plan fails. */
+  public Finding(
+      String id,
+      String kind,
+      Check check,
+      String summary,
+      List<String> copies,
+      @Nullable Long firstBadCommit,
+      boolean firstProven,
+      long goodThrough,
+      long badAt,
+      long count,
+      List<Transfer> transfers,
+      List<Account> accounts,
+      List<String> steps,
+      Instant reportedAt,
+      Instant namedAt,
+      List<String> unexamined,
+      @Nullable Lost lost,
+      @Nullable String label) {
+    this(
+        id,
+        kind,
+        check,
+        summary,
+        copies,
+        firstBadCommit,
+        firstProven,
+        goodThrough,
+        badAt,
+        count,
+        transfers,
+        accounts,
+        steps,
+        reportedAt,
+        namedAt,
+        unexamined,
+        lost,
+        label,
+        List.of());
+  }
+
+  /** The same, with these checks, and a further sentence on them. */
+  public Finding with(List<FailedCheck> failed, String sentence) {
+    return new Finding(
+        id,
+        kind,
+        check,
+        (summary + " " + sentence).strip(),
+        copies,
+        firstBadCommit,
+        firstProven,
+        goodThrough,
+        badAt,
+        count,
+        transfers,
+        accounts,
+        steps,
+        reportedAt,
+        namedAt,
+        unexamined,
+        lost,
+        label,
+        failed);
+  }
+
+  /** The first rows that one of the plan's checks gave on a copy; {@code more} if it had others. */
+  public record FailedCheck(
+      String name,
+      String query,
+      String copy,
+      List<String> columns,
+      List<List<@Nullable String>> rows,
+      boolean more) {}
 
   /**
    * One account at the bad version.

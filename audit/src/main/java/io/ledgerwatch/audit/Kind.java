@@ -25,7 +25,8 @@ public enum Kind {
   DAMAGED_ROW("a stored row changed, and no commit changed it"),
   UNDONE_COMMIT("a committed row later went back to what it held before the commit"),
   WRONG_READ("a read gave an answer that the store itself contradicts"),
-  DISPUTED_OUTCOME("the store told a worker one outcome, and the transfer's slot shows another");
+  DISPUTED_OUTCOME("the store told a worker one outcome, and the transfer's slot shows another"),
+  FAILED_CHECK("a check of the plan gave rows");
 
   private final String meaning;
 

@@ -5,9 +5,25 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** What copies and the log are joined on. */
 public record TransferId(long stream, long sequence) {
+  private static final Pattern NAME =
+      Pattern.compile("\\bw([0-9]{1,6})-([0-9]{1,7})-([0-9]{1,18})");
+
+  /** The ids that a text names. */
+  public static Stream<TransferId> in(String text) {
+    return NAME.matcher(text)
+        .results()
+        .map(
+            name ->
+                new TransferId(
+                    Streams.id(Integer.parseInt(name.group(1)), Integer.parseInt(name.group(2))),
+                    Long.parseLong(name.group(3))));
+  }
+
   public static TransferId of(Transfer transfer) {
     return new TransferId(transfer.stream(), transfer.sequence());
   }

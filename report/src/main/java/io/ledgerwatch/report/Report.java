@@ -139,6 +139,12 @@ public record Report(
     }
     for (JsonNode violation : report.path("violations")) {
       add(violation, "lost", null);
+      add(violation, "checks", List.of());
+      for (JsonNode transfer : violation.path("transfers")) {
+        add(transfer, "fee_account", null);
+        add(transfer, "fee", 0);
+        add(transfer, "repeats", null);
+      }
       add(violation, "commit_label", violation.get("first_bad_commit"));
     }
   }

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param explanation the whole finding, in lines of plain words
  * @param lookups commands that show the wrong rows in the store itself
  * @param lost null unless the store lost acknowledged transfers
+ * @param checks the plan's checks that fail with it, and their rows
  */
 public record Violation(
     String kind,
@@ -47,7 +48,8 @@ public record Violation(
     long count,
     List<String> steps,
     List<String> lookups,
-    Finding.@Nullable Lost lost) {
+    Finding.@Nullable Lost lost,
+    List<Finding.FailedCheck> checks) {
 
   /** Finds the versions in a summary, such as both of "went back from version 9 to 7". */
   public static final Pattern VERSION =
@@ -62,9 +64,32 @@ public record Violation(
                   ? Long.parseLong(v.goodThrough) + 1
                   : Long.parseLong(v.badAt));
 
-  /** A transfer that is part of a violation; {@code version} is null unless it committed. */
+  /**
+   * A transfer that is part of a violation.
+   *
+   * @param version null unless it committed
+   * @param feeAccount null if it has no fee
+   * @param repeats the id of its original if it is a repeat, whose amount is 0; else null
+   */
   public record Transfer(
-      String id, long from, long to, long amount, Outcome outcome, @Nullable String version) {}
+      String id,
+      long from,
+      long to,
+      long amount,
+      Outcome outcome,
+      @Nullable String version,
+      @Nullable Long feeAccount,
+      long fee,
+      @Nullable String repeats) {
+
+    /** What it is besides a plain transfer, to follow its amount. */
+    public String extras() {
+      if (repeats != null) {
+        return ", as it repeats " + repeats;
+      }
+      return fee == 0 ? "" : ", and a fee of " + fee + " to account " + feeAccount;
+    }
+  }
 
   /**
    * An account at the bad version.
@@ -110,7 +135,8 @@ public record Violation(
         finding.count(),
         finding.steps(),
         lookups,
-        finding.lost());
+        finding.lost(),
+        finding.checks());
   }
 
   /** The commit, or else the bounds, as the end of a sentence. */
@@ -165,7 +191,10 @@ public record Violation(
         transfer.to(),
         transfer.amount(),
         transfer.outcome(),
-        transfer.version() == 0 ? null : Long.toString(transfer.version()));
+        transfer.version() == 0 ? null : Long.toString(transfer.version()),
+        transfer.fee() == 0 ? null : transfer.feeAccount(),
+        transfer.fee(),
+        transfer.repeats() ? transfer.originalId() : null);
   }
 
   private static Account account(Finding.Account account, List<String> blamed) {

@@ -1,5 +1,6 @@
 package io.ledgerwatch.mariadb;
 
+import io.ledgerwatch.api.CheckQuery;
 import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.Electing;
 import io.ledgerwatch.api.LocalCluster;
@@ -153,6 +154,16 @@ public final class MariaAdapter implements StoreAdapter {
     Contents contents = contents(settings);
     onSchema(settings, (schema, on) -> schema.claim(on, contents, needs.accounts()));
     return List.copyOf(warnings);
+  }
+
+  @Override
+  public boolean takesChecks() {
+    return true;
+  }
+
+  @Override
+  public void prepareCheck(StoreSettings settings, CheckQuery query) {
+    caughtUp(first(settings), on -> Database.of(settings).checks().require(on, query));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.ledgerwatch.postgresql;
 
+import io.ledgerwatch.api.CheckQuery;
 import io.ledgerwatch.api.Electing;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.LocalCluster;
@@ -139,6 +140,19 @@ public final class PostgresAdapter implements StoreAdapter {
   public List<String> claim(StoreSettings settings, Needs needs) {
     try (SchemaClaim claim = new SchemaClaim(settings)) {
       return claim.take(needs);
+    }
+  }
+
+  @Override
+  public boolean takesChecks() {
+    return true;
+  }
+
+  @Override
+  public void prepareCheck(StoreSettings settings, CheckQuery query) {
+    try (Members members = new Members(settings)) {
+      PostgresServer primary = members.primary();
+      primary.call(PostgresServer.SLOW, on -> primary.layout().checks().require(on, query));
     }
   }
 

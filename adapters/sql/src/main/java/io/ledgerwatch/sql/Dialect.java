@@ -39,6 +39,9 @@ public interface Dialect {
   /** Starts a read-only transaction and takes its snapshot at once, by SQL statements. */
   void beginSnapshot(Connection connection) throws SQLException;
 
+  /** How the plan's checks are run in such a transaction. */
+  SqlChecks checks();
+
   /** Whether all statements in such a transaction see the same rows of a table. */
   default boolean hasSnapshots(Connection connection, SqlTable table) throws SQLException {
     return true;

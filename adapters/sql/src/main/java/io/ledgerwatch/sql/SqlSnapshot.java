@@ -1,5 +1,7 @@
 package io.ledgerwatch.sql;
 
+import io.ledgerwatch.api.CheckQuery;
+import io.ledgerwatch.api.CheckRows;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Snapshots;
@@ -94,6 +96,19 @@ public final class SqlSnapshot implements Snapshots.Snapshot {
                 connection -> {
                   try (Shelter shelter = shelters.over(connection)) {
                     return new BothPaths(reads.dialect(), () -> count(shelter)).compare(connection);
+                  }
+                }));
+  }
+
+  /** A query may be silent for long, so its shelter is renewed by the clock. */
+  @Override
+  public CompletableFuture<CheckRows> check(CheckQuery query) {
+    return threads.call(
+        () ->
+            use(
+                connection -> {
+                  try (Shelter unused = new RenewedShelter(shelters.over(connection))) {
+                    return reads.dialect().checks().run(connection, query);
                   }
                 }));
   }

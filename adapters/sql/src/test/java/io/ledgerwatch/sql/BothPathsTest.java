@@ -41,6 +41,11 @@ class BothPathsTest {
 
   private record Uneven(boolean snapshots) implements Dialect {
     @Override
+    public SqlChecks checks() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
     public String name(SqlTable table) {
       return table.label();
     }

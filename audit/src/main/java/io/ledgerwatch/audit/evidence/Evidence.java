@@ -91,6 +91,7 @@ public record Evidence(
       }
       requireShortLists(tree);
       addIfAbsent(tree.path("reported"), "label");
+      addIfAbsent(tree.path("reported"), "checks");
       if (tree.path("coverage") instanceof ObjectNode coverage && !coverage.has("accounted")) {
         addExtentOfTheLog(tree, coverage);
       }

@@ -8,7 +8,9 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * The receipts of the latest windows. Where replies carry no position, only these can say where a
@@ -77,6 +79,19 @@ public final class RecentReceipts {
     }
     places.sort(Comparator.comparingLong(Place::position).reversed());
     return places;
+  }
+
+  /** Those of some transfers whose place it has. */
+  public List<Place> places(Set<TransferId> ids) {
+    return windows.stream()
+        .filter(window -> window.placed && !ids.isEmpty())
+        .flatMap(window -> window.receipts.stream())
+        .flatMap(
+            receipts ->
+                IntStream.range(0, receipts.size())
+                    .filter(i -> ids.contains(receipts.id(i)))
+                    .mapToObj(i -> new Place(receipts.id(i), receipts.positions().get(i))))
+        .toList();
   }
 
   /** The first transfer that is gone, unless an earlier one may be unknown or it has no place. */

@@ -2,6 +2,7 @@ package io.ledgerwatch.audit.judge;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.ledgerwatch.api.CheckRows;
 import io.ledgerwatch.api.Mishaps;
 import io.ledgerwatch.api.Snapshots;
 import io.ledgerwatch.audit.Dispute;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Exhibit.Placement.class, name = "transfer"),
   @JsonSubTypes.Type(value = Exhibit.Row.class, name = "row"),
   @JsonSubTypes.Type(value = Exhibit.Paths.class, name = "paths"),
+  @JsonSubTypes.Type(value = Exhibit.Queried.class, name = "check"),
   @JsonSubTypes.Type(value = Exhibit.Dropped.class, name = "drops"),
   @JsonSubTypes.Type(value = Exhibit.Stored.class, name = "stored"),
   @JsonSubTypes.Type(value = Exhibit.Slots.class, name = "slots"),
@@ -258,6 +260,48 @@ public sealed interface Exhibit {
     @Override
     public long fullness() {
       return -through;
+    }
+  }
+
+  /**
+   * What one of the plan's checks gave in a snapshot of one member.
+   *
+   * @param after a position before the last snapshot in which it gave no row
+   * @param nextHeartbeat the ordinal of one that comes after all that this snapshot holds
+   * @param through that one's position or a later one; {@link Finding#UNBOUNDED} until one is known
+   * @param heldOn the members on which it gave no row beyond that position
+   * @param named committed transfers whose ids are among the rows, as far as their places are known
+   */
+  record Queried(
+      String check,
+      String query,
+      String copy,
+      CheckRows answer,
+      long after,
+      long nextHeartbeat,
+      long through,
+      List<String> heldOn,
+      List<Transfer> named)
+      implements Exhibit {
+
+    /** The same, with what has been learned since. */
+    public Queried with(long position, List<String> sound, List<Transfer> transfers) {
+      return new Queried(
+          check, query, copy, answer, after, nextHeartbeat, position, sound, transfers);
+    }
+
+    @Override
+    public String subject() {
+      return "check on " + copy + ": " + check;
+    }
+
+    /** The earliest snapshot is kept. */
+    @Override
+    public long fullness() {
+      return (through == Finding.UNBOUNDED ? 0L : 1L)
+          + heldOn.size()
+          + named.size()
+          - (nextHeartbeat << 16);
     }
   }
 

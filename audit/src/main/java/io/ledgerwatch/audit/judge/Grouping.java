@@ -35,7 +35,8 @@ public final class Grouping {
   private Grouping() {}
 
   public static List<Entry> entries(Judge judge, List<Filing> filings, SearchExtent coverage) {
-    return entries(judge.setting(), Event.of(judge, filings), coverage);
+    return FailedChecks.entries(
+        judge, filings, others -> entries(judge.setting(), Event.of(judge, others), coverage));
   }
 
   static List<Entry> entries(Setting setting, List<Event> events, SearchExtent coverage) {

@@ -27,6 +27,8 @@ public final class Judge {
       return RowRule.anomalies(setting, row);
     } else if (exhibit instanceof Exhibit.Paths paths) {
       return PathRule.anomalies(paths);
+    } else if (exhibit instanceof Exhibit.Queried queried) {
+      return FailedChecks.anomalies(queried);
     } else if (exhibit instanceof Exhibit.Dropped dropped) {
       return DropRule.anomalies(dropped);
     } else if (exhibit instanceof Exhibit.Stored stored) {

@@ -92,7 +92,7 @@ final class StepRule {
     Kind kind =
         step.changes().isEmpty()
             ? Kind.MISSING_COMMIT
-            : kind(bank, wrong, receipted.keySet(), step.logged());
+            : kind(bank, wrong, transfers, step.logged());
     if (step.grain() == Grain.WINDOW && wrong.stream().anyMatch(net -> Text.isSlot(net.key))) {
       // All slots are compared only when the load rests, however long ago one went wrong.
       String remark = "That row is a slot, and nothing shows since when it has been wrong.";
@@ -175,25 +175,37 @@ final class StepRule {
                 other -> other.key() == net.key && Text.isBookkeeping(net.key, other.after()));
   }
 
-  private static Kind kind(Bank bank, List<Net> wrong, Set<Long> named, List<Transfer> logged) {
+  private static Kind kind(
+      Bank bank, List<Net> wrong, List<Transfer> transfers, List<Transfer> logged) {
     if (wrong.stream().anyMatch(net -> isMalformed(bank, net))) {
       return Kind.MALFORMED_ROW;
     }
+    if (transfers.stream().anyMatch(one -> paidAgain(one, wrong))) {
+      return Kind.REPEATED_COMMIT;
+    }
+    Set<Long> named =
+        transfers.stream().flatMap(one -> one.accounts().stream()).collect(Collectors.toSet());
     boolean stray = wrong.stream().anyMatch(net -> !named.contains(net.key));
     if (wrong.stream().anyMatch(net -> net.changes.isEmpty())) {
       return stray ? Kind.MISPLACED_LEG : Kind.MISSING_LEG;
     }
-    // Both legs of a transfer with no receipt.
+    // Every leg of a transfer with no receipt.
     if (stray
-        && wrong.size() == 2
         && logged.stream()
             .anyMatch(
                 one ->
-                    wrong.stream()
-                        .allMatch(net -> net.moved() == one.move(net.key) && net.moved() != 0))) {
+                    wrong.size() == one.legs()
+                        && wrong.stream()
+                            .allMatch(
+                                net -> net.moved() == one.move(net.key) && net.moved() != 0))) {
       return Kind.MISSING_LEG;
     }
     return stray ? Kind.STRAY_WRITE : Kind.WRONG_AMOUNT;
+  }
+
+  private static boolean paidAgain(Transfer one, List<Net> wrong) {
+    return one.repeats()
+        && wrong.stream().anyMatch(net -> net.key == one.from() && net.moved() < net.receipted);
   }
 
   private static List<Change> held(Step step, long key) {

@@ -254,7 +254,10 @@ public final class WindowSearch {
   }
 
   private static boolean names(@Nullable Receipt receipt, List<Long> keys) {
-    return receipt != null && !Collections.disjoint(keys, receipt.accounts());
+    return receipt != null
+        && (receipt.repeats()
+            ? keys.contains(receipt.from())
+            : !Collections.disjoint(keys, receipt.accounts()));
   }
 
   private static List<TransferId> ids(Step step) {

@@ -10,7 +10,9 @@ import static io.ledgerwatch.audit.judge.Court.ruling;
 import static io.ledgerwatch.audit.judge.Court.transfer;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Kind;
+import io.ledgerwatch.audit.Terms;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.judge.Exhibit.Change;
 import io.ledgerwatch.audit.judge.Exhibit.Grain;
@@ -38,6 +40,38 @@ class StepRuleTest {
     assertThat(ruling(step(RECEIPT, DEBIT, row(2, "100", "106")))).startsWith("WRONG_AMOUNT");
     assertThat(ruling(step(RECEIPT, DEBIT, CREDIT, row(3, "9", "9")))).startsWith("STRAY_WRITE");
     assertThat(ruling(step(RECEIPT, DEBIT, row(2, "100", "x")))).startsWith("MALFORMED_ROW");
+  }
+
+  @Test
+  void aFeeIsAThirdLeg() {
+    Change receipt = row(SLOT, null, "70 1 2 5 0 2");
+    Change debit = row(1, "100", "93");
+
+    assertThat(ruling(step(receipt, debit, CREDIT, row(0, "7", "9")))).isEmpty();
+    assertThat(ruling(step(receipt, DEBIT, CREDIT, row(0, "7", "9")))).startsWith("WRONG_AMOUNT");
+    assertThat(ruling(step(row(SLOT, null, "70 1 2 5 2 2"), debit, row(2, "1", "8")))).isEmpty();
+    assertThat(ruling(step(row(SLOT, null, "70 1 2 5 1 2"), DEBIT, CREDIT))).isEmpty();
+  }
+
+  @Test
+  void aRepeatMustMoveNothing() {
+    Change repeat = row(SLOT, null, "70 1 2 0 3");
+
+    assertThat(ruling(step(repeat))).isEmpty();
+    assertThat(ruling(step(repeat, DEBIT, CREDIT))).isEqualTo("REPEATED_COMMIT [b] OWN 50 (49,50]");
+    assertThat(ruling(step(repeat, row(3, "100", "95")))).startsWith("STRAY_WRITE");
+    assertThat(ruling(step(repeat, row(1, "100", "105")))).startsWith("STRAY_WRITE");
+    assertThat(ruling(step(RECEIPT, row(1, "100", "90"), CREDIT))).startsWith("WRONG_AMOUNT");
+  }
+
+  @Test
+  void ofAStoresOwnFunctionOnlyTheNetChangeIsJudged() {
+    Bank bank = new Bank(7, 100, 10_000, 0, 10, new Terms(true, 0, 0, 1));
+    Setting custom = new Setting(bank, Court.COPIES, false, true);
+
+    assertThat(ruling(custom, step(RECEIPT, DEBIT, CREDIT, row(3, "9", "9")))).isEmpty();
+    assertThat(ruling(custom, step(RECEIPT, DEBIT, CREDIT, row(3, "9", "8"))))
+        .startsWith("STRAY_WRITE");
   }
 
   @Test

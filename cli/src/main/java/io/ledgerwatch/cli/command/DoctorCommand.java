@@ -79,7 +79,8 @@ public final class DoctorCommand implements Callable<Integer> {
         Store store = deployment.openStore()) {
       Doctor doctor =
           new Doctor(store, plan.store().style(), PATIENCE, signal::came, DoctorCommand::print);
-      boolean healthy = doctor.examine(Duration.ofSeconds(retentionSeconds));
+      boolean healthy =
+          doctor.examine(Duration.ofSeconds(retentionSeconds), plan.bank().terms(), plan.checks());
       doctor.outlook().forEach(System.out::println);
       return healthy;
     } finally {

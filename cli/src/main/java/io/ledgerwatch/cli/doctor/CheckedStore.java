@@ -53,15 +53,21 @@ final class CheckedStore {
 
   /** The answer to one call, which may fail only with a store exception. */
   <T> T once(CompletableFuture<T> call) {
+    return within(Duration.ZERO, call);
+  }
+
+  /** The same, for a call that may take so much longer than others. */
+  <T> T within(Duration longer, CompletableFuture<T> call) {
+    Duration limit = patience.plus(longer);
     try {
-      return call.get(patience.toMillis(), TimeUnit.MILLISECONDS);
+      return call.get(limit.toMillis(), TimeUnit.MILLISECONDS);
     } catch (ExecutionException e) {
       throw e.getCause() instanceof StoreException known
           ? known
           : new ContractBreach(
               "a call failed with " + e.getCause() + ", which is no StoreException");
     } catch (TimeoutException e) {
-      throw new ContractBreach("a call did not complete within " + patience.toSeconds() + " s");
+      throw new ContractBreach("a call did not complete within " + limit.toSeconds() + " s");
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new IllegalStateException("interrupted", e);

@@ -1,11 +1,13 @@
 package io.ledgerwatch.cli.doctor;
 
+import io.ledgerwatch.api.CheckQuery;
 import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.api.Pins;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.Style;
+import io.ledgerwatch.audit.Terms;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,8 +57,14 @@ public final class Doctor {
     bank = new CheckSteps(new CheckedStore(store, patience, stopped), style);
   }
 
-  /** Whether every check holds. A version must stay readable for {@code retention}. */
-  public boolean examine(Duration retention) {
+  /**
+   * Whether every check holds.
+   *
+   * @param retention how long a version must stay readable
+   * @param queries the plan's own checks
+   */
+  public boolean examine(Duration retention, Terms terms, List<CheckQuery> queries) {
+    LedgerChecks own = new LedgerChecks(bank);
     ReadChecks reads = new ReadChecks(bank);
     WriteChecks writes = new WriteChecks(bank);
     VersionChecks versions = new VersionChecks(bank);
@@ -67,6 +75,8 @@ public final class Doctor {
     boolean differences = bank.style().writesDifferences();
     return !List.of(
             check("fill and scan", reads::fillAndScan),
+            !terms.custom() || check("transfer", () -> own.transfer(terms)),
+            queries.isEmpty() || check("checks", () -> own.queries(queries)),
             checkOn("exact versions", CheckedCopy::numbered, versions::exact),
             checkOn("snapshots", copy -> !copy.kind().oldReads(), reads::snapshots),
             check("latest reads", reads::latest),

@@ -1,5 +1,6 @@
 package io.ledgerwatch.cli.hunt;
 
+import io.ledgerwatch.api.CheckQuery;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.Topology;
 import io.ledgerwatch.cli.process.Jvm;
@@ -64,6 +65,7 @@ public record RunProcess(Path parent, String name, Plan plan) {
           GRACE
               .plus(plan.duration().multipliedBy(2))
               .plus(plan.pass().maxPause())
+              .plus(CheckQuery.timeFor(plan.checks()))
               .plus(plan.harness().auditDelay());
       process.waitFor(limit.toSeconds(), TimeUnit.SECONDS);
     } finally {

@@ -136,6 +136,7 @@ final class Smaller {
         plan.objectives(),
         plan.store(),
         plan.followers(),
+        plan.checks(),
         null,
         plan.bugs(),
         List.copyOf(faults),

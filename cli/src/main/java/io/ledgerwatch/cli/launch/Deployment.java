@@ -219,6 +219,7 @@ public final class Deployment implements AutoCloseable {
   private List<String> claim(long accounts) {
     Abandoned.prepare(folder, plan);
     List<String> warnings = store.claim(plan.needs().withAccounts(accounts));
+    store.prepareChecks();
     releasing = true;
     if (!plan.store().endpoints().isEmpty() || !plan.followers().isEmpty()) {
       note.hold();

@@ -2,6 +2,7 @@ package io.ledgerwatch.cli.launch;
 
 import static io.ledgerwatch.harness.RunSpec.FLEET_START_UP;
 
+import io.ledgerwatch.api.CheckQuery;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState;
@@ -50,7 +51,11 @@ final class Watchdog {
     silenceLimit = maxPause.plus(plan.fleet() == null || loadBegan ? START_UP : FLEET_START_UP);
     long slowestFill = plan.bank().accounts() / plan.store().traits().speed().slowestFill();
     stallLimit =
-        maxPause.plus(FLEET_START_UP).plus(plan.harness().auditDelay()).plusSeconds(slowestFill);
+        maxPause
+            .plus(FLEET_START_UP)
+            .plus(plan.harness().auditDelay())
+            .plusSeconds(slowestFill)
+            .plus(CheckQuery.timeFor(plan.checks()));
     workingAtNanos = nowNanos;
     movedAtNanos = nowNanos;
   }

@@ -1,6 +1,8 @@
 package io.ledgerwatch.cli.node;
 
 import io.ledgerwatch.api.ChangeStream;
+import io.ledgerwatch.api.CheckQuery;
+import io.ledgerwatch.api.CheckRows;
 import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.api.Drops;
@@ -256,6 +258,11 @@ final class CutOffStore extends ForwardingStore {
     @Override
     public CompletableFuture<List<Snapshots.Mismatch>> comparePaths() {
       return call(inner::comparePaths);
+    }
+
+    @Override
+    public CompletableFuture<CheckRows> check(CheckQuery query) {
+      return call(() -> inner.check(query));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.ledgerwatch.cli.plan;
 
+import io.ledgerwatch.api.CheckQuery;
 import io.ledgerwatch.api.StoreAdapter;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.Style;
@@ -33,6 +34,7 @@ public record Plan(
     Objectives objectives,
     Store store,
     List<Follower> followers,
+    List<CheckQuery> checks,
     @Nullable Fleet fleet,
     List<PlannedBug> bugs,
     List<Fault> faults,
@@ -50,6 +52,7 @@ public record Plan(
         objectives,
         store,
         followers,
+        checks,
         null,
         bugs,
         faults,

@@ -43,6 +43,7 @@ final class PlanReader {
         "objectives",
         "store",
         "followers",
+        "checks",
         "fleet",
         "bugs",
         "faults",
@@ -85,10 +86,11 @@ final class PlanReader {
     if (fleet != null && store.throwaway()) {
       throw storeTable.error("endpoints", "is missing; a fleet starts no throwaway cluster");
     }
+    Duration duration = root.time("duration", MINUTE, SECOND);
     Plan plan =
         new Plan(
             bank.seed(),
-            root.time("duration", MINUTE, SECOND),
+            duration,
             bank,
             load,
             harness,
@@ -96,6 +98,7 @@ final class PlanReader {
             objectives(root.table("objectives")),
             store,
             StoreReader.followers(root, store),
+            CheckReader.checks(root, duration),
             fleet,
             BugReader.bugs(root, store),
             FaultReader.faults(root, store),

@@ -1,5 +1,6 @@
 package io.ledgerwatch.cli.plan;
 
+import io.ledgerwatch.api.CheckQuery;
 import io.ledgerwatch.audit.Terms;
 import io.ledgerwatch.report.Objectives;
 import io.ledgerwatch.wire.Json;
@@ -59,6 +60,10 @@ final class PlanTree {
         entry.put("ordered", follower.ordered());
       }
       texts(entry, "options", follower.settings().options());
+    }
+    for (CheckQuery check : plan.checks()) {
+      ObjectNode entry = root.withArrayProperty("checks").addObject();
+      time(entry.put("name", check.name()).put("query", check.text()), "timeout", check.limit());
     }
     if (plan.hooks().onViolation() != null) {
       root.putObject("hooks").put("on_violation", plan.hooks().onViolation());

@@ -44,19 +44,22 @@ public record Topology(List<Node> nodes) {
   public RunSpec spec(Plan plan) {
     List<String> logs = names(Role.LOG);
     return new RunSpec(
-        plan.bank(),
-        streams(plan),
-        plan.load().rate(),
-        Footprint.likelyRate(plan),
-        plan.duration(),
-        plan.harness().auditDelay(),
-        plan.harness().keepLog(),
-        plan.pass().minLoad(),
-        plan.pass().maxPause(),
-        plan.fleet() == null ? RunSpec.ONE_MACHINE_START_UP : RunSpec.FLEET_START_UP,
-        names(Role.WORKER),
-        IntStream.range(0, logs.size() / 3).mapToObj(i -> logs.subList(3 * i, 3 * i + 3)).toList(),
-        names(Role.AUDITOR));
+            plan.bank(),
+            streams(plan),
+            plan.load().rate(),
+            Footprint.likelyRate(plan),
+            plan.duration(),
+            plan.harness().auditDelay(),
+            plan.harness().keepLog(),
+            plan.pass().minLoad(),
+            plan.pass().maxPause(),
+            plan.fleet() == null ? RunSpec.ONE_MACHINE_START_UP : RunSpec.FLEET_START_UP,
+            names(Role.WORKER),
+            IntStream.range(0, logs.size() / 3)
+                .mapToObj(i -> logs.subList(3 * i, 3 * i + 3))
+                .toList(),
+            names(Role.AUDITOR))
+        .checking(plan.checks());
   }
 
   public Topology without(Role role) {

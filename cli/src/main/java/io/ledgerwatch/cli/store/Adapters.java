@@ -34,6 +34,9 @@ public final class Adapters {
     Plan.Store store = plan.store();
     StoreAdapter adapter = of(store);
     checkStyle(store, adapter);
+    if (!plan.checks().isEmpty() && !adapter.takesChecks()) {
+      throw new UsageException("checks: the store \"" + store.kind() + "\" cannot run queries");
+    }
     telling("store", () -> adapter.validate(store.settings(), plan.needs()));
     // Ledgerwatch writes nothing to a follower, so no quota of its can be too small for the run.
     StoreAdapter.Needs nothing = new StoreAdapter.Needs(2, 1, Duration.ZERO, Duration.ZERO);

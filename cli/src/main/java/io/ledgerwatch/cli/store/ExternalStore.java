@@ -1,5 +1,6 @@
 package io.ledgerwatch.cli.store;
 
+import io.ledgerwatch.api.CheckQuery;
 import io.ledgerwatch.api.MemberInfo;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreAdapter;
@@ -159,6 +160,22 @@ public final class ExternalStore implements RunStore, MemberProbe {
   @Override
   public boolean needsClaim() {
     return true;
+  }
+
+  @Override
+  public void prepareChecks() {
+    try {
+      for (CheckQuery check : plan.checks()) {
+        Adapters.telling(
+            "checks[%d], \"%s\"".formatted(plan.checks().indexOf(check), check.name()),
+            () -> adapter.prepareCheck(settings, check));
+      }
+    } catch (UsageException | StoreException refusal) {
+      if (throwaway == null && release()) {
+        remove(plan.store());
+      }
+      throw refusal;
+    }
   }
 
   @Override

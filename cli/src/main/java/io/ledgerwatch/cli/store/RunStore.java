@@ -70,6 +70,9 @@ public interface RunStore extends AutoCloseable {
     return Adapters.asking("store", () -> adapter().claim(settings(), needs));
   }
 
+  /** Comes after the claim, as a check may name what that makes. A refusal removes all of it. */
+  default void prepareChecks() {}
+
   /** Lets a later run have the prefix. False if it failed, which has no bearing on the verdict. */
   default boolean release() {
     return true;

@@ -3,9 +3,12 @@ package io.ledgerwatch.cli.plan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.ledgerwatch.api.CheckQuery;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.Style;
+import io.ledgerwatch.audit.Terms;
 import io.ledgerwatch.cli.adapter.AdapterLoader;
+import io.ledgerwatch.cli.store.Adapters;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -64,6 +67,11 @@ class PlanFileTest {
           store = {kind = "etcd", endpoints = ["a:1", "a:1"]} | p.toml:1: store.endpoints: lists a member twice
           store = {kind = "etcd", endpoints = ["a:1"], settings = {a = 1}} | p.toml:1: store.settings: are for a throwaway cluster
           [[followers]];name = "primary";kind = "etcd";endpoints = ["a:1"] | p.toml:2: followers[0].name: another copy
+          load.repeat = 0.1             | p.toml:1: load.repeat: needs load.style = "custom"
+          load.fee_accounts = 2         | p.toml:1: load.fee_accounts: needs load.fee
+          bank.accounts = 3;load = {fee = 1, fee_accounts = 4} | p.toml:2: load.fee_accounts: expected a whole number from 1 to 3
+          [[checks]];name = "a"         | p.toml:1: checks[0].query: is missing
+          [[checks]];name = "a";query = "q";[[checks]];name = "a";query = "r" | p.toml:5: checks[1].name: another check
           seed = 1;seed = = 2           | p.toml:2: not valid TOML
           load.workers = 2;harness.worker_nodes = 3 | p.toml:2: harness.worker_nodes: expected no more than
           [bugs];name = "bit-rot"       | p.toml:1: bugs: expected a list of tables, each written [[bugs]]
@@ -136,6 +144,26 @@ class PlanFileTest {
     assertThatThrownBy(text("").set("load.rat=5")::plan)
         .hasMessageStartingWith("--set load.rat=5: load.rat: unknown key; did you mean \"rate\"?");
     assertThatThrownBy(() -> text("").set("rate")).hasMessageContaining("expected KEY=VALUE");
+  }
+
+  @Test
+  void feesRepeatsAndChecksReadBackAndAStoreWithoutThemRefusesThem() {
+    PlanFile file =
+        text(
+            """
+    duration = "8h"
+    load = {style = "custom", repeat = 0.01, fee = 2}
+    checks = [{name = "a", query = "select '?'; -- b\\n"}]
+    """);
+    Plan plan = file.plan();
+
+    assertThat(plan.bank().terms()).isEqualTo(new Terms(true, 0.01, 2, 4));
+    assertThat(plan.checks())
+        .containsExactly(new CheckQuery("a", "select '?'; -- b\n", Duration.ofMinutes(48)));
+    assertThat(text(plan.toToml()).plan()).isEqualTo(plan);
+    assertThatThrownBy(() -> Adapters.validate(plan)).hasMessageContaining("style \"custom\"");
+    assertThatThrownBy(() -> Adapters.validate(text("checks = [{name = 'a', query = 'b'}]").plan()))
+        .hasMessageContaining("cannot run queries");
   }
 
   @Test

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.ledgerwatch.api.Changes;
+import io.ledgerwatch.api.CheckQuery;
+import io.ledgerwatch.api.CheckRows;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.LatestRows;
@@ -22,6 +24,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -96,6 +99,38 @@ class GaleraNeighboursIT {
   void dropAll() throws Exception {
     store.close();
     cluster.sql(0, "SET wsrep_OSU_method = TOI; DROP DATABASE IF EXISTS ledgerwatch");
+  }
+
+  @Test
+  void aCheckIsOneQueryAsPeopleWriteItWhichWritesNothing() throws Exception {
+    assertThat(
+            check("-- why? it's so;\r\nselect id, null, '?' from account where id = 7; # done")
+                .rows())
+        .containsExactly(Arrays.asList("7", null, "?"));
+    assertThat(check("select a.id from account a, account b").more()).isTrue();
+    assertThat(check("select count(*) from (select a.id from account a, account b) c;").rows())
+        .containsExactly(List.of("100"));
+    for (String text :
+        List.of(
+            "select * from postings",
+            "select 1; commit; delete from account",
+            "delete from account",
+            "select ?")) {
+      assertThatThrownBy(() -> check(text), text).isInstanceOf(IllegalArgumentException.class);
+    }
+    assertThatThrownBy(() -> check("delete from account returning id"))
+        .hasMessageContaining("READ ONLY");
+    assertThatThrownBy(() -> check("select id from account where sleep(100) = 2"))
+        .hasMessageContaining("max_statement_time");
+    assertThat(sql("SELECT count(*) FROM account")).isEqualTo("10");
+  }
+
+  private CheckRows check(String text) {
+    CheckQuery query = new CheckQuery("c", text, Duration.ofSeconds(3));
+    adapter.prepareCheck(settings, query);
+    try (Snapshots.Snapshot snapshot = store.snapshots().orElseThrow().open("primary").join()) {
+      return snapshot.check(query).join();
+    }
   }
 
   @Test

@@ -16,6 +16,7 @@ import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.Style;
 import io.ledgerwatch.api.Transactions;
+import io.ledgerwatch.audit.Terms;
 import io.ledgerwatch.cli.adapter.AdapterLoader;
 import io.ledgerwatch.cli.doctor.Doctor;
 import java.nio.file.Files;
@@ -270,7 +271,7 @@ class TutorialIT {
                       failed.add(result.check());
                     }
                   })
-              .examine(Duration.ZERO);
+              .examine(Duration.ZERO, Terms.PLAIN, List.of());
       assertThat(healthy).isFalse();
     }
     return failed;

@@ -52,6 +52,7 @@ public final class Audit {
   private final ReadAudit reads;
   private final DoubtAudit doubts;
   private final PathAudit paths;
+  private final QueryAudit queries;
   private final PieceAudit pieces;
   private final SlotAudit slots;
   private final Map<String, CopyAudit> copies = new LinkedHashMap<>();
@@ -102,6 +103,14 @@ public final class Audit {
     ledger =
         new LedgerAudit(
             scope, auditors, windows, keeper, from, spec.slots(), heartbeatsSent, this::advance);
+    queries =
+        new QueryAudit(
+            scope,
+            store,
+            keeper,
+            new FailedQueries(keeper, windows, ledger),
+            layout.members(),
+            spec.checks());
     LoggedSlots logged =
         new LoggedSlots(scope, auditors, windows, keeper, log, ledger, heartbeatsSent);
     SlotBridge bridge = new SlotBridge(scope, spec, log, this::advance);
@@ -130,7 +139,7 @@ public final class Audit {
   }
 
   public AuditStatus standing() {
-    return new AuditStatus(scope, windows, copies, ledger, checks, paths, delayNanos);
+    return new AuditStatus(scope, windows, copies, ledger, checks, paths, queries, delayNanos);
   }
 
   public SnapshotPeriod snapshotPeriod() {
@@ -278,6 +287,7 @@ public final class Audit {
       reads.marked(window.ordinal(), progress.window());
       if (common) {
         paths.owe(window.ordinal());
+        queries.owe(window.ordinal());
       }
       window.common = common || (window.snapshot && lastCommon <= checkedThrough());
       lastCommon = window.common ? window.ordinal() : lastCommon;
@@ -312,7 +322,10 @@ public final class Audit {
   }
 
   private Window verifiable() {
-    long checked = Math.min(Math.min(ledger.cleared(), checkedThrough()), paths.clearedThrough());
+    long checked =
+        Math.min(
+            Math.min(ledger.cleared(), checkedThrough()),
+            Math.min(paths.clearedThrough(), queries.clearedThrough()));
     return windows.reach(
         window -> window.isSound() && window.ordinal() <= checked,
         window -> window.snapshots.size() == copies.size() && ledger.isSavedAt(window));

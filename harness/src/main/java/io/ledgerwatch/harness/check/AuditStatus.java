@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /** How far an audit has got, for those who pace the load, close the run or report on it. */
 public final class AuditStatus {
@@ -18,6 +19,7 @@ public final class AuditStatus {
   private final LedgerAudit ledger;
   private final Checks checks;
   private final PathAudit paths;
+  private final QueryAudit queries;
 
   AuditStatus(
       Loop loop,
@@ -26,8 +28,10 @@ public final class AuditStatus {
       LedgerAudit ledger,
       Checks checks,
       PathAudit paths,
+      QueryAudit queries,
       long delayNanos) {
     this.paths = paths;
+    this.queries = queries;
     this.loop = loop;
     this.windows = windows;
     this.copies = copies;
@@ -39,7 +43,7 @@ public final class AuditStatus {
    * Whether every copy has been checked through a snapshot at or after a window, with any result.
    */
   public boolean hasSnapshotFrom(long window) {
-    return paths.waitingFor().isEmpty()
+    return owedAtTheClose().isEmpty()
         && copies.keySet().stream().allMatch(copy -> lastSnapshot(copy).ordinal() >= window);
   }
 
@@ -54,7 +58,7 @@ public final class AuditStatus {
     List<Window> snapshots =
         windows.after(window - 1).stream().filter(one -> one.snapshot).toList();
     return snapshots.stream().allMatch(one -> one.ordinal() <= dealtWith)
-        && paths.waitingFor().isEmpty()
+        && owedAtTheClose().isEmpty()
         && (toVerify ? snapshots.stream().noneMatch(this::isVerifiable) : !hasSnapshotFrom(window));
   }
 
@@ -93,7 +97,7 @@ public final class AuditStatus {
           }
         });
     if (waits.isEmpty()) {
-      waits.addAll(paths.waitingFor());
+      waits.addAll(owedAtTheClose());
     }
     if (ledger.polledWindow() < window || (waits.isEmpty() && ledger.cleared() < window)) {
       waits.add("the intent log");
@@ -116,6 +120,7 @@ public final class AuditStatus {
     long done = Math.min(window, ledger.cleared()) + Math.min(window, ledger.joined());
     return done
         + paths.headway()
+        + queries.headway()
         + copies.values().stream().mapToLong(copy -> copy.headway(window)).sum();
   }
 
@@ -145,6 +150,7 @@ public final class AuditStatus {
     checked.put(Check.CONTINUITY, snapshots);
     checked.put(Check.AGREEMENT, histories);
     checked.put(Check.LEDGER, position(ledger.cleared()));
+    queries.heldThrough().ifPresent(position -> checked.put(Check.QUERY, position));
     return checked;
   }
 
@@ -154,6 +160,10 @@ public final class AuditStatus {
 
   public long snapshotNanos() {
     return copies.values().stream().mapToLong(CopyAudit::snapshotNanos).max().orElse(0);
+  }
+
+  private List<String> owedAtTheClose() {
+    return Stream.concat(paths.waitingFor().stream(), queries.waitingFor().stream()).toList();
   }
 
   private boolean isVerifiable(Window window) {

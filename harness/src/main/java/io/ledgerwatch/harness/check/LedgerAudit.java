@@ -174,4 +174,9 @@ public final class LedgerAudit {
       }
     }
   }
+
+  /** The last window that {@link #past} has taken in, or has no need of. */
+  long pastThrough() {
+    return past.through();
+  }
 }

@@ -95,6 +95,11 @@ public final class Windows {
     return lastPlaced(window).map(Map.Entry::getValue).orElse(0L);
   }
 
+  /** A heartbeat's own position on the members, once they have shown it. */
+  Optional<Long> shownAt(Window window) {
+    return lastPlaced(window).filter(one -> one.getKey() == window).map(Map.Entry::getValue);
+  }
+
   /** Whether {@link #position} can change no more, as the members have reached the heartbeat. */
   public boolean isPlaced(Window window) {
     return lastPlaced(last()).filter(one -> one.getKey().ordinal() >= window.ordinal()).isPresent();

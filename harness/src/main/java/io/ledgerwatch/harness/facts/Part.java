@@ -19,6 +19,7 @@ import java.util.List;
   @JsonSubTypes.Type(value = Reading.class, name = "reading"),
   @JsonSubTypes.Type(value = Proof.class, name = "proof"),
   @JsonSubTypes.Type(value = Tails.class, name = "tails"),
+  @JsonSubTypes.Type(value = HeldChecks.class, name = "checks"),
   @JsonSubTypes.Type(value = DropCounts.class, name = "drops"),
   @JsonSubTypes.Type(value = Witnesses.class, name = "witnesses"),
   @JsonSubTypes.Type(value = FollowerMarks.class, name = "followers"),

@@ -1,5 +1,6 @@
 package io.ledgerwatch.harness.lead;
 
+import io.ledgerwatch.api.CheckQuery;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState.Ending;
@@ -131,7 +132,9 @@ final class Closing {
         facts.clean() || !searches.idle() || isCountingALoss() ? longest() : LOST_CAUSE_WAIT;
     // Each new leader starts over, which looks like headway, so the whole closing has a limit too.
     if (facts.clock().stalledMillis() > patience.toMillis()
-        || facts.clock().waitedMillis() > PATIENCES_IN_ALL * longest().toMillis()) {
+        || facts.clock().waitedMillis()
+            > PATIENCES_IN_ALL * longest().toMillis()
+                + CheckQuery.timeFor(spec.checks()).toMillis()) {
       return Optional.of(
           inconclusive(
               !owed.isEmpty() || (examined && !facts.clean())

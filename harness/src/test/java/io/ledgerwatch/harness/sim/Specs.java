@@ -1,6 +1,7 @@
 package io.ledgerwatch.harness.sim;
 
 import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.Terms;
 import io.ledgerwatch.harness.RunSpec;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -42,6 +43,17 @@ public final class Specs {
             spec.logGroups().size(),
             20);
     return with(nodes, spec.keepLog(), spec.maxPause());
+  }
+
+  static RunSpec with(RunSpec spec, Terms terms) {
+    Bank bank = spec.bank();
+    return of(
+        new Bank(bank.seed(), bank.accounts(), bank.total(), bank.skew(), bank.maxAmount(), terms),
+        spec.workers(),
+        spec.rate(),
+        spec.workerNodes().size(),
+        spec.logGroups().size(),
+        spec.auditors().size());
   }
 
   public static RunSpec keepingLog(RunSpec spec) {

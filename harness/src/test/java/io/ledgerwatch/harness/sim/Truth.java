@@ -178,16 +178,7 @@ final class Truth implements SimStore.Witness {
       }
     } else if (version > 0) {
       Receipt it = commit.receipt();
-      commits.add(
-          new Transfer(
-              id.stream(),
-              id.sequence(),
-              it.from(),
-              it.to(),
-              it.amount(),
-              Outcome.COMMITTED,
-              version,
-              false));
+      commits.add(Transfer.of(id.stream(), it, Outcome.COMMITTED, version, false));
       if ((versions.put(id, version) != null || loggedAborted.contains(id)) && sound) {
         world.fail(new Broken(Invariant.OUTCOMES_TRUE, commit + " committed after its outcome"));
       }

@@ -3,6 +3,7 @@ package io.ledgerwatch.report.view;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.report.AppliedFault;
@@ -13,6 +14,7 @@ import io.ledgerwatch.report.ReportJson;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import javax.xml.parsers.DocumentBuilderFactory;
@@ -79,6 +81,25 @@ class ReportFilesTest {
                "reported_at": "2027-01-05T02:00:27.000Z", "named_at": "2027-01-05T02:00:27.300Z",
                "evidence": "evidence/violation-1.zip"}]}
             """));
+    assertThat(Report.read(dir)).isEqualTo(last);
+  }
+
+  @Test
+  void aChecksRowsStayText() throws Exception {
+    Finding.FailedCheck check =
+        new Finding.FailedCheck(
+            MARKUP,
+            MARKUP,
+            "primary",
+            List.of(MARKUP, "n"),
+            List.of(Arrays.asList(MARKUP, null)),
+            false);
+    run.findings = List.of(FakeRun.finding("a", null, "Rows.", "1").with(List.of(check), ""));
+    Report last = run.second(100).reporter.finish(List.of());
+
+    assertThat(page().select("script")).isEmpty();
+    assertThat(page().select("td.row").eachText()).contains(MARKUP, "null");
+    assertThat(json().at("/violations/0/checks/0/rows/0/0").asString()).isEqualTo(MARKUP);
     assertThat(Report.read(dir)).isEqualTo(last);
   }
 

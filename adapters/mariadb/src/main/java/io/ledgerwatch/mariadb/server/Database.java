@@ -3,6 +3,7 @@ package io.ledgerwatch.mariadb.server;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.sql.Dialect;
 import io.ledgerwatch.sql.Sql;
+import io.ledgerwatch.sql.SqlChecks;
 import io.ledgerwatch.sql.SqlTable;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -83,6 +84,11 @@ public record Database(String name) implements Dialect {
     String engine =
         "SELECT engine FROM information_schema.tables WHERE table_schema = ? AND table_name = ?";
     return Sql.text(connection, engine, name, table.label()).equals(Optional.of("InnoDB"));
+  }
+
+  @Override
+  public SqlChecks checks() {
+    return new MariaChecks(this);
   }
 
   @Override

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.sql.Dialect;
 import io.ledgerwatch.sql.Sql;
+import io.ledgerwatch.sql.SqlChecks;
 import io.ledgerwatch.sql.SqlTable;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -169,5 +170,10 @@ public record SchemaNames(String database, String schema) implements Dialect {
   public Rows rows(Connection connection, SqlTable table, String select, long first, long last)
       throws SQLException {
     return PackedRows.read(connection, table, select, first, last);
+  }
+
+  @Override
+  public SqlChecks checks() {
+    return new PostgresChecks(quote(schema) + ", public");
   }
 }

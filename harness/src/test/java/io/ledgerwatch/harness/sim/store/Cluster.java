@@ -52,6 +52,9 @@ public final class Cluster {
   private final List<Commit> step = new ArrayList<>();
   private SimStore.Witness witness = new SimStore.Witness() {};
 
+  /** Makes the payments of the style custom, and answers checks. */
+  public final Teller teller = new Teller(this);
+
   /** What the adapter passes on of a copy's state. */
   public UnaryOperator<CopyState> telling = UnaryOperator.identity();
 
@@ -304,13 +307,19 @@ public final class Cluster {
     for (int i = batch.firstWrite(t); i < batch.endWrite(t); i++) {
       long key = batch.keys().get(i);
       if ((life << LIFE_SHIFT | writtenAt.getOrDefault(key, 0L)) > batch.stamps().get(i)) {
-        reply.answers.set(t, Commits.Status.REFUSED, 0);
-        witness.decided(batch, t, 0);
+        refuse(batch, t, reply);
         return;
       }
       writes.add(new Commit.Write(key, Text.of(batch.values(), i)));
     }
-    Commit commit = take(writes);
+    Commit commit =
+        batch.payments().isEmpty()
+            ? take(writes)
+            : teller.pay(batch, batch.payments().get(t), writes);
+    if (commit == null) {
+      refuse(batch, t, reply);
+      return;
+    }
     reply.commits.add(commit);
     if (drops.test(commit)) {
       dropped.add(commit);
@@ -335,5 +344,10 @@ public final class Cluster {
     if (!modes.contains(Mode.SHARED_POSITIONS)) {
       endStep();
     }
+  }
+
+  private void refuse(Transactions batch, int t, Reply reply) {
+    reply.answers.set(t, Commits.Status.REFUSED, 0);
+    witness.decided(batch, t, 0);
   }
 }

@@ -28,6 +28,9 @@ public final class Commit {
   Commits.Status answer = Commits.Status.COMMITTED;
   String heardBy;
 
+  /** Null unless a {@link Teller} moved money in it. */
+  Teller.Call call;
+
   Commit(List<Write> writes, long version) {
     this.writes = new ArrayList<>(writes);
     this.version = version;

@@ -1,6 +1,8 @@
 package io.ledgerwatch.harness.sim.store;
 
 import io.ledgerwatch.api.Changes;
+import io.ledgerwatch.api.CheckQuery;
+import io.ledgerwatch.api.CheckRows;
 import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.CopyState;
@@ -26,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** One node's calls to a {@link Cluster}, which travel the simulated network. */
 final class Connection implements Store, Pins {
@@ -66,6 +69,11 @@ final class Connection implements Store, Pins {
 
   @Override
   public CompletableFuture<LatestRows> readLatest(long[] keys) {
+    require(
+        !cluster.bank.terms().custom()
+            || LongStream.of(keys).noneMatch(Text::isSlot)
+            || LongStream.of(keys).noneMatch(Text::isAccount),
+        "the balances of a payment");
     return call(() -> cluster.readLatest(keys));
   }
 
@@ -125,7 +133,9 @@ final class Connection implements Store, Pins {
   @Override
   public Optional<Snapshots> snapshots() {
     Snapshots snapshots = copy -> call(() -> new Open(held(copy, Long.MAX_VALUE, 0)));
-    return has(Mode.NO_OLD_READS) || has(Mode.BORROWED) ? Optional.of(snapshots) : Optional.empty();
+    return has(Mode.NO_OLD_READS) || has(Mode.BORROWED) || cluster.bank.terms().custom()
+        ? Optional.of(snapshots)
+        : Optional.empty();
   }
 
   @Override
@@ -213,11 +223,14 @@ final class Connection implements Store, Pins {
     private final SimCopy copy;
     private final long position;
     private final int life;
+    private final long version;
+    private final CompletableFuture<Void> queried = new CompletableFuture<>();
 
     Open(SimCopy copy) {
       this.copy = copy;
       position = copy.newest();
       life = copy.life();
+      version = copy.version();
     }
 
     @Override
@@ -233,6 +246,18 @@ final class Connection implements Store, Pins {
     @Override
     public CompletableFuture<Void> scan(KeyRange range, Consumer<Rows> pages) {
       return call(() -> Connection.this.scan(alive(), position, range)).thenAccept(pages);
+    }
+
+    @Override
+    public CompletableFuture<CheckRows> check(CheckQuery query) {
+      node.schedule(Duration.ofNanos(cluster.teller.queryNanos), () -> queried.complete(null));
+      return queried.thenCompose(done -> call(() -> cluster.teller.query(alive().name(), version)));
+    }
+
+    @Override
+    public void cancel() {
+      queried.completeExceptionally(
+          new StoreException(StoreException.Kind.UNAVAILABLE, "cancelled"));
     }
 
     @Override

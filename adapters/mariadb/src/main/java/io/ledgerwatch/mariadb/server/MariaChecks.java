@@ -1,0 +1,45 @@
+package io.ledgerwatch.mariadb.server;
+
+import io.ledgerwatch.api.CheckQuery;
+import io.ledgerwatch.api.CheckRows;
+import io.ledgerwatch.sql.Sql;
+import io.ledgerwatch.sql.SqlChecks;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.util.Locale;
+
+/** Runs a check as a prepared statement of the server's, which cannot be more than one. */
+record MariaChecks(Database database) implements SqlChecks {
+
+  @Override
+  public void prepare(Connection connection, CheckQuery query) throws SQLException {
+    load(connection, query);
+    try (PreparedStatement described = connection.prepareStatement(query.text())) {
+      if (described.getMetaData().getColumnCount() == 0) {
+        throw new SQLException("it is no query");
+      }
+      if (described.getParameterMetaData().getParameterCount() > 0) {
+        throw new SQLException("it has a parameter, written ?, and nothing gives that a value");
+      }
+    }
+  }
+
+  @Override
+  public CheckRows run(Connection snapshot, CheckQuery query) throws SQLException {
+    load(snapshot, query);
+    String execute =
+        String.format(
+            Locale.ROOT,
+            "SET STATEMENT sql_select_limit = %d, max_statement_time = %.3f FOR EXECUTE ledgerwatch",
+            CheckRows.MAX_ROWS + 1,
+            query.limit().toMillis() / 1000.0);
+    return SqlChecks.firstRows(snapshot, execute, query.limit());
+  }
+
+  private void load(Connection connection, CheckQuery query) throws SQLException {
+    Sql.execute(connection, "USE " + database.quoted());
+    Sql.update(connection, "SET @ledgerwatch_query = ?", query.text());
+    Sql.execute(connection, "PREPARE ledgerwatch FROM @ledgerwatch_query");
+  }
+}

@@ -1,0 +1,72 @@
+package io.ledgerwatch.postgresql.client;
+
+import io.ledgerwatch.api.CheckQuery;
+import io.ledgerwatch.api.CheckRows;
+import io.ledgerwatch.sql.Sql;
+import io.ledgerwatch.sql.SqlChecks;
+import java.sql.Connection;
+import java.sql.SQLException;
+import org.postgresql.util.PSQLException;
+import org.postgresql.util.ServerErrorMessage;
+
+/**
+ * Opens a check as a cursor. Its text goes as a parameter, so the driver makes nothing of its
+ * semicolons and question marks, and the server takes nothing but one query.
+ */
+record PostgresChecks(String searchPath) implements SqlChecks {
+
+  /** A query is planned as in any session, and stops once its client is gone. */
+  private static final String SETTINGS =
+      "SET LOCAL enable_seqscan = on; SET LOCAL enable_indexscan = on;"
+          + " SET LOCAL enable_bitmapscan = on; SET LOCAL cursor_tuple_fraction = 1;"
+          + " SET LOCAL plan_cache_mode = auto; SET LOCAL client_connection_check_interval = '1s'";
+
+  private static final String OPEN =
+      "DO $$ DECLARE c refcursor := 'ledgerwatch'; BEGIN"
+          + " OPEN c NO SCROLL FOR EXECUTE pg_catalog.current_setting('ledgerwatch.query'); END $$";
+
+  private static final String PREPARE =
+      "DO $$ BEGIN EXECUTE 'PREPARE ledgerwatch AS '"
+          + " || pg_catalog.current_setting('ledgerwatch.query'); END $$";
+
+  /** The class of errors about values, which planning can meet and preparing need not. */
+  private static final String DATA_EXCEPTION = "22";
+
+  /** To move by no row runs nothing of a query, unless it writes. */
+  @Override
+  public void prepare(Connection connection, CheckQuery query) throws SQLException {
+    Sql.execute(connection, "BEGIN READ ONLY");
+    set(connection, query);
+    try {
+      Sql.tries(
+          connection, OPEN + "; MOVE 0 IN ledgerwatch", state -> state.startsWith(DATA_EXCEPTION));
+      Sql.execute(connection, PREPARE + "; DEALLOCATE ledgerwatch; ROLLBACK");
+    } catch (PSQLException e) {
+      ServerErrorMessage said = e.getServerErrorMessage();
+      throw said == null ? e : new SQLException(said.getMessage(), e.getSQLState(), e);
+    }
+  }
+
+  @Override
+  public CheckRows run(Connection snapshot, CheckQuery query) throws SQLException {
+    Sql.execute(snapshot, "SAVEPOINT unchecked");
+    set(snapshot, query);
+    Sql.execute(snapshot, OPEN);
+    CheckRows rows =
+        SqlChecks.firstRows(
+            snapshot, "FETCH " + (CheckRows.MAX_ROWS + 1) + " FROM ledgerwatch", query.limit());
+    Sql.execute(snapshot, "ROLLBACK TO unchecked");
+    return rows;
+  }
+
+  private void set(Connection connection, CheckQuery query) throws SQLException {
+    Sql.execute(connection, SETTINGS);
+    Sql.text(
+        connection,
+        "SELECT set_config('ledgerwatch.query', ?, true), set_config('search_path', ?, true),"
+            + " set_config('statement_timeout', ?, true)",
+        query.text(),
+        searchPath,
+        Integer.toString(SqlChecks.millis(query.limit())));
+  }
+}

@@ -1,0 +1,139 @@
+package io.ledgerwatch.postgresql;
+
+import static io.ledgerwatch.postgresql.Bank.soon;
+import static io.ledgerwatch.postgresql.TestCluster.ADAPTER;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.ledgerwatch.api.CheckQuery;
+import io.ledgerwatch.api.CheckRows;
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.Snapshots.Snapshot;
+import io.ledgerwatch.api.Store;
+import io.ledgerwatch.api.StoreAdapter;
+import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.api.StoreSettings;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A plan's checks, as a real server takes them. */
+class OwnChecksTest extends OnASharedServer {
+  private static StoreSettings settings;
+  private static Store store;
+
+  @BeforeAll
+  static void fill() {
+    settings = server.settings("Own checks");
+    ADAPTER.claim(settings, new StoreAdapter.Needs(50, 1, Duration.ZERO, Duration.ZERO));
+    store = ADAPTER.open(settings);
+    store.fill(new KeyRange(0, 50), "100".getBytes(UTF_8)).join();
+  }
+
+  @AfterAll
+  static void close() {
+    if (store != null) {
+      store.close();
+    }
+  }
+
+  private static CheckQuery query(String text) {
+    return new CheckQuery("c", text, Duration.ofMinutes(5));
+  }
+
+  private static Snapshot snapshot(String copy) {
+    return store.snapshots().orElseThrow().open(copy).join();
+  }
+
+  private static CheckRows rows(String copy, String text) {
+    ADAPTER.prepareCheck(settings, query(text));
+    try (Snapshot snapshot = snapshot(copy)) {
+      CheckRows rows = snapshot.check(query(text)).join();
+      assertThat(snapshot.read(new long[] {1}).join().values().get(0)).asString().isEqualTo("100");
+      return rows;
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "select id from account where id = 7;",
+        "-- why? it's so; really\r\nselect id from account where id = 7; -- done",
+        "select id /* a; /* b */ {c} */ from account where id = 7 -- no line end",
+        "select 7 where '[\"a\"]'::jsonb ? 'a' and '[\"a\"]'::jsonb ?| '{a}' and $$;'$$ <> ''",
+        "with x as (values (7)) table x;;"
+      })
+  void aQueryIsTakenAsPeopleWriteIt(String text) {
+    assertThat(rows("primary", text).rows()).containsExactly(List.of("7"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "selec 1 | syntax error",
+        "select * from postings | \"postings\" does not exist",
+        "select 1; commit; delete from account | multi-query",
+        "delete from account | DELETE",
+        "with x as (delete from account returning id) table x | read-only",
+        "select id from account for update | read-only",
+        "select id from account where id = $1 | no parameter $1",
+        "select id from account where id = 'x' | invalid input"
+      })
+  void whatIsNotOneQueryThatOnlyReadsIsRefused(String text, String cause) {
+    assertThatThrownBy(() -> ADAPTER.prepareCheck(settings, query(text)))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining(cause);
+    assertThat(rows("primary", "select count(*) from account").rows())
+        .containsExactly(List.of("50"));
+  }
+
+  @Test
+  void itsRowsAreBoundedText() {
+    CheckRows rows = rows("primary", "select id, null as n, repeat('x', 999) as s from account");
+
+    assertThat(rows.columns()).containsExactly("id", "n", "s");
+    assertThat(rows.more()).isTrue();
+    assertThat(rows.rows()).hasSize(CheckRows.MAX_ROWS);
+    assertThat(rows.rows().get(0)).endsWith(null, "x".repeat(197) + "...");
+  }
+
+  @Test
+  void anErrorOrATimeoutIsNoAnswer() {
+    assertThatThrownBy(() -> rows("primary", "select 1 / 0"))
+        .hasCauseInstanceOf(StoreException.class)
+        .hasMessageContaining("division by zero");
+    try (Snapshot snapshot = snapshot("primary")) {
+      CheckQuery slow = new CheckQuery("c", "select pg_sleep(100)", Duration.ofMillis(200));
+      assertThatThrownBy(snapshot.check(slow)::join).hasMessageContaining("statement timeout");
+    }
+  }
+
+  @Test
+  void aSlowOneOnAStandbyHoldsUpNoReplayAndEndsWhenItIsCancelled() throws Exception {
+    String sleeping = "select 1 from pg_stat_activity where wait_event = 'PgSleep'";
+    soon().ignoreExceptions().until(() -> rows("replica-1", sleeping).rows().isEmpty());
+    try (Snapshot snapshot = snapshot("replica-1")) {
+      CompletableFuture<CheckRows> slow = snapshot.check(query("select pg_sleep(200)"));
+      soon().until(() -> rows("replica-1", sleeping).rows().size() == 1);
+      server.execute("UPDATE \"Own checks\".account SET balance = 5 WHERE id = 9");
+      server.execute("VACUUM \"Own checks\".account");
+      server.execute("UPDATE \"Own checks\".account SET balance = 6 WHERE id = 9");
+
+      // It outlasts the silence after which any other read is given up.
+      assertThat(
+              rows("replica-1", "select id, pg_sleep(5.5) from account where balance = 6").rows())
+          .hasSize(1);
+      assertThat(slow).isNotDone();
+      snapshot.cancel();
+      soon().until(() -> rows("replica-1", sleeping).rows().isEmpty());
+    }
+  }
+}

@@ -1,0 +1,162 @@
+package io.ledgerwatch.harness.check;
+
+import io.ledgerwatch.api.CheckQuery;
+import io.ledgerwatch.api.CheckRows;
+import io.ledgerwatch.api.kit.KnownSecrets;
+import io.ledgerwatch.audit.Check;
+import io.ledgerwatch.audit.Finding;
+import io.ledgerwatch.audit.Heartbeat;
+import io.ledgerwatch.audit.Intents;
+import io.ledgerwatch.audit.Outcome;
+import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.TransferId;
+import io.ledgerwatch.audit.join.RecentReceipts;
+import io.ledgerwatch.audit.judge.Exhibit.Queried;
+import io.ledgerwatch.audit.judge.Filing;
+import io.ledgerwatch.harness.facts.FactKeeper;
+import io.ledgerwatch.harness.facts.HeldChecks;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Files the rows of a failed check at once, and then adds what takes time to learn: by when it had
+ * failed, where it holds, and where the transfers that it names are. Any leader can go on with
+ * that.
+ */
+final class FailedQueries {
+  /** A check that takes over an hour gets a later bound than it might. */
+  private static final int MAX_HEARTBEATS = 1 << 14;
+
+  private final FactKeeper keeper;
+  private final Windows windows;
+  private final LedgerAudit ledger;
+
+  /** The positions of the latest heartbeats, by ordinal. A slow check outlasts their windows. */
+  private final NavigableMap<Long, Long> positions = new TreeMap<>();
+
+  /** The subjects whose transfers have been looked for. */
+  private final Set<String> looked = new HashSet<>();
+
+  FailedQueries(FactKeeper keeper, Windows windows, LedgerAudit ledger) {
+    this.keeper = keeper;
+    this.windows = windows;
+    this.ledger = ledger;
+  }
+
+  /** A snapshot that is no prefix may hold commits after the first heartbeat that it lacks. */
+  void file(CheckQuery query, String copy, QueryAudit.Answer answer) {
+    long shown =
+        answer.shown().equals(Heartbeat.NONE)
+            ? keeper.facts().heartbeat().ordinal() + 1
+            : answer.shown().ordinal();
+    file(
+        new Queried(
+            query.name(),
+            KnownSecrets.ofProcess().hide(query.text()),
+            copy,
+            answer.rows(),
+            held().through(copy, query.name()),
+            shown + (answer.isPrefix() ? 1 : 2),
+            Finding.UNBOUNDED,
+            List.of(),
+            List.of()));
+  }
+
+  boolean has(CheckQuery query, String copy) {
+    return of(query).anyMatch(one -> one.copy().equals(copy));
+  }
+
+  /** Whether a check has failed, and is not known to have held on a member since. */
+  boolean mayShare(CheckQuery query, String copy) {
+    return of(query).anyMatch(one -> !one.heldOn().contains(copy));
+  }
+
+  Stream<String> waitingFor() {
+    return all()
+        .filter(one -> !looked.contains(one.subject()))
+        .map(one -> "the version of the failed " + one.subject());
+  }
+
+  void advance() {
+    for (Window window : windows.after(positions.isEmpty() ? 0 : positions.lastKey())) {
+      if (!windows.isPlaced(window)) {
+        break;
+      }
+      windows.shownAt(window).ifPresent(position -> positions.put(window.ordinal(), position));
+    }
+    while (positions.size() > MAX_HEARTBEATS) {
+      positions.pollFirstEntry();
+    }
+    all().toList().forEach(this::extend);
+  }
+
+  private void extend(Queried known) {
+    Map.Entry<Long, Long> next = positions.ceilingEntry(known.nextHeartbeat());
+    if (next == null) {
+      return;
+    }
+    long through = Math.min(known.through(), next.getValue());
+    List<String> heldOn =
+        keeper.judge().setting().copies().stream()
+            .filter(
+                copy ->
+                    !copy.equals(known.copy()) && held().through(copy, known.check()) >= through)
+            .toList();
+    boolean look = ledger.pastThrough() >= next.getKey() && looked.add(known.subject());
+    Queried fuller =
+        known.with(
+            through,
+            heldOn,
+            look && known.named().isEmpty() ? named(known.answer()) : known.named());
+    if (fuller.fullness() > known.fullness()) {
+      file(fuller);
+    }
+  }
+
+  private List<Transfer> named(CheckRows answer) {
+    Intents intents = new Intents(keeper.judge().setting().bank());
+    Set<TransferId> ids = TransferId.in(answer.rows().toString()).collect(Collectors.toSet());
+    return ledger.past().places(ids).stream()
+        .sorted(Comparator.comparingLong(RecentReceipts.Place::position))
+        .limit(CheckRows.MAX_ROWS)
+        .map(
+            at ->
+                Transfer.of(
+                    at.id().stream(),
+                    intents.draw(at.id().stream(), at.id().sequence()),
+                    Outcome.COMMITTED,
+                    at.position(),
+                    false))
+        .toList();
+  }
+
+  private void file(Queried exhibit) {
+    keeper.file(
+        List.of(exhibit),
+        Check.QUERY,
+        keeper.now(),
+        List.of("Ran the plan's checks in snapshots of each member, again and again."));
+  }
+
+  private HeldChecks held() {
+    return keeper.facts().part(HeldChecks.NONE);
+  }
+
+  private Stream<Queried> of(CheckQuery query) {
+    return all().filter(one -> one.check().equals(query.name()));
+  }
+
+  private Stream<Queried> all() {
+    return keeper.facts().filings().stream()
+        .map(Filing::exhibit)
+        .filter(Queried.class::isInstance)
+        .map(Queried.class::cast);
+  }
+}
