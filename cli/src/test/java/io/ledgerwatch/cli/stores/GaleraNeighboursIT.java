@@ -118,7 +118,7 @@ class GaleraNeighboursIT {
             "select ?")) {
       assertThatThrownBy(() -> check(text), text).isInstanceOf(IllegalArgumentException.class);
     }
-    assertThatThrownBy(() -> check("delete from account returning id"))
+    assertThatThrownBy(() -> check("insert into account values (10, 1) returning id"))
         .hasMessageContaining("READ ONLY");
     assertThatThrownBy(() -> check("select id from account where sleep(100) = 2"))
         .hasMessageContaining("max_statement_time");
