@@ -42,6 +42,11 @@ public interface LocalCluster {
     return Optional.empty();
   }
 
+  /** The same for a pooler in front of them, which becomes the node {@code pooler}. */
+  default Optional<Member> pooler() {
+    return Optional.empty();
+  }
+
   /** Why the members as laid out cannot be given a fault, by the name of its action. */
   default Optional<String> refusal(String action) {
     return Optional.empty();

@@ -9,6 +9,7 @@ import io.ledgerwatch.api.kit.Pool;
 import io.ledgerwatch.postgresql.client.Members;
 import io.ledgerwatch.postgresql.client.Position;
 import io.ledgerwatch.postgresql.client.PostgresServer;
+import io.ledgerwatch.postgresql.client.SchemaNames;
 import io.ledgerwatch.postgresql.client.Seats;
 import io.ledgerwatch.postgresql.history.Slot;
 import io.ledgerwatch.sql.Sql;
@@ -80,7 +81,8 @@ final class Filler implements AutoCloseable {
   private void fillPart(KeyRange part, String value, AtomicLong unfilledAt) {
     int index = members.primaryIndex();
     SqlTable table = SqlTable.of(part.from());
-    String name = members.servers().get(index).layout().name(table);
+    SchemaNames layout = members.servers().get(index).layout();
+    String name = layout.name(table);
     String into = name + " (id, " + table.column() + ")";
     long first = Keys.index(part.from());
     long last = Keys.index(part.to() - 1);
@@ -95,6 +97,12 @@ final class Filler implements AutoCloseable {
             connection -> {
               PostgresServer.limit(connection, PostgresServer.USUAL);
               long at = Position.on(connection).newest();
+              if (table == SqlTable.ACCOUNT && layout.columns().setup().isPresent()) {
+                if (open(connection, layout, first, last, Long.parseLong(value))) {
+                  unfilledAt.accumulateAndGet(at, Math::max);
+                }
+                return;
+              }
               boolean copied =
                   table == SqlTable.ACCOUNT
                       && Sql.text(connection, any, first, last).isEmpty()
@@ -103,6 +111,18 @@ final class Filler implements AutoCloseable {
                 unfilledAt.accumulateAndGet(at, Math::max);
               }
             });
+  }
+
+  /** A setup's triggers must fire once for each account, and may make the fillers take turns. */
+  private static boolean open(
+      Connection connection, SchemaNames layout, long first, long last, long balance)
+      throws SQLException {
+    PostgresServer.limit(connection, PostgresServer.SLOW);
+    Sql.execute(connection, "BEGIN; SET LOCAL lock_timeout = 0");
+    layout.enter(connection);
+    int opened = Sql.update(connection, layout.openAccounts(), balance, first, last);
+    Sql.execute(connection, "COMMIT");
+    return opened > 0;
   }
 
   /** Takes a third of the time of an insert that looks for conflicts, and half the WAL. */

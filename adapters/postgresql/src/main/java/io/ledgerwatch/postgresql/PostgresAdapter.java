@@ -19,6 +19,7 @@ import io.ledgerwatch.postgresql.client.Lsn;
 import io.ledgerwatch.postgresql.client.Members;
 import io.ledgerwatch.postgresql.client.PostgresOptions;
 import io.ledgerwatch.postgresql.client.PostgresServer;
+import io.ledgerwatch.postgresql.client.PostgresSetup;
 import io.ledgerwatch.postgresql.client.Replication;
 import io.ledgerwatch.postgresql.client.SchemaNames;
 import io.ledgerwatch.postgresql.cluster.LocalPostgres;
@@ -47,18 +48,29 @@ public final class PostgresAdapter implements StoreAdapter {
   }
 
   @Override
+  public boolean takesPayments() {
+    return true;
+  }
+
+  @Override
   public void validate(StoreSettings settings, Needs needs) {
     PostgresOptions options = PostgresOptions.of(settings.options());
     SchemaNames layout = SchemaNames.of(options, settings.prefix());
     if (layout.schema().startsWith("pg_")) {
       throw new IllegalArgumentException("store.prefix: PostgreSQL reserves names that start pg_");
     }
+    if (PostgresSetup.of(layout).isEmpty() && settings.style() == Style.CUSTOM) {
+      throw new IllegalArgumentException(
+          "the style custom calls the function transfer, which store.options.setup must make");
+    }
     if (settings.owned()) {
+      layout.columns().requireMaker();
       LocalPostgres.validate(settings);
       return;
     }
     PostgresServer.all(settings).forEach(PostgresServer::close);
-    for (String name : List.of("binary", "subscriber", "promote", "manager")) {
+    for (String name :
+        List.of("binary", "pooler", "pool_mode", "subscriber", "promote", "manager")) {
       if (settings.options().containsKey(name)) {
         throw new IllegalArgumentException(
             "store.options." + name + " is for a throwaway cluster, and this plan has endpoints");
@@ -199,10 +211,11 @@ public final class PostgresAdapter implements StoreAdapter {
   public Optional<List<String>> lookup(
       StoreSettings settings, String copy, long version, long key) {
     PostgresOptions options = PostgresOptions.of(settings.options());
+    SchemaNames layout = SchemaNames.of(options, settings.prefix());
+    SqlTable table = SqlTable.of(key);
     String query =
-        "SELECT xmin, * FROM %s WHERE id = %d"
-            .formatted(
-                SchemaNames.of(options, settings.prefix()).name(SqlTable.of(key)), Keys.index(key));
+        "SELECT xmin, * FROM %s WHERE %s = %d"
+            .formatted(layout.name(table), layout.quotedId(table), Keys.index(key));
     return BlockingStore.endpointOf(copy, settings.endpoints())
         .map(endpoint -> conninfo(Endpoint.parse(List.of(endpoint)).get(0), options))
         .map(

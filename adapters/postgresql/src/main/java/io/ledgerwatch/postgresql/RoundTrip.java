@@ -5,53 +5,84 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.Commits.Status;
 import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.api.Payment;
 import io.ledgerwatch.api.Style;
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.api.Values;
 import io.ledgerwatch.postgresql.client.PostgresOptions;
 import io.ledgerwatch.postgresql.client.PostgresServer;
 import io.ledgerwatch.postgresql.client.SchemaNames;
+import io.ledgerwatch.postgresql.client.Seats;
 import io.ledgerwatch.postgresql.client.Write;
 import io.ledgerwatch.postgresql.client.Write.Kind;
 import io.ledgerwatch.sql.SqlTable;
+import java.lang.System.Logger.Level;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.SQLWarning;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.util.PSQLException;
+import org.postgresql.util.PSQLWarning;
 
 /** Some transactions of a batch, sent in one call. The server commits each by itself, in order. */
 final class RoundTrip {
+  private static final System.Logger LOG = System.getLogger(RoundTrip.class.getName());
+
+  /** The states of the ledger's errors that this process has logged one of. */
+  private static final Set<String> LOGGED = ConcurrentHashMap.newKeySet();
+
   /** A conflict, a deadlock, a lock. The connection stays fit for use. */
   private static final Set<String> CONFLICTS = Set.of("40001", "40P01", "55P03");
 
   /** A server that takes no writes, no such schema or procedure. */
   private static final Set<String> REFUSALS = Set.of("25006", "3F000", "42883");
 
+  /** The classes of errors that may come from a pooler, or after a commit. */
+  private static final Pattern DOUBTFUL = Pattern.compile("(08|53|57|58|XX)...|40003");
+
+  /** Beside its writes, a transaction may have a step to enter, five to pay, and one to read. */
+  private static final int OTHER_STEPS = 7;
+
   private final List<Integer> transactions;
+  private final boolean guest;
   private final int[] ends;
   private final int[] codes;
   private final long[] ids;
   private final @Nullable String[] olds;
   private final @Nullable String[] news;
+  private int steps;
 
-  RoundTrip(Transactions batch, List<Integer> transactions, Style style) {
+  /** {@code isolation} is given for a connection that has none of the run's settings. */
+  RoundTrip(
+      Transactions batch, List<Integer> transactions, Style style, Optional<String> isolation) {
     this.transactions = transactions;
-    int writes = transactions.stream().mapToInt(t -> batch.endWrite(t) - batch.firstWrite(t)).sum();
+    guest = isolation.isPresent();
+    int room =
+        transactions.stream()
+            .mapToInt(t -> batch.endWrite(t) - batch.firstWrite(t) + (guest ? OTHER_STEPS : 0))
+            .sum();
     ends = new int[transactions.size()];
-    codes = new int[writes];
-    ids = new long[writes];
-    olds = new String[writes];
-    news = new String[writes];
-    int at = 0;
+    codes = new int[room];
+    ids = new long[room];
+    olds = new String[room];
+    news = new String[room];
     for (int i = 0; i < ends.length; i++) {
+      isolation.ifPresent(level -> step(Write.ENTER, 0, null, level));
       for (int write : inKeyOrder(batch, transactions.get(i))) {
-        add(at++, batch, write, style);
+        add(batch, write, style);
       }
-      ends[i] = at;
+      if (!batch.payments().isEmpty()) {
+        pay(batch.payments().get(transactions.get(i)));
+      }
+      ends[i] = steps;
     }
   }
 
@@ -60,20 +91,21 @@ final class RoundTrip {
       throws SQLException {
     PostgresServer.limit(connection, PostgresServer.USUAL);
     try (PreparedStatement call =
-        connection.prepareStatement("CALL " + layout.procedure() + "(?, ?, ?, ?, ?, ?, '{}')")) {
+        connection.prepareStatement(
+            Seats.tag(connection) + "CALL " + layout.procedure() + "(?, ?, ?, ?, ?, ?, '{}')")) {
       call.setBoolean(1, options.waitsForEach() || ends.length == 1);
       call.setObject(2, ends);
-      call.setObject(3, codes);
-      call.setObject(4, ids);
-      call.setObject(5, olds);
-      call.setObject(6, news);
+      call.setObject(3, Arrays.copyOf(codes, steps));
+      call.setObject(4, Arrays.copyOf(ids, steps));
+      call.setObject(5, Arrays.copyOf(olds, steps));
+      call.setObject(6, Arrays.copyOf(news, steps));
       call.setQueryTimeout(options.queryTimeout());
       setAll(answers, Status.UNKNOWN);
       try (ResultSet result = call.executeQuery()) {
         result.next();
         Integer[] refused = (Integer[]) result.getArray(1).getArray();
-        // A wait for a standby that is cancelled ends in success, with only a warning.
-        if (call.getWarnings() == null || options.trustsWarnedCommit()) {
+
+        if (!isWarned(call.getWarnings()) || options.trustsWarnedCommit()) {
           setAll(answers, Status.COMMITTED);
         }
         for (int number : refused) {
@@ -84,7 +116,10 @@ final class RoundTrip {
       String state = String.valueOf(e.getSQLState());
       // Any error can come after a commit in the procedure, which has none for a lone transaction.
       boolean alone = ends.length == 1;
-      boolean conflict = alone && CONFLICTS.contains(state);
+      boolean conflict =
+          alone
+              && (CONFLICTS.contains(state)
+                  || (guest && isFromLedger(e) && !connection.isClosed()));
       if (conflict || (alone && REFUSALS.contains(state))) {
         setAll(answers, Status.REFUSED);
       }
@@ -94,11 +129,40 @@ final class RoundTrip {
     }
   }
 
+  /** A wait for a standby that is cancelled ends in success, with only a warning. */
+  private static boolean isWarned(@Nullable SQLWarning first) {
+    for (SQLWarning each = first; each != null; each = each.getNextWarning()) {
+      if (!(each instanceof PSQLWarning said
+          && "exec_stmt_raise".equals(said.getServerErrorMessage().getRoutine()))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Whether it is the server's error for a statement, as a function or a constraint causes one. */
+  private static boolean isFromLedger(SQLException failure) {
+    String state = String.valueOf(failure.getSQLState());
+    boolean is =
+        failure instanceof PSQLException own
+            && own.getServerErrorMessage() != null
+            && !DOUBTFUL.matcher(state).matches()
+            && !REFUSALS.contains(state);
+    if (is && LOGGED.add(state)) {
+      LOG.log(
+          Level.WARNING,
+          "The ledger refused a transfer with the error {0}: {1}",
+          state,
+          failure.getMessage());
+    }
+    return is;
+  }
+
   private void setAll(Commits answers, Status status) {
     transactions.forEach(transaction -> answers.set(transaction, status, 0));
   }
 
-  private void add(int at, Transactions batch, int write, Style style) {
+  private void add(Transactions batch, int write, Style style) {
     long key = batch.keys().get(write);
     SqlTable table = SqlTable.of(key);
     String old = text(batch.expected(), write);
@@ -112,10 +176,31 @@ final class RoundTrip {
       kind = Kind.of(style);
       now = Long.toString(Math.subtractExact(Long.parseLong(now), Long.parseLong(old)));
     }
-    codes[at] = new Write(table, kind).code();
-    ids[at] = Keys.index(key);
-    olds[at] = old;
-    news[at] = now;
+    step(new Write(table, kind).code(), Keys.index(key), old, now);
+  }
+
+  private void pay(Payment payment) {
+    for (long number :
+        new long[] {
+          payment.source(), payment.target(), payment.amount(), payment.feeAccount(), payment.fee()
+        }) {
+      step(Write.PAY, number, null, payment.id());
+    }
+    Payment.Original original = payment.original();
+    if (original != null) {
+      step(
+          new Write(SqlTable.RECEIPT, Kind.HOLD).code(),
+          Keys.index(original.key()),
+          original.value(),
+          null);
+    }
+  }
+
+  private void step(int code, long id, @Nullable String old, @Nullable String now) {
+    codes[steps] = code;
+    ids[steps] = id;
+    olds[steps] = old;
+    news[steps++] = now;
   }
 
   /** Transactions that lock their rows in one order cannot deadlock. */

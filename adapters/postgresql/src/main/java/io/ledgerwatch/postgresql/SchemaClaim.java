@@ -3,14 +3,18 @@ package io.ledgerwatch.postgresql;
 import io.ledgerwatch.api.StoreAdapter.Needs;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.StoreSettings;
+import io.ledgerwatch.api.kit.Endpoint;
 import io.ledgerwatch.api.kit.Retry;
 import io.ledgerwatch.postgresql.client.FoundTable;
+import io.ledgerwatch.postgresql.client.Inventory;
 import io.ledgerwatch.postgresql.client.Members;
 import io.ledgerwatch.postgresql.client.PostgresOptions;
 import io.ledgerwatch.postgresql.client.PostgresSchema;
 import io.ledgerwatch.postgresql.client.PostgresSchema.Mark;
 import io.ledgerwatch.postgresql.client.PostgresServer;
+import io.ledgerwatch.postgresql.client.PostgresSetup;
 import io.ledgerwatch.postgresql.client.Publication;
+import io.ledgerwatch.postgresql.client.Rehearsal;
 import io.ledgerwatch.postgresql.client.Room;
 import io.ledgerwatch.postgresql.client.RunRows;
 import io.ledgerwatch.postgresql.client.SchemaNames;
@@ -20,6 +24,7 @@ import io.ledgerwatch.postgresql.history.SlotGuard;
 import io.ledgerwatch.sql.Connections;
 import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlTable;
+import io.ledgerwatch.sql.WriteEndpoint;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -49,6 +54,10 @@ final class SchemaClaim implements AutoCloseable {
           + FoundTable.COLUMNS
           + ") FROM pg_class c WHERE relnamespace = to_regnamespace(?) AND relkind NOT IN ('i', 'I')";
 
+  /** No two servers start in the same microsecond. */
+  private static final String PLACE =
+      "SELECT format('the database %I on port %s, up since %s', current_database(), current_setting('port'), pg_postmaster_start_time() AT TIME ZONE 'UTC')";
+
   private static final String PROCEDURE =
       "SELECT 1 FROM pg_proc WHERE pronamespace = to_regnamespace(?) AND proname = 'write_rows'";
 
@@ -74,12 +83,14 @@ final class SchemaClaim implements AutoCloseable {
     options = PostgresOptions.of(settings.options());
     members = new Members(settings);
     layout = members.servers().get(0).layout();
-    schema = new PostgresSchema(layout);
+    schema = new PostgresSchema(layout.plain());
     slot = Slot.of(layout);
   }
 
   /** Returns warnings for the user. */
   List<String> take(Needs needs) {
+    layout.columns().requireMaker();
+    Optional<PostgresSetup> setup = PostgresSetup.of(layout);
     ServerInfo facts = onPrimary(ServerInfo::on);
     facts.requireRelease(members.primary());
     facts
@@ -89,8 +100,16 @@ final class SchemaClaim implements AutoCloseable {
               throw new IllegalArgumentException("to read PostgreSQL's history, a run " + need);
             });
     members.servers().forEach(server -> requireFit(server, needs));
+    options.all().writeEndpoint().ifPresent(this::requireLeadsHere);
     onPrimary(connection -> takeSchema(connection, needs));
     try {
+      if (setup.isPresent()) {
+        onPrimary(
+            connection -> {
+              new Rehearsal(setup.get(), needs, settings.style()).on(connection);
+              return true;
+            });
+      }
       Retry.within(PATIENCE, "cannot make a replication slot", this::makeSlot);
     } catch (IllegalArgumentException e) {
       end((connection, mark) -> schema.drop(connection));
@@ -140,6 +159,13 @@ final class SchemaClaim implements AutoCloseable {
     members.close();
   }
 
+  private void requireLeadsHere(Endpoint endpoint) {
+    Connections.Work<String> place = connection -> Sql.text(connection, PLACE).orElseThrow();
+    try (Connections pooler = members.servers().get(0).through(endpoint)) {
+      WriteEndpoint.require(pooler, place, () -> List.of(onPrimary(place)));
+    }
+  }
+
   /** A standby that does not answer now is waited for by the run. */
   private void requireFit(PostgresServer server, Needs needs) {
     boolean primary = server.equals(members.primary());
@@ -164,6 +190,38 @@ final class SchemaClaim implements AutoCloseable {
 
   private boolean takeSchema(Connection connection, Needs needs) throws SQLException {
     schema.begin(connection);
+    boolean hasSetup = layout.columns().setup().isPresent();
+    // A throwaway cluster has run its setup as it formed, before it made its slots.
+    if (!hasSetup || !settings.owned()) {
+      if (hasSetup || new Inventory(layout).exists(connection)) {
+        dropLastLedger(connection, hasSetup);
+      }
+      makeTables(connection);
+    }
+    schema.mark(connection, new Mark(true, needs.accounts()));
+    Sql.execute(connection, "COMMIT");
+    return true;
+  }
+
+  /**
+   * That is a transaction of its own: a setup's locks must show only what the setup has touched.
+   */
+  private void dropLastLedger(Connection connection, boolean needsEmpty) throws SQLException {
+    requireUnheld(connection);
+    if (isMarked(connection)) {
+      Publication.of(layout).drop(connection);
+      requireNoneHeld(schema.drop(connection));
+      Sql.execute(connection, "COMMIT");
+      schema.begin(connection);
+      requireUnheld(connection);
+    }
+    List<String> left = relations(connection);
+    if (needsEmpty && !left.isEmpty()) {
+      throw foreign(left.get(0).replaceAll("\\p{Cntrl}", "?"));
+    }
+  }
+
+  private void makeTables(Connection connection) throws SQLException {
     List<String> relations = relations(connection);
     requireFree(connection, relations);
     RunRows rows = schema.lockRows(connection);
@@ -176,15 +234,12 @@ final class SchemaClaim implements AutoCloseable {
     if (!settings.owned()) {
       Publication.of(layout).drop(connection);
     }
-    schema.create(connection);
+    new PostgresSchema(layout).create(connection);
     // An event trigger may have added the new tables to a publication.
     Recipients.requireMeant(connection, layout, options, tablesAreNew);
     if (rows.any(connection)) {
       requireNoneHeld(rows.delete(connection));
     }
-    schema.mark(connection, new Mark(true, needs.accounts()));
-    Sql.execute(connection, "COMMIT");
-    return true;
   }
 
   private void requireNoneHeld(Collection<String> tables) {
@@ -204,13 +259,7 @@ final class SchemaClaim implements AutoCloseable {
         throw foreign(relation.replaceAll("\\p{Cntrl}", "?"));
       }
     }
-    if (schema.mark(connection).filter(Mark::inUse).isPresent()) {
-      throw new IllegalArgumentException(
-          "another run holds "
-              + description()
-              + "; choose another store.prefix or, if that run was killed, remove its rows with"
-              + " `ledgerwatch clean PLAN`");
-    }
+    requireUnheld(connection);
     for (FoundTable found : FoundTable.all(connection, layout)) {
       if (found.partitioned() || found.inherited()) {
         throw new IllegalArgumentException(
@@ -230,6 +279,16 @@ final class SchemaClaim implements AutoCloseable {
       throw new IllegalArgumentException(
           "a run needs each row's old value, and alters no table of yours: ALTER TABLE %s REPLICA IDENTITY FULL"
               .formatted(table.get()));
+    }
+  }
+
+  private void requireUnheld(Connection connection) throws SQLException {
+    if (schema.mark(connection).filter(Mark::inUse).isPresent()) {
+      throw new IllegalArgumentException(
+          "another run holds "
+              + description()
+              + "; choose another store.prefix or, if that run was killed, remove its rows with"
+              + " `ledgerwatch clean PLAN`");
     }
   }
 

@@ -14,6 +14,39 @@ public interface Dialect {
   /** The table's name with its schema, quoted. */
   String name(SqlTable table);
 
+  LedgerNames columns();
+
+  /** Any name as an identifier. */
+  String identifier(String name);
+
+  /** The table's name within its schema, not quoted. */
+  default String label(SqlTable table) {
+    return columns().label(table);
+  }
+
+  /** The name of its column of ids, not quoted. */
+  default String id(SqlTable table) {
+    return columns().id(table);
+  }
+
+  /** The name of its column of values, not quoted. */
+  default String column(SqlTable table) {
+    return columns().column(table);
+  }
+
+  default String quotedId(SqlTable table) {
+    return identifier(id(table));
+  }
+
+  default String quotedColumn(SqlTable table) {
+    return identifier(column(table));
+  }
+
+  /** Both columns, as a statement lists them. */
+  default String quotedPair(SqlTable table) {
+    return quotedId(table) + ", " + quotedColumn(table);
+  }
+
   /** The table as a query names it, so that a condition on the id takes an index if it has one. */
   default String indexed(Connection connection, SqlTable table) throws SQLException {
     return name(table);

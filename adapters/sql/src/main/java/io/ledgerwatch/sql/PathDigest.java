@@ -31,13 +31,14 @@ final class PathDigest {
   }
 
   /** A condition for the first block of ids in which the two differ; empty if they are equal. */
-  String difference(PathDigest other) {
+  String difference(PathDigest other, String idColumn) {
     int block = Arrays.mismatch(sums, other.sums);
     if (block < 0) {
       return "";
     }
-    return "id + 0 BETWEEN %d AND %d"
+    return "%s + 0 BETWEEN %d AND %d"
         .formatted(
+            idColumn,
             block == 0 ? -Long.MAX_VALUE : (long) block << BLOCK_BITS,
             block == LAST_BLOCK ? Long.MAX_VALUE : ((block + 1L) << BLOCK_BITS) - 1);
   }

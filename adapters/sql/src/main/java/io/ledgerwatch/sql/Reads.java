@@ -77,7 +77,7 @@ public record Reads(Dialect dialect) {
     boolean dense = true;
     for (long from = range.from(); from < range.to(); ) {
       long to = dense ? Math.min(range.to(), from + dialect.pageRows()) : range.to();
-      String page = dense ? sql : sql + " ORDER BY id LIMIT " + dialect.pageRows();
+      String page = dense ? sql : sql + " ORDER BY 1 LIMIT " + dialect.pageRows();
       Rows found = new Rows(0, 0);
       try {
         found = dialect.rows(connection, table, page, Keys.index(from), Keys.index(to - 1));
@@ -156,7 +156,7 @@ public record Reads(Dialect dialect) {
 
   private void collectStrays(Connection connection, SqlTable table, Map<Long, byte[]> into)
       throws SQLException {
-    String sql = select(table) + " < 0 OR id >= " + Keys.FIRST_STRAY;
+    String sql = select(table) + " < 0 OR " + dialect.quotedId(table) + " >= " + Keys.FIRST_STRAY;
     collect(connection, table, connection.prepareStatement(sql), into);
   }
 
@@ -176,7 +176,12 @@ public record Reads(Dialect dialect) {
   }
 
   private String select(SqlTable table) {
-    return "SELECT id, " + table.column() + " FROM " + dialect.name(table) + " WHERE id";
+    return "SELECT "
+        + dialect.quotedPair(table)
+        + " FROM "
+        + dialect.name(table)
+        + " WHERE "
+        + dialect.quotedId(table);
   }
 
   private static KeyRange strays(SqlTable table) {

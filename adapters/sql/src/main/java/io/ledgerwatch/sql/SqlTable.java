@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The tables of a run's schema. Each has the primary key {@code id bigint} and one more column: a
- * {@code bigint} for accounts, and text for the others.
+ * {@code bigint} for accounts, and text for the others. A team's own table of accounts differs, as
+ * its {@link LedgerNames} says.
  */
 public enum SqlTable {
   ACCOUNT(Keys.ACCOUNTS, "balance"),
@@ -40,14 +41,16 @@ public enum SqlTable {
 
   /** The schema that a plan's prefix names: the prefix without its last slash. */
   public static String schema(String prefix, int maxBytes) {
-    String name = prefix.replaceFirst("/\\z", "");
+    return requireName(
+        prefix.replaceFirst("/\\z", ""), "store.prefix names a schema, so it", maxBytes);
+  }
+
+  static String requireName(String name, String subject, int maxBytes) {
     if (name.isEmpty()
         || name.getBytes(UTF_8).length > maxBytes
         || name.chars().anyMatch(Character::isISOControl)) {
       throw new IllegalArgumentException(
-          "store.prefix names a schema, so it must have 1 to "
-              + maxBytes
-              + " bytes and no control character");
+          subject + " must have 1 to " + maxBytes + " bytes and no control character");
     }
     return name;
   }

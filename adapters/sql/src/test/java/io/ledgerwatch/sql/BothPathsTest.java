@@ -46,6 +46,16 @@ class BothPathsTest {
     }
 
     @Override
+    public LedgerNames columns() {
+      return LedgerNames.PLAIN;
+    }
+
+    @Override
+    public String identifier(String name) {
+      return name;
+    }
+
+    @Override
     public String name(SqlTable table) {
       return table.label();
     }

@@ -13,15 +13,16 @@ class PathDigestTest {
 
   @Test
   void theOrderOfTheRowsDoesNotMatter() {
-    assertThat(of("1 5", "2 7", "900000 1").difference(of("900000 1", "2 7", "1 5"))).isEmpty();
+    assertThat(of("1 5", "2 7", "900000 1").difference(of("900000 1", "2 7", "1 5"), "id"))
+        .isEmpty();
   }
 
   @Test
   void aDifferenceIsPlacedInItsBlockOfIds() {
-    assertThat(of("1 5", "300000 1").difference(of("1 5", "300000 2")))
+    assertThat(of("1 5", "300000 1").difference(of("1 5", "300000 2"), "id"))
         .isEqualTo("id + 0 BETWEEN 262144 AND 524287");
-    assertThat(of("-4 5").difference(of())).endsWith(-Long.MAX_VALUE + " AND 262143");
-    assertThat(of(Long.MAX_VALUE + " 5").difference(of())).endsWith(" AND " + Long.MAX_VALUE);
+    assertThat(of("-4 5").difference(of(), "id")).endsWith(-Long.MAX_VALUE + " AND 262143");
+    assertThat(of(Long.MAX_VALUE + " 5").difference(of(), "id")).endsWith(" AND " + Long.MAX_VALUE);
   }
 
   /** A sum of hashes that were linear would miss money that moved between two rows. */

@@ -11,18 +11,19 @@ public record Endpoint(String host, int port) {
 
   /** Parses a plan's endpoints. A bad one is not shown: it may be a URL with a password. */
   public static List<Endpoint> parse(List<String> endpoints) {
-    List<Endpoint> parsed = endpoints.stream().map(Endpoint::parse).toList();
+    List<Endpoint> parsed =
+        endpoints.stream().map(text -> parse(text, "each of store.endpoints")).toList();
     if (parsed.isEmpty() || parsed.stream().distinct().count() < parsed.size()) {
       throw new IllegalArgumentException("store.endpoints must name each member once");
     }
     return parsed;
   }
 
-  private static Endpoint parse(String text) {
+  static Endpoint parse(String text, String subject) {
     Matcher parts = FORM.matcher(text);
     if (!parts.matches() || Integer.parseInt(parts.group(3)) > 65535) {
       throw new IllegalArgumentException(
-          "each of store.endpoints must be host:port, with no scheme; for TLS, set store.options.tls");
+          subject + " must be host:port, with no scheme; for TLS, set store.options.tls");
     }
     return new Endpoint(
         parts.group(parts.group(1) == null ? 2 : 1), Integer.parseInt(parts.group(3)));

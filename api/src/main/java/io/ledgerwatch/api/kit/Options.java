@@ -20,6 +20,9 @@ public final class Options {
   /** The option that says how the variables with the login begin. */
   public static final String LOGIN_FROM = "login_from";
 
+  /** The option as which an adapter is given the plan's {@code store.write_endpoint}. */
+  public static final String WRITE_ENDPOINT = "write_endpoint";
+
   /** How they begin for the store. */
   public static final String STORE_LOGIN = "LEDGERWATCH_STORE";
 
@@ -37,6 +40,9 @@ public final class Options {
     Set<String> allowed = new TreeSet<>(COMMON);
     allowed.addAll(List.of(known));
     for (String name : values.keySet()) {
+      if (name.equals(WRITE_ENDPOINT) && !allowed.contains(name)) {
+        throw new IllegalArgumentException("store.write_endpoint: this store's adapter takes none");
+      }
       if (!allowed.contains(name)) {
         throw bad(name, "is unknown; there are: " + String.join(", ", allowed));
       }
@@ -54,6 +60,11 @@ public final class Options {
       throw bad(name, "must be one of: " + String.join(", ", choices));
     }
     return value;
+  }
+
+  /** Where transfers go, if not straight to a member. */
+  public Optional<Endpoint> writeEndpoint() {
+    return text(WRITE_ENDPOINT).map(text -> Endpoint.parse(text, "store.write_endpoint"));
   }
 
   public boolean flag(String name) {

@@ -1,12 +1,14 @@
 package io.ledgerwatch.cli.plan;
 
 import io.ledgerwatch.api.CheckQuery;
+import io.ledgerwatch.api.kit.Options;
 import io.ledgerwatch.audit.Terms;
 import io.ledgerwatch.report.Objectives;
 import io.ledgerwatch.wire.Json;
 import io.ledgerwatch.wire.Tls;
 import java.time.Duration;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -137,7 +139,11 @@ final class PlanTree {
     to.put("history", store.history());
     store.endpoints().forEach(endpoint -> to.withArrayProperty("endpoints").add(endpoint));
     store.jars().forEach(jar -> to.withArrayProperty("jars").add(jar));
-    texts(to, "options", store.options());
+    Map<String, String> options = new TreeMap<>(store.options());
+    if (options.containsKey(Options.WRITE_ENDPOINT)) {
+      to.put(Options.WRITE_ENDPOINT, options.remove(Options.WRITE_ENDPOINT));
+    }
+    texts(to, "options", options);
     texts(to, "settings", store.serverSettings());
     texts(to, "commands", store.commands());
   }

@@ -14,6 +14,8 @@ import java.util.TreeMap;
 final class StoreReader {
   private static final String PREFIX = "ledgerwatch/";
   private static final int MAX_FOLLOWERS = 16;
+  private static final String HOLDS_CREDENTIALS =
+      "holds credentials, which would appear in the report";
 
   private StoreReader() {}
 
@@ -22,6 +24,7 @@ final class StoreReader {
         "kind",
         "shards",
         "endpoints",
+        Options.WRITE_ENDPOINT,
         "prefix",
         "history",
         "history_budget",
@@ -32,7 +35,10 @@ final class StoreReader {
         "commands");
     String kind = table.name("kind", Plan.Store.DEFAULT_KIND);
     if (!kind(table).hasEndpoints()) {
-      table.forbid("the " + kind + " store is started by the run; set store.kind", "endpoints");
+      table.forbid(
+          "the " + kind + " store is started by the run; set store.kind",
+          "endpoints",
+          Options.WRITE_ENDPOINT);
     }
     List<String> endpoints = endpoints(table);
     if (!endpoints.isEmpty() && !table.table("settings").asTexts().isEmpty()) {
@@ -49,10 +55,26 @@ final class StoreReader {
         endpoints,
         table.text("prefix", PREFIX),
         jars.stream().map(Path::toString).toList(),
-        withoutSecrets(table.table("options")),
+        options(table),
         withoutSecrets(table.table("settings")),
         style,
         commands(table.table("commands"), endpoints.isEmpty()));
+  }
+
+  /** An adapter is given the write endpoint as an option, and the whole path of a setup. */
+  private static Map<String, String> options(PlanTable table) {
+    table.table("options").forbid("is a key of [store] itself", Options.WRITE_ENDPOINT);
+    Map<String, String> options = withoutSecrets(table.table("options"));
+    if (table.has(Options.WRITE_ENDPOINT)) {
+      String endpoint = table.text(Options.WRITE_ENDPOINT, "");
+      if (endpoint.contains("@")) {
+        throw table.error(Options.WRITE_ENDPOINT, HOLDS_CREDENTIALS);
+      }
+      options.put(Options.WRITE_ENDPOINT, endpoint);
+    }
+    options.computeIfPresent(
+        "setup", (key, path) -> table.resolve(path).toAbsolutePath().toString());
+    return options;
   }
 
   static StoreKind kind(PlanTable table) {
@@ -82,7 +104,7 @@ final class StoreReader {
     return commands;
   }
 
-  /** A follower holds the store's rows, so it has the store's prefix unless it names another. */
+  /** A follower holds the store's rows, so it has the store's prefix and names by default. */
   static List<Follower> followers(PlanTable root, Plan.Store store) {
     List<Follower> followers = new ArrayList<>();
     for (PlanTable table : root.tables("followers")) {
@@ -106,6 +128,11 @@ final class StoreReader {
       }
       String prefix = table.text("prefix", store.prefix());
       Map<String, String> options = new TreeMap<>(withoutSecrets(table.table("options")));
+      for (String key : List.of("account_table", "account_id", "account_balance")) {
+        if (kind.equals(store.kind()) && store.options().containsKey(key)) {
+          options.putIfAbsent(key, store.options().get(key));
+        }
+      }
       options.putIfAbsent(
           Options.LOGIN_FROM,
           Options.FOLLOWER_LOGIN + name.toUpperCase(Locale.ROOT).replaceAll("\\W", "_"));
@@ -122,7 +149,7 @@ final class StoreReader {
   private static List<String> endpoints(PlanTable table) {
     List<String> endpoints = table.texts("endpoints");
     if (endpoints.stream().anyMatch(endpoint -> endpoint.contains("@"))) {
-      throw table.error("endpoints", "holds credentials, which would appear in the report");
+      throw table.error("endpoints", HOLDS_CREDENTIALS);
     }
     if (endpoints.stream().anyMatch(String::isEmpty)) {
       throw table.expected("endpoints", "no empty entry");

@@ -41,6 +41,7 @@ import org.slf4j.LoggerFactory;
 final class ThrowawayCluster implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ThrowawayCluster.class);
   private static final long TEND_MILLIS = 500;
+  private static final Node POOLER = new Node("pooler", Node.Role.MEMBER, "pooler", "pooler");
   private static final Node MANAGER = new Node("manager", Node.Role.MEMBER, "manager", "manager");
 
   private final Plan plan;
@@ -118,12 +119,8 @@ final class ThrowawayCluster implements AutoCloseable {
           equipment.fit(
               folder, node, member.endpoint(), member.dataDir(), program.through(environment)));
     }
-    for (Member manager : cluster.manager().stream().toList()) {
-      NodeProcess.Program program =
-          NodeProcess.Program.always(manager.command()).through(environment);
-      processes.add(
-          new NodeProcess(folder, MANAGER, manager.endpoint(), manager.dataDir(), program));
-    }
+    cluster.manager().ifPresent(own -> processes.add(beside(MANAGER, own, environment)));
+    cluster.pooler().ifPresent(own -> processes.add(beside(POOLER, own, environment)));
     supervisor.start(processes);
     CompletableFuture<Void> formed =
         CompletableFuture.runAsync(() -> cluster.initialize(settings), operator);
@@ -145,6 +142,11 @@ final class ThrowawayCluster implements AutoCloseable {
     var unused =
         operator.scheduleWithFixedDelay(
             this::tend, TEND_MILLIS, TEND_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  private NodeProcess beside(Node node, Member server, List<String> environment) {
+    NodeProcess.Program program = NodeProcess.Program.always(server.command()).through(environment);
+    return new NodeProcess(folder, node, server.endpoint(), server.dataDir(), program);
   }
 
   void failover() {

@@ -2,6 +2,7 @@ package io.ledgerwatch.mariadb.server;
 
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.sql.Dialect;
+import io.ledgerwatch.sql.LedgerNames;
 import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlChecks;
 import io.ledgerwatch.sql.SqlTable;
@@ -33,7 +34,17 @@ public record Database(String name) implements Dialect {
   }
 
   public String quoted() {
-    return "`" + name.replace("`", "``") + "`";
+    return identifier(name);
+  }
+
+  @Override
+  public LedgerNames columns() {
+    return LedgerNames.PLAIN;
+  }
+
+  @Override
+  public String identifier(String text) {
+    return '`' + text.replace("`", "``") + '`';
   }
 
   @Override

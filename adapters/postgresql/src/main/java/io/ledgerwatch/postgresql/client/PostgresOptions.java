@@ -36,6 +36,13 @@ public record PostgresOptions(
             values,
             "binary",
             "database",
+            Options.WRITE_ENDPOINT,
+            "pooler",
+            "pool_mode",
+            "setup",
+            "account_table",
+            "account_id",
+            "account_balance",
             "isolation",
             "in_flight",
             "batch",
@@ -59,8 +66,18 @@ public record PostgresOptions(
     }
     String isolation = all.choice("isolation", "read-committed", "repeatable-read", "serializable");
     boolean waitsForEach = all.choice("wait_for", "transaction", "batch").equals("transaction");
-    // One error makes a whole batch unknown, and above read committed every conflict is an error.
-    int batch = isolation.equals("read-committed") ? waitsForEach ? 8 : 128 : 1;
+    if (!waitsForEach
+        && (all.writeEndpoint().isPresent()
+            || all.text("pooler").equals(Optional.of("pgbouncer")))) {
+      throw new IllegalArgumentException(
+          "store.options.wait_for = \"batch\" cannot go through store.write_endpoint: it could leave synchronous_commit off for the pooler's next client");
+    }
+    // One error makes a whole batch unknown. Above read committed every conflict is an error, and
+    // a team's own ledger may refuse by one.
+    int batch =
+        isolation.equals("read-committed") && all.text("setup").isEmpty()
+            ? waitsForEach ? 8 : 128
+            : 1;
     PostgresOptions options =
         new PostgresOptions(
             all,
@@ -73,12 +90,20 @@ public record PostgresOptions(
             (int) all.number("query_timeout_seconds", 0, 0, 4),
             all.number("wal_budget_mb", 8192, 64, 1 << 24) << 20);
     // Each of these refuses a bad value.
+    all.writeEndpoint();
+    options.hasOwnPooler();
+    options.poolMode();
     options.subscriber();
     options.promotesMostAdvanced();
     options.readsRawWal(false);
     options.history();
     options.atomic();
     return options;
+  }
+
+  /** Whether transfers have connections of their own, with none of the run's settings. */
+  public boolean transfersApart() {
+    return all.writeEndpoint().isPresent() || all.text("setup").isPresent();
   }
 
   /** Whether a node may have more round trips open than {@link #inFlight}, if they help. */
@@ -95,6 +120,15 @@ public record PostgresOptions(
   public boolean readsRawWal(boolean throwaway) {
     String choice = all.choice("raw_wal", AUTO, "true", "false");
     return choice.equals(AUTO) ? throwaway && !waitsForEach : choice.equals("true");
+  }
+
+  /** Whether a throwaway cluster has a pooler, which is then its write endpoint. */
+  public boolean hasOwnPooler() {
+    return all.choice("pooler", "none", "pgbouncer").equals("pgbouncer");
+  }
+
+  public String poolMode() {
+    return all.choice("pool_mode", "transaction", "session", "statement");
   }
 
   /** How a throwaway cluster feeds its subscriber. */

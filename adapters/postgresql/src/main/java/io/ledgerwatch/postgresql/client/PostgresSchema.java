@@ -40,8 +40,22 @@ public record PostgresSchema(SchemaNames layout) {
     Sql.text(connection, "SELECT pg_advisory_xact_lock(hashtext(?), 0)", layout.runName());
   }
 
-  /** Makes whatever is missing of the tables, the procedure and the publication. */
+  /** Runs the plan's setup if it has not run, and makes whatever is then missing. */
   public void create(Connection connection) throws SQLException {
+    Optional<PostgresSetup> setup = PostgresSetup.of(layout);
+    if (setup.isPresent() && !new Inventory(layout).exists(connection)) {
+      createSchema(connection);
+      boolean made = madeSchema(connection);
+      Sql.execute(connection, Write.createProcedure(layout));
+      setup.get().run(connection);
+      if (made) {
+        signSchema(connection); // A dump may have a comment of its own for it.
+      }
+    }
+    createMissing(connection);
+  }
+
+  private void createMissing(Connection connection) throws SQLException {
     createTables(connection);
     Sql.execute(connection, Write.createProcedure(layout));
     Publication.of(layout).publish(connection, layout);
@@ -50,23 +64,35 @@ public record PostgresSchema(SchemaNames layout) {
   /** The same in mid-run. Only new tables are published here: others may have a past. */
   public void mend(Connection connection) throws SQLException {
     for (SqlTable table : SqlTable.values()) {
-      if (!exists(connection, table)) {
-        create(connection);
+      if (!layout.has(connection, table)) {
+        createMissing(connection);
         return;
       }
     }
     Sql.execute(connection, Write.createProcedure(layout));
   }
 
-  public void createTables(Connection connection) throws SQLException {
+  private void createSchema(Connection connection) throws SQLException {
     String schema = SchemaNames.quote(layout.schema());
     if (Sql.text(connection, "SELECT to_regnamespace(?)::text", schema).isEmpty()) {
       Sql.execute(connection, "CREATE SCHEMA " + schema);
-      Sql.execute(
-          connection, "COMMENT ON SCHEMA " + schema + " IS " + SchemaNames.literal(MADE_HERE));
+      signSchema(connection);
     }
+  }
+
+  private void signSchema(Connection connection) throws SQLException {
+    Sql.execute(
+        connection,
+        "COMMENT ON SCHEMA "
+            + SchemaNames.quote(layout.schema())
+            + " IS "
+            + SchemaNames.literal(MADE_HERE));
+  }
+
+  public void createTables(Connection connection) throws SQLException {
+    createSchema(connection);
     for (SqlTable table : SqlTable.values()) {
-      if (!exists(connection, table)) {
+      if (!layout.has(connection, table)) {
         createTable(connection, table);
       }
     }
@@ -78,10 +104,15 @@ public record PostgresSchema(SchemaNames layout) {
    */
   private void createTable(Connection connection, SqlTable table) throws SQLException {
     String name = layout.name(table);
+    String balance = layout.columns().setup().isPresent() ? "numeric" : "bigint";
     Sql.execute(
         connection,
-        "CREATE TABLE %s (%s, PRIMARY KEY (id)) WITH (fillfactor = 60)"
-            .formatted(name, FoundTable.columns(table)));
+        "CREATE TABLE %s (%s bigint PRIMARY KEY, %s %s) WITH (fillfactor = 60)"
+            .formatted(
+                name,
+                layout.quotedId(table),
+                layout.quotedColumn(table),
+                table == SqlTable.ACCOUNT ? balance : "text"));
     Sql.execute(connection, "ALTER TABLE " + name + " REPLICA IDENTITY FULL");
     comment(connection, table, MADE_HERE);
   }
@@ -118,7 +149,7 @@ public record PostgresSchema(SchemaNames layout) {
     int there = 0;
     int made = 0;
     for (SqlTable table : SqlTable.values()) {
-      there += exists(connection, table) ? 1 : 0;
+      there += layout.has(connection, table) ? 1 : 0;
       made += unmarked(connection, table).equals(MADE_HERE) ? 1 : 0;
     }
     return made > 0 ? made == there : madeSchema(connection);
@@ -133,7 +164,8 @@ public record PostgresSchema(SchemaNames layout) {
    */
   public List<String> drop(Connection connection) throws SQLException {
     String schema = SchemaNames.quote(layout.schema());
-    Sql.execute(connection, Write.dropProcedure(layout));
+    new Inventory(layout).drop(connection);
+    Sql.execute(connection, "DROP PROCEDURE IF EXISTS " + Write.signature(layout));
     RunRows rows = lockRows(connection);
     boolean made = madeTables(connection);
     List<String> held = List.of();
@@ -161,7 +193,7 @@ public record PostgresSchema(SchemaNames layout) {
   /** A publication of the schema was made for these tables, if they came with the schema. */
   private boolean mayGo(Connection connection, RunRows rows) throws SQLException {
     for (SqlTable table : SqlTable.values()) {
-      if (exists(connection, table)
+      if (layout.has(connection, table)
           && rows.tables().stream().noneMatch(found -> found.kind() == table && !found.needed())) {
         return false;
       }
@@ -170,10 +202,6 @@ public record PostgresSchema(SchemaNames layout) {
     return rows.foreign(connection).isEmpty()
         && !(madeSchema(connection)
             && Sql.text(connection, published, SchemaNames.quote(layout.schema())).isPresent());
-  }
-
-  private boolean exists(Connection connection, SqlTable table) throws SQLException {
-    return Sql.text(connection, "SELECT to_regclass(?)::text", layout.name(table)).isPresent();
   }
 
   private boolean madeSchema(Connection connection) throws SQLException {

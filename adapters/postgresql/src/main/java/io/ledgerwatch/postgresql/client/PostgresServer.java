@@ -113,6 +113,19 @@ public final class PostgresServer implements AutoCloseable {
     return writes;
   }
 
+  /** Connections of the caller's own, with the settings that any client gets. */
+  public Connections asGuest() {
+    return new Connections(
+        "PostgreSQL at " + endpoint, WHO, () -> dial(endpoint, new Properties()));
+  }
+
+  /** The same through a pooler, which may give each transaction another session. */
+  public Connections through(Endpoint pooler) {
+    Properties own = new Properties();
+    own.setProperty("prepareThreshold", "0");
+    return new Connections("store.write_endpoint " + pooler, WHO, () -> dial(pooler, own));
+  }
+
   /** Connections of the caller's own, each of which the server ends after two idle minutes. */
   public Connections expiring() {
     return connections("read committed", UNLIMITED + " -c idle_session_timeout=2min");
@@ -165,12 +178,15 @@ public final class PostgresServer implements AutoCloseable {
         "PostgreSQL at " + endpoint, WHO, () -> connect(new Properties(), session));
   }
 
-  private Connection connect(Properties own, String session) throws SQLException {
+  private Connection dial(Endpoint to, Properties own) throws SQLException {
     own.putAll(properties);
+    String url = "jdbc:postgresql://" + to + "/" + URLEncoder.encode(layout.database(), UTF_8);
+    return Objects.requireNonNull(new Driver().connect(url, own));
+  }
+
+  private Connection connect(Properties own, String session) throws SQLException {
     own.setProperty("options", SESSION + session);
-    String url =
-        "jdbc:postgresql://" + endpoint + "/" + URLEncoder.encode(layout.database(), UTF_8);
-    Connection connection = Objects.requireNonNull(new Driver().connect(url, own));
+    Connection connection = dial(endpoint, own);
     try {
       // An earlier release would refuse it among the options.
       if (session.contains(UNLIMITED) && connection.getMetaData().getDatabaseMajorVersion() >= 17) {

@@ -31,15 +31,10 @@ public record Publication(String name) {
   private static final String CLUSTER = "(pg_control_system()).system_identifier::text";
   private static final String ORIGIN = "split_part(" + COMMENT + ", E'\\n', 3), " + CLUSTER;
 
-  /** Picks the run's tables from {@code pg_class}, given the quoted name of their schema. */
-  public static final String OF_TABLES =
-      " relnamespace = to_regnamespace(?) AND relname IN ('account', 'receipt', 'marker')";
-
   private static final String PUBLISHABLE =
       "SELECT count(*) = 3 AND has_database_privilege(current_database(), 'CREATE') FROM pg_class"
           + " WHERE relreplident = 'f' AND relkind = 'r' AND relpersistence = 'p'"
-          + " AND pg_has_role(relowner, 'USAGE') AND"
-          + OF_TABLES;
+          + " AND pg_has_role(relowner, 'USAGE') AND";
 
   /** What a role lacks unless it {@link #canPublish}. */
   public static final String NEEDS =
@@ -74,7 +69,6 @@ public record Publication(String name) {
         FROM pg_class c LEFT JOIN r ON prrelid = c.oid WHERE {tables}) AS now (swapped, unsealed)"""
           .replace("{copied}", COPIED)
           .replace("{origin}", ORIGIN)
-          .replace("{tables}", OF_TABLES)
           .replace("{comment}", COMMENT);
 
   /**
@@ -94,9 +88,7 @@ public record Publication(String name) {
   }
 
   public static boolean canPublish(Connection connection, SchemaNames layout) throws SQLException {
-    return Sql.list(
-            connection, row -> row.getBoolean(1), PUBLISHABLE, SchemaNames.quote(layout.schema()))
-        .get(0);
+    return Sql.list(connection, row -> row.getBoolean(1), PUBLISHABLE + layout.inCatalog()).get(0);
   }
 
   /** Makes it, or gives it the tables that have been made again, and seals it. */
@@ -112,7 +104,13 @@ public record Publication(String name) {
   /** Makes it, with the note on its slot and its {@link Origin}. */
   public void create(Connection connection, SchemaNames layout, String note, Origin origin)
       throws SQLException {
-    Sql.execute(connection, "CREATE PUBLICATION " + name + " FOR TABLE " + layout.tablesAlone());
+    Sql.execute(
+        connection,
+        "CREATE PUBLICATION "
+            + name
+            + " FOR TABLE "
+            + layout.tablesAlone()
+            + " WITH (publish_via_partition_root)");
     comment(connection, seal(connection, SEAL), note, origin.line(), "");
   }
 
@@ -150,7 +148,7 @@ public record Publication(String name) {
    */
   public State state(Connection connection, SchemaNames layout) throws SQLException {
     List<State> states =
-        Sql.list(connection, this::state, STATE, name, SchemaNames.quote(layout.schema()));
+        Sql.list(connection, this::state, STATE.replace("{tables}", layout.inCatalog()), name);
     if (!states.isEmpty()) {
       return states.get(0);
     }

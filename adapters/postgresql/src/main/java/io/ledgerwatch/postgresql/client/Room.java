@@ -56,7 +56,8 @@ public record Room(int connections, int slots, int walSenders) {
 
   public static Room neededOnPrimary(PostgresOptions options, Needs needs) {
     return withHistory(
-        needs.workerNodes() * (options.inFlight() + WORKER_READS)
+        needs.workerNodes()
+                * (options.inFlight() * (options.transfersApart() ? 2 : 1) + WORKER_READS)
             + needs.auditors() * AUDITOR_ON_PRIMARY
             + ONCE);
   }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.sql.Dialect;
+import io.ledgerwatch.sql.LedgerNames;
 import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlChecks;
 import io.ledgerwatch.sql.SqlTable;
@@ -21,7 +22,7 @@ import org.postgresql.core.BaseConnection;
 import org.postgresql.core.TransactionState;
 
 /** The names of what a run makes in a database, and how its tables are read. */
-public record SchemaNames(String database, String schema) implements Dialect {
+public record SchemaNames(String database, String schema, LedgerNames columns) implements Dialect {
   static final int MAX_NAME_BYTES = 63;
   public static final String NO_SUCH_TABLE = "42P01";
 
@@ -44,7 +45,10 @@ public record SchemaNames(String database, String schema) implements Dialect {
   }
 
   public static SchemaNames of(PostgresOptions options, String prefix) {
-    return new SchemaNames(options.database(), SqlTable.schema(prefix, MAX_NAME_BYTES));
+    return new SchemaNames(
+        options.database(),
+        SqlTable.schema(prefix, MAX_NAME_BYTES),
+        LedgerNames.of(options.all(), MAX_NAME_BYTES));
   }
 
   public static String quote(String name) {
@@ -77,6 +81,39 @@ public record SchemaNames(String database, String schema) implements Dialect {
     return quote(schema) + ".write_rows";
   }
 
+  /** A setup's function. */
+  public String function() {
+    return quote(schema) + ".transfer";
+  }
+
+  /** For a user's SQL. Extensions are mostly in {@code public}. */
+  public String searchPath() {
+    return quote(schema) + ", public";
+  }
+
+  /** Readies the open transaction for a user's SQL. */
+  public void enter(Connection connection) throws SQLException {
+    Sql.execute(connection, "SET LOCAL search_path = " + searchPath());
+  }
+
+  /** A plain insert, given a balance, of those ids from a first to a last that have no row. */
+  public String openAccounts() {
+    return """
+        INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT new.n, ? FROM generate_series(?, ?) AS new (n)
+        WHERE (SELECT 1 FROM %1$s AS old WHERE old.%3$s = new.n LIMIT 1) IS NULL"""
+        .formatted(
+            name(SqlTable.ACCOUNT), quotedPair(SqlTable.ACCOUNT), quotedId(SqlTable.ACCOUNT));
+  }
+
+  /** The same schema, with the tables that Ledgerwatch makes itself. */
+  public SchemaNames plain() {
+    return new SchemaNames(database, schema, LedgerNames.PLAIN);
+  }
+
+  boolean has(Connection connection, SqlTable table) throws SQLException {
+    return Sql.text(connection, "SELECT to_regclass(?)::text", name(table)).isPresent();
+  }
+
   /** All three tables, in the order in which a transaction locks them. */
   public String tables() {
     return Stream.of(SqlTable.values()).map(this::name).collect(Collectors.joining(", "));
@@ -91,7 +128,19 @@ public record SchemaNames(String database, String schema) implements Dialect {
 
   @Override
   public String name(SqlTable table) {
-    return quote(schema) + "." + table.label();
+    String label = label(table);
+    return quote(schema) + "." + (label.equals(table.label()) ? label : quote(label));
+  }
+
+  @Override
+  public String identifier(String name) {
+    return quote(name);
+  }
+
+  /** A condition on {@code pg_class} that picks the three tables. */
+  public String inCatalog() {
+    return " relnamespace = to_regnamespace(%s) AND relname IN (%s, 'receipt', 'marker')"
+        .formatted(literal(quote(schema)), literal(columns.accountTable()));
   }
 
   /**
@@ -174,6 +223,6 @@ public record SchemaNames(String database, String schema) implements Dialect {
 
   @Override
   public SqlChecks checks() {
-    return new PostgresChecks(quote(schema) + ", public");
+    return new PostgresChecks(searchPath());
   }
 }

@@ -20,8 +20,9 @@ public final class Seats {
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(100);
   private static final String STILL_BUSY =
       """
-      SELECT pid FROM pg_stat_activity WHERE pid = ANY (?) AND NOT starts_with(state, 'idle')
-        AND application_name = current_setting('application_name') AND pid <> pg_backend_pid()""";
+      SELECT seat FROM pg_stat_activity, unnest(?) AS seat
+      WHERE (pid = seat OR starts_with(query, '/*' || seat || '*/')) AND NOT starts_with(state, 'idle')
+        AND starts_with(application_name, current_setting('application_name')) AND pid <> pg_backend_pid()""";
 
   private final PostgresServer server;
   private final Connections connections;
@@ -35,6 +36,11 @@ public final class Seats {
     this.connections = connections;
   }
 
+  /** The start of a statement, which tells its backend where a pooler gives out made-up ids. */
+  public static String tag(Connection connection) throws SQLException {
+    return "/*" + connection.unwrap(PGConnection.class).getBackendPID() + "*/";
+  }
+
   /** Fails before anything is sent if abandoned backends leave none of these seats free. */
   public void run(int seats, PostgresServer.Step step) {
     forgetFinished();
@@ -44,6 +50,10 @@ public final class Seats {
     } finally {
       leave();
     }
+  }
+
+  public void close() {
+    connections.close();
   }
 
   private boolean watched(Connection connection, PostgresServer.Step step) throws SQLException {

@@ -16,8 +16,7 @@ public record Subscription(SchemaNames layout) {
 
   private static final String TABLES =
       " FROM pg_subscription_rel JOIN pg_class c ON c.oid = srrelid"
-          + " JOIN pg_subscription s ON s.oid = srsubid WHERE"
-          + Publication.OF_TABLES;
+          + " JOIN pg_subscription s ON s.oid = srsubid WHERE";
 
   /** Whether one subscription has all three tables, and has copied them. */
   public boolean feedsAll(Connection connection) throws SQLException {
@@ -45,8 +44,11 @@ public record Subscription(SchemaNames layout) {
   }
 
   private boolean holds(Connection connection, String condition) throws SQLException {
-    String schema = SchemaNames.quote(layout.schema());
-    return Sql.list(connection, row -> row.getBoolean(1), "SELECT " + condition + TABLES, schema)
+
+    return Sql.list(
+            connection,
+            row -> row.getBoolean(1),
+            "SELECT " + condition + TABLES + layout.inCatalog())
         .get(0);
   }
 }

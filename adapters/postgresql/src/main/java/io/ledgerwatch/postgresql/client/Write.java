@@ -4,6 +4,9 @@ import io.ledgerwatch.api.Style;
 import io.ledgerwatch.sql.SqlTable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -15,18 +18,20 @@ import java.util.stream.Stream;
 public record Write(SqlTable table, Kind kind) {
   /** The last three add a difference to an account, and never leave it below zero. */
   public enum Kind {
-    REPLACE("UPDATE {table} SET {column} = {new} WHERE id = ids[w] AND {column} = {old};"),
-    INSERT("INSERT INTO {table} (id, {column}) VALUES (ids[w], {new}) ON CONFLICT DO NOTHING;"),
-    DELETE("DELETE FROM {table} WHERE id = ids[w] AND {column} = {old};"),
-    STAY_ABSENT("PERFORM WHERE NOT EXISTS (SELECT FROM {table} WHERE id = ids[w]);"),
+    REPLACE("UPDATE {table} r SET {column} = {new} WHERE r.{id} = ids[w] AND r.{column} = {old};"),
+    INSERT(
+        "INSERT INTO {table} ({id}, {column}) OVERRIDING SYSTEM VALUE VALUES (ids[w], {new}) ON CONFLICT DO NOTHING;"),
+    DELETE("DELETE FROM {table} r WHERE r.{id} = ids[w] AND r.{column} = {old};"),
+    STAY_ABSENT("PERFORM WHERE NOT EXISTS (SELECT FROM {table} r WHERE r.{id} = ids[w]);"),
+    HOLD("PERFORM FROM {table} r WHERE r.{id} = ids[w] AND r.{column} = {old};"),
     RELATIVE(
-        "UPDATE {table} SET balance = balance + {new} WHERE id = ids[w] AND balance + {new} >= 0;"),
+        "UPDATE {table} r SET {column} = r.{column} + {new} WHERE r.{id} = ids[w] AND r.{column} + {new} >= 0;"),
     READ_WRITE(
-        "SELECT balance + {new} INTO result FROM {table} WHERE id = ids[w];"
-            + " UPDATE {table} SET balance = result WHERE id = ids[w] AND result >= 0;"),
+        "SELECT r.{column} + {new} INTO result FROM {table} r WHERE r.{id} = ids[w];"
+            + " UPDATE {table} r SET {column} = result WHERE r.{id} = ids[w] AND result >= 0;"),
     LOCKING(
-        "SELECT balance + {new} INTO result FROM {table} WHERE id = ids[w] FOR UPDATE;"
-            + " UPDATE {table} SET balance = result WHERE id = ids[w] AND result >= 0;");
+        "SELECT r.{column} + {new} INTO result FROM {table} r WHERE r.{id} = ids[w] FOR UPDATE;"
+            + " UPDATE {table} r SET {column} = result WHERE r.{id} = ids[w] AND result >= 0;");
 
     private final String statements;
 
@@ -39,6 +44,40 @@ public record Write(SqlTable table, Kind kind) {
       return style.writesDifferences() ? valueOf(style.name()) : REPLACE;
     }
   }
+
+  /**
+   * The code of a step that readies a transaction on a connection with none of the run's settings,
+   * and leaves nothing to that connection's next user. Its new value is the isolation level.
+   */
+  public static final int ENTER = -1;
+
+  /**
+   * The code of a call of the setup's function. Its new value is the payment's id. Its five numbers
+   * are the ids of this step and of the next four.
+   */
+  public static final int PAY = -2;
+
+  /** An isolation level can be set only at once. The function is planned as in any session. */
+  private static final String OTHER_STEPS =
+      """
+      IF codes[w] = %d THEN
+        IF current_setting('transaction_isolation') = news[w] THEN
+        ELSIF news[w] = 'serializable' THEN ROLLBACK; SET TRANSACTION ISOLATION LEVEL SERIALIZABLE;
+        ELSIF news[w] = 'repeatable read' THEN ROLLBACK; SET TRANSACTION ISOLATION LEVEL REPEATABLE READ;
+        ELSE ROLLBACK; SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
+        END IF;
+        FOUND := num_nulls(set_config('search_path', %s, true), set_config('lock_timeout', '2s', true),
+          set_config('client_min_messages', 'warning', true), set_config('jit', 'off', true),
+          set_config('enable_seqscan', 'off', true)) = 0;
+      ELSE
+        FOUND := set_config('enable_seqscan', NULL, true) IS NOT NULL;
+        IF ids[w + 4] = 0 THEN
+          FOUND := %s(news[w], ids[w], ids[w + 1], ids[w + 2]) IS TRUE;
+        ELSE
+          FOUND := %3$s(news[w], ids[w], ids[w + 1], ids[w + 2], ids[w + 3], ids[w + 4]) IS TRUE;
+        END IF;
+        w := w + 4;
+      END IF;""";
 
   /** The procedure tests for them in this order, so the frequent ones come first. */
   private static final List<Write> ALL = all();
@@ -57,9 +96,10 @@ public record Write(SqlTable table, Kind kind) {
    */
   private static final String BODY =
       """
+      #variable_conflict use_variable
       DECLARE
         w integer := 1;
-        result bigint;
+        result numeric;
       BEGIN
         IF NOT wait_for_each THEN
           SET synchronous_commit = off;
@@ -68,7 +108,8 @@ public record Write(SqlTable table, Kind kind) {
         <<transactions>>
         FOR t IN 1 .. cardinality(ends) LOOP
           WHILE w <= ends[t] LOOP
-            IF %s
+            IF codes[w] < 0 THEN %2$s
+            ELSIF %1$s
             END IF;
             IF NOT FOUND THEN
               ROLLBACK;
@@ -99,20 +140,33 @@ public record Write(SqlTable table, Kind kind) {
             .mapToObj(code -> "codes[w] = " + code + " THEN " + ALL.get(code).statements(layout))
             .collect(Collectors.joining("\n      ELSIF "));
     return "CREATE OR REPLACE PROCEDURE %s%s LANGUAGE plpgsql AS %s"
-        .formatted(layout.procedure(), PARAMETERS, SchemaNames.literal(BODY.formatted(branches)));
+        .formatted(
+            layout.procedure(),
+            PARAMETERS,
+            SchemaNames.literal(
+                BODY.formatted(
+                    branches,
+                    OTHER_STEPS.formatted(
+                        ENTER, SchemaNames.literal(layout.searchPath()), layout.function()))));
   }
 
-  static String dropProcedure(SchemaNames layout) {
-    return "DROP PROCEDURE IF EXISTS " + layout.procedure() + PARAMETERS;
+  static String signature(SchemaNames layout) {
+    return layout.procedure() + PARAMETERS;
   }
 
+  /** All blanks are filled in one pass, as a name may look like one. */
   private String statements(SchemaNames layout) {
     String cast = table == SqlTable.ACCOUNT ? "::bigint" : "";
-    return kind.statements
-        .replace("{column}", table.column())
-        .replace("{old}", "olds[w]" + cast)
-        .replace("{new}", "news[w]" + cast)
-        .replace("{table}", layout.name(table)); // Last: the schema's name may hold anything.
+    Map<String, String> words =
+        Map.of(
+            "table", layout.name(table),
+            "id", layout.quotedId(table),
+            "column", layout.quotedColumn(table),
+            "old", "olds[w]" + cast,
+            "new", "news[w]" + cast);
+    return Pattern.compile("\\{(\\w+)}")
+        .matcher(kind.statements)
+        .replaceAll(blank -> Matcher.quoteReplacement(words.get(blank.group(1))));
   }
 
   private static List<Write> all() {
@@ -123,6 +177,7 @@ public record Write(SqlTable table, Kind kind) {
     for (Kind kind : List.of(Kind.INSERT, Kind.REPLACE, Kind.DELETE, Kind.STAY_ABSENT)) {
       Stream.of(SqlTable.values()).forEach(table -> all.add(new Write(table, kind)));
     }
+    all.add(new Write(SqlTable.RECEIPT, Kind.HOLD));
     return all.stream().distinct().toList();
   }
 }

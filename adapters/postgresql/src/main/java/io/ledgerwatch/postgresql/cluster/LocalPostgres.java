@@ -4,6 +4,7 @@ import io.ledgerwatch.api.LocalCluster;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.kit.ClientTls;
 import io.ledgerwatch.api.kit.ClusterKeys;
+import io.ledgerwatch.api.kit.Options;
 import io.ledgerwatch.api.kit.Release;
 import io.ledgerwatch.api.kit.Retry;
 import io.ledgerwatch.postgresql.client.Manager;
@@ -37,6 +38,7 @@ public final class LocalPostgres implements LocalCluster {
   private @Nullable Control control;
   private @Nullable ClusterKeys keys;
   private @Nullable Patroni patroni;
+  private @Nullable Member pooler;
   private int gatePort;
   private volatile @Nullable RunningCluster cluster;
 
@@ -52,6 +54,13 @@ public final class LocalPostgres implements LocalCluster {
     installation.requireReach();
     installation.requireValid(settings.settings());
     options.manager().ifPresent(Patroni::validate);
+    if (options.hasOwnPooler()) {
+      PgBouncer.program();
+      if (options.all().writeEndpoint().isPresent()) {
+        throw new IllegalArgumentException(
+            "give store.write_endpoint or store.options.pooler, not both");
+      }
+    }
   }
 
   /** How long the primary must be away before another is chosen. */
@@ -71,6 +80,8 @@ public final class LocalPostgres implements LocalCluster {
     control = new Control(folder);
     keys = ClusterKeys.under(dir);
     gatePort = freePorts.getAsInt();
+    pooler =
+        options.hasOwnPooler() ? PgBouncer.process(folder, freePorts.getAsInt(), options) : null;
     places.clear();
     List<Member> members = new ArrayList<>();
     for (int i = 1; i <= MEMBERS + (subscribes ? 1 : 0); i++) {
@@ -111,7 +122,14 @@ public final class LocalPostgres implements LocalCluster {
 
   @Override
   public Map<String, String> loginOptions() {
-    return Objects.requireNonNull(keys).loginOptions();
+    Map<String, String> options = new HashMap<>(Objects.requireNonNull(keys).loginOptions());
+    pooler().ifPresent(own -> options.put(Options.WRITE_ENDPOINT, own.endpoint()));
+    return options;
+  }
+
+  @Override
+  public Optional<Member> pooler() {
+    return Optional.ofNullable(pooler);
   }
 
   @Override
@@ -164,7 +182,7 @@ public final class LocalPostgres implements LocalCluster {
     RunningCluster forming =
         new RunningCluster(
             members, subscriber, ready -> operator(members, settings, ready), options);
-    for (String script : List.of("keeper.py", "member.sh")) {
+    for (String script : List.of("keeper.py", "member.sh", PgBouncer.SCRIPT)) {
       folder.write(script, Installation.script(script));
     }
     Retry.within(Duration.ofSeconds(60), "PostgreSQL did not form a cluster", forming::form);

@@ -103,6 +103,8 @@ final class RunningCluster {
               if (isNew) {
                 PostgresSchema schema = new PostgresSchema(layout);
                 schema.begin(connection);
+                Sql.execute(
+                    connection, "GRANT CREATE ON SCHEMA public TO " + PostgresServer.DEFAULT_USER);
                 Sql.execute(connection, "SET LOCAL ROLE " + PostgresServer.DEFAULT_USER);
                 schema.create(connection);
                 Sql.execute(connection, "SET LOCAL synchronous_commit = local; COMMIT");

@@ -10,6 +10,7 @@ import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlTable;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Map;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
@@ -50,6 +51,14 @@ record Subscriber(ManagedServer node, int gatePort) {
     PostgresSchema schema = new PostgresSchema(layout);
     schema.begin(to);
     schema.createTables(to);
+    // It follows a setup's accounts in a plain table, with any further columns as text.
+    for (String column :
+        primary.call(PostgresServer.USUAL, from -> columns(from, layout.name(SqlTable.ACCOUNT)))) {
+      Sql.execute(
+          to,
+          "ALTER TABLE %s ADD IF NOT EXISTS %s text"
+              .formatted(layout.name(SqlTable.ACCOUNT), column));
+    }
     Publication.of(layout).publish(to, layout);
     // The subscription runs as its tables' owner or above, so the run's role must not own them.
     Sql.execute(
@@ -65,13 +74,27 @@ record Subscriber(ManagedServer node, int gatePort) {
     Sql.execute(
         to,
         ("CREATE SUBSCRIPTION %s CONNECTION %s PUBLICATION %s WITH (create_slot = false,"
-                + " copy_data = false, enabled = false, streaming = false, binary = true)")
-            .formatted(NAME, SchemaNames.literal(conninfo), layout.runName()));
+                + " copy_data = false, enabled = false, streaming = false, binary = %s)")
+            .formatted(
+                NAME,
+                SchemaNames.literal(conninfo),
+                layout.runName(),
+                layout.columns().setup().isEmpty()));
     Sql.text(
         to,
         "SELECT pg_replication_origin_advance('pg_' || oid, ?::pg_lsn) FROM pg_subscription",
         start);
     Sql.execute(to, "ALTER SUBSCRIPTION " + NAME + " ENABLE; COMMIT");
+  }
+
+  /** Those that are published, quoted. */
+  private static List<String> columns(Connection connection, String table) throws SQLException {
+    return Sql.list(
+        connection,
+        row -> row.getString(1),
+        "SELECT quote_ident(attname) FROM pg_attribute WHERE attrelid = to_regclass(?)"
+            + " AND attnum > 0 AND NOT attisdropped AND attgenerated = '' ORDER BY attnum",
+        table);
   }
 
   /** Returns the LSN from which the commits are not in the copied rows. */
@@ -90,9 +113,16 @@ record Subscriber(ManagedServer node, int gatePort) {
         };
     String start = primary.call(PostgresServer.USUAL, whileLocked);
     for (SqlTable table : SqlTable.values()) {
-      String copy = "COPY " + layout.name(table);
-      CopyOut rows = from.unwrap(PGConnection.class).getCopyAPI().copyOut(copy + " TO STDOUT");
-      CopyIn sink = to.unwrap(PGConnection.class).getCopyAPI().copyIn(copy + " FROM STDIN");
+      String name = layout.name(table);
+      String columns = String.join(", ", columns(from, name));
+      CopyOut rows =
+          from.unwrap(PGConnection.class)
+              .getCopyAPI()
+              .copyOut("COPY (SELECT %s FROM %s) TO STDOUT".formatted(columns, name));
+      CopyIn sink =
+          to.unwrap(PGConnection.class)
+              .getCopyAPI()
+              .copyIn("COPY %s (%s) FROM STDIN".formatted(name, columns));
       for (byte[] row = rows.readFromCopy(); row != null; row = rows.readFromCopy()) {
         sink.writeToCopy(row, 0, row.length);
       }

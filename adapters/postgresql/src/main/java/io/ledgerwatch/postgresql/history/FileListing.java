@@ -98,7 +98,10 @@ public final class FileListing {
   static FileListing now(Connection connection, SchemaNames layout) throws SQLException {
     Object[] names =
         Stream.of(SqlTable.values())
-            .flatMap(table -> Stream.of(table.name(), layout.name(table), "id", table.column()))
+            .flatMap(
+                table ->
+                    Stream.of(
+                        table.name(), layout.name(table), layout.id(table), layout.column(table)))
             .toArray();
     return new FileListing(Sql.text(connection, NOW, names).orElseThrow());
   }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.sql.LedgerNames;
 import io.ledgerwatch.sql.SqlTable;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -25,6 +26,12 @@ final class PgOutput {
   private final List<RowChange> writes = new ArrayList<>();
   private long commit;
   private byte[] bytes = NULL;
+
+  private final LedgerNames names;
+
+  PgOutput(LedgerNames names) {
+    this.names = names;
+  }
 
   private record Relation(SqlTable table, int idColumn, int valueColumn) {}
 
@@ -64,19 +71,25 @@ final class PgOutput {
       columns.add(text(message));
       message.getLong(); // The type and its modifier.
     }
-    SqlTable table =
-        Stream.of(SqlTable.values())
-            .filter(each -> each.label().equals(name))
-            .filter(each -> columns.containsAll(List.of("id", each.column())))
-            .findFirst()
-            .orElseThrow(() -> unusable("the published table " + name + " is not as it was made"));
-    relations.put(id, new Relation(table, columns.indexOf("id"), columns.indexOf(table.column())));
+    relations.remove(id); // A partition is described too, though its changes come as its root's.
+    Stream.of(SqlTable.values())
+        .filter(each -> names.label(each).equals(name))
+        .filter(each -> columns.containsAll(List.of(names.id(each), names.column(each))))
+        .findFirst()
+        .ifPresent(
+            table ->
+                relations.put(
+                    id,
+                    new Relation(
+                        table,
+                        columns.indexOf(names.id(table)),
+                        columns.indexOf(names.column(table)))));
   }
 
   private void change(byte type, ByteBuffer message) {
     Relation relation = relations.get(message.getInt());
     if (relation == null) {
-      throw unusable("a change came before its table was described");
+      throw unusable("a published table is not as it was made");
     }
     if (type != 'I' && message.get(message.position()) != 'O') {
       throw Undecodable.noOldRow(commit, relation.table);

@@ -44,8 +44,8 @@ final class Rewrites implements AutoCloseable {
           (now + ((a.xmax::text::bigint - now) << 32 >> 32))::text::xid8) <> 'aborted' END)
       FROM pg_class c JOIN pg_attribute a ON attrelid = c.oid,
         (SELECT pg_snapshot_xmax(pg_current_snapshot())::text::bigint) AS ids (now)
-      WHERE relnamespace = to_regnamespace(?) AND relname IN ('account', 'receipt', 'marker')
-        AND attname IN ('id', 'balance', 'body')""";
+      WHERE relnamespace = to_regnamespace(?) AND relname IN (?, 'receipt', 'marker')
+        AND attname IN ('id', 'body', ?, ?)""";
 
   /**
    * The tables' columns, on one branch of history.
@@ -150,7 +150,10 @@ final class Rewrites implements AutoCloseable {
                     row.getBoolean(6)),
             COLUMNS,
             layout.runName(),
-            SchemaNames.quote(layout.schema()))
+            SchemaNames.quote(layout.schema()),
+            layout.columns().accountTable(),
+            layout.columns().accountId(),
+            layout.columns().accountBalance())
         .get(0);
   }
 }

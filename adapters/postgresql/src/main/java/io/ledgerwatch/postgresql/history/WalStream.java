@@ -20,7 +20,7 @@ final class WalStream implements Feed {
 
   private final PostgresServer server;
   private final Sender sender;
-  private final PgOutput decoder = new PgOutput();
+  private final PgOutput decoder;
   private final Naps naps = new Naps();
   private final String copy;
   private final long after;
@@ -33,6 +33,7 @@ final class WalStream implements Feed {
   WalStream(PostgresServer server, long after) {
     this.server = server;
     this.after = after;
+    decoder = new PgOutput(server.layout().columns());
     complete = after;
     copy =
         server.layout().runName() + "_" + Long.toHexString(ThreadLocalRandom.current().nextLong());

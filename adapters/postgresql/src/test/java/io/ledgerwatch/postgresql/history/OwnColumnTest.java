@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.Changes;
+import io.ledgerwatch.sql.LedgerNames;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -34,7 +35,7 @@ class OwnColumnTest {
     tuple(update.put((byte) 'O'), "7", ownWas, was);
     tuple(update.put((byte) 'N'), "7", ownIs, is);
     Changes changes = new Changes(1);
-    PgOutput output = new PgOutput();
+    PgOutput output = new PgOutput(LedgerNames.PLAIN);
     output.read(relation.array(), 0, changes);
     output.read(update.array(), 0, changes);
     output.read(new byte[] {'C'}, 0, changes);

@@ -1,0 +1,92 @@
+package io.ledgerwatch.postgresql.client;
+
+import io.ledgerwatch.sql.Script;
+import io.ledgerwatch.sql.Sql;
+import io.ledgerwatch.sql.SqlTable;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+
+/** The table of accounts that a setup has made. */
+record AccountTable(SchemaNames layout, Script script) {
+  private static final String INTEGERS = "smallint|integer|bigint";
+
+  /** It and its partitions, at every level. */
+  private static final String TREE =
+      " FROM pg_class c, to_regclass(?) AS root"
+          + " WHERE (c.oid = root OR c.oid IN (SELECT relid FROM pg_partition_tree(root)))";
+
+  private static final String UNFIT =
+      """
+      SELECT min(c.oid::regclass || CASE
+        WHEN relkind NOT IN ('r', 'p') THEN ' is no table of this server'
+        WHEN relpersistence <> 'p' THEN ' is unlogged, so no standby has its rows'
+        WHEN relkind = 'r' AND relhassubclass
+          THEN ' has tables that inherit from it; use PARTITION BY'
+        WHEN relkind = 'r' AND NOT EXISTS (SELECT FROM pg_index
+            JOIN pg_attribute ON attrelid = indrelid AND attnum = indkey[0]
+            WHERE indrelid = c.oid AND attname = ? AND indisunique AND indpred IS NULL)
+          THEN ' needs a primary key or a unique index on its id' END)"""
+          + TREE;
+
+  /** A domain counts as the type beneath it. */
+  private static final String TYPE =
+      """
+      WITH RECURSIVE types (id) AS (
+        SELECT atttypid FROM pg_attribute WHERE attrelid = to_regclass(?) AND attname = ?
+        UNION SELECT typbasetype FROM types JOIN pg_type ON oid = id WHERE typtype = 'd')
+      SELECT format_type(id, NULL) FROM types JOIN pg_type ON oid = id WHERE typtype <> 'd'""";
+
+  private static final String MADE_ELSEWHERE =
+      "SELECT nspname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace"
+          + " WHERE relname = ? AND c.xmin = pg_current_xact_id()::xid";
+
+  /** Refuses one that a run cannot use, and has the WAL give the old values of its rows. */
+  void adopt(Connection connection) throws SQLException {
+    String name = layout.name(SqlTable.ACCOUNT);
+    for (SqlTable own : List.of(SqlTable.RECEIPT, SqlTable.MARKER)) {
+      if (layout.has(connection, own)) {
+        throw script.refusal("it makes " + own.label() + ", a name that Ledgerwatch needs itself");
+      }
+    }
+    if (!layout.has(connection, SqlTable.ACCOUNT)) {
+      throw script.refusal(
+          "it makes no table "
+              + name
+              + Sql.text(connection, MADE_ELSEWHERE, layout.label(SqlTable.ACCOUNT))
+                  .map(
+                      ", but one in the schema %s; leave that name out, or make it the store.prefix"
+                          ::formatted)
+                  .orElse("; name yours in store.options.account_table"));
+    }
+    requireType(connection, layout.id(SqlTable.ACCOUNT), INTEGERS, "account_id");
+    requireType(
+        connection, layout.column(SqlTable.ACCOUNT), INTEGERS + "|numeric", "account_balance");
+    Optional<String> unfit = Sql.text(connection, UNFIT, layout.id(SqlTable.ACCOUNT), name);
+    if (unfit.isPresent()) {
+      throw script.refusal(unfit.get());
+    }
+    for (String table :
+        Sql.list(
+            connection, row -> row.getString(1), "SELECT c.oid::regclass::text" + TREE, name)) {
+      Sql.execute(connection, "ALTER TABLE " + table + " REPLICA IDENTITY FULL");
+    }
+  }
+
+  private void requireType(Connection connection, String column, String types, String option)
+      throws SQLException {
+    String table = layout.name(SqlTable.ACCOUNT);
+    Optional<String> type = Sql.text(connection, TYPE, table, column);
+    if (type.isEmpty()) {
+      throw script.refusal(
+          "%s has no column %s; name yours in store.options.%s"
+              .formatted(table, SchemaNames.quote(column), option));
+    }
+    if (!type.get().matches(types)) {
+      throw script.refusal(
+          "the column %s of %s is %s, and must be one of: %s"
+              .formatted(SchemaNames.quote(column), table, type.get(), types.replace("|", ", ")));
+    }
+  }
+}

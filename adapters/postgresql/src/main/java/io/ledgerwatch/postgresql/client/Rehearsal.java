@@ -1,0 +1,118 @@
+package io.ledgerwatch.postgresql.client;
+
+import io.ledgerwatch.api.StoreAdapter.Needs;
+import io.ledgerwatch.api.Style;
+import io.ledgerwatch.sql.Sql;
+import io.ledgerwatch.sql.SqlTable;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import org.postgresql.util.ServerErrorMessage;
+
+/**
+ * Opens a few accounts and makes one payment in a setup's tables, and rolls that back. The server
+ * finds most mistakes in a function only when it runs.
+ */
+public record Rehearsal(PostgresSetup setup, Needs needs, Style style) {
+  /**
+   * Errors in the code, and a timeout. Any other may be the ledger's answer to these made-up
+   * amounts.
+   */
+  private static final String MISTAKES = "(42|0A|2F|3F).*|23502|57014";
+
+  /** After a refusal the connection is in a failed transaction. */
+  public void on(Connection connection) throws SQLException {
+    SchemaNames layout = setup.layout();
+    Sql.execute(connection, "BEGIN; SET LOCAL statement_timeout = '20s'");
+    layout.enter(connection);
+    String table = layout.name(SqlTable.ACCOUNT);
+    if (Sql.text(connection, "SELECT 1 FROM " + table + " LIMIT 1").isPresent()) {
+      throw setup
+          .script()
+          .refusal("it leaves rows in " + table + ", which Ledgerwatch fills itself");
+    }
+    open(connection, layout);
+    if (style == Style.CUSTOM) {
+      pay(connection, layout);
+    }
+    Sql.execute(connection, "SET LOCAL search_path = pg_catalog");
+    Optional<String> stranger = new Inventory(layout).strangerWritten(connection);
+    if (stranger.isPresent()) {
+      throw setup
+          .script()
+          .refusal("its ledger writes to " + stranger.get() + ", which is not the run's");
+    }
+    Sql.execute(connection, "ROLLBACK");
+  }
+
+  private void open(Connection connection, SchemaNames layout) throws SQLException {
+    for (long id :
+        LongStream.of(0, 1, 2, needs.accounts() - 1)
+            .filter(id -> id < needs.accounts())
+            .distinct()
+            .toArray()) {
+      try {
+        Sql.execute(connection, "SAVEPOINT unopened");
+        Sql.update(connection, layout.openAccounts(), 1000L, id, id);
+      } catch (SQLException e) {
+        // A row that fits no partition has the state of a failed check, and names none.
+        if (!"23514".equals(e.getSQLState())
+            || PostgresSetup.details(e).map(ServerErrorMessage::getConstraint).isEmpty()) {
+          throw setup
+              .script()
+              .refusal(
+                  "the account %d cannot be opened with just an id and a balance: %s"
+                      .formatted(id, PostgresSetup.said(connection, e)));
+        }
+        Sql.execute(connection, "ROLLBACK TO unopened");
+      }
+    }
+  }
+
+  private void pay(Connection connection, SchemaNames layout) throws SQLException {
+    String call =
+        layout.function()
+            + "('rehearsal'::text, 0::bigint, 1::bigint, 1::bigint"
+            + (needs.fees() ? ", 1::bigint, 1::bigint)" : ")");
+    String type;
+    try {
+      type =
+          Sql.text(connection, "SELECT pg_typeof((SELECT " + call + " WHERE false))::text")
+              .orElseThrow();
+    } catch (SQLException e) {
+      throw wrongSignature(PostgresSetup.said(connection, e));
+    }
+    if (!type.equals("boolean")) {
+      throw wrongSignature("transfer returns " + type);
+    }
+    try {
+      Sql.tries(
+          connection,
+          "SELECT WHERE " + call + "; SET CONSTRAINTS ALL IMMEDIATE",
+          state -> !state.matches(MISTAKES));
+    } catch (SQLException e) {
+      throw atFunction(
+          "a call of transfer fails: "
+              + PostgresSetup.said(connection, e)
+              + PostgresSetup.details(e)
+                  .map(ServerErrorMessage::getWhere)
+                  .map(" (%s)"::formatted)
+                  .orElse(""));
+    }
+  }
+
+  private IllegalArgumentException wrongSignature(String said) {
+    return atFunction(
+        "%s; the style custom calls transfer(id text, source bigint, target bigint, amount bigint%s) returns boolean"
+            .formatted(said, needs.fees() ? ", fee_account bigint, fee bigint" : ""));
+  }
+
+  private IllegalArgumentException atFunction(String why) {
+    return setup.commands().stream()
+        .filter(each -> each.is("create (or replace )?(function|procedure) ([^(]*\\.)?\"?transfer"))
+        .findFirst()
+        .map(each -> setup.script().refusal(each.offset(), why))
+        .orElseGet(() -> setup.script().refusal(why));
+  }
+}
