@@ -115,10 +115,11 @@ class GaleraNeighboursIT {
             "select * from postings",
             "select 1; commit; delete from account",
             "delete from account",
+            "insert into account values (10, 1) returning id",
             "select ?")) {
       assertThatThrownBy(() -> check(text), text).isInstanceOf(IllegalArgumentException.class);
     }
-    assertThatThrownBy(() -> check("insert into account values (10, 1) returning id"))
+    assertThatThrownBy(() -> check("select id from account for update"))
         .hasMessageContaining("READ ONLY");
     assertThatThrownBy(() -> check("select id from account where sleep(100) = 2"))
         .hasMessageContaining("max_statement_time");

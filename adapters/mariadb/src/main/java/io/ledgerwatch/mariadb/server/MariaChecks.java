@@ -40,6 +40,10 @@ record MariaChecks(Database database) implements SqlChecks {
   private void load(Connection connection, CheckQuery query) throws SQLException {
     Sql.execute(connection, "USE " + database.quoted());
     Sql.update(connection, "SET @ledgerwatch_query = ?", query.text());
-    Sql.execute(connection, "PREPARE ledgerwatch FROM @ledgerwatch_query");
+    try {
+      Sql.execute(connection, "PREPARE ledgerwatch FROM @ledgerwatch_query");
+    } catch (SQLException e) {
+      throw new SQLException(MariaServer.withoutUser(e), e.getSQLState(), e.getErrorCode());
+    }
   }
 }
