@@ -10,7 +10,7 @@ stands for, so the finding names the commit, as on a follower with a history. A 
 so it counts only once the copy shows a later heartbeat.
 
 That left slots that go wrong after the look, and rows that no transfer wrote. `SlotSweep` compares all slots once no transfer follows a heartbeat, on every kind of borrower.
-Under load it would delay the looks, and so hide skipped commits.
+Under load it would delay the looks, and so hide skipped commits. The closing scan has since [replaced it](damage-at-rest-in-one-entry.md).
 
 **Not taken.** Turning that search on for atomic copies. It reads the whole history a second time, and names no commit.
 

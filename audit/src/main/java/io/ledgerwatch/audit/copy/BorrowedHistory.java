@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.KeyRange;
-import io.ledgerwatch.api.Longs;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Snapshots.Snapshot;
 import java.util.HashMap;
@@ -15,7 +14,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.agrona.collections.LongHashSet;
@@ -41,17 +39,15 @@ final class BorrowedHistory implements Copy {
   private final CopyKind kind;
   private final boolean exact;
 
-  /** One look at a time, which alone uses the three fields below. */
+  /** One look at a time, which alone uses the two fields below. */
   private final ConcurrencyLimit gate = new ConcurrencyLimit(1);
 
   private final LateRows patience;
   private Map<TransferColumns.Id, Long> lackedSince = Map.of();
-  private Longs lookedAt = new Longs(0);
 
   private final Departures departures;
   private final Optional<Inventions> inventions;
   private final WrongSlots wrongSlots;
-  private final SlotSweep sweep;
 
   /** The stretch whose receipts have been looked for. */
   private volatile @Nullable Stretch checked;
@@ -64,7 +60,6 @@ final class BorrowedHistory implements Copy {
    * @param rows reads the copy at the lender's positions
    * @param exact whether the lender gives each commit at its own position
    * @param inventions present if the copy is not atomic; it tells {@code departures} what it finds
-   * @param leftOver whether a slot may be an earlier run's
    */
   BorrowedHistory(
       Copy lender,
@@ -73,8 +68,7 @@ final class BorrowedHistory implements Copy {
       Waits waits,
       boolean exact,
       Departures departures,
-      Optional<Inventions> inventions,
-      LongPredicate leftOver) {
+      Optional<Inventions> inventions) {
     this.lender = lender;
     this.rows = rows;
     this.present = present;
@@ -85,7 +79,6 @@ final class BorrowedHistory implements Copy {
     patience = new LateRows(kind.ordered());
     this.departures = departures;
     this.inventions = inventions;
-    sweep = new SlotSweep(lender, rows, leftOver, departures);
     wrongSlots = new WrongSlots(lender, beats, present, waits, exact, departures);
   }
 
@@ -149,20 +142,14 @@ final class BorrowedHistory implements Copy {
         .above(old.through())
         .thenCompose(
             ahead ->
-                present
-                    .look(
-                        (snapshot, shown) ->
-                            ahead.isEmpty() || ahead.get(0).isAheadOf(shown)
-                                ? completedFuture(old.through())
-                                : waits
-                                    .until(() -> beats.from(shown, old.through(), 0))
-                                    .thenCompose(
-                                        own -> look(snapshot, own.get(0), ahead, old.through())))
-                    .thenCompose(
-                        through ->
-                            sweep
-                                .check(ahead, through, lastLookedAt(through))
-                                .thenApply(done -> through)))
+                present.look(
+                    (snapshot, shown) ->
+                        ahead.isEmpty() || ahead.get(0).isAheadOf(shown)
+                            ? completedFuture(old.through())
+                            : waits
+                                .until(() -> beats.from(shown, old.through(), 0))
+                                .thenCompose(
+                                    own -> look(snapshot, own.get(0), ahead, old.through()))))
         .whenComplete(
             (through, failure) -> {
               if (failure == null) {
@@ -171,15 +158,6 @@ final class BorrowedHistory implements Copy {
                 checked = null;
               }
             });
-  }
-
-  /** The position of the last look's last transfer up to a heartbeat, or 0. */
-  private long lastLookedAt(long through) {
-    return IntStream.range(0, lookedAt.size())
-        .mapToLong(lookedAt::get)
-        .filter(at -> at <= through)
-        .max()
-        .orElse(0);
   }
 
   /** Returns the last heartbeat through which every transfer is either held or given up on. */
@@ -195,7 +173,6 @@ final class BorrowedHistory implements Copy {
     return receipts(after, ends)
         .thenCompose(
             receipts -> {
-              lookedAt = receipts.positions();
               boolean[] held = new boolean[receipts.size()];
               return receipts
                   .read(snapshot, i -> true, (i, is) -> held[i] = is)

@@ -139,8 +139,7 @@ public final class Copies {
     Optional<Inventions> inventions =
         Optional.of(new Inventions(name, past, departures, notebook, writes))
             .filter(any -> !kind.atomic());
-    return new BorrowedHistory(
-        lender, rows, present, waits, exact, departures, inventions, notebook::mayBeLeftOver);
+    return new BorrowedHistory(lender, rows, present, waits, exact, departures, inventions);
   }
 
   private record Given(

@@ -55,6 +55,11 @@ public record Anomaly(
     return commit == null || commit == badAt;
   }
 
+  /** Only a copy with the members' positions can show that such a row went back by one commit. */
+  boolean isDamageAtRest() {
+    return kind == Kind.DAMAGED_ROW || kind == Kind.UNDONE_COMMIT;
+  }
+
   private boolean names(long account) {
     return accounts.stream().anyMatch(one -> one.account() == account);
   }

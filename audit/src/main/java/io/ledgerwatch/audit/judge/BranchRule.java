@@ -68,18 +68,28 @@ public final class BranchRule {
   /** No other member can have been given a commit that is in no history, so none has lost it. */
   private static Anomaly unlisted(Exhibit.Branch branch, Exhibit.Unlisted unlisted) {
     Finding.Lost stranded = branch.stranded();
+    String setting =
+        unlisted.setting().isEmpty()
+            ? ""
+            : ", as it has " + Explanation.printable(unlisted.setting());
+    String writes =
+        branch.transfer() == null
+            ? "is an acknowledged write"
+            : String.format(
+                Locale.ROOT,
+                "are %s%,d acknowledged transfers",
+                stranded.exact() ? "" : "at least ",
+                stranded.transfers());
     String remark =
-        String.format(
-            Locale.ROOT,
-            "It made commits with no entry in its own history%s. Among them are %s%,d acknowledged transfers that %s %s, which moved %,d in all.",
-            unlisted.setting().isEmpty()
-                ? ""
-                : ", as it has " + Explanation.printable(unlisted.setting()),
-            stranded.exact() ? "" : "at least ",
-            stranded.transfers(),
-            Explanation.names(apart(branch)),
-            apart(branch).size() == 1 ? "lacks" : "lack",
-            stranded.amount());
+        "It made commits with no entry in its own history%s. Among them %s that %s %s%s."
+            .formatted(
+                setting,
+                writes,
+                Explanation.names(apart(branch)),
+                apart(branch).size() == 1 ? "lacks" : "lack",
+                branch.transfer() == null
+                    ? ""
+                    : String.format(Locale.ROOT, ", which moved %,d in all", stranded.amount()));
     return new Anomaly(
         Kind.SPLIT_BRAIN,
         List.of(branch.copy()),

@@ -167,9 +167,8 @@ record Event(
     return anomaly().kind() == kind;
   }
 
-  /** Only a copy with the members' positions can show that such a row went back by one commit. */
   boolean isDamageAtRest() {
-    return is(Kind.DAMAGED_ROW) || is(Kind.UNDONE_COMMIT);
+    return anomaly().isDamageAtRest();
   }
 
   boolean isInherited() {
@@ -244,13 +243,24 @@ record Event(
 
   /**
    * Its place among the events of one version. A copy that has diverged may first skip a commit,
-   * then accept in its place what the others refused, and by either misnumber what follows.
+   * then accept in its place what the others refused, and by either misnumber what follows. But a
+   * commit that it dropped because its rows differed is the cause of nothing.
    */
-  int turn(Set<String> diverged) {
+  int turn(Set<String> diverged, List<Event> all) {
     if (Collections.disjoint(copies, diverged)) {
       return 0;
     }
-    return is(Kind.RENUMBERED) || is(Kind.MISPLACED_COMMIT) ? 2 : is(Kind.ABORTED_COMMIT) ? 1 : 0;
+    if (is(Kind.RENUMBERED) || is(Kind.MISPLACED_COMMIT)) {
+      return 2;
+    }
+    return is(Kind.ABORTED_COMMIT) && all.stream().anyMatch(this::takesThePlaceOf) ? 1 : 0;
+  }
+
+  private boolean takesThePlaceOf(Event skip) {
+    return skip.is(Kind.MISSING_COMMIT)
+        && !skip.isInherited()
+        && skip.anomaly().goodThrough() == anomaly().goodThrough()
+        && !Collections.disjoint(copies, skip.copies);
   }
 
   boolean isOfCommitOf(Event other) {

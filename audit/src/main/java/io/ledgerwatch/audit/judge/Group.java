@@ -47,26 +47,14 @@ final class Group {
     events.add(later);
   }
 
-  /**
-   * Whether two entries have grown into one. Each copy shows a damaged row at its own time. And
-   * what a copy lacks at one version is one fault, whichever commits the others have there.
-   */
+  /** What a copy lacks at one version is one fault, whichever commits the others have there. */
   boolean isRepeatedBy(Group later) {
-    Anomaly mine = cause().anomaly();
-    Anomaly theirs = later.cause().anomaly();
-    if (mine.kind() == Kind.DAMAGED_ROW && theirs.kind() == Kind.UNDONE_COMMIT) {
-      // Of the rows that went back on several copies, those of the first may show as undone.
-      return blamed.size() > 1 && blamed.containsAll(later.blamed);
-    }
-    return mine.kind() == theirs.kind()
-        && switch (mine.kind()) {
-          case DAMAGED_ROW -> blamed.equals(later.blamed);
-          case MISSING_COMMIT ->
-              mine.commit() != null
-                  && mine.commit().equals(theirs.commit())
-                  && !Collections.disjoint(blamed, later.blamed);
-          default -> false;
-        };
+    Long commit = cause().anomaly().commit();
+    return cause().is(Kind.MISSING_COMMIT)
+        && later.cause().is(Kind.MISSING_COMMIT)
+        && commit != null
+        && commit.equals(later.cause().anomaly().commit())
+        && !Collections.disjoint(blamed, later.blamed);
   }
 
   void addAll(Group later) {
@@ -118,6 +106,7 @@ final class Group {
         .filter(
             copy ->
                 isReadThroughTheCause(copy)
+                    || hasUnjudgedSlots(copy)
                     || (!examined.contains(copy)
                         && (anomaly.lost() != null || !coverage.covers(copy, anomaly.badAt()))))
         .filter(copy -> !blamed.contains(copy))
@@ -171,6 +160,14 @@ final class Group {
     return setting.borrowers().contains(copy)
         && Lending.isLent(cause().exhibit())
         && Lending.blamesTheLenderAlone(setting, blamed);
+  }
+
+  /** A borrower's slots are scanned only at the close, and the first wrong scan is the last. */
+  private boolean hasUnjudgedSlots(String copy) {
+    Exhibit exhibit = cause().exhibit();
+    return setting.borrowers().contains(copy)
+        && (exhibit instanceof Exhibit.Slots
+            || (exhibit instanceof Exhibit.Stored row && Text.isSlot(row.key())));
   }
 
   private boolean accountsFor(String copy) {

@@ -47,7 +47,7 @@ public final class Grouping {
         events.stream()
             .sorted(
                 Comparator.comparingLong((Event event) -> event.anomaly().goodThrough())
-                    .thenComparingInt(event -> event.turn(diverged)))
+                    .thenComparingInt(event -> event.turn(diverged, events)))
             .collect(
                 Collectors.partitioningBy(
                     event ->
@@ -61,23 +61,38 @@ public final class Grouping {
         }
       }
     }
-    List<Group> merged = new ArrayList<>();
-    for (Group group : groups) {
-      merged.stream()
-          .filter(earlier -> earlier.isRepeatedBy(group))
-          .findFirst()
-          .ifPresentOrElse(earlier -> earlier.addAll(group), () -> merged.add(group));
-    }
-    return merged.stream()
+    DamageAtRest damage =
+        DamageAtRest.in(setting, events.stream().flatMap(event -> event.anomalies().stream()));
+    return merged(groups, damage).stream()
         .map(group -> new Entry(Writeup.finding(group), filings(group)))
         .sorted(Comparator.comparing(Entry::finding, Finding.ORDER))
         .toList();
   }
 
+  /** An entry that has grown may be one with another that it was held against before. */
+  private static List<Group> merged(List<Group> groups, DamageAtRest damage) {
+    List<Group> merged = new ArrayList<>();
+    for (Group group : groups) {
+      merged.stream()
+          .filter(earlier -> earlier.isRepeatedBy(group) || damage.takesIn(earlier, group))
+          .findFirst()
+          .ifPresentOrElse(earlier -> earlier.addAll(group), () -> merged.add(group));
+    }
+    return merged.size() < groups.size() ? merged(merged, damage) : merged;
+  }
+
   private static boolean joins(List<Group> groups, Event event, List<Relation> relations) {
+    // That an entry has the same account explains nothing if its error cannot have got here.
+    List<Group> sources =
+        groups.stream()
+            .filter(
+                group ->
+                    relations.stream()
+                        .anyMatch(one -> one.goesByAccount() && one.holds(group, event)))
+            .toList();
     boolean ownFault =
         event.hasAFaultBeyond(
-            account -> groups.stream().anyMatch(group -> group.involves(account)));
+            account -> sources.stream().anyMatch(group -> group.involves(account)));
     for (Relation relation : relations) {
       for (Group group : groups) {
         if (!(ownFault && relation.goesByAccount()) && relation.holds(group, event)) {

@@ -14,6 +14,7 @@ final class Lending {
 
   /** Takes out what may only be the first member's fault. The order makes no difference. */
   static void apply(Setting setting, List<Map.Entry<Anomaly, Filing>> all) {
+    DamageAtRest damage = DamageAtRest.in(setting, all.stream().map(Map.Entry::getKey));
     List<Anomaly> ofOthers =
         all.stream()
             .map(Map.Entry::getKey)
@@ -24,7 +25,10 @@ final class Lending {
             .filter(entry -> isLent(entry.getValue().exhibit()))
             .map(Map.Entry::getKey)
             .filter(one -> blamesTheLenderAlone(setting, one.copies()))
-            .filter(one -> ofOthers.stream().noneMatch(other -> areAlike(one, other)))
+            .filter(
+                one ->
+                    ofOthers.stream()
+                        .noneMatch(other -> areAlike(one, other) || damage.mayShare(one, other)))
             .toList();
     all.removeIf(
         entry -> {

@@ -228,7 +228,7 @@ enum Relation {
   }
 
   /** A search that has left strikes out has kept at least this many. */
-  private static final int FEWEST_KEPT = 4;
+  static final int FEWEST_KEPT = 4;
 
   /** These can come of a balance that was wrong already on the same copy. */
   private static final Set<Kind> OF_A_BALANCE =

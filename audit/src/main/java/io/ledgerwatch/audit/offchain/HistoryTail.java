@@ -12,6 +12,7 @@ import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.audit.judge.Judge;
 import io.ledgerwatch.audit.judge.Text;
 import io.ledgerwatch.audit.search.RowSearch;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -99,6 +100,13 @@ public record HistoryTail(List<Exhibit.Change> changes) {
         .filter(change -> change.key() == Heartbeat.KEY)
         .limit(1)
         .allMatch(first -> heartbeat.equals(Text.heartbeat(first.before())));
+  }
+
+  /** Whether it has another heartbeat in the place of this one, and never had this. */
+  public boolean passesOver(Heartbeat heartbeat) {
+    Collection<Heartbeat> written = heartbeats().values();
+    return !written.contains(heartbeat)
+        && written.stream().anyMatch(other -> other.ordinal() == heartbeat.ordinal());
   }
 
   /** Each heartbeat that it wrote, by position. */

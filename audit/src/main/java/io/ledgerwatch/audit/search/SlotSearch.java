@@ -67,7 +67,7 @@ public record SlotSearch(Intents intents, Collection<String> members) {
             }
           }
         });
-    found.forEach((key, values) -> wrong.addAll(compare(key, values, Set.of())));
+    found.forEach((key, values) -> wrong.addAll(compare(key, values, Set.of(), Set.of())));
     return wrong;
   }
 
@@ -75,8 +75,10 @@ public record SlotSearch(Intents intents, Collection<String> members) {
    * The wrong rows in scans of some copies at one heartbeat.
    *
    * @param sound the copies whose rows are known to follow from the history
+   * @param receipted those of which that is known at least for how far each slot has reached
    */
-  public List<Wrong> scanned(Map<String, Map<Long, String>> scans, Set<String> sound) {
+  public List<Wrong> scanned(
+      Map<String, Map<Long, String>> scans, Set<String> sound, Set<String> receipted) {
     Set<Long> keys = new TreeSet<>();
     scans.values().forEach(rows -> keys.addAll(rows.keySet()));
     List<Wrong> wrong = new ArrayList<>();
@@ -88,7 +90,7 @@ public record SlotSearch(Intents intents, Collection<String> members) {
               values.put(copy, rows.get(key));
             }
           });
-      wrong.addAll(compare(key, values, sound));
+      wrong.addAll(compare(key, values, sound, receipted));
     }
     return wrong;
   }
@@ -101,9 +103,11 @@ public record SlotSearch(Intents intents, Collection<String> members) {
    * Damage does not draw a later transfer, so the slot that has reached furthest is the right one.
    * Otherwise most members are. Copies that tie accuse each other.
    */
-  private List<Wrong> compare(long key, Map<String, @Nullable String> values, Set<String> sound) {
+  private List<Wrong> compare(
+      long key, Map<String, @Nullable String> values, Set<String> sound, Set<String> receipted) {
     Comparator<String> credit =
         Comparator.<String, Boolean>comparing(sound::contains)
+            .thenComparing(receipted::contains)
             .thenComparingLong(copy -> reached(key, values.get(copy)))
             .thenComparing(members::contains)
             .thenComparing(copy -> values.get(copy) != null)

@@ -236,7 +236,8 @@ class InventionsTest {
       start(15, kind);
       model.write(Streams.slotKey(Streams.id(1, 2026), 5, 512), "5 1 2 3");
       model.source.loaded = false;
-      audit(1500);
+      long closing = audit(1500);
+      assertThat(model.scanned(store, closing)).contains(model.source.at(closing));
       assertThat(found()).isEmpty();
       assertThat(model.strangers).contains("5 1 2 3");
     }

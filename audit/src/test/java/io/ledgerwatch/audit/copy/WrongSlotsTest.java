@@ -50,36 +50,6 @@ class WrongSlotsTest {
   }
 
   @Test
-  void aSlotThatIsAddedChangedOrDeletedLaterIsFoundOnceTheLoadIsOver() {
-    CopyKind ordered = new CopyKind(CopyKind.History.NONE, false, false, true, true);
-    for (int seed = 0; seed < 8; seed++) {
-      Model model = new Model(seed, 512, seed % 2 == 0 ? ATOMIC : ordered);
-      model.rows.put(Streams.slotKey(Streams.id(1, Model.EARLIER_EPOCH), 0, 512), "0 1 2 3");
-      model.feedInOrder(0);
-      Store store = model.uniform();
-      model.clock.pass(1100);
-      follow(model, store, model.source.lastHeartbeat());
-      long slot = model.rows.ceilingKey(Streams.slotKey(0, 0, 512));
-      int harm = seed / 2;
-      if (harm == 1) {
-        model.rows.remove(slot);
-      } else if (harm > 1) {
-        slot += harm == 2 ? 0 : 600;
-        model.rows.put(slot, "0 1 2 300");
-      }
-      model.source.loaded = false;
-      model.clock.pass(300);
-      long heartbeat = model.source.lastHeartbeat();
-      follow(model, store, heartbeat);
-      String key = " " + slot + " ";
-      assertThat(departures(model, store, heartbeat))
-          .as("seed %d", seed)
-          .hasSize(Math.min(harm, 1))
-          .allMatch(line -> line.contains(key));
-    }
-  }
-
-  @Test
   void slotsThatWereUsedAgainOrFencedBeforeTheLookAreRight() {
     for (int seed = 0; seed < 6; seed++) {
       Model model = new Model(seed, 8, ATOMIC);

@@ -276,6 +276,14 @@ class RelationTest {
   }
 
   @Test
+  void anotherCopysEntryOfTheSameAccountDoesNotHideThatFault() {
+    Seen torn = seen(Kind.MISSING_LEG, "a", 10);
+    Seen elsewhere = seen(Kind.STRAY_WRITE, "c", 15).in(8);
+    assertThat(entries(torn, elsewhere, seen(Kind.WRONG_AMOUNT, "a", 20).andIn(8)))
+        .containsExactly("missing-leg a", "stray-write c", "wrong-amount a");
+  }
+
+  @Test
   void anEffectOfTwoEntriesIsInTheEvidenceOfNeither() {
     Seen torn = seen(Kind.MISSING_LEG, "a", 10);
     Seen stray = seen(Kind.STRAY_WRITE, "a", 15).in(8);

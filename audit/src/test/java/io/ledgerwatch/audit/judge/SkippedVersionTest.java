@@ -55,6 +55,25 @@ class SkippedVersionTest {
         .containsExactly("aborted-commit");
   }
 
+  @Test
+  void soItIsIfTheirsWasDroppedForTheBalanceThatItLeft() {
+    Transfer dropped = new Transfer(STREAM, 71, 1, 4, 5, Outcome.COMMITTED, 50, false);
+    Shown refuses = new Shown("a", true, 60, List.of(), List.of(new Change(50, 1, "95", "95")));
+    Shown applies =
+        new Shown(
+            "b",
+            true,
+            60,
+            has("b", 60, dropped, 50).receipts(),
+            List.of(new Change(50, 1, "100", "95")));
+
+    assertThat(
+            kinds(
+                placed(REFUSED, has("a", 60, REFUSED, 50), lacks("b", 60)),
+                placed(dropped, refuses, applies)))
+        .containsExactly("aborted-commit");
+  }
+
   private static List<String> kinds(Exhibit... exhibits) {
     List<Filing> filings = Stream.of(exhibits).map(one -> Court.entry(one).getValue()).toList();
     return Grouping.entries(new Judge(PLAIN), filings, SearchExtent.NONE).stream()

@@ -215,7 +215,7 @@ final class CopyAudit {
     }
     if (missed != null && (shown.snapshot || shown.spare)) {
       shown.common |= missed.common;
-      shown.scansSlots |= missed.scansSlots;
+      shown.scanned.addAll(missed.scanned);
       missed = null;
       if (!shown.snapshot) {
         shown.snapshot = true;
@@ -252,7 +252,7 @@ final class CopyAudit {
     snapped = window;
     long startedAt = loop.nanoTime();
     Consumer<TalliedRead> accountsRead;
-    if (window.scansSlots && reader.auditors().layout().hasOwnSlots(copy)) {
+    if (window.scanned.contains(copy)) {
       accountsRead = new SlotScan(loop, reader, copy, window, this::takeSnapshot)::accountsRead;
     } else {
       accountsRead = this::takeSnapshot;

@@ -37,6 +37,7 @@ final class SlotAudit {
   /** The totals at a window, and the ledger check there if it was saved. */
   private record Step(Window window, SlotTotals totals, Join.@Nullable State join) {}
 
+  private final Layout layout;
   private final Windows windows;
   private final FactKeeper keeper;
   private final SlotSums sums;
@@ -60,7 +61,7 @@ final class SlotAudit {
       LoggedSlots logged,
       SlotBridge bridge,
       BooleanSupplier quiet) {
-    Layout layout = auditors.layout();
+    layout = auditors.layout();
     this.windows = windows;
     this.keeper = keeper;
     this.ledger = ledger;
@@ -77,7 +78,10 @@ final class SlotAudit {
     return logged.wantsAScan(sent, scanSent);
   }
 
-  /** Decides whether a new window's snapshots take in the slots. From the close on, all do. */
+  /**
+   * Decides whether a new window's snapshots take in the slots. From the close on, all do. A
+   * borrower's do only then, as its lender's history may leave out the fences that follow.
+   */
   void marked(Window window, boolean closes, long snapshotNanos) {
     closing |= closes;
     long rest = Math.max(LEAST_REST_NANOS, REST_FACTOR * scanNanos);
@@ -85,7 +89,7 @@ final class SlotAudit {
     if (closing
         || (window.common && wantsAScan(window.sent))
         || (due && snapshotNanos > 0 && snapshotNanos + scanNanos < ROOM_NANOS)) {
-      window.scansSlots = true;
+      window.scanned.addAll(closing ? layout.copies() : copies);
       scanMarkedAt = window.markedAt;
       scanSent = window.common ? window.sent : scanSent;
     }
@@ -121,9 +125,11 @@ final class SlotAudit {
   }
 
   Optional<Window> firstWholeScan() {
-    return windows.unverified().stream()
-        .filter(one -> one.slots.size() == copies.size())
-        .findFirst();
+    return windows.unverified().stream().filter(SlotAudit::isScanned).findFirst();
+  }
+
+  private static boolean isScanned(Window window) {
+    return !window.scanned.isEmpty() && window.slots.keySet().containsAll(window.scanned);
   }
 
   /** Whether a scan has failed, and may yet be explained. */
@@ -169,7 +175,7 @@ final class SlotAudit {
     // Only a heartbeat that every copy has can be the start of all their histories. Scans that
     // nothing led to must not replace totals that the log can still carry to a later one.
     boolean mayWait = histories.isEmpty() && last.totals.reached() != null && join == null;
-    if (scans.size() == copies.size() && !mayWait) {
+    if (isScanned(window) && !mayWait) {
       scanNanos = window.scanNanos;
       return logged
           .clear(window, sums.totals(scans, due, windows.position(window)), closing)

@@ -193,10 +193,13 @@ final class SlotExaminer {
   private boolean fileScans(
       Map<String, Capture> first, Map<String, Capture> again, SlotTotals due, Instant seenAt) {
     Map<String, Map<Long, String>> later = values(again);
+    Map<String, SlotTally> tallies = tallies(first);
     // Damage in place also shows in a read at an earlier position.
     long through = windows.latestPosition();
     return file(
-        search.scanned(values(first), sums.sound(tallies(first), due)).stream()
+        search
+            .scanned(values(first), sums.sound(tallies, due), sums.receipted(tallies, due))
+            .stream()
             .filter(one -> !mayHaveBeenLate(one, later))
             .map(one -> one.stored(due.scannedAt(), through, lasts(one, later))),
         seenAt,

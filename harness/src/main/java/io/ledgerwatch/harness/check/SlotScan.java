@@ -1,6 +1,7 @@
 package io.ledgerwatch.harness.check;
 
 import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.capture.SlotTallier;
 import io.ledgerwatch.wire.Loop;
@@ -10,11 +11,13 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads a copy's slots and markers beside its accounts. The snapshot counts only with all three.
+ * Reads a copy's slots and markers beside its accounts. The snapshot counts only with all of them.
+ * A borrower need not have the markers, so they are not waited for.
  */
 final class SlotScan {
   private final String copy;
   private final Window window;
+  private final List<KeyRange> ranges;
   private final Consumer<TalliedRead> done;
   private final List<TalliedRead> tables = new ArrayList<>();
   private @Nullable TalliedRead accounts;
@@ -24,13 +27,17 @@ final class SlotScan {
     this.copy = copy;
     this.window = window;
     this.done = done;
+    ranges =
+        reader.auditors().layout().hasOwnSlots(copy)
+            ? SlotTallier.RANGES
+            : List.of(KeyRange.table(Keys.RECEIPTS));
     long startedAt = loop.nanoTime();
-    for (KeyRange range : SlotTallier.RANGES) {
+    for (KeyRange range : ranges) {
       reader.read(
           Piece.snapshot(copy, range, window.own(copy)),
           table -> {
             tables.add(table);
-            if (tables.size() == SlotTallier.RANGES.size()) {
+            if (tables.size() == ranges.size()) {
               window.scanNanos = Math.min(window.scanNanos, loop.nanoTime() - startedAt);
             }
             finishIfRead();
@@ -44,7 +51,7 @@ final class SlotScan {
   }
 
   private void finishIfRead() {
-    if (accounts == null || tables.size() < SlotTallier.RANGES.size()) {
+    if (accounts == null || tables.size() < ranges.size()) {
       return;
     }
     TalliedRead slots = tables.stream().reduce(TalliedRead::plus).orElseThrow();

@@ -53,6 +53,14 @@ record SlotSums(Layout layout) {
         .collect(Collectors.toSet());
   }
 
+  /** The copies whose slots are proven to have reached what they should, whatever their fences. */
+  Set<String> receipted(Map<String, SlotTally> scans, SlotTotals due) {
+    return scans.entrySet().stream()
+        .filter(scan -> Long.valueOf(scan.getValue().reached()).equals(due.reached()))
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toSet());
+  }
+
   /** The totals of scans that have passed. */
   SlotTotals totals(Map<String, SlotTally> scans, SlotTotals due, long position) {
     boolean broke = due.reached() == null && due.unprovenSince() == null;

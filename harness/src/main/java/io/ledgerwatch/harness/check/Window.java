@@ -5,6 +5,7 @@ import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.capture.Piece;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,8 +38,8 @@ public final class Window {
   /** Whether the snapshots here agree, and are not what the log's transfers should have left. */
   boolean unbalanced;
 
-  /** Whether a snapshot here takes in the slots and markers too. */
-  boolean scansSlots;
+  /** The copies whose snapshot here takes in the slots and markers too. */
+  final Set<String> scanned = new HashSet<>();
 
   /** How long the quickest copy took for that. */
   long scanNanos = Long.MAX_VALUE;

@@ -38,22 +38,32 @@ public record Chain(List<Term> terms) implements Part<Chain> {
    * @param missed one that was known to be acknowledged when the first was sent, and that {@code
    *     builtOn} lacks. Nothing else says which side of a fork came first
    * @param position that of {@code last} or a later one, if the store's reply gave any
+   * @param holder the one member that still showed {@code missed} then, if that is known
    */
   public record Term(
       long id,
       Heartbeat builtOn,
       Heartbeat last,
       @Nullable Heartbeat missed,
-      @Nullable Long position) {
+      @Nullable Long position,
+      @Nullable Holder holder) {
     public Term through(Heartbeat next) {
-      return new Term(id, builtOn, next, missed, null);
+      return new Term(id, builtOn, next, missed, null, holder);
     }
 
     /** The same, with the version in the reply to its last heartbeat; 0 if that had none. */
     public Term at(long version) {
-      return new Term(id, builtOn, last, missed, version == 0 ? null : version);
+      return new Term(id, builtOn, last, missed, version == 0 ? null : version, holder);
+    }
+
+    /** The same, with the member that had what it missed. */
+    public Term heldBy(Holder member) {
+      return new Term(id, builtOn, last, missed, position, member);
     }
   }
+
+  /** A member, and the token of its life before it was seen to have a heartbeat. */
+  public record Holder(String copy, String life) {}
 
   @Override
   public Chain merge(Chain other) {
@@ -78,6 +88,14 @@ public record Chain(List<Term> terms) implements Part<Chain> {
   /** What the first heartbeat of a term is known to have come after, and to lack. */
   public Optional<Heartbeat> missedBy(Heartbeat first) {
     return terms.stream().filter(term -> term.id == first.nonce()).findFirst().map(Term::missed);
+  }
+
+  /** The member that alone had a heartbeat, just before the chain went on without it. */
+  public Optional<Holder> holderOf(Heartbeat lost) {
+    return terms.stream()
+        .filter(term -> lost.equals(term.missed))
+        .flatMap(term -> Stream.ofNullable(term.holder))
+        .findFirst();
   }
 
   /** The first place at which two terms cannot both be on the chain. */

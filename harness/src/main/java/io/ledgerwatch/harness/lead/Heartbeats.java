@@ -56,6 +56,7 @@ public final class Heartbeats {
   private final Loop loop;
   private final Store store;
   private final FactKeeper keeper;
+  private final LastLook lastLook;
   private final int rank;
   private final RandomGenerator random;
 
@@ -80,6 +81,7 @@ public final class Heartbeats {
     this.loop = loop;
     this.store = store;
     this.keeper = keeper;
+    lastLook = new LastLook(loop, store, keeper.judge().setting().bank());
     this.rank = rank;
     this.random = random;
     probedAt = loop.nanoTime();
@@ -128,7 +130,7 @@ public final class Heartbeats {
         key,
         read -> {
           replaced[0] = Math.max(0, Decimal.read(read.values(), 0));
-          return Decimal.bytes(replaced[0] + 1);
+          return CompletableFuture.completedFuture(Decimal.bytes(replaced[0] + 1));
         },
         version -> {
           boolean committed = version.isPresent();
@@ -189,7 +191,7 @@ public final class Heartbeats {
           term[0] =
               own == null
                   ? new Chain.Term(
-                      next.nonce(), builtOn, next, builtOn.lacks(known) ? known : null, null)
+                      next.nonce(), builtOn, next, builtOn.lacks(known) ? known : null, null, null)
                   : own.through(next);
           terms.put(next, term[0]);
           if (terms.size() > REMEMBERED) {
@@ -197,7 +199,16 @@ public final class Heartbeats {
           }
           noteSource(read);
           composed.accept(next);
-          return next.bytes();
+          if (!builtOn.lacks(known) || fork() != null) {
+            return CompletableFuture.completedFuture(next.bytes());
+          }
+          return lastLook
+              .holderOf(known)
+              .thenApply(
+                  holder -> {
+                    term[0] = holder.map(term[0]::heldBy).orElse(term[0]);
+                    return next.bytes();
+                  });
         },
         version -> {
           answered |= number == sent;
@@ -252,8 +263,18 @@ public final class Heartbeats {
     reached = true;
   }
 
+  private CompletableFuture<Commits> commit(long key, LatestRows read, byte[] value) {
+    Transactions marker = new Transactions(1);
+    marker.write(key, read, 0, value, value.length);
+    marker.end();
+    return store.commit(marker);
+  }
+
   /** Calls back with the version in the reply if it committed, which is 0 if that gives none. */
-  private void write(long key, Function<LatestRows, byte[]> compose, Consumer<OptionalLong> done) {
+  private void write(
+      long key,
+      Function<LatestRows, CompletableFuture<byte[]>> compose,
+      Consumer<OptionalLong> done) {
     blackout.tried(loop.nanoTime());
     if (inFlight == MAX_IN_FLIGHT) {
       return;
@@ -264,14 +285,7 @@ public final class Heartbeats {
         store
             .readLatest(new long[] {key})
             .thenComposeAsync(
-                read -> {
-                  byte[] value = compose.apply(read);
-                  Transactions marker = new Transactions(1);
-                  marker.write(key, read, 0, value, value.length);
-                  marker.end();
-                  return store.commit(marker);
-                },
-                loop);
+                read -> compose.apply(read).thenCompose(value -> commit(key, read, value)), loop);
     loop.when(
         commit,
         (answer, failure) -> {

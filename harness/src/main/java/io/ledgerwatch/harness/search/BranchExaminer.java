@@ -186,15 +186,29 @@ final class BranchExaminer {
         .thenComposeAsync(
             suspects ->
                 Futures.all(
-                    suspects.stream()
-                        .map(copy -> examine(search, copy, verified, exact, since))
+                    Stream.concat(
+                            suspects.stream(),
+                            new UnlistedCommits(source).holder().map(Chain.Holder::copy).stream())
+                        .distinct()
+                        .map(
+                            copy ->
+                                examine(
+                                    search, copy, suspects.contains(copy), verified, exact, since))
                         .toList()),
             source.audit().scope());
   }
 
-  /** Completes with whether it is settled if the suspect is to blame. */
+  /**
+   * Completes with whether it is settled if the suspect is to blame. With no branch of its own, it
+   * can only have kept a heartbeat out of its history.
+   */
   private CompletableFuture<Boolean> examine(
-      BranchSearch search, String copy, Window verified, boolean exact, Instant since) {
+      BranchSearch search,
+      String copy,
+      boolean hasABranch,
+      Window verified,
+      boolean exact,
+      Instant since) {
     return tail(search, copy, verified.own(copy))
         .thenCompose(
             tail -> {
@@ -211,7 +225,7 @@ final class BranchExaminer {
                               && file(branch.with(unlisted.get()), since);
                         }
                         unlistedOnce.remove(copy);
-                        if (search.followsTheOthers(tail, branch.own())) {
+                        if (!hasABranch || search.followsTheOthers(tail, branch.own())) {
                           return true;
                         }
                         if (BranchRule.isApart(branch) && !tail.equals(HistoryTail.NONE)) {

@@ -1,6 +1,7 @@
 package io.ledgerwatch.harness.search;
 
 import io.ledgerwatch.api.CopyKind;
+import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Mishaps;
@@ -121,6 +122,12 @@ record CopySource(
     if (!keeper.facts().skipped().contains(sentence)) {
       keeper.skipped(sentence);
     }
+  }
+
+  CompletableFuture<Optional<String>> life(String copy) {
+    return auditors
+        .patience()
+        .within(audit.scope(), QUICK, store.state(copy).thenApply(CopyState::life));
   }
 
   CompletableFuture<Optional<Values>> row(String copy, long key) {

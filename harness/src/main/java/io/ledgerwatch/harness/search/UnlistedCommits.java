@@ -12,6 +12,8 @@ import io.ledgerwatch.audit.judge.BranchRule;
 import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.audit.offchain.HistoryTail;
 import io.ledgerwatch.harness.check.Window;
+import io.ledgerwatch.harness.facts.Chain;
+import io.ledgerwatch.harness.facts.Facts;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -36,10 +38,29 @@ record UnlistedCommits(CopySource source) {
         .thenApply(told -> told.orElse(Mishaps.NONE))
         .thenCompose(
             told ->
-                (told.unfit().isEmpty() && transfer != null
-                        ? isLeftOut(branch, transfer, verified)
-                        : completedFuture(!told.unfit().isEmpty()))
+                (!told.unfit().isEmpty()
+                        ? completedFuture(true)
+                        : transfer == null
+                            ? leftOutAHeartbeat(copy, tail)
+                            : isLeftOut(branch, transfer, verified))
                     .thenApply(leftOut -> leftOut ? unlisted(copy, told) : Optional.empty()));
+  }
+
+  /** The member that alone showed the heartbeat which the chain has lost. */
+  Optional<Chain.Holder> holder() {
+    Facts facts = source.keeper().facts();
+    return Optional.ofNullable(facts.fork())
+        .flatMap(fork -> facts.part(Chain.NONE).holderOf(fork.acknowledged()));
+  }
+
+  /** In another life it may have been restored, later than the others, and its history with it. */
+  private CompletableFuture<Boolean> leftOutAHeartbeat(String copy, HistoryTail tail) {
+    Exhibit.Fork fork = source.keeper().facts().fork();
+    return holder()
+        .filter(one -> one.copy().equals(copy) && !one.life().isEmpty())
+        .filter(one -> fork != null && tail.passesOver(fork.acknowledged()))
+        .map(one -> source.life(copy).thenApply(Optional.of(one.life())::equals))
+        .orElse(completedFuture(false));
   }
 
   /**

@@ -89,8 +89,8 @@ class VerdictsTest {
     Chain chain =
         new Chain(
             List.of(
-                new Chain.Term(8, base, first, null, null),
-                new Chain.Term(5, base, second, first, null)));
+                new Chain.Term(8, base, first, null, null, null),
+                new Chain.Term(5, base, second, first, null, null)));
 
     assertThat(chain.missedBy(first)).isEmpty();
     assertThat(chain.missedBy(second)).contains(first);
@@ -196,7 +196,7 @@ class VerdictsTest {
 
   @Test
   void aForkIsBoundedByTheReplyToTheLostHeartbeatAndNotByWhatWasRead() {
-    Chain.Term lost = new Chain.Term(1, beat(0, 0), beat(4, 4), null, null);
+    Chain.Term lost = new Chain.Term(1, beat(0, 0), beat(4, 4), null, null, null);
     Facts later = term(2, beat(3, 3), beat(5, 5));
     assertThat(merged(Facts.of(new Chain(List.of(lost.at(70)))), later).state(false).findings())
         .extracting(Finding::badAt)
@@ -415,7 +415,7 @@ class VerdictsTest {
   }
 
   private static Facts term(long id, Heartbeat builtOn, Heartbeat last) {
-    return Facts.of(new Chain(List.of(new Chain.Term(id, builtOn, last, null, null))));
+    return Facts.of(new Chain(List.of(new Chain.Term(id, builtOn, last, null, null, null))));
   }
 
   private static Heartbeat beat(long ordinal, long nonce) {

@@ -47,7 +47,7 @@ class DamagedSlotsSimulationTest {
     Damage(long seed) {
       super(seed, false);
       troubled = false;
-      harm = List.of(Harm.values()).get((int) (seed % Harm.values().length));
+      harm = List.of(Harm.values()).get(Math.floorMod(seed, Harm.values().length));
     }
 
     @Override

@@ -11,7 +11,6 @@ import io.ledgerwatch.harness.sim.Broken.Invariant;
 import io.ledgerwatch.harness.sim.store.Cluster;
 import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.SimCopy;
-import io.ledgerwatch.testing.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -59,9 +58,6 @@ class SlotsAfterAGapSimulationTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "the borrower's wrong slot fails a window, so the members' slots are not judged",
-      failsWith = "not one entry|not damage on every copy")
   void soIsOneThatABorrowerLosesWithThem() {
     Schedules.requireAllHold(8, seed -> new Gap(seed - 9001, false));
   }

@@ -1,10 +1,10 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.harness.sim.Broken.Invariant;
 import io.ledgerwatch.harness.sim.store.Cluster;
 import io.ledgerwatch.harness.sim.store.Mode;
-import io.ledgerwatch.testing.KnownIssue;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -12,15 +12,27 @@ import org.junit.jupiter.api.Test;
 /** A swap puts the balances of a second before on every copy, and no history lists that. */
 class TableSwapSimulationTest {
   @Test
-  @KnownIssue(
-      value = "the rows that went back are told apart by when and where they were met",
-      failsWith = "one swap is [2-9] entries")
   void aSwapIsOneEntry() {
     Schedules.requireAllHold(
         4, Schedules.withModes(Swap::new, Mode.OWN_POSITIONS, Mode.NO_OLD_READS));
   }
 
+  @Test
+  void soItIsOnAnyStoreWithARowHistory() {
+    Schedules.requireAllHold(
+        8, Schedules.where(Swap::new, one -> !one.modes.contains(Mode.NO_HISTORY)));
+  }
+
+  @Test
+  void soItIsWithABorrower() {
+    Schedules.requireAllHold(
+        6, Schedules.withModes(seed -> new Swap(-Math.abs(seed)), Mode.NO_OLD_READS));
+  }
+
   private static final class Swap extends RunSchedule {
+    private long copiedAt;
+    private long swappedAt;
+
     Swap(long seed) {
       super(seed, false);
       troubled = false;
@@ -33,6 +45,7 @@ class TableSwapSimulationTest {
     }
 
     private void fillTheNewTable() {
+      copiedAt = cluster.copy("primary").newest();
       List<String> balances =
           LongStream.range(0, spec.bank().accounts())
               .mapToObj(cluster.copy("primary")::value)
@@ -40,6 +53,7 @@ class TableSwapSimulationTest {
       world.after(
           1000 * World.MILLISECOND,
           () -> {
+            swappedAt = cluster.copy("primary").newest();
             for (int account = 0; account < balances.size(); account++) {
               for (String copy : Cluster.COPIES) {
                 cluster.copy(copy).rot(account, balances.get(account));
@@ -52,6 +66,23 @@ class TableSwapSimulationTest {
     void judge(RunState report) {
       int entries = report.findings().size();
       require(entries == 1, Invariant.RIGHT_FINDING, "one swap is " + entries + " entries", report);
+      Finding entry = report.findings().get(0);
+      Long named = entry.firstBadCommit();
+      require(
+          named == null || (named > copiedAt && named <= swappedAt && !entry.firstProven()),
+          Invariant.RIGHT_FINDING,
+          "that commit was not undone",
+          report);
+      require(
+          entry.copies().equals(Cluster.COPIES),
+          Invariant.RIGHT_FINDING,
+          "not damage on every copy",
+          report);
+      require(
+          entry.goodThrough() <= swappedAt,
+          Invariant.RIGHT_FINDING,
+          "swapped at " + swappedAt,
+          report);
     }
   }
 }

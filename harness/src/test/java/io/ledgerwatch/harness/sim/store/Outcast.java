@@ -5,6 +5,7 @@ import io.ledgerwatch.api.ForwardingStore;
 import io.ledgerwatch.api.Mishaps;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.Transactions;
+import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.judge.Text;
 import io.ledgerwatch.harness.sim.SimNode;
 import io.ledgerwatch.harness.sim.World;
@@ -31,6 +32,7 @@ public final class Outcast {
   private long leftAt;
   private Commits.Status answer;
   private boolean unlisted;
+  private boolean oneHeartbeat;
   private Mishaps mishaps = Mishaps.NONE;
 
   public Outcast(Cluster cluster, String name) {
@@ -93,6 +95,12 @@ public final class Outcast {
     unlisted = true;
     mishaps = new Mishaps("", null, setting);
     takeWrites(Commits.Status.COMMITTED);
+  }
+
+  /** The same of the next heartbeat alone, with no setting to tell of. */
+  public void commitAHeartbeatUnlisted() {
+    oneHeartbeat = true;
+    commitUnlisted("");
   }
 
   /**
@@ -160,7 +168,12 @@ public final class Outcast {
     return new ForwardingStore(store) {
       @Override
       public CompletableFuture<Commits> commit(Transactions batch) {
-        if (answer == null || !cluster.world.chance(1.0 / 3)) {
+        boolean takes =
+            answer != null
+                && (oneHeartbeat
+                    ? own.isEmpty() && batch.keys().get(0) == Heartbeat.KEY
+                    : cluster.world.chance(1.0 / 3));
+        if (!takes) {
           return super.commit(batch);
         }
         cluster.witness().sent(batch);

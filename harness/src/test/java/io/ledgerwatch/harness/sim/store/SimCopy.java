@@ -253,7 +253,8 @@ public final class SimCopy {
   /** Changes a stored row in place. */
   public void rot(long key, String value) {
     catchUp();
-    rows.get(key).stored = value;
+    rows.computeIfAbsent(key, none -> new Cell(0, new Commit.Write(key, null), null)).stored =
+        value;
   }
 
   public String value(long key) {
