@@ -14,10 +14,20 @@
 </head>
 <body>
 <header class="${Words.name(page.verdict())}">
-  <p class="about">Ledgerwatch &middot; a campaign on ${page.store()} &middot; ${Words.count(page.results().stream().mapToLong(RunResult::verified).sum())} transfers verified</p>
+  <p class="about">Ledgerwatch &middot; a campaign on ${page.store()} &middot; ${Words.count(page.results().stream().mapToLong(RunResult::verified).sum())} transfers verified &middot; ${Words.count(page.results().stream().mapToLong(RunResult::elections).sum())} elections</p>
   <h1><span id="verdict">${page.verdict().name()}</span> ${page.headline()}</h1>
 </header>
 <main>
+@if(!page.lacks().isEmpty())
+  <section id="lacks">
+    <h2>What the campaign lacks</h2>
+    <ul>
+    @for(var lack : page.lacks())
+      <li>${lack}</li>
+    @endfor
+    </ul>
+  </section>
+@endif
 @for(var failure : page.failures().entrySet())
   !{var first = failure.getValue().get(0);}
   <section class="violation">
@@ -70,12 +80,13 @@
 <section id="runs">
   <h2>The runs</h2>
   <table>
-    <tr><th>run</th><th>verdict</th><th>what happened</th></tr>
+    <tr><th>run</th><th>verdict</th><th class="number">elections</th><th>what happened</th></tr>
     @for(var run : page.results())
       <tr>
-        <td style="white-space: nowrap">@if(run.verdict() == Verdict.PASS && !page.keepsPasses())${run.name()}@else<a href="${run.name()}/report.html">${run.name()}</a>@endif</td>
+        <td style="white-space: nowrap">@if(!page.kept().contains(run.name()))${run.name()}@else<a href="${run.name()}/report.html">${run.name()}</a>@endif</td>
         <td>${Words.name(run.verdict())}</td>
-        <td>${run.text()}</td>
+        <td class="number">${Words.count(run.elections())}</td>
+        <td>${run.text()}@for(var missed : run.missedObjectives())<br><strong>Missed ${missed}</strong>@endfor</td>
       </tr>
     @endfor
   </table>

@@ -30,6 +30,9 @@ public record AppliedFault(
   /** In the detail of a fault whose effect the harness has no way to see. */
   public static final String ONLY_RAN = "the command ran, and its effect cannot be seen";
 
+  /** In the detail of a fault that was ended before what it waited for had come. */
+  public static final String RAN_OUT = " ran out: ";
+
   /** As its launcher tells of it, before anything is measured. */
   public AppliedFault(
       int number,

@@ -174,8 +174,12 @@ public record Report(
 
   /** The exit status of a run that ends with this report. */
   public int exitStatus() {
+    return exitStatus(verdict, !missedObjectives().isEmpty());
+  }
+
+  public static int exitStatus(Verdict verdict, boolean missedAnObjective) {
     return switch (verdict) {
-      case PASS -> missedObjectives().isEmpty() ? 0 : OBJECTIVE_MISSED;
+      case PASS -> missedAnObjective ? OBJECTIVE_MISSED : 0;
       case FAIL -> 1;
       case INCONCLUSIVE -> 3;
     };

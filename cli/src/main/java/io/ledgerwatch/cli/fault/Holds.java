@@ -2,6 +2,7 @@ package io.ledgerwatch.cli.fault;
 
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.Spelling;
+import io.ledgerwatch.report.AppliedFault;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -48,8 +49,8 @@ final class Holds {
       }
       ranOut.accept(
           episode,
-          "the wait for \"%s\" ran out: %s"
-              .formatted(Spelling.word(until), vigil.lack().orElseThrow()));
+          "the wait for \"%s\"%s%s"
+              .formatted(Spelling.word(until), AppliedFault.RAN_OUT, vigil.lack().orElseThrow()));
     }
     waits.remove(episode.number());
     return true;

@@ -85,7 +85,7 @@ public final class Leftovers {
   private static Predicate<String> end(
       StoreCommands commands, RunFolder folder, Plan plan, DeedBook book, Consumer<String> say) {
     // A command that is still running could apply its fault after the undo.
-    Underway.commands(folder, plan).awaitEnd();
+    Underway.commands(folder, plan.longestCommand()).awaitEnd();
     Map<String, CommandVictim> own = new HashMap<>();
     if (reachesMembers(folder, plan)) {
       own.putAll(commands.members());

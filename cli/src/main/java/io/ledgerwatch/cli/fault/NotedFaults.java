@@ -49,7 +49,7 @@ public final class NotedFaults {
       // The reaper and `clean` may both be here.
       turn.lock();
       Plan plan = note.pastPlan().orElseThrow();
-      Underway underway = Underway.commands(standIn, plan);
+      Underway underway = Underway.commands(standIn, plan.longestCommand());
       // A command that is still running could apply its fault after the undo.
       underway.awaitEnd();
       Secrets.learn(plan);

@@ -1,18 +1,14 @@
 package io.ledgerwatch.cli.hunt;
 
-import io.ledgerwatch.api.Electing;
+import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.Verdict;
-import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.UsageException;
-import io.ledgerwatch.cli.store.Adapters;
-import io.ledgerwatch.report.ReportJson;
+import io.ledgerwatch.report.Report;
 import io.ledgerwatch.report.view.CampaignPage;
 import io.ledgerwatch.report.view.RunResult;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -27,7 +23,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a plan's store once for each seed, under drawn faults, and keeps one page about it all. */
@@ -42,36 +38,38 @@ public final class Campaign {
       int jobs, Duration limit, boolean untilFailure, boolean keep, List<RunResult> earlier) {}
 
   private final Plan base;
+  private final Charter charter;
   private final FaultDraw draw;
   private final Settings settings;
+  private final Electorate electorate;
   private final List<RunResult> results = new ArrayList<>();
+  private final List<String> lacks = new ArrayList<>();
   private final long startedAt = System.nanoTime();
 
   /** It outranks whatever goes wrong later, such as a disk that the failed runs have filled. */
   private volatile boolean failed;
 
-  /** What the adapter says, or else what the first long hold has shown. */
-  private volatile Optional<Electing> electing;
-
-  public Campaign(Plan base, Set<String> also, Settings settings) {
+  public Campaign(Plan base, Seeds seeds, Set<String> also, Settings settings) {
     if (base.fleet() != null) {
-      throw new UsageException("campaign runs on this machine alone; take [fleet] out of the plan");
+      throw new UsageException(
+          "campaign runs on this machine alone; take [fleet] out of the plan, and share the seeds with --part");
     }
     if (!Moves.ON_REQUEST.containsAll(also)) {
       throw new UsageException(
           "--also: expected some of " + new TreeSet<>(Moves.ON_REQUEST) + ", not " + also);
     }
     this.base = base;
-    this.draw = new FaultDraw(base, also);
     this.settings = settings;
-    electing =
-        Adapters.asking("store", () -> Adapters.of(base.store()).electing(base.store().settings()));
+    charter = Charter.of(seeds, base, also);
+    draw = new FaultDraw(base, also);
+    electorate = Electorate.of(base.store());
   }
 
-  /** Gives the exit status: 1 if any run fails, else 3 if any is inconclusive, else 0. */
-  public int run(LongStream seeds, Path out) throws InterruptedException, ExecutionException {
+  /** Gives the exit status. */
+  public int run(CampaignFolder out) throws IOException, InterruptedException, ExecutionException {
     draw.leftOut().forEach(why -> System.err.println("not drawn: " + why));
-    PrimitiveIterator.OfLong unused = seeds.iterator();
+    show(out, Charter.Stage.UNFINISHED);
+    PrimitiveIterator.OfLong unused = charter.seeds().stream().iterator();
     Callable<@Nullable Void> job =
         () -> {
           for (OptionalLong seed = next(unused); seed.isPresent(); seed = next(unused)) {
@@ -84,44 +82,44 @@ public final class Campaign {
       for (Future<@Nullable Void> done : pool.invokeAll(Collections.nCopies(settings.jobs, job))) {
         done.get();
       }
-    } catch (ExecutionException e) {
+      Charter.Stage early = lacks.isEmpty() ? Charter.Stage.STOPPED : Charter.Stage.UNFINISHED;
+      CampaignPage page = show(out, unused.hasNext() ? early : Charter.Stage.FINISHED);
+      out.tell(page);
+      return failed ? 1 : page.exitStatus();
+    } catch (ExecutionException | IOException e) {
       if (!failed) {
         throw e;
       }
-      System.err.println("The campaign could not go on after a run had failed: " + e.getCause());
+      System.err.println("The campaign could not go on after a run had failed: " + e.getMessage());
+      return 1;
     } finally {
       pool.shutdownNow();
     }
-    System.err.println(page().headline() + ". See " + out.resolve("index.html"));
-    return failed ? 1 : has(Verdict.INCONCLUSIVE) ? 3 : 0;
   }
 
   private synchronized OptionalLong next(PrimitiveIterator.OfLong seeds) {
     boolean over =
         (settings.untilFailure && failed)
+            || !lacks.isEmpty()
             || (!results.isEmpty() && System.nanoTime() - startedAt > settings.limit.toNanos());
     return over || !seeds.hasNext() ? OptionalLong.empty() : OptionalLong.of(seeds.nextLong());
   }
 
-  private void runSeed(long seed, Path out) throws IOException, InterruptedException {
-    RunProcess run = new RunProcess(out, "seed-" + seed, draw.plan(seed, electing));
+  private void runSeed(long seed, CampaignFolder out) throws IOException, InterruptedException {
+    RunProcess run = new RunProcess(out.dir(), "seed-" + seed, draw.plan(seed, electorate.known()));
     int status = run.execute();
     long millis = Duration.ofNanos(System.nanoTime() - startedAt).toMillis();
+    Optional<Report> report = run.report();
     RunResult result =
-        run.report()
-            .map(
-                report ->
-                    RunResult.of(
-                        run.name(),
-                        seed,
-                        report,
-                        electing.map(Electing::elects).orElse(true),
-                        millis))
+        report
+            .map(one -> RunResult.of(run.name(), seed, one, electorate.mayElect(), millis))
             .orElseGet(
                 () ->
-                    RunResult.broken(
+                    RunResult.bare(
                         run.name(),
+                        Verdict.INCONCLUSIVE,
                         seed,
+                        null,
                         "It ended with status %d and no report; see %s."
                             .formatted(status, run.log().getFileName()),
                         millis));
@@ -129,32 +127,39 @@ public final class Campaign {
     if (result.verdict() == Verdict.FAIL || (status == 1 && Files.exists(run.folder()))) {
       failed = true;
     }
-    if (result.verdict() == Verdict.PASS && !settings.keep) {
+    report.ifPresent(
+        one -> electorate.learn(result.elections(), one.faults(), one.story().leaders()));
+    if (result.exitStatus() == 0 && !settings.keep) {
       run.delete();
     }
-    record(result, out);
+    record(result, report.filter(this::leavesClusterUnwell).isPresent(), out);
   }
 
-  private synchronized void record(RunResult result, Path out) throws IOException {
+  /** A throwaway cluster is new for each run, so only one that is unwell from its start counts. */
+  private boolean leavesClusterUnwell(Report report) {
+    return report.reasons().stream().anyMatch(reason -> reason.code() == ReasonCode.NOT_READY)
+        && (!base.store().endpoints().isEmpty() || report.faults().isEmpty());
+  }
+
+  private synchronized void record(RunResult result, boolean unwell, CampaignFolder out)
+      throws IOException {
     results.add(result);
-    String line = ReportJson.MAPPER.writeValueAsString(result) + "\n";
-    Files.writeString(
-        out.resolve("results.jsonl"), line, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
-    System.out.print(line);
-    RunFolder.replace(out.resolve("index.html"), page().html());
+    if (unwell) {
+      lacks.add(
+          "The campaign ended at %s, as the cluster stayed unwell. %s"
+              .formatted(result.name(), result.text()));
+    }
+    System.out.print(out.add(result));
+    show(out, Charter.Stage.UNFINISHED);
   }
 
-  private CampaignPage page() {
-    return new CampaignPage(
-        base.store().kind(),
-        List.copyOf(results),
+  private CampaignPage show(CampaignFolder out, Charter.Stage stage) throws IOException {
+    List<String> leftOut =
+        Stream.concat(draw.leftOut().stream(), electorate.leftOut().stream()).toList();
+    return out.show(
+        charter.with(charter.seeds(), leftOut, electorate.elects(), stage),
+        results,
         settings.earlier,
-        draw.leftOut(),
-        settings.keep,
-        base.toToml());
-  }
-
-  private boolean has(Verdict verdict) {
-    return results.stream().anyMatch(result -> result.verdict() == verdict);
+        lacks);
   }
 }

@@ -5,12 +5,12 @@ import io.ledgerwatch.cli.launch.Preflight;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.Units;
 import io.ledgerwatch.report.view.RunResult;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -48,8 +48,8 @@ public final class Hunt {
   }
 
   /** Runs the campaign, and gives its exit status. */
-  public int run(LongStream seeds, Jobs jobs, OutFolder out, boolean keep)
-      throws InterruptedException, ExecutionException {
+  public int run(Seeds seeds, Jobs jobs, OutFolder out, boolean keep)
+      throws IOException, InterruptedException, ExecutionException {
     Plan base = plan.file().plan();
     Preflight.check(base);
     List<RunResult> before =
@@ -57,9 +57,10 @@ public final class Hunt {
     Campaign campaign =
         new Campaign(
             base,
+            seeds,
             also,
             new Campaign.Settings(
                 jobs.of(base), Units.time("--time", time), untilFailure, keep, before));
-    return campaign.run(seeds, out.create());
+    return campaign.run(new CampaignFolder(out.create()));
   }
 }

@@ -52,7 +52,7 @@ final class Moves {
 
   static final List<Move> ALL =
       List.of(
-          inTurn("the leader is isolated", 3, new Step(0, "isolate", LEADER, 4000)),
+          inTurn("the leader is isolated", 3, new Step(0, "isolate", LEADER, 9000)),
           inTurn("the leader is killed", 2, new Step(0, "kill", LEADER, 2000)),
           inTurn(
               "the leader dies while the standbys are isolated",

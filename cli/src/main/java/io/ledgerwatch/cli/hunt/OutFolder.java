@@ -19,7 +19,10 @@ public final class OutFolder {
 
   /** Makes it, never over earlier runs. */
   public Path create() {
-    Path dir = given == null ? RunCommand.newFolder() : given;
+    return create(given == null ? RunCommand.newFolder() : given);
+  }
+
+  public static Path create(Path dir) {
     try {
       if (!PathUtils.isEmptyDirectory(Files.createDirectories(dir))) {
         throw new UsageException(dir + " is not empty; name a new folder with --out");

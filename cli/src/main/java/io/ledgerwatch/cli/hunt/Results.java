@@ -3,6 +3,10 @@ package io.ledgerwatch.cli.hunt;
 import io.ledgerwatch.cli.plan.UsageException;
 import io.ledgerwatch.report.ReportJson;
 import io.ledgerwatch.report.view.RunResult;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,19 +28,47 @@ public final class Results {
     return read(file, RunResult::read);
   }
 
+  /** Those of a campaign that may have had no run yet, or been killed while it wrote a line. */
+  static <T> List<T> soFar(Path file, Class<T> line) {
+    return Files.exists(file)
+        ? lines(file, tree -> ReportJson.MAPPER.treeToValue(tree, line), true)
+        : List.of();
+  }
+
   private static <T> List<T> read(Path file, Function<ObjectNode, T> reader) {
+    List<T> results = lines(file, reader, false);
+    if (results.isEmpty()) {
+      throw new UsageException(file + ": holds no results");
+    }
+    return results;
+  }
+
+  private static <T> List<T> lines(Path file, Function<ObjectNode, T> reader, boolean mayBeTorn) {
     List<T> results = new ArrayList<>();
     try (MappingIterator<ObjectNode> lines =
         ReportJson.MAPPER.readerFor(ObjectNode.class).readValues(file)) {
       lines.forEachRemaining(line -> results.add(reader.apply(line)));
     } catch (JacksonException e) {
+      if (mayBeTorn && e.getLocation() != null && e.getLocation().getLineNr() == lastLine(file)) {
+        return results;
+      }
       String place = e instanceof JacksonIOException ? "" : ":" + (results.size() + 1);
       throw new UsageException(
           file + place + ": cannot be read as a campaign's results: " + e.getOriginalMessage(), e);
     }
-    if (results.isEmpty()) {
-      throw new UsageException(file + ": holds no results");
-    }
     return results;
+  }
+
+  /** The number of the line that has no end. */
+  private static long lastLine(Path file) {
+    try {
+      return 1
+          + Files.readString(file, StandardCharsets.ISO_8859_1)
+              .chars()
+              .filter(c -> c == '\n')
+              .count();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

@@ -1,6 +1,7 @@
 package io.ledgerwatch.cli.hunt;
 
 import io.ledgerwatch.api.CheckQuery;
+import io.ledgerwatch.cli.plan.Effect;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.Topology;
 import io.ledgerwatch.cli.process.Jvm;
@@ -12,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -65,8 +67,9 @@ public record RunProcess(Path parent, String name, Plan plan) {
           GRACE
               .plus(plan.duration().multipliedBy(2))
               .plus(plan.pass().maxPause())
+              .plus(plan.harness().auditDelay())
               .plus(CheckQuery.timeFor(plan.checks()))
-              .plus(plan.harness().auditDelay());
+              .plus(waits());
       process.waitFor(limit.toSeconds(), TimeUnit.SECONDS);
     } finally {
       stop(process);
@@ -97,6 +100,21 @@ public record RunProcess(Path parent, String name, Plan plan) {
     }
   }
 
+  /** The most that faults can add by waiting for the store, and for their commands. */
+  private Duration waits() {
+    Duration all = plan.question(Effect.READY).isEmpty() ? Duration.ZERO : plan.pass().maxPause();
+    for (Plan.Fault fault : plan.faults()) {
+      all = all.plus(fault.effect().timeout());
+      if (fault.waitsForStore()) {
+        all =
+            all.plus(fault.at())
+                .plus(plan.pass().maxPause())
+                .plus(Objects.requireNonNullElse(fault.length(), Duration.ZERO));
+      }
+    }
+    return all;
+  }
+
   private void stop(Process process) {
     process.destroy();
     process.onExit().completeOnTimeout(process, stopping().toSeconds(), TimeUnit.SECONDS).join();
@@ -107,7 +125,7 @@ public record RunProcess(Path parent, String name, Plan plan) {
   private Duration stopping() {
     long commands = (long) plan.store().commands().size() * Topology.of(plan).nodes().size();
     boolean shared = !plan.store().endpoints().isEmpty() || !plan.followers().isEmpty();
-    return STOPPING.plusMinutes(3 * (commands + (shared ? 1 : 0)));
+    return STOPPING.plus(plan.longestCommand().multipliedBy(3 * (commands + (shared ? 1 : 0))));
   }
 
   private Path planFile() {

@@ -11,6 +11,7 @@ import io.ledgerwatch.report.Violation;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -81,7 +82,12 @@ public final class ShrinkCommand implements Callable<Integer> {
       Plan smallest =
           shrink
               .smallest(
-                  List.of(Smaller.until(whole, seenAt), Smaller.until(whole, whole.duration())))
+                  List.of(
+                      Smaller.until(whole, seenAt, report.faults()),
+                      Smaller.until(
+                          whole,
+                          Collections.max(List.of(seenAt, whole.duration())),
+                          report.faults())))
               .orElse(null);
       if (smallest == null) {
         System.out.println(

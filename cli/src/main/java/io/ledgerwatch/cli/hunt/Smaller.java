@@ -2,6 +2,7 @@ package io.ledgerwatch.cli.hunt;
 
 import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.cli.plan.Plan;
+import io.ledgerwatch.report.AppliedFault;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -26,17 +27,30 @@ final class Smaller {
 
   /**
    * The plan up to a moment of its run, with each recurrence as a fault of its own. Victims stay
-   * the same.
+   * the same. Only the run can tell when a fault with an {@code after} came.
    */
-  static Plan until(Plan plan, Duration moment) {
+  static Plan until(Plan plan, Duration moment, List<AppliedFault> applied) {
+    // The number of a fault's first application is its place in the plan.
+    int reached =
+        applied.stream()
+            .filter(
+                one -> one.atMillis() <= moment.toMillis() && one.number() <= plan.faults().size())
+            .mapToInt(AppliedFault::number)
+            .filter(number -> plan.faults().get(number - 1).after() != null)
+            .max()
+            .orElse(0);
     List<Plan.Fault> faults = new ArrayList<>();
-    for (Plan.Fault fault : plan.faults()) {
+    for (Plan.Fault fault : timed(plan).toList()) {
       Duration every = Objects.requireNonNullElse(fault.every(), moment.plusSeconds(1));
       for (Duration at = fault.at(); at.compareTo(moment) <= 0; at = at.plus(every)) {
         faults.add(at(fault, at));
       }
     }
     faults.sort(Comparator.comparing(Plan.Fault::at));
+    plan.faults().stream()
+        .limit(reached)
+        .filter(fault -> fault.after() != null)
+        .forEach(faults::add);
     return with(
         plan, Collections.min(List.of(plan.duration(), moment.plus(AFTER))), plan.bank(), faults);
   }
@@ -66,13 +80,14 @@ final class Smaller {
 
   /** The faults earlier and the end sooner; then only the end; then half the time. */
   static List<Plan> shorter(Plan plan) {
-    Duration first =
-        plan.faults().stream().map(Plan.Fault::at).min(Comparator.naturalOrder()).orElse(BEFORE);
+    Duration first = timed(plan).map(Plan.Fault::at).min(Comparator.naturalOrder()).orElse(BEFORE);
     List<Plan> plans = new ArrayList<>();
     for (Duration shift :
         List.of(first.minus(BEFORE), first.minus(BEFORE).dividedBy(2), Duration.ZERO)) {
       List<Plan.Fault> faults =
-          plan.faults().stream().map(fault -> at(fault, fault.at().minus(shift))).toList();
+          plan.faults().stream()
+              .map(fault -> fault.after() == null ? at(fault, fault.at().minus(shift)) : fault)
+              .toList();
       Duration last =
           Stream.concat(
                   faults.stream().map(Plan.Fault::at),
@@ -111,6 +126,10 @@ final class Smaller {
                     bank.terms()))
         .map(fewer -> with(plan, plan.duration(), fewer, plan.faults()))
         .toList();
+  }
+
+  private static Stream<Plan.Fault> timed(Plan plan) {
+    return plan.faults().stream().filter(fault -> fault.after() == null);
   }
 
   private static Plan.Fault at(Plan.Fault fault, Duration at) {

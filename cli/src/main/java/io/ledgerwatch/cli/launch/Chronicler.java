@@ -2,7 +2,9 @@ package io.ledgerwatch.cli.launch;
 
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.cli.fault.StoreControl;
+import io.ledgerwatch.cli.plan.Effect;
 import io.ledgerwatch.cli.plan.Node;
+import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.worker.Acknowledgements;
 import io.ledgerwatch.report.Chronicle;
@@ -15,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -22,6 +25,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,6 +39,7 @@ final class Chronicler implements AutoCloseable {
   private static final long LEADER_MILLIS = 1000;
   private static final long MEMBERS_MILLIS = 5000;
   private static final long LOG_MILLIS = 100;
+  private static final long FETCH_MILLIS = 2000;
 
   /** Of each finding. */
   private static final int MOST_TRANSFERS = 8;
@@ -48,8 +53,8 @@ final class Chronicler implements AutoCloseable {
   private final Chronicle chronicle;
   private final Set<TransferId> answered = ConcurrentHashMap.newKeySet();
   private final Map<String, Long> offsets = new HashMap<>();
-  private final ScheduledExecutorService threads =
-      Executors.newScheduledThreadPool(4, Threads.daemons("chronicle"));
+  private final List<FetchedLog> fetched;
+  private final ScheduledExecutorService threads;
 
   Chronicler(Deployment deployment, Reporter reporter) {
     this.deployment = deployment;
@@ -59,6 +64,15 @@ final class Chronicler implements AutoCloseable {
     for (String node : deployment.topology().names(Node.Role.MEMBER)) {
       offsets.put(node, deployment.folder().log(node).toFile().length());
     }
+    Plan plan = deployment.plan();
+    fetched =
+        IntStream.range(0, plan.store().endpoints().size())
+            .filter(any -> deployment.site().first() && plan.question(Effect.LOGS).isPresent())
+            .mapToObj(
+                i -> new FetchedLog(plan, deployment.folder(), i, FetchedLog.LIMIT, reporter::warn))
+            .toList();
+    threads = Executors.newScheduledThreadPool(4 + fetched.size(), Threads.daemons("chronicle"));
+    fetched.forEach(log -> every(FETCH_MILLIS, log::fetch));
     every(LOG_MILLIS, this::readLogs);
     if (deployment.site().first()) {
       StoreControl store = deployment.control();
@@ -73,6 +87,13 @@ final class Chronicler implements AutoCloseable {
   @Override
   public void close() {
     threads.shutdown();
+    fetched.stream()
+        .map(
+            log ->
+                CompletableFuture.runAsync(
+                    log::fetchTheRest, task -> Threads.daemons("logs").newThread(task).start()))
+        .toList()
+        .forEach(CompletableFuture::join);
     readLogs();
     askWorkers();
   }

@@ -315,13 +315,17 @@ final class Watch {
       if (state.phase() == RunState.Phase.CLOSING && known.orElseThrow().saved().facts().clean()) {
         woken.addAll(injector.wakeWorkers());
       }
-      if (site.first()) {
-        holdLoad(injector.needsLoad() && state.phase() == RunState.Phase.LOAD);
-      }
+
       if (injector.applying()) {
         exchange.beat();
       }
       noteRecurrences(injector);
+    }
+    if (site.first()) {
+      // From before load starts, or a short run could close before the auditors have heard.
+      holdLoad(
+          injector.needsLoad()
+              && (state == null || state.phase().compareTo(RunState.Phase.LOAD) <= 0));
     }
     if (readings.due()) {
       reporter.resources(meter.sample(supervisor.nodes()));

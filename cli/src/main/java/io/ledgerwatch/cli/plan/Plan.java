@@ -13,6 +13,7 @@ import io.ledgerwatch.wire.Tls;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -64,6 +65,14 @@ public record Plan(
   public Optional<String> question(String name) {
     return Optional.ofNullable(store.commands.get(name))
         .filter(script -> faults.stream().noneMatch(fault -> fault.effect.verb().equals(name)));
+  }
+
+  /** The most time that any command of a fault gets. */
+  public Duration longestCommand() {
+    return faults.stream()
+        .map(fault -> fault.effect.undoTimeout())
+        .max(Comparator.naturalOrder())
+        .orElse(Effect.TIMEOUT);
   }
 
   /** What the run asks of its store. */

@@ -1,5 +1,6 @@
 package io.ledgerwatch.cli.process;
 
+import io.ledgerwatch.cli.node.RunFolder;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -52,16 +53,44 @@ public final class Shell {
         return Optional.empty();
       }
       List<String> said = log.toFile().length() > logged ? lastLines(log, 1) : List.of();
-      return Optional.of(
-          (status.isEmpty()
-                  ? cutShort.getAsBoolean()
-                      ? "was cut short"
-                      : "did not end within " + limit.toSeconds() + " s"
-                  : "ended with status " + status.getAsInt())
-              + (said.isEmpty() ? "" : " (\"%.200s\")".formatted(said.get(0))));
+      return Optional.of(failureOf(status, limit, cutShort.getAsBoolean(), said));
     } catch (IOException e) {
       return Optional.of("could not be started (" + e.getMessage() + ")");
     }
+  }
+
+  /**
+   * Runs a user's script for its output, and gives the last whole lines of that, less the run's
+   * secrets.
+   *
+   * @throws IOException that says how it failed
+   */
+  public static List<String> output(
+      String script,
+      List<String> arguments,
+      Map<String, String> variables,
+      RunFolder run,
+      Duration limit,
+      int mostBytes)
+      throws IOException {
+    Secrets.learn(run);
+    ProcessBuilder builder = builder(script, arguments);
+    builder.environment().putAll(variables);
+    Process process = builder.start();
+    OutputEnd end = new OutputEnd(process.getInputStream(), mostBytes);
+    OptionalInt status = statusOf(process, limit, () -> false);
+    List<String> lines = end.lines();
+    if (status.orElse(-1) != 0) {
+      throw new IOException(failureOf(status, limit, false, lines));
+    }
+    return lines;
+  }
+
+  private static String failureOf(
+      OptionalInt status, Duration limit, boolean cutShort, List<String> said) {
+    String late = cutShort ? "was cut short" : "did not end within " + limit.toSeconds() + " s";
+    return (status.isEmpty() ? late : "ended with status " + status.getAsInt())
+        + (said.isEmpty() ? "" : " (\"%.200s\")".formatted(said.get(said.size() - 1)));
   }
 
   /**

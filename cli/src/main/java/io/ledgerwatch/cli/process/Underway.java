@@ -2,13 +2,10 @@ package io.ledgerwatch.cli.process;
 
 import io.ledgerwatch.cli.node.Life;
 import io.ledgerwatch.cli.node.RunFolder;
-import io.ledgerwatch.cli.plan.Effect;
-import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.report.Words;
 import java.io.File;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -20,15 +17,6 @@ import java.util.Optional;
  * @param limit how long each may take
  */
 public record Underway(RunFolder folder, String kind, Duration limit) {
-  public static Underway commands(RunFolder folder, Plan plan) {
-    return commands(
-        folder,
-        plan.faults().stream()
-            .map(fault -> fault.effect().undoTimeout())
-            .max(Comparator.naturalOrder())
-            .orElse(Effect.TIMEOUT));
-  }
-
   public static Underway commands(RunFolder folder, Duration limit) {
     return new Underway(folder, "commands", limit);
   }

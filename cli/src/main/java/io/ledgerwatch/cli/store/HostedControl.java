@@ -11,7 +11,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
+import java.util.function.BiFunction;
+import java.util.function.Predicate;
 
 /** The leader of a hosted store's commit nodes. */
 public record HostedControl(HostedStore store, Network network, Supervisor supervisor)
@@ -33,31 +34,29 @@ public record HostedControl(HostedStore store, Network network, Supervisor super
     List<String> others = commitNodes().stream().filter(node -> !node.equals(leader)).toList();
     NodeProcess process = supervisor.node(leader).orElseThrow();
     long deadline = System.nanoTime() + TO_ELECT.toNanos();
-    BooleanSupplier replaced = () -> leaderAmong(others).isPresent();
-    while (!replaced.getAsBoolean()) {
-      Optional<String> absent = silent(others);
-      if (System.nanoTime() - deadline > 0) {
-        throw new IllegalStateException(
-            "no other commit node took over"
-                + absent.map(node -> ", as " + node + " cannot vote").orElse(""));
-      }
-      if (absent.isEmpty()) {
-        process.pause();
-        try {
-          var unused =
-              Shell.await(() -> replaced.getAsBoolean() || silent(others).isPresent(), deadline);
-        } finally {
-          process.resume();
+    while (Shell.await(() -> silent(others).isEmpty(), deadline)
+        && System.nanoTime() - deadline < 0) {
+      process.pause();
+      try {
+        if (Shell.await(
+                () -> leaderAmong(others).isPresent() || silent(others).isPresent(), deadline)
+            && leaderAmong(others).isPresent()) {
+          return;
         }
+      } finally {
+        process.resume();
       }
     }
+    throw new IllegalStateException(
+        "no other commit node took over"
+            + silent(others).map(node -> ", as " + node + " cannot vote").orElse(""));
   }
 
   /** One that cannot vote yet is as good as silent. */
   @Override
   public Optional<String> silent(List<String> members) {
     return members.stream()
-        .filter(node -> store.votes(network, node).handle((yes, failure) -> failure != null).join())
+        .filter(Predicate.not(agreeing(members, store::votes)::contains))
         .findFirst();
   }
 
@@ -68,13 +67,25 @@ public record HostedControl(HostedStore store, Network network, Supervisor super
         .toList();
   }
 
+  /** A leader that is cut off may not know yet that it has a successor, so two are none. */
   private Optional<String> leaderAmong(List<String> nodes) {
-    CompletableFuture<Optional<String>> first = new CompletableFuture<>();
-    for (String node : nodes) {
-      store.leads(network, node).thenRun(() -> first.complete(Optional.of(node)));
-    }
-    return first
-        .completeOnTimeout(Optional.empty(), TO_ANSWER.toMillis(), TimeUnit.MILLISECONDS)
-        .join();
+    List<String> leaders = agreeing(nodes, store::leads);
+    return leaders.stream().findFirst().filter(only -> leaders.size() == 1);
+  }
+
+  private List<String> agreeing(
+      List<String> nodes, BiFunction<Network, String, CompletableFuture<Void>> question) {
+    return nodes.stream()
+        .map(
+            node ->
+                question
+                    .apply(network, node)
+                    .handle((yes, failure) -> Optional.of(node).filter(any -> failure == null))
+                    .completeOnTimeout(
+                        Optional.empty(), TO_ANSWER.toMillis(), TimeUnit.MILLISECONDS))
+        .toList()
+        .stream()
+        .flatMap(answer -> answer.join().stream())
+        .toList();
   }
 }

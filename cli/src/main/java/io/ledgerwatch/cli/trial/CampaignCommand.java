@@ -1,23 +1,19 @@
 package io.ledgerwatch.cli.trial;
 
+import io.ledgerwatch.cli.hunt.CampaignFolder;
+import io.ledgerwatch.cli.hunt.Charter;
 import io.ledgerwatch.cli.hunt.Hunt;
 import io.ledgerwatch.cli.hunt.Jobs;
 import io.ledgerwatch.cli.hunt.OutFolder;
 import io.ledgerwatch.cli.hunt.Results;
 import io.ledgerwatch.cli.hunt.RunProcess;
-import io.ledgerwatch.cli.plan.UsageException;
-import io.ledgerwatch.report.ReportJson;
+import io.ledgerwatch.cli.hunt.Seeds;
 import java.io.IOException;
 import java.io.PrintStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.stream.LongStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -27,13 +23,10 @@ import picocli.CommandLine.Option;
     name = "campaign",
     header = "Runs many seeds under drawn faults.",
     description = {
-      "With a PLAN: runs its store once for each seed, and leaves results.jsonl and index.html. Exits 1 if any run fails, else 3 if any is inconclusive, else 0.",
+      "With a PLAN: runs its store once for each seed, and leaves results.jsonl, index.html and junit.xml. Exits 1 if any run fails, else 3 if any is inconclusive or a store that elects held no election, else 4 if any missed an objective, else 0.",
       "With none: tests Ledgerwatch itself, on the reference store with random sizes and a bug in every other run. Exits 0 if no verdict is wrong and 99%% of the runs whose faults all end are conclusive."
     })
 public final class CampaignCommand implements Callable<Integer> {
-  private static final Pattern RANGE = Pattern.compile("(\\d{1,18})(?:\\.\\.(\\d{1,18}))?");
-  private static final int MAX_SEEDS = 10_000;
-
   @Mixin private OutFolder out = new OutFolder();
 
   @Option(
@@ -41,6 +34,12 @@ public final class CampaignCommand implements Callable<Integer> {
       paramLabel = "A..B",
       description = "The first and last seed, or one seed. Default: ${DEFAULT-VALUE}.")
   private String seeds = "1..200";
+
+  @Option(
+      names = "--part",
+      paramLabel = "I/N",
+      description = "Runs every Nth seed, from the Ith on. `collect` merges the parts.")
+  private String part = "1/1";
 
   @Mixin private Jobs jobs = new Jobs();
 
@@ -63,46 +62,31 @@ public final class CampaignCommand implements Callable<Integer> {
           results.stream().flatMap(file -> Results.read(file, Score.class).stream()).toList(),
           System.out);
     }
+    Seeds own = Seeds.of(seeds, part);
     if (hunt.hasPlan()) {
-      return hunt.run(seeds(), jobs, out, keep);
+      return hunt.run(own, jobs, out, keep);
     }
-    List<Trial> trials = seeds().mapToObj(Draw::trial).toList();
+    List<Trial> trials = own.stream().mapToObj(Draw::trial).toList();
     int atOnce = jobs.count();
-    Path parent = out.create();
-    System.err.printf("%d runs, %d at a time, in %s%n", trials.size(), atOnce, parent);
-    return summarize(
-        Bench.run(trials, parent, atOnce, (trial, score) -> record(parent, trial, score)),
-        System.err);
+    CampaignFolder folder = new CampaignFolder(out.create());
+    Charter charter = Charter.ofTrials(own);
+    folder.show(charter, List.of(), List.of(), List.of());
+    System.err.printf("%d runs, %d at a time, in %s%n", trials.size(), atOnce, folder.dir());
+    List<Score> scores =
+        Bench.run(trials, folder.dir(), atOnce, (trial, score) -> record(folder, trial, score));
+    folder.show(
+        charter.at(Charter.Stage.FINISHED),
+        new CampaignSummary(scores).results(),
+        List.of(),
+        List.of());
+    return summarize(scores, System.err);
   }
 
-  private void record(Path parent, Trial trial, Score score) throws IOException {
-    String line = ReportJson.MAPPER.writeValueAsString(score) + "\n";
-    Files.writeString(
-        parent.resolve("results.jsonl"),
-        line,
-        StandardOpenOption.CREATE,
-        StandardOpenOption.APPEND);
-    System.out.print(line);
+  private void record(CampaignFolder folder, Trial trial, Score score) throws IOException {
+    System.out.print(folder.add(score));
     if (!keep && score.judgement() == Grade.RIGHT) {
-      new RunProcess(parent, trial.name(), trial.plan()).delete();
+      new RunProcess(folder.dir(), trial.name(), trial.plan()).delete();
     }
-  }
-
-  private LongStream seeds() {
-    Matcher range = RANGE.matcher(seeds);
-    if (range.matches()) {
-      long first = Long.parseLong(range.group(1));
-      long last = range.group(2) == null ? first : Long.parseLong(range.group(2));
-      if (first <= last && last - first < MAX_SEEDS) {
-        return LongStream.rangeClosed(first, last);
-      }
-    }
-    throw new UsageException(
-        "--seeds "
-            + seeds
-            + ": expected a range such as 1..200, of at most "
-            + MAX_SEEDS
-            + " seeds");
   }
 
   private static int summarize(List<Score> scores, PrintStream to) {

@@ -2,6 +2,7 @@ package io.ledgerwatch.cli.trial;
 
 import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.report.Words;
+import io.ledgerwatch.report.view.RunResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -20,6 +21,12 @@ record CampaignSummary(List<Score> scores) {
   boolean holds() {
     return count(score -> score.judgement().wrong()) == 0
         && conclusive() * 100 >= count(Score::faultsEnd) * CONCLUSIVE_PERCENT;
+  }
+
+  /** For the page, on which a run with no verdict passes while the campaign holds. */
+  List<RunResult> results() {
+    Verdict undecided = holds() ? Verdict.PASS : Verdict.INCONCLUSIVE;
+    return scores.stream().map(score -> score.result(undecided)).toList();
   }
 
   List<String> lines() {

@@ -2,7 +2,10 @@ package io.ledgerwatch.cli.trial;
 
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Verdict;
+import io.ledgerwatch.report.view.RunResult;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +27,17 @@ record Score(
     long committed,
     long wereUnknown,
     @Nullable Catch caught) {
+
+  /** As a run of a campaign, which fails if Ledgerwatch was wrong. */
+  RunResult result(Verdict ifUndecided) {
+    Verdict shown =
+        judgement.wrong() ? Verdict.FAIL : judgement == Grade.RIGHT ? Verdict.PASS : ifUndecided;
+    String text =
+        Stream.concat(Stream.of(judgement.label()), notes.stream())
+            .collect(Collectors.joining("; "));
+    long seed = Long.parseLong(name.substring(name.indexOf('-') + 1));
+    return RunResult.bare(name, shown, seed, judgement.wrong() ? judgement.label() : null, text, 0);
+  }
 
   /**
    * The first violation, against the strike that it stands for. Times count from when that strike

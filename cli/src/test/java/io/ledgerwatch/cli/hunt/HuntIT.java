@@ -13,6 +13,7 @@ import io.ledgerwatch.report.Report;
 import io.ledgerwatch.report.view.RunResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -59,6 +60,47 @@ class HuntIT {
     Program refused = Program.run(dir, "shrink night/seed-1 --out none");
     assertThat(refused.status()).as(refused.output()).isEqualTo(2);
     assertThat(refused.errors()).contains("ended with status 7");
+  }
+
+  /** The list of moves takes much longer than the plan's second of load. */
+  @Test
+  void aSharedCampaignHoldsTheLeaderUntilAnElectionAndIsCollected() throws Exception {
+    Files.writeString(
+        dir.resolve("plan.toml"),
+        """
+        duration = "1s"
+        bank = {accounts = 90, total = 90_000}
+        load = {workers = 4, rate = 100}
+        """);
+    for (int part : List.of(1, 2)) {
+      Program campaign =
+          Program.run(
+              dir, "campaign plan.toml --seeds 0 --part %d/2 --out part-%<d".formatted(part));
+      assertThat(campaign.status()).as(campaign.output()).isZero();
+    }
+    assertThat(Program.run(dir, "collect part-1 part-2 --out night").status()).isZero();
+    RunResult run = Results.ofCampaign(dir.resolve("night/results.jsonl")).get(0);
+    assertThat(run.faults()).containsKey("isolate");
+    assertThat(run.elections()).isPositive();
+    assertThat(dir.resolve("night/junit.xml")).content().contains("seed-0", "errors=\"0\"");
+  }
+
+  @Test
+  void aClusterThatStaysUnwellEndsTheCampaign() throws Exception {
+    Files.writeString(
+        dir.resolve("plan.toml"),
+        """
+        bank.accounts = 90
+        load = {workers = 4, rate = 100}
+        pass.max_pause = "1s"
+        campaign.lasts = ["1ms", "1ms"]
+        store = {kind = "etcd", commands.ready = "echo two are down; false"}
+        """);
+    Program campaign = Program.run(dir, "campaign plan.toml --seeds 1..9 --jobs 1 --out night");
+    assertThat(campaign.status()).as(campaign.errors()).isEqualTo(3);
+    assertThat(campaign.errors())
+        .contains("ended at seed-1", "store.commands.ready", "two are down");
+    assertThat(Results.ofCampaign(dir.resolve("night/results.jsonl"))).hasSize(1);
   }
 
   @Test

@@ -1,12 +1,14 @@
 package io.ledgerwatch.cli.hunt;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ledgerwatch.api.Electing;
 import io.ledgerwatch.cli.launch.Preflight;
 import io.ledgerwatch.cli.plan.Action;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.PlanFile;
+import io.ledgerwatch.report.AppliedFault;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -37,7 +40,7 @@ class PlansTest {
           .isNotEmpty()
           .allSatisfy(
               fault -> {
-                assertThat(fault.at()).isLessThan(plan.duration().minusSeconds(5));
+                assertThat(fault.after()).isNotNull();
                 assertThat(fault.length()).isNotNull();
                 assertThat(fault.effect().action())
                     .isNotIn(Action.WIPE, Action.RESTORE, Action.CORRUPT, Action.CLOCK);
@@ -53,6 +56,77 @@ class PlansTest {
         new FaultDraw(PlanFile.quick().set("duration=8h").plan(), Set.of()).plan(1, ELECTS);
     Path file = Files.writeString(dir.resolve("plan.toml"), night.toToml());
     assertThat(PlanFile.read(file).plan()).isEqualTo(night);
+  }
+
+  private static Stream<Plan.Fault> held(Plan plan) {
+    return plan.faults().stream().filter(fault -> fault.until() == Plan.Until.LEADER_CHANGED);
+  }
+
+  @Test
+  void everySeedHoldsTheLeaderBeyondItsLeaseAndAnyTenIsolateIt() {
+    FaultDraw draw = new FaultDraw(PlanFile.quick().set("duration=1s").plan(), Set.of());
+    List<Plan> plans =
+        LongStream.range(0, 40)
+            .mapToObj(seed -> draw.plan(seed, Optional.of(Electing.after(Duration.ofSeconds(100)))))
+            .toList();
+    for (Plan plan : plans) {
+      assertThat(held(plan))
+          .isNotEmpty()
+          .allMatch(fault -> Duration.ofSeconds(200).compareTo(fault.lasts()) < 0)
+          .allSatisfy(
+              fault ->
+                  assertThat(fault.lasts())
+                      .isLessThanOrEqualTo(plan.pass().maxPause().minus(BASE.pass().maxPause())));
+    }
+    for (int first = 0; first <= 30; first++) {
+      assertThat(plans.subList(first, first + 10).stream().flatMap(PlansTest::held))
+          .anyMatch(fault -> fault.effect().action() == Action.ISOLATE);
+    }
+  }
+
+  @Test
+  void nothingIsHeldWhereNobodyIsElectedAndOneMoveWhereThatIsNotKnown() {
+    FaultDraw draw = new FaultDraw(BASE, Set.of());
+    for (long seed = 0; seed < 20; seed++) {
+      assertThat(held(draw.plan(seed, Optional.of(Electing.NEVER)))).isEmpty();
+      assertThat(held(draw.plan(seed, Optional.empty()))).hasSize(1);
+    }
+  }
+
+  @Test
+  void thePlansOwnLengthsAndActionsAreDrawn() {
+    PlanFile file = PlanFile.quick().set("duration=1h").set("store.commands.reinit='true'");
+    Plan base =
+        file.set("campaign={lasts=['25s', '40s'], actions=['reinit'], timeout='10m'}").plan();
+    Plan plan = new FaultDraw(base, Set.of()).plan(1, ELECTS);
+    assertThat(held(plan)).isEmpty();
+    assertThat(plan.faults())
+        .filteredOn(fault -> fault.effect().action() != Action.FAILOVER)
+        .allSatisfy(
+            fault ->
+                assertThat(fault.lasts()).isBetween(Duration.ofSeconds(25), Duration.ofSeconds(40)))
+        .filteredOn(fault -> fault.effect().verb().equals("reinit"))
+        .isNotEmpty()
+        .allMatch(fault -> fault.share().of(9) == 1 && fault.effect().timeout().toMinutes() == 10);
+    assertThatThrownBy(file.set("campaign.actions=['other']")::plan)
+        .hasMessageContaining("campaign.actions: \"other\"");
+    assertThatThrownBy(file.set("campaign.lasts=['9s', '1s']")::plan)
+        .hasMessageContaining("campaign.lasts: expected");
+  }
+
+  @Test
+  void aDrawnListIsCutWhereTheRunHadGotTo() {
+    Plan drawn = new FaultDraw(BASE, Set.of()).plan(1, ELECTS);
+    List<AppliedFault> real =
+        IntStream.rangeClosed(1, drawn.faults().size())
+            .mapToObj(i -> new AppliedFault(i, "kill", List.of(), i * 40_000L, null, ""))
+            .toList();
+    Plan cut = Smaller.until(drawn, Duration.ofSeconds(90), real);
+    assertThat(drawn.faults()).hasSizeGreaterThan(2);
+    assertThat(cut.faults()).isEqualTo(drawn.faults().subList(0, 2));
+    assertThat(Smaller.shorter(cut))
+        .isNotEmpty()
+        .allMatch(plan -> plan.faults().equals(cut.faults()));
   }
 
   @Test
@@ -73,7 +147,7 @@ class PlansTest {
             .set("faults=[{at='5s', action='kill', target='log-1', for='1s', every='10s'}]")
             .plan();
 
-    Plan cut = Smaller.until(recurring, Duration.ofSeconds(27));
+    Plan cut = Smaller.until(recurring, Duration.ofSeconds(27), List.of());
 
     assertThat(cut.duration()).isEqualTo(Duration.ofSeconds(30));
     assertThat(cut.faults())

@@ -3,6 +3,9 @@ package io.ledgerwatch.cli.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.cli.plan.Effect;
+import io.ledgerwatch.cli.plan.Plan;
+import io.ledgerwatch.cli.plan.PlanFile;
+import io.ledgerwatch.cli.plan.Topology;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,6 +15,31 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class NetworkFaultsTest {
+  @Test
+  void isolatedMembersReachTheHarnessAndNeitherEachOtherNorTheManager() {
+    Plan plan =
+        PlanFile.quick().set("faults=[{at='1s', action='isolate', target='store-standby'}]").plan();
+    NetworkFault cut =
+        NetworkFault.of(
+            plan.faults().get(0).effect(), List.of("commit-1", "commit-2"), Topology.of(plan));
+    List<NetworkFault> cuts = NetworkFault.parse(NetworkFault.format(List.of(cut)));
+    List<String> all =
+        List.of(
+            "commit-1",
+            "commit-2",
+            "commit-3",
+            NetworkFault.MANAGER,
+            "worker-1",
+            "auditor-1",
+            "gateway-1");
+    assertThat(all)
+        .filteredOn(node -> NetworkFault.drops(cuts, "commit-1", node))
+        .isEqualTo(all.subList(1, 4));
+    assertThat(all)
+        .filteredOn(node -> NetworkFault.drops(cuts, node, "commit-1"))
+        .isEqualTo(all.subList(1, 4));
+  }
+
   @Test
   void aCutDropsBothWaysButNotWithinItOrToALauncher(@TempDir Path dir) throws IOException {
     RunFolder folder = new RunFolder(dir);

@@ -1,7 +1,9 @@
 package io.ledgerwatch.report.view;
 
 import io.ledgerwatch.audit.Verdict;
+import io.ledgerwatch.report.Report;
 import io.ledgerwatch.report.Words;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -16,14 +18,16 @@ import java.util.stream.Collectors;
  *
  * @param earlier the results of the campaign to compare with; none if there is none
  * @param leftOut the faults that could not be drawn, each with the reason
- * @param keepsPasses whether runs that passed still have their folders
+ * @param lacks why it cannot pass, whatever its runs say
+ * @param kept the runs that still have their folders
  */
 public record CampaignPage(
     String store,
     List<RunResult> results,
     List<RunResult> earlier,
     List<String> leftOut,
-    boolean keepsPasses,
+    List<String> lacks,
+    Set<String> kept,
     String plan) {
   public String html() {
     return Page.render("campaign.jte", this);
@@ -32,16 +36,57 @@ public record CampaignPage(
   public Verdict verdict() {
     return !with(Verdict.FAIL).isEmpty()
         ? Verdict.FAIL
-        : with(Verdict.INCONCLUSIVE).isEmpty() ? Verdict.PASS : Verdict.INCONCLUSIVE;
+        : with(Verdict.INCONCLUSIVE).isEmpty() && lacks.isEmpty()
+            ? Verdict.PASS
+            : Verdict.INCONCLUSIVE;
+  }
+
+  /** 1 outranks 3, and 3 outranks 4. */
+  public int exitStatus() {
+    return Report.exitStatus(verdict(), missing() > 0);
+  }
+
+  /** A test for each run, one for each objective that it missed, and one for what is lacking. */
+  public String junit(Instant at) {
+    List<Junit.Case> cases = new ArrayList<>();
+    for (RunResult run : results) {
+      cases.add(test(run.name(), run.verdict(), Words.name(run.verdict()), run.text()));
+      for (String missed : run.missedObjectives()) {
+        cases.add(
+            test(
+                run.name() + ", objective " + missed.split(":", 2)[0],
+                Verdict.FAIL,
+                "objective",
+                missed));
+      }
+    }
+    if (!lacks.isEmpty()) {
+      cases.add(
+          test(
+              "the campaign is whole",
+              Verdict.INCONCLUSIVE,
+              "inconclusive",
+              String.join(" ", lacks)));
+    }
+    return Junit.suite(at, cases);
+  }
+
+  private static Junit.Case test(String name, Verdict verdict, String type, String text) {
+    return new Junit.Case(name, 0, verdict, type, text, text, text);
+  }
+
+  private long missing() {
+    return results.stream().filter(run -> !run.missedObjectives().isEmpty()).count();
   }
 
   public String headline() {
     return "Of %s runs, %s failed, %s passed and %s had no verdict"
-        .formatted(
-            Words.count(results.size()),
-            Words.count(with(Verdict.FAIL).size()),
-            Words.count(with(Verdict.PASS).size()),
-            Words.count(with(Verdict.INCONCLUSIVE).size()));
+            .formatted(
+                Words.count(results.size()),
+                Words.count(with(Verdict.FAIL).size()),
+                Words.count(with(Verdict.PASS).size()),
+                Words.count(with(Verdict.INCONCLUSIVE).size()))
+        + (missing() == 0 ? "" : "; %s missed an objective".formatted(Words.count(missing())));
   }
 
   public List<RunResult> with(Verdict verdict) {

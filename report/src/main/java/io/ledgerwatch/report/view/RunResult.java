@@ -6,6 +6,8 @@ import io.ledgerwatch.report.Report;
 import io.ledgerwatch.report.ReportJson;
 import io.ledgerwatch.report.RunFigures;
 import io.ledgerwatch.report.Violation;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -28,11 +30,17 @@ public record RunResult(
     long seed,
     @Nullable String failure,
     String text,
+    List<String> missedObjectives,
     Map<String, Long> faults,
     long elections,
     long verified,
     long atMillis,
     RunFigures figures) {
+  /** The worst comes last. */
+  public static final Comparator<RunResult> BY_GRAVITY =
+      Comparator.comparingInt(
+          run -> List.of(0, Report.OBJECTIVE_MISSED, 3, 1).indexOf(run.exitStatus()));
+
   /**
    * Unless it {@code mayElect}, the store's "leader" is only the first member that takes writes.
    */
@@ -49,6 +57,7 @@ public record RunResult(
                     one.kind() + (one.copies().size() == 1 ? " on one copy" : " on several copies"))
             .orElse(null),
         first.map(Violation::summary).orElse(Summary.headline(report)),
+        report.ended() ? report.missedObjectives() : List.of(),
         report.faults().stream()
             .collect(
                 Collectors.groupingBy(AppliedFault::action, TreeMap::new, Collectors.counting())),
@@ -58,16 +67,27 @@ public record RunResult(
         RunFigures.of(report));
   }
 
-  /** A run that left no report. */
-  public static RunResult broken(String name, long seed, String why, long atMillis) {
+  /** One with no figures, as of a run that left no report. */
+  public static RunResult bare(
+      String name,
+      Verdict verdict,
+      long seed,
+      @Nullable String failure,
+      String text,
+      long atMillis) {
     return new RunResult(
-        name, Verdict.INCONCLUSIVE, seed, null, why, Map.of(), 0, 0, atMillis, RunFigures.NONE);
+        name, verdict, seed, failure, text, List.of(), Map.of(), 0, 0, atMillis, RunFigures.NONE);
   }
 
   /** Fields are only ever added, so a line of an earlier release lacks some. */
   public static RunResult read(ObjectNode line) {
+    line.putIfAbsent("missed_objectives", line.arrayNode());
     line.putIfAbsent("elections", line.numberNode(0));
     line.putIfAbsent("figures", ReportJson.MAPPER.valueToTree(RunFigures.NONE));
     return ReportJson.MAPPER.treeToValue(line, RunResult.class);
+  }
+
+  public int exitStatus() {
+    return Report.exitStatus(verdict, !missedObjectives.isEmpty());
   }
 }

@@ -1,0 +1,82 @@
+package io.ledgerwatch.cli.hunt;
+
+import io.ledgerwatch.audit.Verdict;
+import io.ledgerwatch.cli.node.RunFolder;
+import io.ledgerwatch.report.ReportJson;
+import io.ledgerwatch.report.Words;
+import io.ledgerwatch.report.view.CampaignPage;
+import io.ledgerwatch.report.view.RunResult;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** The files that speak of a whole campaign. */
+public record CampaignFolder(Path dir) {
+  static final String RESULTS = "results.jsonl";
+
+  /** Adds a run's line, and gives it. */
+  public String add(Object result) throws IOException {
+    String line = ReportJson.MAPPER.writeValueAsString(result) + "\n";
+    append(line);
+    return line;
+  }
+
+  /**
+   * Writes all the others.
+   *
+   * @param lacks why it is inconclusive, beyond what its charter and results show
+   */
+  public CampaignPage show(
+      Charter charter, List<RunResult> results, List<RunResult> earlier, List<String> lacks)
+      throws IOException {
+    List<String> all = new ArrayList<>(lacks);
+    if (lacks.isEmpty() && charter.stage() == Charter.Stage.UNFINISHED) {
+      all.add("The campaign has not finished.");
+    } else if (charter.elects()
+        && !results.isEmpty()
+        && results.stream()
+            .allMatch(result -> result.elections() == 0 && result.verdict() != Verdict.FAIL)) {
+      all.add(
+          "This store elects its leader, and no run caused an election, so failover has not been tested.");
+    }
+    Set<String> kept =
+        results.stream()
+            .map(RunResult::name)
+            .filter(name -> Files.exists(dir.resolve(name)))
+            .collect(Collectors.toSet());
+    CampaignPage page =
+        new CampaignPage(
+            charter.store(),
+            List.copyOf(results),
+            earlier,
+            charter.leftOut(),
+            all,
+            kept,
+            charter.plan());
+    RunFolder.replace(dir.resolve("index.html"), page.html());
+    RunFolder.replace(dir.resolve("junit.xml"), page.junit(Instant.now()));
+    RunFolder.replace(dir.resolve(Charter.FILE), ReportJson.MAPPER.writeValueAsString(charter));
+    return page;
+  }
+
+  /** Prints the last words of a campaign. */
+  public void tell(CampaignPage page) throws IOException {
+    if (page.results().isEmpty()) {
+      append("");
+    }
+    page.lacks().forEach(lack -> System.err.println(Words.printable(lack)));
+    System.err.println(
+        page.verdict().name() + ": " + page.headline() + ". See " + dir.resolve("index.html"));
+  }
+
+  private void append(String text) throws IOException {
+    Files.writeString(
+        dir.resolve(RESULTS), text, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+  }
+}

@@ -1,0 +1,164 @@
+package io.ledgerwatch.cli.hunt;
+
+import io.ledgerwatch.cli.plan.UsageException;
+import io.ledgerwatch.report.view.RunResult;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
+import org.apache.commons.io.file.PathUtils;
+
+/** The folders of the machines that shared one campaign. */
+public final class CampaignParts {
+  private final Map<Path, Charter> charters = new LinkedHashMap<>();
+  private final Charter first;
+
+  /** One campaign again, with a sentence for each thing that it lacks. */
+  public record Whole<T>(Charter charter, List<T> lines, List<String> lacks) {}
+
+  private record Run<T>(Path dir, T line, RunResult result) {}
+
+  /** A folder that is absent or empty is a part that never arrived. */
+  public CampaignParts(List<Path> dirs) throws IOException {
+    for (Path dir : dirs) {
+      if (Files.exists(dir.resolve(Charter.FILE))) {
+        charters.put(dir, Charter.read(dir));
+      } else if (Files.exists(dir)
+          && !(Files.isDirectory(dir) && PathUtils.isEmptyDirectory(dir))) {
+        throw new UsageException(dir + " is no part of a campaign: it has no " + Charter.FILE);
+      }
+    }
+    Map.Entry<Path, Charter> model = charters.entrySet().iterator().next();
+    first = model.getValue();
+    charters.forEach(
+        (dir, charter) -> {
+          boolean samePlan = charter.identity().equals(first.identity());
+          if (!samePlan || !charter.seeds().inParts(first.seeds().parts()).equals(first.seeds())) {
+            throw new UsageException(
+                "%s and %s are parts of different campaigns: their %s differ"
+                    .formatted(
+                        model.getKey(),
+                        dir,
+                        samePlan ? "--seeds or numbers of parts" : "plans or --also"));
+          }
+        });
+  }
+
+  public static boolean anyIn(List<Path> dirs) {
+    return dirs.stream().anyMatch(dir -> Files.exists(dir.resolve(Charter.FILE)));
+  }
+
+  public boolean havePlan() {
+    return !first.plan().isEmpty();
+  }
+
+  /**
+   * Puts their lines and their kept runs in one folder. Of two runs of one seed the worse counts,
+   * so that a second try hides nothing.
+   */
+  public <T> Whole<T> merge(CampaignFolder out, Class<T> type, Function<T, RunResult> judge)
+      throws IOException {
+    Map<Long, Run<T>> bySeed = new TreeMap<>();
+    for (Map.Entry<Path, Charter> part : charters.entrySet()) {
+      Path file = part.getKey().resolve(CampaignFolder.RESULTS);
+      for (T line : Results.soFar(file, type)) {
+        RunResult result = judge.apply(line);
+        if (!part.getValue().seeds().has(result.seed())
+            || !result.name().equals("seed-" + result.seed())) {
+          throw new UsageException(file + ": " + result.name() + " is no run of this part");
+        }
+        bySeed.merge(
+            result.seed(),
+            new Run<>(part.getKey(), line, result),
+            BinaryOperator.maxBy(Comparator.comparing(Run::result, RunResult.BY_GRAVITY)));
+      }
+    }
+    for (Run<T> run : bySeed.values()) {
+      var unused = out.add(run.line);
+      copy(run.dir, run.result.name(), out.dir());
+    }
+    List<String> lacks = lacks(bySeed.keySet());
+    Collection<Charter> all = charters.values();
+    return new Whole<>(
+        first.with(
+            first
+                .seeds()
+                .inParts(
+                    all.stream()
+                        .flatMap(one -> one.seeds().parts().stream())
+                        .distinct()
+                        .sorted()
+                        .toList()),
+            all.stream().flatMap(one -> one.leftOut().stream()).distinct().toList(),
+            all.stream().anyMatch(Charter::elects),
+            parts()
+                .map(this::stageOf)
+                .flatMap(Optional::stream)
+                .min(Comparator.naturalOrder())
+                .orElseThrow()),
+        bySeed.values().stream().map(Run::line).toList(),
+        lacks);
+  }
+
+  private Stream<Integer> parts() {
+    return IntStream.rangeClosed(1, first.seeds().partCount()).boxed();
+  }
+
+  private Optional<Charter.Stage> stageOf(int part) {
+    return charters.values().stream()
+        .filter(one -> one.seeds().parts().contains(part))
+        .map(Charter::stage)
+        .max(Comparator.naturalOrder());
+  }
+
+  private List<String> lacks(Set<Long> done) {
+    List<String> lacks = new ArrayList<>();
+    for (int part : parts().toList()) {
+      String name = "Part %d/%d".formatted(part, first.seeds().partCount());
+      Charter.Stage stage = stageOf(part).orElse(null);
+      long without =
+          first.seeds().inParts(List.of(part)).stream()
+              .filter(seed -> !done.contains(seed))
+              .count();
+      if (stage == null) {
+        lacks.add(name + " is missing.");
+      } else if (stage == Charter.Stage.UNFINISHED
+          || (stage == Charter.Stage.FINISHED && without > 0)) {
+        lacks.add(
+            "%s is unfinished, and lacks the results of %d of its seeds.".formatted(name, without));
+      }
+    }
+    return lacks;
+  }
+
+  /** What the page links to, and what `shrink` reads. The nodes' data stays where it is. */
+  private static void copy(Path from, String run, Path to) throws IOException {
+    if (Files.isDirectory(from.resolve(run))) {
+      File data = from.resolve(run).resolve("data").toFile();
+      FileUtils.copyDirectory(
+          from.resolve(run).toFile(),
+          to.resolve(run).toFile(),
+          file ->
+              !file.equals(data)
+                  && !FileUtils.isSymlink(file)
+                  && (file.isFile() || file.isDirectory()));
+    }
+    if (Files.exists(from.resolve(run + ".log"))) {
+      Files.copy(from.resolve(run + ".log"), to.resolve(run + ".log"));
+    }
+  }
+}

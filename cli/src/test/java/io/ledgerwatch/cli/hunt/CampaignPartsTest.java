@@ -1,0 +1,146 @@
+package io.ledgerwatch.cli.hunt;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.ledgerwatch.audit.Verdict;
+import io.ledgerwatch.cli.plan.PlanFile;
+import io.ledgerwatch.cli.trial.CollectCommand;
+import io.ledgerwatch.report.ReportJson;
+import io.ledgerwatch.report.view.RunResult;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import picocli.CommandLine;
+import tools.jackson.databind.node.ObjectNode;
+
+class CampaignPartsTest {
+  private static final PlanFile PLAN =
+      PlanFile.of("plan", "store = {kind='etcd', endpoints=['a:1', 'b:1']}");
+
+  @TempDir Path dir;
+  private int folders;
+  private Path out = Path.of("");
+
+  /**
+   * Each run is a word: its verdict, "slow" if it missed an objective, or "calm" if it had no
+   * election.
+   */
+  private Path part(PlanFile plan, String part, Charter.Stage stage, String... runs)
+      throws IOException {
+    CampaignFolder folder =
+        new CampaignFolder(Files.createDirectory(dir.resolve("part-" + ++folders)));
+    Seeds seeds = Seeds.of("11..14", part);
+    long[] own = seeds.stream().toArray();
+    for (int i = 0; i < runs.length; i++) {
+      Verdict verdict =
+          Map.of("fail", Verdict.FAIL, "inconclusive", Verdict.INCONCLUSIVE)
+              .getOrDefault(runs[i], Verdict.PASS);
+      ObjectNode line =
+          ReportJson.MAPPER.valueToTree(
+              RunResult.bare("seed-" + own[i], verdict, own[i], null, runs[i], 0));
+      line.put("elections", runs[i].equals("calm") ? 0 : 1);
+      if (runs[i].equals("slow")) {
+        line.putArray("missed_objectives").add("max_outage: 47 s");
+      }
+      folder.add(line);
+    }
+    folder.show(
+        Charter.of(seeds, plan.plan(), Set.of()).with(seeds, List.of(), true, stage),
+        List.of(),
+        List.of(),
+        List.of());
+    return folder.dir();
+  }
+
+  private Path part(String part, String... runs) throws IOException {
+    return part(PLAN, part, Charter.Stage.FINISHED, runs);
+  }
+
+  private int collect(Path... parts) throws IOException {
+    out = dir.resolve("whole-" + ++folders);
+    String[] arguments =
+        Stream.concat(Stream.of(parts).map(Path::toString), Stream.of("--out=" + out))
+            .toArray(String[]::new);
+    return CommandLine.populateCommand(new CollectCommand(), arguments).call();
+  }
+
+  @Test
+  void aPartHasEveryNthSeedFromItsOwn() {
+    assertThat(Seeds.of("10..17", "2/3").stream()).containsExactly(11L, 14L, 17L);
+    for (String bad : List.of("0/2", "3/2", "1/0", "1", "a/b")) {
+      assertThatThrownBy(() -> Seeds.of("1..9", bad)).hasMessageContaining("--part " + bad);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "pass, calm, 0, 0, 0",
+    "pass, slow, 4, 1, 0",
+    "inconclusive, slow, 3, 1, 1",
+    "inconclusive, fail, 1, 1, 1",
+    "calm, calm, 3, 0, 1"
+  })
+  void thePartsHaveOneStatus(String one, String other, int status, int failures, int errors)
+      throws IOException {
+    assertThat(collect(part("2/2", "calm", other), part("1/2", "calm", one))).isEqualTo(status);
+    assertThat(Results.ofCampaign(out.resolve("results.jsonl")))
+        .extracting(RunResult::seed)
+        .containsExactly(11L, 12L, 13L, 14L);
+    assertThat(out.resolve("junit.xml"))
+        .content()
+        .contains("failures=\"%d\" errors=\"%d\"".formatted(failures, errors));
+  }
+
+  @Test
+  void aMissingPartIsInconclusiveThoughAnotherIsDoubledAndCanBeAddedLater() throws IOException {
+    Path first = part("1/2", "pass", "pass");
+    assertThat(collect(first, first, dir.resolve("never-fetched"))).isEqualTo(3);
+    assertThat(out.resolve("index.html")).content().contains("Part 2/2 is missing");
+    assertThat(Results.ofCampaign(out.resolve("results.jsonl"))).hasSize(2);
+    assertThat(collect(out, part("2/2", "pass", "pass"))).isZero();
+  }
+
+  @Test
+  void aPartThatWasKilledOrLostLinesIsInconclusiveAndOneThatRanOutOfTimeIsNot() throws IOException {
+    Path first = part("1/2", "pass", "pass");
+    Path killed = part(PLAN, "2/2", Charter.Stage.UNFINISHED, "pass");
+    Files.writeString(killed.resolve("results.jsonl"), "{\"name\":\"se", StandardOpenOption.APPEND);
+    assertThat(killed.resolve("junit.xml")).content().contains("has not finished");
+    assertThat(collect(first, killed)).isEqualTo(3);
+    assertThat(collect(first, part("2/2", "pass"))).isEqualTo(3);
+    assertThat(collect(first, part(PLAN, "2/2", Charter.Stage.STOPPED, "pass"))).isZero();
+    assertThat(collect(first, killed, part("2/2", "pass", "pass"))).isZero();
+  }
+
+  @Test
+  void aSecondTryHidesNoFailureAndItsReportComesAlong() throws IOException {
+    Path red = part("1/2", "fail", "pass");
+    Files.writeString(Files.createDirectory(red.resolve("seed-11")).resolve("report.html"), "red");
+    assertThat(collect(part("1/2", "pass", "pass"), red, part("1/2", "pass", "pass"))).isOne();
+    assertThat(out.resolve("seed-11/report.html")).hasContent("red");
+    assertThat(out.resolve("index.html")).content().contains("seed-11/report.html");
+  }
+
+  @Test
+  void aPartOfAnotherCampaignIsRefusedAndOneOnAnotherClusterIsNot() throws IOException {
+    Path first = part("1/2", "pass", "pass");
+    Path otherPlan = part(PLAN.set("load.rate=7"), "2/2", Charter.Stage.FINISHED, "pass", "pass");
+    assertThatThrownBy(() -> collect(first, otherPlan)).hasMessageContaining("their plans");
+    assertThatThrownBy(() -> collect(first, part("2/3", "pass")))
+        .hasMessageContaining("numbers of parts");
+    assertThatThrownBy(() -> collect(first, dir)).hasMessageContaining("no part of a campaign");
+    PlanFile elsewhere = PLAN.set("store.endpoints=['c:1', 'd:1']");
+    assertThat(collect(first, part(elsewhere, "2/2", Charter.Stage.FINISHED, "pass", "pass")))
+        .isZero();
+  }
+}
