@@ -25,12 +25,13 @@ Doing that at once would have renamed every skipped commit on etcd, which the wi
 - A version was taken to say that the member had shown a transfer. Versions are used again after a restore. The simulation blamed the one copy that had kept the old history, and a real run blamed the sound members
   for transfers that the restored one had numbered low. Now the transfer must be verified, or the member's own heartbeat must have gone back.
 - Only what came after the first lost transfer was taken for its effect. The member also gives out the versions of the heartbeats just before it, and one real run blamed the others for a misplaced commit there.
+- A member had to have shown a lost *transfer*. One that was restored before the audit had read any had shown only heartbeats. It then acknowledged a marker, and all copies were blamed for lacking that.
+  To lose a heartbeat that it had shown is also more than to be deposed, so it now counts, unless the whole store has gone back.
 - The balances were read again at every look. Each reading counted as headway, so the close never ended. They are read twice at most.
 - The close waited 60 s for the count of the whole store, which a member on a heartbeat of its own keeps open. It ends once a minority's loss is counted.
 
 **Not covered.** A member that goes back and then takes no write cannot be told from one that is about to catch up. The run waits for it, and is inconclusive.
-Two of 80 fresh simulated seeds are still open. In one, a marker that the restored member acknowledged was reported as missing on every copy. In the other, with positions of its own,
-no row history and a new leader, the run was inconclusive. `-Dsim.first=1000 -Dsim.count=40` had them.
+One of 100 fresh simulated seeds is still inconclusive: it has positions of its own, no row history and a new leader (`-Dsim.first=1005 -Dsim.count=1`).
 
 **Cost.** One read of a row on each member every 0.7 s while some copy's history stands still. Slots are read only if a heartbeat has gone back.
 

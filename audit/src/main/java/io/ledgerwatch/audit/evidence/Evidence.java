@@ -136,6 +136,7 @@ public record Evidence(
   private static void addWhatWasNotAsked(JsonNode exhibit) {
     switch (exhibit.path("about").asString("")) {
       case "step" -> addIfAbsent(exhibit, "held");
+      case "row" -> addIfAbsent(exhibit, "readBy");
       case "branch" -> addIfAbsent(exhibit, "unlisted");
       default -> addIfAbsent(exhibit.path("mishaps"), "unfit");
     }

@@ -190,10 +190,21 @@ public sealed interface Exhibit {
     }
   }
 
-  /** What one copy said of one account over time, in the order of its history. */
-  record Row(String copy, long key, List<Observation> observations) implements Exhibit {
+  /**
+   * What one copy said of one account over time, in the order of its history.
+   *
+   * @param readBy on a copy with no old reads, a position that came after the row was first read
+   *     wrong, or {@link Finding#UNBOUNDED}. Otherwise null, as when an older release stored it
+   */
+  record Row(String copy, long key, List<Observation> observations, @Nullable Long readBy)
+      implements Exhibit {
+    public Row(String copy, long key, List<Observation> observations) {
+      this(copy, key, observations, null);
+    }
+
     public Row with(List<Observation> later) {
-      return new Row(copy, key, Stream.concat(observations.stream(), later.stream()).toList());
+      return new Row(
+          copy, key, Stream.concat(observations.stream(), later.stream()).toList(), readBy);
     }
 
     @Override
@@ -215,6 +226,7 @@ public sealed interface Exhibit {
       boolean waited = observations.stream().anyMatch(one -> one.source() == Source.LATER_READ);
       return (replaced ? 1000 : 0)
           + (waited ? 100 : 0)
+          + (readBy == null || readBy == Finding.UNBOUNDED ? 0 : 1)
           + observations.stream().dropWhile(one -> one.source() != Source.READ).count();
     }
   }
@@ -515,8 +527,8 @@ public sealed interface Exhibit {
    * @param passed a position that it had passed, by its own or by a heartbeat, marker or fence that
    *     it shows
    * @param later a committed transfer that it holds, and that came after the first
-   * @param shared whether there is such a one, and most members hold both, so that it has not
-   *     merely left them
+   * @param shared whether most members hold the first, and it has not merely left them: they hold
+   *     the later one too, or there is none and it lacks a heartbeat that it had shown
    * @param whole whether its balances were read, and follow from the receipts that it holds
    */
   record Lapse(

@@ -11,7 +11,8 @@ import java.util.stream.Collectors;
 
 /**
  * A member may go back, if it then catches up in order. It has lost commits once it lacks one that
- * it had shown, and has gone on beyond it; or once it lacks any, and has a later one of the others.
+ * it had shown, and has gone on beyond it; or once it lacks any, and has a later one of the others,
+ * or has gone on without a heartbeat that it had shown.
  */
 final class LapseRule {
   private LapseRule() {}
@@ -35,7 +36,7 @@ final class LapseRule {
     boolean named = lapse.position() > 0 && lapse.startKnown();
     boolean proven = named && lapse.lost().exact() && lapse.whole();
     String how =
-        wasShown
+        wasShown || lapse.later() == null
             ? "It had been checked through version %d, went back, and went on without them."
                 .formatted(lapse.shownThrough())
             : "It went on without them, and applied later commits of the others.";

@@ -19,6 +19,17 @@ final class StandIns {
   static Anomaly takenOut(Event event, Setting setting, SearchExtent extent) {
     Anomaly anomaly = event.anomaly();
     Long commit = anomaly.commit();
+    if (commit == null
+        && event.exhibit() instanceof Exhibit.Row row
+        && row.readBy() != null
+        && !isDatedByHistory(row, anomaly.badAt())) {
+      // A snapshot that was rolled back shows damage that came after its position.
+      return bounded(
+          anomaly,
+          anomaly.goodThrough(),
+          Math.max(anomaly.badAt(), row.readBy()),
+          anomaly.remark());
+    }
     if (commit == null) {
       return anomaly.lost() == null && extent.standIns().contains(anomaly.badAt())
           ? bounded(anomaly, anomaly.goodThrough(), Finding.UNBOUNDED, anomaly.remark())
@@ -44,6 +55,16 @@ final class StandIns {
         Objects.requireNonNull(writes.get(0).after()),
         anomaly.isPlaced() ? anomaly.badAt() : Finding.UNBOUNDED,
         UNPLACED);
+  }
+
+  private static boolean isDatedByHistory(Exhibit.Row row, long position) {
+    return row.observations().stream()
+        .filter(one -> one.position() == position)
+        .allMatch(
+            one ->
+                one.exact()
+                    && one.source() != Exhibit.Source.READ
+                    && one.source() != Exhibit.Source.LATER_READ);
   }
 
   private static Stream<Exhibit.Write> writes(Exhibit exhibit) {

@@ -72,6 +72,15 @@ class LapseRuleTest {
   }
 
   @Test
+  void orLacksAHeartbeatThatItHadShown() {
+    Exhibit lapse =
+        new Exhibit.Lapse(
+            "c", 90, FIRST, 91, true, KEPT, 95, null, true, new Finding.Lost(30, 150, true), true);
+    assertThat(findings(lapse)).extracting(Finding::id).containsExactly("lost-history-91-c");
+    assertThat(findings(lapse).get(0).summary()).contains("checked through version 90, went back");
+  }
+
+  @Test
   void whatNoMemberKeepsIsNotItsLossAlone() {
     assertThat(findings(lapse(51, 60, Map.of("a", 0L, "b", 0L, "c", 0L), true))).isEmpty();
   }

@@ -50,6 +50,17 @@ class RowRuleTest {
   }
 
   @Test
+  void aReadThatWasRolledBackIsDatedByWhenItWasMade() {
+    List<Observation> read = List.of(CHECKED, seen(Source.READ, 25, "7"));
+    List<Observation> replaced =
+        List.of(CHECKED, seen(Source.BEFORE, 29, "7"), seen(Source.AFTER, 29, "2"));
+
+    assertThat(badAt(new Exhibit.Row("b", 1, read))).isEqualTo(25);
+    assertThat(badAt(new Exhibit.Row("b", 1, read, 33L))).isEqualTo(33);
+    assertThat(badAt(new Exhibit.Row("b", 1, replaced, 33L))).isEqualTo(29);
+  }
+
+  @Test
   void anyOtherWrongValueIsAWrongRead() {
     Exhibit once = row(CHECKED, seen(Source.READ, 25, "7"));
     Exhibit takenBack =
@@ -92,6 +103,14 @@ class RowRuleTest {
     assertThat(ruling(new Exhibit.Listing("b", 10, 30, some, some))).isEmpty();
     assertThat(ruling(new Exhibit.Listing("b", 10, 30, some, List.of())))
         .isEqualTo("WRONG_READ [b] UNPROVEN - (10,30]");
+  }
+
+  private static long badAt(Exhibit row) {
+    List<Filing> filed = List.of(Court.entry(row).getValue());
+    return Grouping.entries(new Judge(Court.PLAIN), filed, SearchExtent.through(COPIES, 90))
+        .get(0)
+        .finding()
+        .badAt();
   }
 
   private static Observation seen(Source source, long position, String value) {

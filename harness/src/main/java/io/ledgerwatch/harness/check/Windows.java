@@ -177,6 +177,20 @@ public final class Windows {
         .isPresent();
   }
 
+  /** The ordinal of a heartbeat that has yet to be sent. The one before it may be on its way. */
+  public long unsent() {
+    return last().ordinal() + 2;
+  }
+
+  /** The position of the first heartbeat, from an ordinal on, that the members have shown. */
+  public Optional<Long> firstPositionFrom(long ordinal) {
+    return after(ordinal - 1).stream()
+        .flatMap(window -> lastPlaced(window).stream())
+        .filter(placed -> placed.getKey().ordinal() >= ordinal)
+        .map(Map.Entry::getValue)
+        .findFirst();
+  }
+
   public long latestPosition() {
     return position(last());
   }

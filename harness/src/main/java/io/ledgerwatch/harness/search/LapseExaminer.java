@@ -281,13 +281,20 @@ final class LapseExaminer {
       TransferId first = TransferId.of(lacked);
       boolean wasVerified = isVerified(lacked, log);
       Window had = had(copy);
+      boolean wentBack = own.heartbeat().lacks(had.heartbeat());
       // A version alone does not show that it had the transfer: the others may have used it again.
       boolean wasShown =
           found.position() > 0
-              && own.heartbeat().lacks(had.heartbeat())
+              && found.position() <= audit.windows().position(had)
+              && wentBack
               && !audit.ledger().cameAfter(first, had.ordinal());
       boolean seen = wasVerified || wasShown;
-      if (!seen && (found.position() == 0 || !mostHold(lacked, all) || !isOverlooked(copy))) {
+      // It may have shown only heartbeats. To lose those is still more than to be deposed.
+      boolean wentBackAlone = wentBack && due.known().fork() == null;
+      if (!seen
+          && (found.position() == 0
+              || !mostHold(lacked, all)
+              || !(wentBackAlone || isOverlooked(copy)))) {
         return completedFuture(Optional.empty());
       }
       Map<String, Long> reached = new TreeMap<>();
@@ -301,7 +308,8 @@ final class LapseExaminer {
               .filter(one -> seen || mostHold(one, all))
               .findFirst()
               .orElse(null);
-      boolean shared = later != null && mostHold(later, all) && mostHold(lacked, all);
+      boolean shared =
+          mostHold(lacked, all) && (later == null ? wentBackAlone : mostHold(later, all));
       long shownThrough =
           wasShown || (wasVerified && found.position() > 0)
               ? audit.windows().position(had)

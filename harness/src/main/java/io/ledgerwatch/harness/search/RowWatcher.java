@@ -1,6 +1,7 @@
 package io.ledgerwatch.harness.search;
 
 import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Kind;
 import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.capture.Piece;
@@ -9,7 +10,6 @@ import io.ledgerwatch.audit.judge.Exhibit.Observation;
 import io.ledgerwatch.audit.judge.Exhibit.Source;
 import io.ledgerwatch.audit.search.RowSearch;
 import io.ledgerwatch.harness.Futures;
-import io.ledgerwatch.harness.Patience;
 import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.check.Windows;
 import io.ledgerwatch.harness.facts.FactKeeper;
@@ -20,7 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** Sees what becomes of a row that a snapshot had wrong, which tells a wrong read from damage. */
-record RowWatcher(Loop loop, Patience patience, Reader reader, FactKeeper keeper) {
+record RowWatcher(Loop loop, Auditors auditors, Windows windows, Reader reader, FactKeeper keeper) {
   private static final Duration LOOK_LIMIT = Duration.ofSeconds(3);
 
   /** A wrong value that lasts this long is called stored. */
@@ -28,6 +28,11 @@ record RowWatcher(Loop loop, Patience patience, Reader reader, FactKeeper keeper
 
   /** The later read is tried this often while the copy is out of reach. */
   private static final int LATER_LOOKS = 3;
+
+  /** How often, and how many times, it looks for the position of a heartbeat that is due. */
+  private static final Duration POLL = Duration.ofMillis(100);
+
+  private static final int POLLS = 30;
 
   /** Reads copies at their own positions. Its answers come on the loop. */
   interface Reader {
@@ -57,7 +62,7 @@ record RowWatcher(Loop loop, Patience patience, Reader reader, FactKeeper keeper
   }
 
   RowWatcher(Loop loop, Auditors auditors, Windows windows, FactKeeper keeper) {
-    this(loop, auditors.patience(), new Audited(auditors, windows), keeper);
+    this(loop, auditors, windows, new Audited(auditors, windows), keeper);
   }
 
   /** What is known of a row up to one of its copy's own positions. */
@@ -65,13 +70,39 @@ record RowWatcher(Loop loop, Patience patience, Reader reader, FactKeeper keeper
 
   /** Hands over the row after each look, so that nothing is lost if this node is. */
   CompletableFuture<Void> watch(Exhibit.Row row, long own, Consumer<Exhibit.Row> file) {
+    if (auditors.layout().kind(row.copy()).oldReads()) {
+      return follow(row, own, CompletableFuture.completedFuture(null), file);
+    }
+    long later = windows.unsent();
+    return follow(
+        row,
+        own,
+        placed(later, POLLS),
+        seen ->
+            file.accept(
+                new Exhibit.Row(
+                    seen.copy(),
+                    seen.key(),
+                    seen.observations(),
+                    windows.firstPositionFrom(later).orElse(Finding.UNBOUNDED))));
+  }
+
+  private CompletableFuture<Void> placed(long heartbeat, int polls) {
+    return polls == 0 || windows.firstPositionFrom(heartbeat).isPresent()
+        ? CompletableFuture.completedFuture(null)
+        : Futures.after(loop, POLL).thenCompose(due -> placed(heartbeat, polls - 1));
+  }
+
+  /** Nothing is handed over until the row is {@code dated}. */
+  private CompletableFuture<Void> follow(
+      Exhibit.Row row, long own, CompletableFuture<Void> dated, Consumer<Exhibit.Row> file) {
     if (!isOpen(row)) {
-      file.accept(row);
-      return CompletableFuture.completedFuture(null);
+      return dated.thenRun(() -> file.accept(row));
     }
     // An earlier leader may have begun the wait.
     boolean waited = keeper.hasKnownFor(LASTING, row);
     return look(new Seen(row, own), waited ? Source.LATER_READ : Source.READ)
+        .thenCombine(dated, (first, done) -> first)
         .thenCompose(
             first -> {
               file.accept(first.row);
@@ -130,6 +161,9 @@ record RowWatcher(Loop loop, Patience patience, Reader reader, FactKeeper keeper
                                       now),
                                   own);
                             }));
-    return patience.within(loop, LOOK_LIMIT, longer).thenApply(some -> some.orElse(seen));
+    return auditors
+        .patience()
+        .within(loop, LOOK_LIMIT, longer)
+        .thenApply(some -> some.orElse(seen));
   }
 }

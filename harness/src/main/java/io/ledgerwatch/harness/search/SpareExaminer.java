@@ -104,7 +104,7 @@ final class SpareExaminer {
                         MAX_ROWS),
                 source.slowWork());
     RowWatcher watcher =
-        new RowWatcher(source.audit().scope(), auditors.patience(), reader, source.keeper());
+        new RowWatcher(source.audit().scope(), auditors, windows, reader, source.keeper());
     return inTime(found)
         .thenCompose(
             rows ->

@@ -194,7 +194,7 @@ class BugSchedule extends RunSchedule {
           : isExact(entry, plant);
     }
     return named == null
-        ? entry.goodThrough() <= plant.rightThrough()
+        ? entry.goodThrough() <= plant.rightThrough() && plant.rightThrough() < entry.badAt()
         : entry.kind().equals(Kind.UNDONE_COMMIT.label())
             || plant.struck().stream().anyMatch(one -> one.version() == named);
   }

@@ -89,12 +89,11 @@ final class LenderAwaySchedule extends BugSchedule {
     world.mark("mended row reported");
   }
 
-  /** A snapshot that is rolled back shows damage up to a few heartbeats before it came. */
   private boolean bounds(Finding entry) {
     return entry.copies().equals(List.of("follower"))
         && entry.firstBadCommit() == null
         && entry.accounts().stream().anyMatch(one -> one.account() == 0)
         && entry.goodThrough() <= rightThrough
-        && entry.badAt() >= cluster.versionBefore(rightThrough, 8);
+        && entry.badAt() >= rightThrough;
   }
 }

@@ -10,7 +10,6 @@ import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.harness.sim.Broken.Invariant;
 import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.SimCopy;
-import io.ledgerwatch.testing.KnownIssue;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -21,17 +20,13 @@ import org.junit.jupiter.api.Test;
 /** A copy with no old reads is damaged after a snapshot's position, and before it is read. */
 class RolledBackBoundSimulationTest {
   private static final long KEY = 0;
-  private static final String ISSUE = "bad_at is the position to which the read was rolled back";
-  private static final String TOO_EARLY = "bad_at \\d+ is before the damage at \\d+";
 
   @Test
-  @KnownIssue(value = ISSUE, failsWith = TOO_EARLY)
   void aMembersWrongRowIsNotDatedBeforeItsDamage() {
     play(seed -> new LateDamage(seed, "replica-2"));
   }
 
   @Test
-  @KnownIssue(value = ISSUE, failsWith = TOO_EARLY)
   void norIsABorrowers() {
     play(seed -> new LateDamage(-seed, "follower"));
   }

@@ -24,6 +24,12 @@ class SoundCopiesSimulationTest {
         .containsKey("lost-history proven");
   }
 
+  /** The audit had seen no transfer on it, and all that it then acknowledges is a marker. */
+  @Test
+  void norIfItHadShownOnlyHeartbeats() {
+    Schedules.requireStillHold(seed -> new LapseSchedule(seed, Sequel.DIVERGES_AND_ANSWERS), 1001);
+  }
+
   @Test
   void aMemberThatGoesBackAndCatchesUpIsSound() {
     Schedules.requireAllHold(8, seed -> new LapseSchedule(seed, Sequel.CATCHES_UP));

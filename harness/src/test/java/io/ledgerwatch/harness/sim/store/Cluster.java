@@ -106,11 +106,6 @@ public final class Cluster {
     return log.get(log.size() - commits).version - 1;
   }
 
-  /** The same, counted back from an earlier version. */
-  public long versionBefore(long last, int commits) {
-    return versionBefore(commits + (int) log.stream().filter(one -> one.version > last).count());
-  }
-
   public long transfers() {
     return log.stream().filter(Commit::isTransfer).count();
   }
