@@ -27,6 +27,7 @@ Doing that at once would have renamed every skipped commit on etcd, which the wi
 - Only what came after the first lost transfer was taken for its effect. The member also gives out the versions of the heartbeats just before it, and one real run blamed the others for a misplaced commit there.
 - A member had to have shown a lost *transfer*. One that was restored before the audit had read any had shown only heartbeats. It then acknowledged a marker, and all copies were blamed for lacking that.
   To lose a heartbeat that it had shown is also more than to be deposed, so it now counts, unless the whole store has gone back.
+- Only the leader's memory of the heartbeats said which transfer came later, and a new leader has none. It then blamed the others too. Versions in replies now count, for transfers that most members hold.
 - The balances were read again at every look. Each reading counted as headway, so the close never ended. They are read twice at most.
 - The close waited 60 s for the count of the whole store, which a member on a heartbeat of its own keeps open. It ends once a minority's loss is counted.
 

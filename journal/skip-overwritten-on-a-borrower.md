@@ -13,8 +13,9 @@ No content of a receipt changes that, not even a hash chain: the next write mend
 | **a slot is kept until its transfer is verified** | Chosen. All 4 are named. Workers already hear from the log how far a stream is verified, so no message is new. |
 | a slot is kept only until the borrowers were looked at | Not built. An absent member would then not hold the load up, but the leader would need its own channel to every stream. |
 
-**The wait is a pause**, `audit-behind`, and no load time. As lost load it would have ended sound runs as `too-little-load`.
-A sound run can still end as inconclusive sooner than before: after the time that the slots last plus `max_pause`, where it was three minutes plus `max_pause`.
+**The wait is a pause**, `slots-full`, and no load time. As lost load it would have ended sound runs as `too-little-load`.
+At first it counted against `max_pause`, so at high rates a copy's absence ended a sound run sooner than without a borrower. Now only the time counts in which something else would have held the load up,
+such as three minutes with nothing verified. Longer rings or a lower rate would only have moved the limit. A pause still tests nothing.
 So the rings grew to 1,048,576 slots, which is three minutes of about 3,000 to 5,000 attempts a second. More would near the 64 MiB of one answer, in which a search reads all slots.
 
 **Cost.** One run each, on four cores of a machine that was busy with other work, so differences under about 15% are noise.

@@ -12,6 +12,7 @@ public enum ReasonCode {
   QUORUM_LOST,
   LOAD_LOST,
   AUDIT_BEHIND,
+  SLOTS_FULL,
   HISTORY_BUDGET,
 
   // What the audit lacks for a pass.
@@ -49,7 +50,8 @@ public enum ReasonCode {
    */
   public boolean yieldsToProof() {
     return switch (this) {
-      case STORE_UNAVAILABLE, QUORUM_LOST, LOAD_LOST, AUDIT_BEHIND, HISTORY_BUDGET -> true;
+      case STORE_UNAVAILABLE, QUORUM_LOST, LOAD_LOST, AUDIT_BEHIND, SLOTS_FULL, HISTORY_BUDGET ->
+          true;
       case OPENING_INCOMPLETE, CLOSING_INCOMPLETE, UNKNOWN_OUTCOMES -> true;
       case UNFINISHED, INTERRUPTED, NO_LEADER, STALLED, DISK_FULL -> true;
       default -> false;

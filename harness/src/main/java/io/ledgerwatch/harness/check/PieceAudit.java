@@ -2,8 +2,6 @@ package io.ledgerwatch.harness.check;
 
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.audit.Check;
-import io.ledgerwatch.audit.Reason;
-import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.Tally;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.harness.facts.FactKeeper;
@@ -15,7 +13,8 @@ import java.util.Map;
 /**
  * Judges what a copy served of a snapshot that it then called collected. Such a piece must be the
  * same rows of its last snapshot, plus its history since. If those are gone too, it must be what
- * another copy has there. Until it is judged its window is not sound.
+ * another copy has there, or what follows from the past of that. Until it is judged its window is
+ * not sound. Where no copy has either, nothing says which transfers came before it.
  */
 final class PieceAudit {
   private record Served(String copy, Window window, TalliedRead piece) {
@@ -44,19 +43,31 @@ final class PieceAudit {
 
   void judge(String copy, Window window, TalliedRead piece) {
     Served served = new Served(copy, window, piece);
-    long start = windows.lastSnapshot(window, copy).own(copy);
     window.partsOwed++;
+    byItsPast(
+        copy,
+        served,
+        () -> {
+          waiting.add(served);
+          moved.run();
+        });
+  }
+
+  private void byItsPast(String copy, Served served, Runnable ifGone) {
+    long start = windows.lastSnapshot(served.window, copy).own(copy);
     parts.tally(
         Piece.snapshot(copy, served.range(), start),
         was ->
             parts.tally(
-                Piece.history(copy, served.range(), start, window.own(copy)),
+                Piece.history(copy, served.range(), start, served.window.own(copy)),
                 since -> {
                   if (was.isGap() || since.isGap()) {
-                    waiting.add(served);
-                    moved.run();
+                    ifGone.run();
                   } else {
-                    require(served, was.plus(since).total().rows(), Check.CONTINUITY);
+                    require(
+                        served,
+                        was.plus(since).total().rows(),
+                        copy.equals(served.copy) ? Check.CONTINUITY : Check.AGREEMENT);
                   }
                 }));
   }
@@ -85,11 +96,9 @@ final class PieceAudit {
 
   private void ask(Served served, List<String> peers) {
     if (peers.isEmpty()) {
-      keeper.ruleOutPass(
-          new Reason(
-              ReasonCode.HISTORY_LOST,
-              "%s gave a part of its snapshot at version %d. Neither its history nor another copy was left to check that against."
-                  .formatted(served.copy, windows.position(served.window))));
+      keeper.skipped(
+          "Part of a snapshot of %s was read where every copy had lost its history, and no other copy had those rows. Only later snapshots check them."
+              .formatted(served.copy));
       done(served);
       return;
     }
@@ -98,7 +107,7 @@ final class PieceAudit {
         Piece.snapshot(peer, served.range(), served.window.own(peer)),
         theirs -> {
           if (theirs.isGap()) {
-            ask(served, peers.subList(1, peers.size()));
+            byItsPast(peer, served, () -> ask(served, peers.subList(1, peers.size())));
           } else {
             require(served, theirs.total().rows(), Check.AGREEMENT);
           }

@@ -50,6 +50,11 @@ final class LoadTimer {
   private long ledMillis;
   private long informedMillis;
 
+  /** What holds the load up besides full slots, and for how long something has. */
+  private @Nullable Reason besides;
+
+  private long besidesMillis;
+
   LoadTimer(RunSpec spec, FactKeeper keeper, RunTime time, Blackout blackout, LateFaults faults) {
     this.blackout = blackout;
     this.faults = faults;
@@ -99,6 +104,8 @@ final class LoadTimer {
     ledMillis = millis > ASLEEP_MILLIS ? 0 : ledMillis + millis;
     informedMillis =
         reachesStore && workers.up() > 0 ? Math.min(informedMillis + millis, ledMillis) : 0;
+    besides = hindrance == null || isForSlots(hindrance) ? null : hindrance;
+    besidesMillis = besides == null ? 0 : Math.min(besidesMillis + millis, ledMillis);
     Effort told = workers.takeEffort();
     time.hear(told.end());
     RunClock clock = clock();
@@ -126,19 +133,39 @@ final class LoadTimer {
         || !(closing || informedMillis > HEARS_RIVAL_MILLIS || clock.stalledMillis() > limit)) {
       return;
     }
+    long paused = clock.elapsedMillis() - clock.loadMillis();
     for (Pause pause : Stoppages.of(keeper.facts())) {
-      if (pause.millis() > (pause.ongoing() ? Math.max(limit, UNTOLD_MILLIS) : limit)) {
-        ruleOutPass(pause.reason(), "for longer than the plan allows", verifiedVersion);
+      Reason why = whyTooLong(pause, pause.ongoing() ? Math.max(limit, UNTOLD_MILLIS) : limit);
+      if (why != null) {
+        ruleOutPass(why, "for longer than the plan allows", verifiedVersion);
         return;
       }
+      paused -= isForSlots(pause.reason()) ? pause.millis() : 0;
     }
-    long paused = clock.elapsedMillis() - clock.loadMillis();
     if (!closing
         && paused
             > MOST_STRETCH * (Math.max(spec.duration().toMillis(), clock.loadMillis()) + limit)) {
       Reason why = new Reason(ReasonCode.LOAD_LOST, "Transfers commit only now and then.");
       ruleOutPass(why, "nearly all the time", verifiedVersion);
     }
+  }
+
+  /**
+   * With more slots the load would have gone on until something else held it up, such as the
+   * audit's lag. Only that time counts against the plan.
+   */
+  private @Nullable Reason whyTooLong(Pause pause, long limit) {
+    if (!isForSlots(pause.reason())) {
+      return pause.millis() > limit ? pause.reason() : null;
+    }
+    if (pause.millis() > limit + Pacing.MAX_LAG.plus(spec.auditDelay()).toMillis()) {
+      return pause.reason();
+    }
+    return pause.ongoing() && besidesMillis > limit ? besides : null;
+  }
+
+  private static boolean isForSlots(Reason why) {
+    return why.code() == ReasonCode.SLOTS_FULL;
   }
 
   private void ruleOutPass(Reason why, String howLong, long verifiedVersion) {

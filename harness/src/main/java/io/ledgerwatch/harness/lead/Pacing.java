@@ -25,7 +25,7 @@ final class Pacing {
   private static final double MAX_BACKLOG_SECONDS = 20;
 
   /** Bounds the windows that wait for one copy or for the log, on a store with no budget. */
-  private static final Duration MAX_LAG = Duration.ofMinutes(3);
+  static final Duration MAX_LAG = Duration.ofMinutes(3);
 
   /**
    * A search gives each read a second or two, which a busy copy with no old reads never meets. So
@@ -129,7 +129,7 @@ final class Pacing {
     }
     if (workers.awaitAudit()) {
       return new Reason(
-          ReasonCode.AUDIT_BEHIND,
+          ReasonCode.SLOTS_FULL,
           "Beside a follower with borrowed history, no receipt is overwritten until it is verified. The slots are full"
               + heldBy(audit));
     }

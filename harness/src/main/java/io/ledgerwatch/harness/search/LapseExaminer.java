@@ -301,10 +301,17 @@ final class LapseExaminer {
       all.forEach((member, slots) -> reached.put(member, slots.reached(first, source.slots())));
       reached.put(copy, own.reached(first, source.slots()));
       long before = seen ? had.ordinal() : windowOf(found.position());
+      // A new leader does not know what came after a heartbeat, but replies order what most hold.
+      boolean byReplies =
+          !seen && due.known().fork() == null && source.auditors().layout().repliesHavePositions();
       Transfer later =
           log.stream()
               .flatMap(one -> one.committedOn(own))
-              .filter(one -> wasVerified || audit.ledger().cameAfter(TransferId.of(one), before))
+              .filter(
+                  one ->
+                      wasVerified
+                          || audit.ledger().cameAfter(TransferId.of(one), before)
+                          || (byReplies && one.version() > found.position()))
               .filter(one -> seen || mostHold(one, all))
               .findFirst()
               .orElse(null);

@@ -2,9 +2,11 @@ package io.ledgerwatch.harness.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.ForwardingStore;
 import io.ledgerwatch.api.Store;
+import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Streams;
@@ -16,6 +18,7 @@ import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.Plant;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -56,13 +59,18 @@ class BorrowerSimulationTest {
 
   @Test
   void aSkipIsNamedThoughTheFollowerLagsForLongerThanARingLasts() {
-    assertThat(Schedules.requireAllHold(4, seed -> new Burst(-seed, true)))
+    assertThat(Schedules.requireAllHold(4, seed -> new Burst(-seed, true, Duration.ofSeconds(60))))
         .containsKey("named SKIPPED_ENTRY");
   }
 
   @Test
-  void suchALagIsOnlyAPauseOfTheLoad() {
-    Schedules.requireAllHold(2, seed -> new Burst(-seed, false));
+  void suchALagIsOnlyAPauseThatMayOutlastThePlansLongest() {
+    Schedules.requireAllHold(2, seed -> new Burst(-seed, false, Duration.ofSeconds(5)));
+  }
+
+  @Test
+  void whatWouldHavePausedTheLoadAnywayStillCounts() {
+    Schedules.requireAllHold(1, seed -> new Stuck(-seed));
   }
 
   @ParameterizedTest
@@ -149,12 +157,61 @@ class BorrowerSimulationTest {
     }
   }
 
+  /** The follower stalls. Once the slots are full, the store stops for longer than is allowed. */
+  static final class Stuck extends RunSchedule {
+    private boolean stopped;
+
+    Stuck(long seed) {
+      super(
+          seed,
+          false,
+          spec ->
+              Specs.lasting(Specs.with(spec, false, Duration.ofSeconds(5)), Duration.ofMinutes(5)));
+      troubled = false;
+      reading = false;
+    }
+
+    @Override
+    void plan() {
+      underLoad(1000, 1100, () -> cluster.copy("follower").stall(60_000 * World.MILLISECOND));
+      world.after(40_000 * World.MILLISECOND, () -> stopped = true);
+      world.after(55_000 * World.MILLISECOND, () -> stopped = false);
+    }
+
+    @Override
+    Store connect(SimNode node) {
+      return new ForwardingStore(super.connect(node)) {
+        @Override
+        public CompletableFuture<Commits> commit(Transactions batch) {
+          return stopped
+              ? node.askStore(() -> CompletableFuture.completedFuture(new Commits(batch.size())))
+              : super.commit(batch);
+        }
+      };
+    }
+
+    @Override
+    void judge(RunState report) {
+      require(
+          report.pauses().get(0).reason().code() == ReasonCode.SLOTS_FULL
+              && report.ending().reasons().stream()
+                  .anyMatch(one -> one.code() == ReasonCode.STORE_UNAVAILABLE),
+          Invariant.SETTLES,
+          "the store's stop did not end it",
+          report);
+    }
+  }
+
   /** The follower applies nothing for 50 s, and then all at once. */
   static final class Burst extends BugSchedule {
     private final boolean skips;
 
-    Burst(long seed, boolean skips) {
-      super(seed, spec -> Specs.lasting(spec, Duration.ofSeconds(skips ? 56 : 40)));
+    Burst(long seed, boolean skips, Duration maxPause) {
+      super(
+          seed,
+          spec ->
+              Specs.lasting(
+                  Specs.with(spec, spec.keepLog(), maxPause), Duration.ofSeconds(skips ? 56 : 40)));
       this.skips = skips;
       troubled = false;
       reading = false;
@@ -174,7 +231,7 @@ class BorrowerSimulationTest {
       require(
           !report.pauses().isEmpty()
               && report.pauses().stream()
-                  .allMatch(pause -> pause.reason().code() == ReasonCode.AUDIT_BEHIND),
+                  .allMatch(pause -> pause.reason().code() == ReasonCode.SLOTS_FULL),
           Invariant.SETTLES,
           "the wait for slots is not told as such: " + report.pauses(),
           report);

@@ -9,8 +9,10 @@ import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Verdict;
+import io.ledgerwatch.harness.sim.store.Cluster;
 import io.ledgerwatch.harness.sim.store.Mode;
 import java.util.HashMap;
 import java.util.List;
@@ -43,40 +45,54 @@ class PartSnapshotSimulationTest {
   }
 
   @Test
-  void aPieceThatNothingIsLeftToJudgeBarsThePass() {
-    assertThat(Schedules.requireAllHold(4, Stranded::new)).containsKey("barred");
+  void aPieceWithNoPastIsHeldAgainstAnotherCopysPast() {
+    assertThat(Schedules.requireAllHold(4, seed -> new Stranded(seed, true, List.of("replica-1"))))
+        .containsKey("barred");
+    Schedules.requireAllHold(4, seed -> new Stranded(seed, false, List.of("replica-1")));
   }
 
-  /** Only the replica serves any of that snapshot, and is then replaced with its history. */
+  @Test
+  void oneThatNothingIsLeftToJudgeIsListedAsNotChecked() {
+    assertThat(Schedules.requireAllHold(4, seed -> new Stranded(seed, false, Cluster.COPIES)))
+        .containsKey("listed");
+  }
+
+  /** Only the replica serves any of that snapshot, and some copies then lose their history. */
   private static final class Stranded extends HalfCollected {
+    private final List<String> replaced;
     private int refusals;
 
-    Stranded(long seed) {
-      super(seed, true, true);
+    Stranded(long seed, boolean wrong, List<String> replaced) {
+      super(seed, wrong, true);
+      this.replaced = replaced;
     }
 
     @Override
     boolean serves(String copy, KeyRange range) {
       // The second request for the rest comes after the piece has been served.
       if (copy.equals("replica-1") && !range.contains(0) && ++refusals == 2) {
-        cluster.copy(copy).reseed(300 * World.MILLISECOND);
+        replaced.forEach(one -> cluster.copy(one).reseed(300 * World.MILLISECOND));
       }
       return copy.equals("replica-1") && range.contains(0);
     }
 
     @Override
     void judge(RunState report) {
-      if (report.ending().reasons().stream().anyMatch(one -> one.text().contains("gave a part"))) {
+      if (report.notChecked().stream().anyMatch(one -> one.startsWith("Part of a snapshot"))) {
+        world.mark("listed");
+      }
+      if (wrong
+          && report.ending().reasons().stream()
+              .anyMatch(one -> one.code() == ReasonCode.UNEXPLAINED)) {
         world.mark("barred");
       } else {
-        // Its history was still there to be read.
         super.judge(report);
       }
     }
   }
 
   private static class HalfCollected extends RunSchedule {
-    private final boolean wrong;
+    final boolean wrong;
     private final boolean everywhere;
     private boolean armed;
     private final Map<String, Long> struck = new HashMap<>();

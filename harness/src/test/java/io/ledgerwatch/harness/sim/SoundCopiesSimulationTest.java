@@ -31,6 +31,11 @@ class SoundCopiesSimulationTest {
   }
 
   @Test
+  void norIfANewLeaderKnowsOnlyTheRepliesOrder() {
+    Schedules.requireStillHold(seed -> new LapseSchedule(seed, Sequel.DIVERGES_AND_ANSWERS), 1093);
+  }
+
+  @Test
   void aMemberThatGoesBackAndCatchesUpIsSound() {
     Schedules.requireAllHold(8, seed -> new LapseSchedule(seed, Sequel.CATCHES_UP));
     Schedules.requireStillHold(seed -> new LapseSchedule(seed, Sequel.CATCHES_UP), 20);
