@@ -78,7 +78,13 @@ class PromotionTest extends OnASharedServer {
       bank.insist(1, "2");
       awaitSlot(bank, settings, TestCluster.SUBSCRIBER);
       bank.insist(1, "3");
+      String segment;
+      try (Connection admin = server.cluster.asSuperuser(TestCluster.SUBSCRIBER)) {
+        segment = Sql.text(admin, "SELECT pg_walfile_name(pg_current_wal_lsn())").orElseThrow();
+      }
       crashAndPromote();
+      // A member that was away for that timeline never gets its file.
+      Files.delete(server.cluster.data(TestCluster.SUBSCRIBER).resolve("pg_wal/" + segment));
       bank.insist(1, "4");
 
       assertThat(after(bank, "primary", start)).containsExactly("1", "2", "3", "4");

@@ -34,6 +34,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -510,12 +511,31 @@ class UpkeepTest extends OnASharedServer {
     try (Run run = new Run("guarded")) {
       String end = "SELECT pg_terminate_backend(pid, 30000)" + GUARDS;
       soon().until(() -> !server.column(end, run.name).isEmpty());
-      soon()
-          .until(
-              () -> {
-                run.bank.store().pins().get().pin("audit", 1, Duration.ofSeconds(5)).join();
-                return !server.column("SELECT pid" + GUARDS, run.name).isEmpty();
-              });
+      run.pinUntil(1, () -> !server.column("SELECT pid" + GUARDS, run.name).isEmpty());
+    }
+  }
+
+  /** Patroni drops a slot that it does not know, unless that is temporary. */
+  @Test
+  void thePrimaryKeepsThePinsWalUntilItsNewSlotHasAllThatIsNeeded() throws SQLException {
+    try (Run run = new Run("managed")) {
+      String held =
+          "SELECT restart_lsn - '0/0' <= ? FROM pg_replication_slots"
+              + " WHERE starts_with(slot_name, ?) AND temporary AND slot_type = 'physical'";
+      long pinned = run.bank.newest("primary");
+      run.pinUntil(pinned, () -> !server.column(held, pinned, run.name).isEmpty());
+      run.bank.insist(1, "5");
+
+      // The hold has had its turn beside the first new slot by the time that the second is made.
+      for (int drops = 0; drops < 3; drops++) {
+        soon().until(() -> server.column("SELECT pg_drop_replication_slot(?)", run.name) != null);
+        run.pinUntil(pinned, () -> server.column(SLOTS, run.name).contains("f"));
+      }
+
+      assertThat(server.column(held, pinned, run.name)).containsExactly("t");
+      run.bank.insist(1, "6");
+      run.pinUntil(
+          run.bank.newest("primary"), () -> server.column(held, pinned, run.name).contains("f"));
     }
   }
 
@@ -588,6 +608,15 @@ class UpkeepTest extends OnASharedServer {
       name = SharedServer.runName(settings);
       bank = new Bank(ADAPTER.open(settings));
       ADAPTER.claim(settings, NEEDS);
+    }
+
+    void pinUntil(long version, Callable<Boolean> done) {
+      soon()
+          .until(
+              () -> {
+                bank.store().pins().get().pin("audit", version, Duration.ofSeconds(5)).join();
+                return done.call();
+              });
     }
 
     List<Change> changes(long after) {

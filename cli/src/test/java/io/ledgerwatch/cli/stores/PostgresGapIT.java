@@ -39,6 +39,14 @@ class PostgresGapIT {
   private static final Pattern COMMIT =
       Pattern.compile("tx: +(\\d+), lsn: (\\S+), .* desc: COMMIT");
 
+  private static final String SHADOW =
+      "CREATE TABLE ledgerwatch.shadow (LIKE ledgerwatch.account INCLUDING ALL);"
+          + " ALTER TABLE ledgerwatch.shadow REPLICA IDENTITY FULL;"
+          + " INSERT INTO ledgerwatch.shadow TABLE ledgerwatch.account;";
+
+  private static final String SWAP =
+      "ALTER TABLE ledgerwatch.account RENAME TO old; ALTER TABLE ledgerwatch.shadow RENAME TO account;";
+
   @TempDir Path dir;
   private final Ports free = new Ports();
   private final List<Integer> ports = IntStream.generate(free).limit(2).boxed().toList();
@@ -98,10 +106,7 @@ class PostgresGapIT {
       long receiptsKeptThrough = checkpointWholeCommits();
       goOn(run);
       // Only receipts that the audit has read have a place.
-      await()
-          .atMost(Duration.ofMinutes(1))
-          .until(
-              () -> run.report().at("/verified_through/primary").asLong(0) > receiptsKeptThrough);
+      awaitVerified(run, receiptsKeptThrough);
 
       JsonNode violation = expectTheResetAsTheServersShowIt(run, Optional.of(accounts));
       assertThat(Long.parseLong(violation.get("bad_at").asString()))
@@ -218,6 +223,46 @@ class PostgresGapIT {
     }
   }
 
+  @Test
+  void aSoundSwapOfTheTableAndPgUpgradePass() throws Exception {
+    tool(
+        "initdb",
+        "-NUpostgres",
+        "-Ascram-sha-256",
+        "--auth-local=trust",
+        "--pwfile=password",
+        "new");
+    try (Run run = run(1)) {
+      run.awaitLoad();
+      sql(0, "BEGIN; LOCK ledgerwatch.account;" + SHADOW + SWAP + "COMMIT");
+      long swapped = Long.parseLong(sql(0, "SELECT pg_current_wal_lsn() - '0/0'"));
+      awaitVerified(run, swapped);
+      tool("pg_ctl", "stop", "-mfast", "-D", "0");
+      folder.write("0/pg_hba.conf", "local all all trust");
+      tool("pg_upgrade", "-NUpostgres", "-b", bin, "-d", "0", "-D", "new");
+      folder.start(List.of("sh", "-c", "mv 0 old && mv new 0")).expect(0);
+      start(0);
+      goOn(run);
+
+      assertThat(run.finish().expectPass().get("not_checked").toString())
+          .containsOnlyOnce("was checked by snapshot only");
+    }
+  }
+
+  @Test
+  void aSwapThatLosesWritesIsTheFirstBadCommit() throws Exception {
+    try (Run run = run(1)) {
+      run.awaitLoad();
+      sql(0, SHADOW);
+      goOn(run);
+      String xid = sql(0, SWAP + "SELECT txid_current()");
+
+      String label = run.expectViolation().get("commit_label").asString();
+      assertThat(tool("pg_waldump", "-p0/pg_wal", "-n1", "-s", label))
+          .containsPattern("tx: +" + xid + ", .* desc: COMMIT");
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"TERM", "KILL"})
   void aRunThatEndsWhileItsServerIsDownLeavesNoSlot(String signal) throws Exception {
@@ -252,6 +297,12 @@ class PostgresGapIT {
         .map(row -> row.split("\\|", -1))
         .forEach(row -> balances.put(row[0], Long.parseLong(row[1])));
     return balances;
+  }
+
+  private static void awaitVerified(Run run, long version) {
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> run.report().at("/verified_through/primary").asLong(0) > version);
   }
 
   private static void goOn(Run run) throws Exception {
