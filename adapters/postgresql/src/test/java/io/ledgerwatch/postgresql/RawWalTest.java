@@ -170,6 +170,12 @@ class RawWalTest {
         "CREATE TABLE account (pk uuid PRIMARY KEY DEFAULT gen_random_uuid(), open bool DEFAULT true,"
             + " note text, gone int, seen timestamptz, a int2, b int2 DEFAULT 1, c int, d text,"
             + " balance numeric, id int UNIQUE)",
+        "CREATE TABLE account (id bigint PRIMARY KEY, gone int, balance numeric(20, 2), note text,"
+            + " seen timestamptz) PARTITION BY RANGE (id);"
+            + " CREATE TABLE low PARTITION OF account FOR VALUES FROM (MINVALUE) TO (12);"
+            + " CREATE TABLE high (seen timestamptz, note text, balance numeric(20, 2), gone int,"
+            + " id bigint NOT NULL); ALTER TABLE account ATTACH PARTITION high DEFAULT;"
+            + " ALTER TABLE low REPLICA IDENTITY FULL; ALTER TABLE high REPLICA IDENTITY FULL",
         "CREATE DOMAIN cents AS int; CREATE TABLE account"
             + " (id int2 UNIQUE, note text, balance cents, gone text, seen timestamptz)"
       })

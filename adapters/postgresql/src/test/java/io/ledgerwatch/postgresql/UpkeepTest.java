@@ -23,6 +23,7 @@ import io.ledgerwatch.postgresql.client.PostgresServer;
 import io.ledgerwatch.postgresql.client.SchemaNames;
 import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.testing.KnownIssue;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -426,6 +427,36 @@ class UpkeepTest extends OnASharedServer {
     }
   }
 
+  @Test
+  void soIsWhatARewriteOfALedgersPartitionsChanges() throws Exception {
+    Path setup =
+        Files.writeString(
+            dir.resolve("wallets.sql"),
+            """
+            CREATE TABLE wallet (id serial, "No." int UNIQUE, funds numeric) PARTITION BY LIST ("No.");
+            CREATE TABLE "First" PARTITION OF wallet FOR VALUES IN (1);
+            CREATE TABLE rest PARTITION OF wallet DEFAULT""");
+    Map<String, String> names =
+        Map.of(
+            "setup",
+            setup.toString(),
+            "account_table",
+            "wallet",
+            "account_id",
+            "No.",
+            "account_balance",
+            "funds");
+    try (Run run = new Run(server.settings("wallets").withOptions(names))) {
+      server.execute("INSERT INTO wallets.wallet VALUES (8, 1, 5), (9, 2, 6)");
+      long start = run.bank.newest("primary");
+      server.execute("ALTER TABLE wallets.wallet ALTER funds TYPE numeric USING funds + 10");
+
+      assertThat(run.changes(start))
+          .extracting(Change::key, Change::before, Change::after)
+          .containsExactlyInAnyOrder(tuple(1L, "5", "15"), tuple(2L, "6", "16"));
+    }
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -604,7 +635,11 @@ class UpkeepTest extends OnASharedServer {
     final Bank bank;
 
     Run(String schema) {
-      settings = server.settings(schema);
+      this(server.settings(schema));
+    }
+
+    Run(StoreSettings settings) {
+      this.settings = settings;
       name = SharedServer.runName(settings);
       bank = new Bank(ADAPTER.open(settings));
       ADAPTER.claim(settings, NEEDS);

@@ -30,6 +30,7 @@ import tools.jackson.databind.JsonNode;
 
 /** A server that the user runs loses the history that the audit was reading. */
 class PostgresGapIT {
+  private static final String PLAN = "postgresql-own-cluster.toml";
   private static final String PASSWORD = UUID.randomUUID().toString();
 
   /** One more than the sequence number of the last transfer in a slot. */
@@ -232,7 +233,7 @@ class PostgresGapIT {
         "--auth-local=trust",
         "--pwfile=password",
         "new");
-    try (Run run = run(1)) {
+    try (Run run = Run.openEnded(dir, PLAN, settings(1))) {
       run.awaitLoad();
       sql(0, "BEGIN; LOCK ledgerwatch.account;" + SHADOW + SWAP + "COMMIT");
       long swapped = Long.parseLong(sql(0, "SELECT pg_current_wal_lsn() - '0/0'"));
@@ -313,17 +314,20 @@ class PostgresGapIT {
   }
 
   private Run run(int servers) throws IOException {
-    return Run.light(
-        dir,
-        "postgresql-own-cluster.toml",
-        ports.stream()
-            .limit(servers)
-            .map(port -> "'127.0.0.1:" + port + "'")
-            .collect(Collectors.joining(",", "store.endpoints=[", "]")),
-        // So many slots that none is used twice, and the receipts list every transfer.
-        "load.workers=256",
-        "store.options.user_file=" + Files.writeString(dir.resolve("user"), "postgres"),
-        "store.options.password_file=" + Files.writeString(dir.resolve("password"), PASSWORD));
+    return Run.light(dir, PLAN, settings(servers));
+  }
+
+  private String[] settings(int servers) throws IOException {
+    return new String[] {
+      ports.stream()
+          .limit(servers)
+          .map(port -> "'127.0.0.1:" + port + "'")
+          .collect(Collectors.joining(",", "store.endpoints=[", "]")),
+      // So many slots that none is used twice, and the receipts list every transfer.
+      "load.workers=256",
+      "store.options.user_file=" + Files.writeString(dir.resolve("user"), "postgres"),
+      "store.options.password_file=" + Files.writeString(dir.resolve("password"), PASSWORD)
+    };
   }
 
   private void start(int server) throws Exception {

@@ -33,7 +33,10 @@ public record Publication(String name) {
 
   private static final String PUBLISHABLE =
       "SELECT count(*) = 3 AND has_database_privilege(current_database(), 'CREATE') FROM pg_class"
-          + " WHERE relreplident = 'f' AND relkind = 'r' AND relpersistence = 'p'"
+          + " WHERE relreplident = 'f' AND relkind IN ('r', 'p') AND relpersistence = 'p'"
+          + " AND NOT EXISTS (SELECT FROM pg_class leaf, pg_partition_ancestors(leaf.oid) above"
+          + " WHERE leaf.relispartition AND leaf.relkind NOT IN ('i', 'I', 'p') AND above = pg_class.oid"
+          + " AND (leaf.relreplident <> 'f' OR leaf.relpersistence <> 'p'))"
           + " AND pg_has_role(relowner, 'USAGE') AND";
 
   /** What a role lacks unless it {@link #canPublish}. */

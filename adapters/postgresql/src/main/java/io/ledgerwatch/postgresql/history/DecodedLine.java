@@ -1,5 +1,6 @@
 package io.ledgerwatch.postgresql.history;
 
+import io.ledgerwatch.sql.LedgerNames;
 import io.ledgerwatch.sql.SqlTable;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -19,7 +20,7 @@ record DecodedLine(@Nullable Row before, @Nullable Row after) {
   record Row(long key, byte[] value) {}
 
   /** {@code start} is where the line names its kind of change. */
-  static DecodedLine parse(SqlTable table, String line, int start) {
+  static DecodedLine parse(SqlTable table, LedgerNames names, String line, int start) {
     boolean old = line.startsWith("DELETE", start);
     Matcher word = WORD.matcher(line).region(line.indexOf(':', start) + 1, line.length());
     Row before = null;
@@ -34,14 +35,20 @@ record DecodedLine(@Nullable Row before, @Nullable Row after) {
         before = old ? row : before;
         after = old ? null : row;
         old = more && word.group(1).equals("old-key:");
-      } else if (word.group(2).equals("id")) {
+      } else if (name(word.group(2)).equals(names.id(table))) {
         id = text(word.group(3));
-      } else if (word.group(2).equals(table.column())
+      } else if (name(word.group(2)).equals(names.column(table))
           && !word.group(3).equals("unchanged-toast-datum")) {
         value = table.read(text(word.group(3)));
       }
     }
     return new DecodedLine(before, after);
+  }
+
+  private static String name(String printed) {
+    return printed.startsWith("\"")
+        ? printed.substring(1, printed.length() - 1).replace("\"\"", "\"")
+        : printed;
   }
 
   private static @Nullable String text(String literal) {

@@ -3,14 +3,16 @@ package io.ledgerwatch.postgresql.history;
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.postgresql.client.Lsn;
 import io.ledgerwatch.postgresql.client.PostgresServer;
+import io.ledgerwatch.sql.LedgerNames;
 import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlTable;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -45,18 +47,19 @@ final class RewriteScan {
   /** A commit by its last change, and the place after its own record. */
   private record Span(long lastChange, long end) {}
 
-  private final String schema;
+  /** A table or a partition, by the name that the plug-in prints. */
+  private record Followed(SqlTable kind, String name, RewrittenTable rows) {}
+
+  private final LedgerNames names;
+  private final List<Followed> tables;
   private final long[] inserts;
-  private final Map<SqlTable, RewrittenTable> tables = new EnumMap<>(SqlTable.class);
   private final Map<Span, Changes> found = new HashMap<>();
   private long lastChange;
 
-  private RewriteScan(String schema, long[] inserts) {
-    this.schema = schema;
+  private RewriteScan(LedgerNames names, List<Followed> tables, long[] inserts) {
+    this.names = names;
+    this.tables = tables;
     this.inserts = inserts;
-    for (SqlTable table : SqlTable.values()) {
-      tables.put(table, new RewrittenTable());
-    }
   }
 
   static Result of(PostgresServer server) {
@@ -78,7 +81,11 @@ final class RewriteScan {
     LongStream.Builder inserts = LongStream.builder();
     Sql.each(
         connection, row -> inserts.add(row.getLong(1)), INSERTS, copy, end, "0", "table " + schema);
-    RewriteScan scan = new RewriteScan(schema, inserts.build().sorted().toArray());
+    RewriteScan scan =
+        new RewriteScan(
+            server.layout().columns(),
+            tables(server, connection),
+            inserts.build().sorted().toArray());
     Sql.each(
         connection,
         row -> scan.take(row.getLong(1), row.getString(2)),
@@ -96,23 +103,34 @@ final class RewriteScan {
     return new Result(Lsn.parse(start), Lsn.parse(end) - 1, commits);
   }
 
+  private static List<Followed> tables(PostgresServer server, Connection connection)
+      throws SQLException {
+    List<Followed> tables = new ArrayList<>();
+    for (TableFile file : FileListing.now(connection, server.layout()).files) {
+      String name = Sql.text(connection, "SELECT ?::regclass::text", file.oid).orElseThrow();
+      tables.add(new Followed(file.kind, name, new RewrittenTable()));
+    }
+    return tables;
+  }
+
   private void take(long lsn, String line) {
     if (line.equals("COMMIT")) {
       Changes changes = new Changes(1);
-      tables.values().forEach(table -> table.commit(changes));
+      tables.forEach(table -> table.rows.commit(changes));
       if (changes.size() > 0) {
         found.put(new Span(lastChange, lsn), changes);
       }
       return;
     }
     lastChange = lsn;
-    tables.forEach((table, rows) -> take(lsn, line, table, rows));
+    tables.forEach(table -> take(lsn, line, table));
   }
 
-  private void take(long lsn, String line, SqlTable table, RewrittenTable rows) {
-    String head = "table " + schema + table.label() + ": ";
+  private void take(long lsn, String line, Followed table) {
+    RewrittenTable rows = table.rows;
+    String head = "table " + table.name + ": ";
     if (line.startsWith(head) && !line.startsWith("TRUNCATE", head.length())) {
-      DecodedLine change = DecodedLine.parse(table, line, head.length());
+      DecodedLine change = DecodedLine.parse(table.kind, names, line, head.length());
       if (change.after() != null
           && line.startsWith("INSERT", head.length())
           && Arrays.binarySearch(inserts, lsn) < 0) {
@@ -120,7 +138,7 @@ final class RewriteScan {
       } else {
         rows.write(change);
       }
-    } else if (line.contains(": TRUNCATE: ") && line.contains(" " + schema + table.label())) {
+    } else if (line.contains(": TRUNCATE: ") && line.contains(" " + table.name)) {
       rows.forget();
     }
   }

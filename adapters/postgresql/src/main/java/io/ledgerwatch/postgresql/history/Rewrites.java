@@ -44,7 +44,8 @@ final class Rewrites implements AutoCloseable {
           (now + ((a.xmax::text::bigint - now) << 32 >> 32))::text::xid8) <> 'aborted' END)
       FROM pg_class c JOIN pg_attribute a ON attrelid = c.oid,
         (SELECT pg_snapshot_xmax(pg_current_snapshot())::text::bigint) AS ids (now)
-      WHERE relnamespace = to_regnamespace(?) AND relname IN (?, 'receipt', 'marker')
+      WHERE relnamespace = to_regnamespace(?) AND relkind = 'r'
+        AND (relname IN (?, 'receipt', 'marker') OR relispartition)
         AND attname IN ('id', 'body', ?, ?)""";
 
   /**
