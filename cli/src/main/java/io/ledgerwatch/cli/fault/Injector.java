@@ -64,6 +64,9 @@ public final class Injector implements AutoCloseable {
   /** The indexes of the plan's faults that have begun at least once. */
   private final Set<Integer> begun = new HashSet<>();
 
+  /** By fault, the leader that the one before it found, and left standing. */
+  private final Map<Integer, String> handedOn = new HashMap<>();
+
   private String cuts = "";
   private long committedMillis;
 
@@ -101,7 +104,7 @@ public final class Injector implements AutoCloseable {
     this.supervisor = supervisor;
     folder = supervisor.folder();
     schedule = new Schedule(plan.seed(), plan.faults(), topology);
-    leaders = new Leaders(store, listener.led());
+    leaders = new Leaders(store, runsCommands ? listener.led() : (node, at) -> {});
     probation = new Probation(store);
     this.book = book;
     this.listener = listener;
@@ -426,11 +429,20 @@ public final class Injector implements AutoCloseable {
           default -> episode.nodes();
         };
     holds.strikes(episode, leader);
+    // Once its standbys are held back, a leader is slow to find, or has stepped down.
+    if (fault.target().equals(Plan.Fault.STORE_STANDBY)
+        || (fault.followsStoreLeader() && episode.action() == Action.SLOW)) {
+      handedOn.put(episode.index() + 1, leader);
+    }
     begin(episode.at(commands.nowMillis(), nodes));
     return true;
   }
 
   private String storeLeaderFor(Episode episode) {
+    String known = handedOn.get(episode.index());
+    if (known != null && episode.fault().after() == Plan.After.PREVIOUS) {
+      return known;
+    }
     // The answers about the leader come in any order, so an earlier failover may not have begun.
     if (!operations.failingOver().isEmpty()
         || waiting.stream()

@@ -238,6 +238,17 @@ class WaitingFaultsTest {
   }
 
   @Test
+  void aLeaderWhoseStandbysAreHeldBackIsStruckThoughItNoLongerSaysThatItLeads() throws IOException {
+    start(
+        "", "at='0s', action='kill', target='store-standby'", "after='previous', at='1s', " + HOLD);
+    until(() -> !applied.isEmpty());
+    leader = "member-2";
+    now += 1000;
+    step(2);
+    assertThat(injector.down()).contains("member-1");
+  }
+
+  @Test
   void aMemberThatThePlanKeepsDownIsNotWaitedFor() throws IOException {
     start(
         "ready = 'false'",
