@@ -81,6 +81,15 @@ class LapseRuleTest {
   }
 
   @Test
+  void aLaterTransferShowsThatItWentOnToo() {
+    Transfer later = new Transfer(2, 0, 7, 8, 5, Outcome.COMMITTED, 120, false);
+    Finding.Lost lost = new Finding.Lost(30, 150, true);
+    Exhibit lapse = new Exhibit.Lapse("c", 90, FIRST, 51, true, KEPT, 50, later, false, lost, true);
+
+    assertThat(findings(lapse).get(0).summary()).contains("checked through version 90, went back");
+  }
+
+  @Test
   void whatNoMemberKeepsIsNotItsLossAlone() {
     assertThat(findings(lapse(51, 60, Map.of("a", 0L, "b", 0L, "c", 0L), true))).isEmpty();
   }

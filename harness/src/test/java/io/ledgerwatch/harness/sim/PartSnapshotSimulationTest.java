@@ -85,6 +85,9 @@ class PartSnapshotSimulationTest {
           && report.ending().reasons().stream()
               .anyMatch(one -> one.code() == ReasonCode.UNEXPLAINED)) {
         world.mark("barred");
+      } else if (!world.markers().containsKey("wrong row served")) {
+        // The replica may be gone before it has answered.
+        requirePass(report);
       } else {
         super.judge(report);
       }
