@@ -28,11 +28,12 @@ Doing that at once would have renamed every skipped commit on etcd, which the wi
 - A member had to have shown a lost *transfer*. One that was restored before the audit had read any had shown only heartbeats. It then acknowledged a marker, and all copies were blamed for lacking that.
   To lose a heartbeat that it had shown is also more than to be deposed, so it now counts, unless the whole store has gone back.
 - Only the leader's memory of the heartbeats said which transfer came later, and a new leader has none. It then blamed the others too. Versions in replies now count, for transfers that most members hold.
+- Its window ends where the others have a heartbeat, so it can hold their later markers, which they then seemed to have skipped. Only a copy that shows the window's last heartbeat is now a witness of markers and fences.
 - The balances were read again at every look. Each reading counted as headway, so the close never ended. They are read twice at most.
 - The close waited 60 s for the count of the whole store, which a member on a heartbeat of its own keeps open. It ends once a minority's loss is counted.
 
 **Not covered.** A member that goes back and then takes no write cannot be told from one that is about to catch up. The run waits for it, and is inconclusive.
-One of 100 fresh simulated seeds is still inconclusive: it has positions of its own, no row history and a new leader (`-Dsim.first=1005 -Dsim.count=1`).
+Two of 180 fresh simulated seeds are still inconclusive: both have positions of their own and a new leader (`-Dsim.first=1005 -Dsim.count=1`).
 
 **Cost.** One read of a row on each member every 0.7 s while some copy's history stands still. Slots are read only if a heartbeat has gone back.
 

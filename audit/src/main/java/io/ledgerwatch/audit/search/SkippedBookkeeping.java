@@ -20,16 +20,24 @@ final class SkippedBookkeeping {
     sides.stream()
         .filter(side -> side.numbered() && side.only().isEmpty())
         .forEach(side -> byCopy.put(side.copy(), side.history().bookkeeping()));
+    // A copy that went on without the last heartbeat may have the others' later writes before it.
+    List<String> witnesses =
+        sides.stream().filter(SkippedBookkeeping::showsTheEnd).map(Side::copy).toList();
     List<Exhibit.Step> steps = new ArrayList<>();
     byCopy.forEach(
         (copy, own) ->
-            byCopy.values().stream()
-                .flatMap(others -> others.keySet().stream())
+            byCopy.entrySet().stream()
+                .filter(other -> witnesses.isEmpty() || witnesses.contains(other.getKey()))
+                .flatMap(other -> other.getValue().keySet().stream())
                 .filter(write -> !own.containsKey(write))
                 .distinct()
                 .limit(most)
                 .forEach(write -> steps.add(step(copy, write, byCopy))));
     return steps;
+  }
+
+  private static boolean showsTheEnd(Side side) {
+    return WindowSearch.isHeartbeat(side, side.heartbeatAt());
   }
 
   private static Exhibit.Step step(

@@ -383,7 +383,7 @@ public final class WindowSearch {
         .collect(Collectors.toSet());
   }
 
-  private static boolean isHeartbeat(Side side, long own) {
+  static boolean isHeartbeat(Side side, long own) {
     return !rows(side, own, List.of(Heartbeat.KEY)).isEmpty();
   }
 

@@ -36,6 +36,11 @@ class SoundCopiesSimulationTest {
   }
 
   @Test
+  void norForALaterMarkerThatItHasAtAVersionUsedAgain() {
+    Schedules.requireStillHold(seed -> new LapseSchedule(seed, Sequel.DIVERGES), 52075);
+  }
+
+  @Test
   void aMemberThatGoesBackAndCatchesUpIsSound() {
     Schedules.requireAllHold(8, seed -> new LapseSchedule(seed, Sequel.CATCHES_UP));
     Schedules.requireStillHold(seed -> new LapseSchedule(seed, Sequel.CATCHES_UP), 20);
