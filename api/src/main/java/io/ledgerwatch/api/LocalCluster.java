@@ -47,6 +47,11 @@ public interface LocalCluster {
     return Optional.empty();
   }
 
+  /** Where the harness reaches a member with no relay between, if no fault has to cut that way. */
+  default String directEndpoint(Member member) {
+    return member.endpoint();
+  }
+
   /** Why the members as laid out cannot be given a fault, by the name of its action. */
   default Optional<String> refusal(String action) {
     return Optional.empty();

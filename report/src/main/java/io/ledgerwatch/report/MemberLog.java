@@ -29,9 +29,10 @@ final class MemberLog {
       Stream.of(
               "panic|corrupt|detected unclean|not properly shut|redo done|starting rollback\\b|common point"
                   + "|truncating|diverged|became leader|election (won|succ)|stepping down"
-                  + "|promote request|new timeline|recovered position|state transfer required",
+                  + "|promote request|new timeline|recovered position|state transfer required"
++ "|promoted self|demoted self|running pg_rewind",
               "\\b(fatal|roll ?back\\b|elected|became follower|transition|step.?down|promot|recover|redo|timeline"
-                  + "|shifting|restarting)",
+                  + "|shifting|restarting|demot|synchronous standby)",
               "")
           .map(words -> Pattern.compile(words, Pattern.CASE_INSENSITIVE))
           .toList();

@@ -9,7 +9,9 @@ import io.ledgerwatch.api.kit.KnownSecrets;
 import io.ledgerwatch.api.kit.Ports;
 import io.ledgerwatch.cli.fault.Equipment;
 import io.ledgerwatch.cli.fault.Relays;
+import io.ledgerwatch.cli.node.NetworkFault;
 import io.ledgerwatch.cli.node.RunFolder;
+import io.ledgerwatch.cli.plan.Action;
 import io.ledgerwatch.cli.plan.Node;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.Topology;
@@ -42,7 +44,7 @@ final class ThrowawayCluster implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ThrowawayCluster.class);
   private static final long TEND_MILLIS = 500;
   private static final Node POOLER = new Node("pooler", Node.Role.MEMBER, "pooler", "pooler");
-  private static final Node MANAGER = new Node("manager", Node.Role.MEMBER, "manager", "manager");
+  private static final Node MANAGER = new Node(NetworkFault.MANAGER, Node.Role.MEMBER, NetworkFault.MANAGER, NetworkFault.MANAGER);
 
   private final Plan plan;
   private final RunFolder folder;
@@ -67,15 +69,18 @@ final class ThrowawayCluster implements AutoCloseable {
     relays = needsRelays(plan) ? new Relays(folder, ports) : null;
     IntUnaryOperator front = relays == null ? port -> port : relays::front;
     List<String> endpoints = new ArrayList<>();
-    for (Member member :
+    for (Member laid :
         Adapters.asking(
             "store", () -> cluster.members(folder.data(), ports, front, plan.store().settings()))) {
+      String endpoint = sparesClients(plan) ? cluster.directEndpoint(laid) : laid.endpoint();
+      Member member = new Member(endpoint, laid.dataDir(), laid.command(), laid.follower());
       byNode.put(member.follower() ? Topology.FOLLOWER : Node.memberName(endpoints.size()), member);
       if (!member.follower()) {
         endpoints.add(member.endpoint());
       }
     }
     settings = plan.store().settingsAt(List.copyOf(endpoints)).withOptions(cluster.loginOptions());
+    requirePossibleFaults();
   }
 
   StoreSettings settings() {
@@ -187,14 +192,30 @@ final class ThrowawayCluster implements AutoCloseable {
     }
   }
 
-  /** The members are not known yet, so this goes by the names of targets. */
+  private void requirePossibleFaults() {
+    for (int i = 0; i < plan.faults().size(); i++) {
+      Plan.Fault fault = plan.faults().get(i);
+      Optional<String> why = cluster.refusal(fault.effect().verb());
+      if (why.isPresent() && mayStrikeMember(fault)) {
+        throw new UsageException(
+            "faults[%d].action: \"%s\" cannot strike this cluster: %s"
+                .formatted(i, fault.effect().verb(), why.get()));
+      }
+    }
+  }
+
   private static boolean needsRelays(Plan plan) {
+    return plan.faults().stream().anyMatch(each -> each.effect().onNetwork() && mayStrikeMember(each));
+  }
+
+  private static boolean sparesClients(Plan plan) {
     return plan.faults().stream()
-        .anyMatch(
-            fault ->
-                fault.effect().onNetwork()
-                    && fault
-                        .target()
-                        .matches("store(-leader|-standby)?|(member|follower)(-\\d+)?"));
+        .map(Plan.Fault::effect)
+        .allMatch(effect -> !effect.onNetwork() || effect.action() == Action.ISOLATE);
+  }
+
+  /** The members are not known yet, so this goes by the names of targets. */
+  private static boolean mayStrikeMember(Plan.Fault fault) {
+    return fault.target().matches("store(-leader|-standby)?|(member|follower)(-\\d+)?");
   }
 }

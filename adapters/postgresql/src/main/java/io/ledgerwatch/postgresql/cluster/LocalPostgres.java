@@ -23,6 +23,7 @@ import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Three members and a subscriber on loopback. The first member is the first primary. */
@@ -113,6 +114,15 @@ public final class LocalPostgres implements LocalCluster {
     return Optional.ofNullable(patroni).map(each -> each.etcd().process());
   }
 
+  @Override
+  public String directEndpoint(Member member) {
+    return places.stream()
+        .filter(place -> place.home().equals(member.dataDir()))
+        .map(place -> "127.0.0.1:" + place.port())
+        .findFirst()
+        .orElseThrow();
+  }
+
   /** Patroni takes a server for a stranger if its start time is not the kernel's. */
   @Override
   public Optional<String> refusal(String action) {
@@ -137,7 +147,9 @@ public final class LocalPostgres implements LocalCluster {
     String password = Objects.requireNonNull(keys).makeLogin(PostgresServer.DEFAULT_USER);
     String lines =
         places.stream()
-            .map(place -> "127.0.0.1:" + place.front() + ":*:*:" + password)
+            .flatMap(place -> Stream.of(place.port(), place.front()))
+.distinct()
+.map(port -> "127.0.0.1:" + port + ":*:*:" + password)
             .collect(Collectors.joining("\n"));
     Map<String, String> variables =
         new HashMap<>(patroni == null ? Map.of() : patroni.makeKeys(password));

@@ -26,9 +26,13 @@ import java.sql.SQLException;
 public final class SubscriberRelay {
   private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
   private static final int POLL_MILLIS = 10;
+
+  /** Patroni promotes the one synchronous standby, though the other may have more. */
   private static final String FLUSHED =
       "SELECT coalesce(max(flush_lsn), '0/0')::text FROM pg_stat_replication"
-          + " WHERE application_name LIKE 'member-_'";
+          + " WHERE (sync_state IN ('sync', 'quorum')"
+          + " OR current_setting('synchronous_standby_names') = '')"
+          + " AND application_name LIKE 'member-_'";
 
   private final Control control;
   private final boolean holds;
