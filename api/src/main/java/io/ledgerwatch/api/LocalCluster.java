@@ -91,6 +91,11 @@ public interface LocalCluster {
    */
   default void tend(StoreSettings settings) {}
 
+  /** As {@link StoreAdapter#ailment}, for what only the cluster's operator or manager knows. */
+  default Optional<String> ailment() {
+    return Optional.empty();
+  }
+
   /**
    * Called before a member is started again, for what an operator would do if its folder is now
    * empty. It may wait up to a minute for the other members.

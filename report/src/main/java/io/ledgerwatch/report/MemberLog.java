@@ -30,7 +30,7 @@ final class MemberLog {
               "panic|corrupt|detected unclean|not properly shut|redo done|starting rollback\\b|common point"
                   + "|truncating|diverged|became leader|election (won|succ)|stepping down"
                   + "|promote request|new timeline|recovered position|state transfer required"
-+ "|promoted self|demoted self|running pg_rewind",
+                  + "|promoted self|demoted self|running pg_rewind",
               "\\b(fatal|roll ?back\\b|elected|became follower|transition|step.?down|promot|recover|redo|timeline"
                   + "|shifting|restarting|demot|synchronous standby)",
               "")

@@ -203,7 +203,9 @@ public final class ExternalStore implements RunStore, MemberProbe {
 
   @Override
   public Optional<String> ailment() {
-    return adapter.ailment(settings);
+    return adapter
+        .ailment(settings)
+        .or(() -> Optional.ofNullable(throwaway).flatMap(ThrowawayCluster::ailment));
   }
 
   @Override

@@ -44,7 +44,8 @@ final class ThrowawayCluster implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ThrowawayCluster.class);
   private static final long TEND_MILLIS = 500;
   private static final Node POOLER = new Node("pooler", Node.Role.MEMBER, "pooler", "pooler");
-  private static final Node MANAGER = new Node(NetworkFault.MANAGER, Node.Role.MEMBER, NetworkFault.MANAGER, NetworkFault.MANAGER);
+  private static final Node MANAGER =
+      new Node(NetworkFault.MANAGER, Node.Role.MEMBER, NetworkFault.MANAGER, NetworkFault.MANAGER);
 
   private final Plan plan;
   private final RunFolder folder;
@@ -154,6 +155,10 @@ final class ThrowawayCluster implements AutoCloseable {
     return new NodeProcess(folder, node, server.endpoint(), server.dataDir(), program);
   }
 
+  Optional<String> ailment() {
+    return cluster.ailment();
+  }
+
   void failover() {
     cluster.failover(settings);
   }
@@ -205,7 +210,8 @@ final class ThrowawayCluster implements AutoCloseable {
   }
 
   private static boolean needsRelays(Plan plan) {
-    return plan.faults().stream().anyMatch(each -> each.effect().onNetwork() && mayStrikeMember(each));
+    return plan.faults().stream()
+        .anyMatch(each -> each.effect().onNetwork() && mayStrikeMember(each));
   }
 
   private static boolean sparesClients(Plan plan) {

@@ -56,6 +56,7 @@ public record PostgresOptions(
             "manager",
             "synchronous_mode",
             "ttl",
+            "etcd_api",
             "downstream",
             "history",
             "atomic");

@@ -148,8 +148,8 @@ public final class LocalPostgres implements LocalCluster {
     String lines =
         places.stream()
             .flatMap(place -> Stream.of(place.port(), place.front()))
-.distinct()
-.map(port -> "127.0.0.1:" + port + ":*:*:" + password)
+            .distinct()
+            .map(port -> "127.0.0.1:" + port + ":*:*:" + password)
             .collect(Collectors.joining("\n"));
     Map<String, String> variables =
         new HashMap<>(patroni == null ? Map.of() : patroni.makeKeys(password));
@@ -204,6 +204,11 @@ public final class LocalPostgres implements LocalCluster {
   @Override
   public void tend(StoreSettings settings) {
     Objects.requireNonNull(cluster).tend();
+  }
+
+  @Override
+  public Optional<String> ailment() {
+    return Objects.requireNonNull(cluster).operator().ailment();
   }
 
   @Override

@@ -10,6 +10,11 @@ interface Operator {
   /** Empty until it has been given what a new primary needs. */
   Optional<ManagedServer> primary();
 
+  /** Why it could not replace the primary now, if it could not. */
+  default Optional<String> ailment() {
+    return primary().isPresent() ? Optional.empty() : Optional.of("an election is under way");
+  }
+
   /** The slower upkeep of one standby. It is called every few seconds, beside {@link #tend}. */
   void keepUp(ManagedServer standby, ManagedServer primary);
 

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntSupplier;
 import java.util.function.IntUnaryOperator;
 
@@ -29,6 +30,16 @@ final class Patroni {
   private static final Release HAS_SHORTEST_TTL = new Release(3, 2, 0);
 
   private static final Duration SHORTEST_TTL = Duration.ofSeconds(20);
+
+  /**
+   * Before this release, a leader that wakes from a pause can overwrite its successor's lock in
+   * etcd's v3 API, which undoes the successor's commits. In the v2 API it cannot.
+   */
+  private static final Release SAFE_ON_V3 = new Release(3, 0, 3);
+
+  /** By program. Asking takes a third of a second, and a campaign reads its plan many times. */
+  private static final Map<Path, Release> RELEASES = new ConcurrentHashMap<>();
+
   private static final String LOOPBACK = "127.0.0.1:";
 
   private final Manager options;
@@ -47,7 +58,7 @@ final class Patroni {
       IntUnaryOperator front) {
     this.options = options;
     keys = ClusterKeys.under(dir);
-    etcd = new PatroniEtcd(dir, freePorts, front);
+    etcd = new PatroniEtcd(dir, usesV2(options), freePorts, front);
     for (ManagedServer.Place member : members) {
       int port = freePorts.getAsInt();
       rests.put(member.name(), new Rest(port, front.applyAsInt(port)));
@@ -56,15 +67,25 @@ final class Patroni {
 
   /** Refuses a plan whose Patroni could not start. */
   static void validate(Manager options) {
-    PatroniEtcd.program();
     Installation.releaseOf("python3").require(LOWEST_PYTHON, "python3");
-    Release release = Installation.releaseOf(program().toString());
+    Release release = release();
     release.require(LOWEST, program().toString());
     if (!release.isBelow(HAS_SHORTEST_TTL) && options.ttl().compareTo(SHORTEST_TTL) < 0) {
       throw new IllegalArgumentException(
           "store.options.ttl: Patroni %s takes none below \"%ds\""
               .formatted(release, SHORTEST_TTL.toSeconds()));
     }
+    PatroniEtcd.validate(usesV2(options));
+  }
+
+  private static Release release() {
+    return RELEASES.computeIfAbsent(program(), path -> Installation.releaseOf(path.toString()));
+  }
+
+  private static boolean usesV2(Manager options) {
+    return options.etcdApi().equals("auto")
+        ? release().isBelow(SAFE_ON_V3)
+        : options.etcdApi().equals("v2");
   }
 
   static Path program() {
@@ -86,7 +107,12 @@ final class Patroni {
     Map<String, ?> login = Map.of("username", Configuration.SUPERUSER, "password", password);
     Map<String, ?> ctl =
         Map.of(
-            "scope", SCOPE, "etcd3", etcd.forTools(), "restapi", Map.of("authentication", login));
+            "scope",
+            SCOPE,
+            etcd.section(),
+            etcd.forTools(),
+            "restapi",
+            Map.of("authentication", login));
     return Map.of(
         "PATRONICTL_CONFIG_FILE", keys.write("patronictl.yml", PatroniJson.of(ctl)).toString());
   }
@@ -106,28 +132,32 @@ final class Patroni {
     Map<String, String> role = Map.of("username", Configuration.SUPERUSER, "sslmode", "disable");
     return PatroniJson.of(
         Map.of(
-            "scope", SCOPE,
-            "name", member.name(),
+            "scope",
+            SCOPE,
+            "name",
+            member.name(),
             "log",
-                Map.of(
-                    "format",
-                    "%(asctime)s.%(msecs)03d UTC [patroni] %(levelname)s: %(message)s",
-                    "dateformat",
-                    "%Y-%m-%d %H:%M:%S",
-                    "traceback_level",
-                    "DEBUG"),
-            "etcd3", etcd.forMembers(),
-            "watchdog", Map.of("mode", "off"),
+            Map.of(
+                "format",
+                "%(asctime)s.%(msecs)03d UTC [patroni] %(levelname)s: %(message)s",
+                "dateformat",
+                "%Y-%m-%d %H:%M:%S",
+                "traceback_level",
+                "DEBUG"),
+            etcd.section(),
+            etcd.forMembers(),
+            "watchdog",
+            Map.of("mode", "off"),
             "restapi",
-                Map.of("listen", LOOPBACK + rest.port, "connect_address", LOOPBACK + rest.front),
+            Map.of("listen", LOOPBACK + rest.port, "connect_address", LOOPBACK + rest.front),
             "postgresql",
-                Map.of(
-                    "listen", LOOPBACK + member.port(),
-                    "connect_address", LOOPBACK + member.front(),
-                    "bin_dir", bin.toString(),
-                    "authentication", Map.of("superuser", role, "replication", role),
-                    "pg_hba", Configuration.LOGINS.lines().toList(),
-                    "basebackup", Map.of("checkpoint", "fast"))));
+            Map.of(
+                "listen", LOOPBACK + member.port(),
+                "connect_address", LOOPBACK + member.front(),
+                "bin_dir", bin.toString(),
+                "authentication", Map.of("superuser", role, "replication", role),
+                "pg_hba", Configuration.LOGINS.lines().toList(),
+                "basebackup", Map.of("checkpoint", "fast"))));
   }
 
   /** What the members share through etcd. All that is not named keeps Patroni's default. */

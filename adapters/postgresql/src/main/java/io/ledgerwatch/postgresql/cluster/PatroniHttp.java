@@ -21,27 +21,36 @@ import org.jspecify.annotations.Nullable;
 record PatroniHttp(String origin, Consumer<HttpURLConnection> login) {
   record Answer(int status, String text) {
     boolean ok() {
-      return status == HttpURLConnection.HTTP_OK;
+      return status / 100 == 2;
+    }
+
+    private void requireOk() {
+      if (!ok()) {
+        throw new StoreException(StoreException.Kind.UNAVAILABLE, text.strip());
+      }
     }
   }
 
   Answer get(String path, Duration silence) {
-    return call(path, null, silence);
+    return call("GET", path, null, silence);
   }
 
   /** Fails as "unavailable" unless it is done. */
   void post(String path, Map<String, ?> body, Duration silence) {
-    Answer answer = call(path, PatroniJson.of(body), silence);
-    if (!answer.ok()) {
-      throw new StoreException(StoreException.Kind.UNAVAILABLE, path + ": " + answer.text.strip());
-    }
+    call("POST", path, PatroniJson.of(body), silence).requireOk();
   }
 
-  private Answer call(String path, @Nullable String body, Duration silence) {
+  /** The same, for an order with no body. */
+  void send(String method, String path, Duration silence) {
+    call(method, path, null, silence).requireOk();
+  }
+
+  private Answer call(String method, String path, @Nullable String body, Duration silence) {
     try {
       var call =
           (HttpURLConnection) URI.create(origin + path).toURL().openConnection(Proxy.NO_PROXY);
       login.accept(call);
+      call.setRequestMethod(method);
       call.setConnectTimeout((int) silence.toMillis());
       call.setReadTimeout((int) silence.toMillis());
       if (body != null) {

@@ -58,8 +58,6 @@ final class PatroniOperator implements Operator {
     if (!founding && members.stream().noneMatch(ManagedServer::hasFiles)) {
       patroni.etcd().begin(configuration);
       members.get(0).order("create");
-      // A Patroni that finds no etcd tries again only after five seconds.
-      control.write("etcd-is-up", "");
       founding = true;
     }
     ManagedServer leader = leader().orElse(null);
@@ -81,6 +79,14 @@ final class PatroniOperator implements Operator {
   @Override
   public Optional<ManagedServer> primary() {
     return Optional.ofNullable(primary);
+  }
+
+  /** Patroni names its synchronous standby in etcd only seconds after the server has it. */
+  @Override
+  public Optional<String> ailment() {
+    return patroni.options().synchronous() && answering("/synchronous").isEmpty()
+        ? Optional.of("Patroni has no standby that it may promote")
+        : Operator.super.ailment();
   }
 
   /** Patroni refuses the order while it rewinds, recovers or clones that member. */
@@ -125,7 +131,11 @@ final class PatroniOperator implements Operator {
 
   /** The member that runs as the primary, and whose Patroni holds the lease. */
   private Optional<ManagedServer> leader() {
-    return Pool.askEach(members, member -> rest(member).get("/primary", PostgresServer.QUICK).ok())
+    return answering("/primary");
+  }
+
+  private Optional<ManagedServer> answering(String healthCheck) {
+    return Pool.askEach(members, member -> rest(member).get(healthCheck, PostgresServer.QUICK).ok())
         .entrySet()
         .stream()
         .filter(Map.Entry::getValue)

@@ -8,6 +8,7 @@ Arguments: the script's process id, Patroni, its configuration, and the member's
 
 import contextlib
 import ctypes
+import json
 import os
 import signal
 import subprocess
@@ -62,8 +63,10 @@ def main(script, program, configuration, home):
     # The key for etcd stays off the disk.
     pem = os.memfd_create("pem")
     os.write(pem, os.environ.pop("LEDGERWATCH_PEM").encode())
+    with open(configuration, encoding="utf-8") as text:
+        etcd = "ETCD3" if "etcd3" in json.load(text) else "ETCD"
     for name in ("CACERT", "CERT", "KEY"):
-        os.environ[f"PATRONI_ETCD3_{name}"] = shared(f"/proc/self/fd/{pem}")
+        os.environ[f"PATRONI_{etcd}_{name}"] = shared(f"/proc/self/fd/{pem}")
     patroni = subprocess.Popen([program, shared(configuration)], preexec_fn=unblock)
     try:
         while os.getppid() == int(script) and patroni.pid in children():

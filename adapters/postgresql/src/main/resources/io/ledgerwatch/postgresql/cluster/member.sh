@@ -110,7 +110,8 @@ serve() {
 
 # Under Patroni the only order is to create the first database. The rest is Patroni's business.
 manage() {
-  until [ -e "$control/etcd-is-up" ]; do sleep 0.05; done
+  # Patroni rests five seconds if etcd is not up yet, or if its source is promoted during a clone.
+  until [ -e "$control/primary" ] || { read_orders && [ "$action" = create ]; }; do sleep 0.05; done
   rm -f "$data/postmaster.pid"
   login=$(dirname "$(readlink "$control/password")")
   LEDGERWATCH_PEM=$(cat "$login/cert.pem" "$login/key.pem")
