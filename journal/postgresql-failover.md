@@ -1,6 +1,6 @@
 # A throwaway PostgreSQL cluster that survives faults
 
-With safe settings a run must pass whatever is killed, so any loss has to be PostgreSQL's and not its operator's. Patroni would need Python and an etcd of its own.
+With safe settings a run must pass whatever is killed, so any loss has to be PostgreSQL's and not its operator's. Patroni needs Python and an etcd of its own, so it is [an option](patroni.md).
 
 **Every member starts as a standby.** The obvious design lets a primary that restarts carry on. But one that comes back on an old or empty disk would then
 take writes on top of a loss. With an election after every restart there is one rule for kill, wipe, restore and partition: cut two members off from the old
