@@ -96,7 +96,9 @@ class RawWalTest {
   private static final String LEDGER =
       """
       DROP TABLE account; %s; ALTER TABLE account REPLICA IDENTITY FULL, DROP gone;
-      ALTER TABLE receipt ADD seen timestamptz, ALTER body SET COMPRESSION lz4;
+      ALTER TABLE receipt ADD seen timestamptz;
+      DO 'BEGIN ALTER TABLE receipt ALTER body SET COMPRESSION lz4;
+        EXCEPTION WHEN feature_not_supported THEN NULL; END'; -- Some builds lack it.
       CREATE FUNCTION drawn(bigint) RETURNS int IMMUTABLE LANGUAGE plpgsql
         AS 'BEGIN RETURN random() * 20; END';
       CREATE UNIQUE INDEX ON marker (drawn(id))""";

@@ -25,7 +25,11 @@ public record Publication(String name) {
       "(SELECT ' @' || max(srsublsn) FROM pg_publication_rel"
           + " JOIN pg_subscription_rel ON srrelid = prrelid WHERE prpubid = p.oid)";
 
-  private static final String COMMENT = "coalesce(obj_description(p.oid, 'pg_publication'), '')";
+  /** Each read of the history asks for it, and {@code obj_description} is planned at every call. */
+  private static final String COMMENT =
+      "coalesce((SELECT description FROM pg_description"
+          + " WHERE objoid = p.oid AND classoid = 'pg_publication'::regclass), '')";
+
   private static final String ITSELF = " FROM pg_publication p WHERE pubname = ?";
 
   private static final String CLUSTER = "(pg_control_system()).system_identifier::text";
