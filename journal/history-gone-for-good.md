@@ -1,5 +1,7 @@
 # A history that is gone for good
 
+**Since replaced in part:** [the raw reader now reads across rewrites, swaps and dropped slots](postgresql-history-is-the-wal.md), and a move to another cluster can pass.
+
 ## The problem
 
 On PostgreSQL a table swap that set about 335 balances back ended inconclusive, with no finding, and blamed a dropped publication. A cut-over to a

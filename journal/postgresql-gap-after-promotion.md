@@ -1,5 +1,7 @@
 # The commits around a promotion got only a snapshot
 
+**Since replaced in part:** [the raw reader now reads across rewrites, swaps and dropped slots](postgresql-history-is-the-wal.md), and a move to another cluster can pass.
+
 Recorded in the project's own manual. A standby that has no copy of the run's slot gets one after its promotion, and the server decodes nothing
 from before that. Money that was made and taken back in that stretch passed.
 

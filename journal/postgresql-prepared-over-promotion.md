@@ -7,4 +7,4 @@ PostgreSQL finds a slot's starting point only once every transaction that was op
 the first fix only named the transaction. The [raw reader](postgresql-gap-after-promotion.md) needs no slot. It now follows prepared transactions, and reads on until
 there is one. The slot that is being made holds the WAL meanwhile, and counts against the budget.
 
-Tests: `PromotionTest`; and, for a slot that is lost with no promotion, `UpkeepTest.aPreparedTransactionThatKeepsASlotFromBeingMadeIsNamed`.
+Tests: `PromotionTest`; and, for a slot that is lost with no promotion, `UpkeepTest.aPreparedTransactionThatKeepsANeededSlotFromBeingMadeIsNamed`.
