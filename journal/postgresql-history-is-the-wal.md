@@ -16,6 +16,7 @@ One rule: commits that the slot or the publication lacks are read from the raw W
 - **The tables' files are on record**, in the publication's comment. A new file takes over at the commit that rewrote the table into it, or gave it the table's name. That commit must also have
   removed or locked the old one, or a file may have come between. The stretch is read twice, and nothing is given until the first reading has shown that.
 - **A takeover lists the rows that differ**, among those that the reading saw written to both files. So a swap that loses writes is itself the first bad commit.
+- **A table made with `LIKE` has no replica identity**, so its first updates log no old rows. The run sets the identity at its next look, and takes each old value from the last write to that row, back to the copying.
 - **Another cluster replaces the history.** `pg_upgrade` starts both clusters where no client sees them, and resets the WAL, so nobody could read that stretch. It is checked by snapshot, and the report names it.
 
 | option | why not |
@@ -46,6 +47,6 @@ One run each, at 200 transfers a second, with three members.
 - The flag of a page that follows a record cut short by a crash is 8 through release 18, and 4 in release 19.
 - The listing of files, asked for at each read, seemed the costly part. It takes 0.26 ms. Reading the comment through `obj_description` took more: the publication's state fell from 0.75 ms to 0.11 ms without it.
 
-**Open.** `pg_upgrade` from release 17 or later refuses to start while the run's slot has unread changes. A swapped-in table without `REPLICA IDENTITY FULL` logs no old rows, so that run cannot pass.
+**Open.** `pg_upgrade` from release 17 or later refuses to start while the run's slot has unread changes. A run cannot pass a swap for a table without `REPLICA IDENTITY FULL` that it may not alter, or that has over 200,000 rows.
 
 Tests: `RawWalTest`, `PromotedHistoryTest`, `PromotionTest`, `UpkeepTest`, `PostgresGapIT`.

@@ -119,8 +119,8 @@ class UpkeepTest extends OnASharedServer {
   }
 
   @ParameterizedTest
-  @CsvSource({"swapped, postgres", "swapped_by_another, admin"})
-  void aSwapIsReadAcrossAndListsTheRowsThatItSetsBack(String schema, String owner)
+  @CsvSource({"swapped, postgres, FULL", "by_another, admin, FULL", "keys_only, postgres, DEFAULT"})
+  void aSwapIsReadAcrossAndListsTheRowsThatItSetsBack(String schema, String owner, String identity)
       throws SQLException {
     try (Run run = new Run(schema)) {
       long start = run.bank.newest("primary");
@@ -128,8 +128,11 @@ class UpkeepTest extends OnASharedServer {
       run.bank.insist(2, "5");
       server.execute("SET search_path = " + schema + ";" + SharedServer.SHADOW);
       server.execute("ALTER TABLE shadow OWNER TO " + owner + "; GRANT ALL ON shadow TO postgres");
+      server.execute("ALTER TABLE shadow REPLICA IDENTITY " + identity);
+      server.execute("SELECT pg_switch_wal(); CHECKPOINT");
       run.bank.insist(2, "6");
       assertThat(run.changes(start)).hasSize(3);
+      long late = run.bank.newest("primary");
       server.execute(SharedServer.RENAME + "UPDATE old SET balance = 0; RESET search_path");
       run.bank.insist(1, "7");
 
@@ -141,6 +144,11 @@ class UpkeepTest extends OnASharedServer {
               tuple(2L, "5", "6"),
               tuple(2L, "6", "5"),
               tuple(1L, "5", "7"));
+      try (Bank other = new Bank(ADAPTER.open(run.settings))) {
+        assertThat(soon().until(() -> other.changes("primary", late), Objects::nonNull))
+            .last()
+            .returns("5", Change::before);
+      }
     }
   }
 

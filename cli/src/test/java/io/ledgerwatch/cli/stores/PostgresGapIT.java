@@ -42,7 +42,6 @@ class PostgresGapIT {
 
   private static final String SHADOW =
       "CREATE TABLE ledgerwatch.shadow (LIKE ledgerwatch.account INCLUDING ALL);"
-          + " ALTER TABLE ledgerwatch.shadow REPLICA IDENTITY FULL;"
           + " INSERT INTO ledgerwatch.shadow TABLE ledgerwatch.account;";
 
   private static final String SWAP =

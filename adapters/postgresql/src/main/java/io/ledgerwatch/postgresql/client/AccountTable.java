@@ -67,9 +67,16 @@ record AccountTable(SchemaNames layout, Script script) {
     if (unfit.isPresent()) {
       throw script.refusal(unfit.get());
     }
-    for (String table :
-        Sql.list(
-            connection, row -> row.getString(1), "SELECT c.oid::regclass::text" + TREE, name)) {
+    logOldRows(connection, name);
+  }
+
+  /** Alters those of a table and its partitions that the role owns. */
+  static void logOldRows(Connection connection, String name) throws SQLException {
+    String lacking =
+        "SELECT c.oid::regclass::text"
+            + TREE
+            + " AND relkind IN ('r', 'p') AND relreplident <> 'f' AND pg_has_role(relowner, 'USAGE')";
+    for (String table : Sql.list(connection, row -> row.getString(1), lacking, name)) {
       Sql.execute(connection, "ALTER TABLE " + table + " REPLICA IDENTITY FULL");
     }
   }

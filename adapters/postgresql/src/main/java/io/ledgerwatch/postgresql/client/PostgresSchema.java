@@ -72,6 +72,15 @@ public record PostgresSchema(SchemaNames layout) {
     Sql.execute(connection, Write.createProcedure(layout));
   }
 
+  /** Gives a table that was swapped in for one of Ledgerwatch's own the identity that that had. */
+  public void logOldRows(Connection connection) throws SQLException {
+    if (unmarked(connection, SqlTable.MARKER).equals(MADE_HERE)) {
+      for (SqlTable table : SqlTable.values()) {
+        AccountTable.logOldRows(connection, layout.name(table));
+      }
+    }
+  }
+
   private void createSchema(Connection connection) throws SQLException {
     String schema = SchemaNames.quote(layout.schema());
     if (Sql.text(connection, "SELECT to_regnamespace(?)::text", schema).isEmpty()) {

@@ -31,8 +31,7 @@ public final class FileListing {
         FROM tree JOIN pg_inherits i ON inhparent = tree.oid JOIN pg_class c ON c.oid = inhrelid
         WHERE relispartition)
       SELECT concat_ws(' ', pg_current_wal_insert_lsn() - '0/0',
-        (bool_and(relpersistence = 'p' AND relreplident = 'f' AND relkind = 'r'
-          AND relam = (SELECT oid FROM pg_am WHERE amname = 'heap')) IS TRUE)::text,
+        (bool_and(logged) IS TRUE)::text, (bool_and(logged AND relreplident = 'f') IS TRUE)::text,
         string_agg(concat_ws(',', kind, c.oid, coalesce(nullif(reltablespace, 0), dattablespace),
           d.oid, relfilenode,
           coalesce((SELECT relfilenode FROM pg_class WHERE oid = c.reltoastrelid AND varies), 0),
@@ -41,6 +40,8 @@ public final class FileListing {
             ORDER BY age(x) LIMIT 1)), ' ' ORDER BY c.oid))
       FROM tree JOIN pg_class c ON c.oid = tree.oid AND relkind <> 'p'
         JOIN pg_database d ON datname = current_database(),
+        LATERAL (SELECT relpersistence = 'p' AND relkind = 'r'
+          AND relam = (SELECT oid FROM pg_am WHERE amname = 'heap')) AS heap (logged),
         LATERAL (
           SELECT string_agg(concat_ws('.', attlen, 1 << (strpos('csid', attalign::text) - 1),
               CASE WHEN role IS NULL THEN NULL
@@ -59,8 +60,11 @@ public final class FileListing {
   /** Every commit that made the tables so starts below this LSN. */
   final long seenAt;
 
-  /** Whether the WAL gets each of their changes, with the old row. */
+  /** Whether the WAL gets each of their changes. */
   final boolean logged;
+
+  /** Whether it gets the old row too. */
+  final boolean withOldRows;
 
   final List<TableFile> files;
   private final String text;
@@ -70,7 +74,8 @@ public final class FileListing {
     String[] words = text.split(" ", -1);
     seenAt = Long.parseLong(words[0]);
     logged = Boolean.parseBoolean(words[1]);
-    files = Stream.of(words).skip(2).map(TableFile::new).toList();
+    withOldRows = Boolean.parseBoolean(words[2]);
+    files = Stream.of(words).skip(3).map(TableFile::new).toList();
   }
 
   /** Puts the present one on record if it is new, and gives all on record, the oldest first. */
@@ -120,7 +125,10 @@ public final class FileListing {
         .forEach(into::add);
     FileListing now = now(connection, layout);
     FileListing last = into.isEmpty() ? null : into.get(into.size() - 1);
-    return (last == null || last.logged != now.logged || !last.files.equals(now.files))
+    return (last == null
+            || last.logged != now.logged
+            || last.withOldRows != now.withOldRows
+            || !last.files.equals(now.files))
         && into.add(now);
   }
 }

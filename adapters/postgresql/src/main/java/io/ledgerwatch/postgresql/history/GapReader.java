@@ -1,6 +1,7 @@
 package io.ledgerwatch.postgresql.history;
 
 import io.ledgerwatch.api.Changes;
+import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.postgresql.client.PostgresServer;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -22,6 +23,9 @@ final class GapReader implements AutoCloseable {
   private PostgresServer server;
   private @Nullable Reading reading;
   private long complete;
+
+  /** How the last start that was too late fails, if the WAL has no earlier one. */
+  private @Nullable Throwable otherwise;
 
   /** Whether a reading has seen each file take over. Until one has, nothing is given. */
   private boolean filesFound;
@@ -57,6 +61,7 @@ final class GapReader implements AutoCloseable {
       }
     } catch (NotPlain.LateStart e) {
       tooLate = segment;
+      otherwise = e.getCause();
       startElsewhere();
     } catch (SQLException e) {
       if (!Slot.walIsGone(e)) {
@@ -122,6 +127,9 @@ final class GapReader implements AutoCloseable {
     long way = complete / segmentBytes + 1 - tooLate;
     segment = Math.max(tooLate - Math.max(1, way), (gone + tooLate) / 2);
     if (segment <= gone) {
+      if (otherwise instanceof StoreException failure) {
+        throw failure;
+      }
       tried.add(server);
       server =
           keepers

@@ -28,6 +28,7 @@ record HeapRecord(
   private static final int DELETE_HAS_ROW = 0x02;
   private static final int TAKES_BACK_INSERT = 0x08;
   private static final int DELETE_BYTES = 8;
+  private static final int UPDATE_HAS_NEW_ROW = 0x10;
   private static final int UPDATE_HAS_ROWS = 0x14;
   private static final int UPDATE_ROW_FLAGS = 0x7C;
   private static final int UPDATE_BYTES = 14;
@@ -104,6 +105,11 @@ record HeapRecord(
   }
 
   private void update(int flags) throws NotPlain {
+    if ((flags & UPDATE_ROW_FLAGS) == UPDATE_HAS_NEW_ROW) {
+      RowChange change = new RowChange(key(parts.blockAt), null, value(parts.blockAt, null));
+      transaction.writes.add(new Written(lsn, file, change, null, true));
+      return;
+    }
     if ((flags & UPDATE_ROW_FLAGS) != UPDATE_HAS_ROWS) {
       add(null, null);
       return;
@@ -154,6 +160,6 @@ record HeapRecord(
   }
 
   private void add(@Nullable RowChange change, @Nullable NotPlain obstacle) {
-    transaction.writes.add(new Written(lsn, file, change, obstacle));
+    transaction.writes.add(new Written(lsn, file, change, obstacle, false));
   }
 }

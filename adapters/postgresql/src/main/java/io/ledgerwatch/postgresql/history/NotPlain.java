@@ -24,5 +24,11 @@ sealed class NotPlain extends Exception {
     LateStart(String what) {
       super(what);
     }
+
+    /** {@code otherwise} is the failure if no start is early enough. */
+    LateStart(String what, RuntimeException otherwise) {
+      super(what);
+      initCause(otherwise);
+    }
   }
 }

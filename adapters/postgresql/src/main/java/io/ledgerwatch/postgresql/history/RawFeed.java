@@ -63,7 +63,7 @@ final class RawFeed implements Feed {
             gaveUp.accept(last.seenAt);
             return Optional.empty();
           }
-          if (!last.logged || format.isEmpty() || starts.isEmpty()) {
+          if (!last.withOldRows || format.isEmpty() || starts.isEmpty()) {
             return Optional.empty();
           }
           WalStream.requireKept(starts.get(0).confirmed(), after);

@@ -1,5 +1,6 @@
 package io.ledgerwatch.postgresql.history;
 
+import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.postgresql.history.RawTransaction.Act;
 import io.ledgerwatch.postgresql.history.RawTransaction.Creates;
 import io.ledgerwatch.postgresql.history.RawTransaction.Is;
@@ -9,6 +10,7 @@ import io.ledgerwatch.postgresql.history.RawTransaction.Truncates;
 import io.ledgerwatch.postgresql.history.RawTransaction.Written;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -28,6 +30,7 @@ final class RawTables {
 
   private final long after;
   private final boolean logged;
+  private final boolean withOldRows;
   private final int database;
   private final List<TableFile> files;
   private final List<TableFile> newest;
@@ -46,6 +49,7 @@ final class RawTables {
     List<FileListing> needed = listings.subList(Math.max(0, past - 1), listings.size());
     files = needed.stream().flatMap(listing -> listing.files.stream()).distinct().toList();
     logged = needed.stream().allMatch(listing -> listing.logged);
+    withOldRows = needed.stream().allMatch(listing -> listing.withOldRows);
     database = logged ? files.get(0).database : 0;
     newest = needed.get(needed.size() - 1).files;
     known = past > 0;
@@ -75,9 +79,10 @@ final class RawTables {
     return !coming.isEmpty();
   }
 
-  /** The copy of a large bank into a coming file would not fit in memory. */
+  /** The copy of a large bank into a new file would not fit in memory. */
   boolean wants(TableFile file, RawTransaction transaction) {
-    boolean wanted = transaction.writes.size() < SeenRows.MOST || current.contains(file);
+    boolean wanted =
+        transaction.writes.size() < SeenRows.MOST || (withOldRows && current.contains(file));
     if (!wanted) {
       transaction.unread.add(file);
     }
@@ -87,7 +92,7 @@ final class RawTables {
   /** Takes the place of each record. */
   void reach(long lsn) throws NotPlain {
     if (!logged) {
-      throw new NotPlain("no old rows of the run's tables, which need REPLICA IDENTITY FULL");
+      throw new NotPlain("no rows of one of the run's tables, which is unlogged or no plain table");
     }
     while (!later.isEmpty() && later.element().seenAt <= lsn) {
       FileListing listing = later.remove();
@@ -112,6 +117,12 @@ final class RawTables {
 
   /** Takes each commit in the run's database, and gives its writes to the tables if they count. */
   List<RowChange> commit(long lsn, RawTransaction transaction) throws NotPlain {
+    if (awaitsFiles() || !withOldRows) {
+      seen.take(transaction);
+    }
+    if (lsn > after && !Collections.disjoint(current, transaction.unread)) {
+      throw new NotPlain("a large commit beside a table with no REPLICA IDENTITY FULL");
+    }
     List<RowChange> changes = new ArrayList<>(transaction.writes.size());
     for (Written write : transaction.writes) {
       if (lsn > after && current.contains(write.file())) {
@@ -126,7 +137,6 @@ final class RawTables {
     }
     if (awaitsFiles()) {
       requireNoEarlyUse(transaction);
-      seen.take(transaction);
       for (Coming each : List.copyOf(coming)) {
         if (brings(transaction, each.file)) {
           List<TableFile> old = takeOver(each);
@@ -139,12 +149,16 @@ final class RawTables {
     return changes;
   }
 
-  private static RowChange change(long lsn, Written write) throws NotPlain {
+  private RowChange change(long lsn, Written write) throws NotPlain {
     if (write.obstacle() != null) {
       throw write.obstacle();
     }
-    if (write.change() == null) {
-      throw Undecodable.noOldRow(lsn, write.file().kind);
+    if (write.change() == null || write.newOnly()) {
+      StoreException noOldRow = Undecodable.noOldRow(lsn, write.file().kind);
+      if (withOldRows || !seen.keptAll(write.file())) {
+        throw noOldRow;
+      }
+      throw new NotPlain.LateStart("a row that was last written earlier", noOldRow);
     }
     return write.change();
   }

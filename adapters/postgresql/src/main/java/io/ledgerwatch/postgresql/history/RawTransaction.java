@@ -17,9 +17,14 @@ final class RawTransaction {
    *
    * @param change null if it cannot be read
    * @param obstacle why not; null if the WAL lacks the old row
+   * @param newOnly whether it is an update of which the WAL has only the new row
    */
   record Written(
-      long lsn, TableFile file, @Nullable RowChange change, @Nullable NotPlain obstacle) {}
+      long lsn,
+      TableFile file,
+      @Nullable RowChange change,
+      @Nullable NotPlain obstacle,
+      boolean newOnly) {}
 
   /** What it does to tables and files, as opposed to their rows. */
   sealed interface Act {}

@@ -36,6 +36,9 @@ final class Renewal {
     Publication.State state =
         primary.call(PostgresServer.QUICK, on -> publication.state(on, layout));
     boolean broken = !state.breach().isEmpty();
+    if (broken) {
+      primary.run(PostgresServer.USUAL, this::logOldRows);
+    }
     if (broken && !primary.call(PostgresServer.USUAL, on -> goesOn(on, state))) {
       throw ended(after, state.breach(), Long.MIN_VALUE);
     }
@@ -62,12 +65,23 @@ final class Renewal {
     return ended(version, cause, version);
   }
 
+  /**
+   * {@code CREATE TABLE ... LIKE} copies no replica identity. The listing tells readers that it was
+   * missing. Only a follower, whose tables are never altered, has the option {@code history}.
+   */
+  private void logOldRows(Connection on) throws SQLException {
+    if (isInUse(on) && !primary.options().history().equals("true")) {
+      FileListing.update(on, layout);
+      new PostgresSchema(layout).logOldRows(on);
+    }
+  }
+
   /** Whether the raw WAL has what the publication has missed. */
   private boolean goesOn(Connection on, Publication.State state) throws SQLException {
     return !hasMoved(on, state.origin())
         && !state.breach().equals(Subscription.RELOADED)
         && isInUse(on)
-        && FileListing.now(on, layout).logged;
+        && FileListing.now(on, layout).withOldRows;
   }
 
   private boolean hasMoved(Connection on, Origin last) throws SQLException {
