@@ -239,4 +239,5 @@ def main() -> None:
         trials[options.trial](place, options, [f"--set={setting}" for setting in options.set])
 
 
-main()
+if __name__ == "__main__":
+    main()
