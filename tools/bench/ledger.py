@@ -68,8 +68,10 @@ def pgbench(folder: Path, options: argparse.Namespace, settings: list[str]) -> N
         cluster.await_phase("ended")
         script = folder / "payment.sql"
         script.write_text(PAYMENT)
-        pooled = any(node["name"] == "pooler" for node in cluster.read("nodes.json"))
-        way = ["-Mextended", urls[-1]] if pooled else ["-Mprepared", urls[0]]
+        way = ["-Mprepared", urls[0]]
+        for node in cluster.read("nodes.json"):
+            if node["name"] == "pooler":
+                way = ["-Mextended", f"postgresql://postgres@{node['address']}/postgres"]
         for turn, clients in enumerate(options.clients):
             command = ["pgbench", "-n", f"-f{script}", "-Dn=0", f"-Dround={turn}", f"-c{clients}"]
             command += ["-j8", f"-T{options.seconds}", *way]
