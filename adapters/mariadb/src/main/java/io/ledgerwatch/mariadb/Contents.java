@@ -99,7 +99,7 @@ record Contents(Set<String> marked, Map<String, String> others, boolean hasNoPro
 
   private static Optional<Matcher> mark(Database database, String table, String comment) {
     String start = comment.equals(MARK) ? MARK : comment(database, table, OptionalLong.empty());
-    boolean known = table.equals(IN_USE) || Database.table(table).isPresent();
+    boolean known = table.equals(IN_USE) || table.equals(MariaInventory.TABLE) || database.table(table).isPresent();
     return known && comment.startsWith(start)
         ? Optional.of(SIZE.matcher(comment.substring(start.length()))).filter(Matcher::matches)
         : Optional.empty();
@@ -108,7 +108,7 @@ record Contents(Set<String> marked, Map<String, String> others, boolean hasNoPro
   private static Optional<String> addition(
       Connection connection, Database database, String name, @Nullable String accounts)
       throws SQLException {
-    Optional<SqlTable> table = Database.table(name);
+    Optional<SqlTable> table = database.table(name);
     String columns =
         "SELECT column_name FROM information_schema.columns WHERE table_schema = ?"
             + " AND table_name = ? AND column_name NOT IN ('id', ?)";

@@ -1,5 +1,6 @@
 package io.ledgerwatch.mariadb;
 
+import io.ledgerwatch.mariadb.server.Database;
 import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlTable;
 import java.sql.Connection;
@@ -31,12 +32,12 @@ record Filters(Map<String, String> settings) {
   }
 
   /** The setting that leaves out one of the run's tables, if any does. */
-  Optional<String> excluding(String database) {
+  Optional<String> excluding(Database names) { String database = names.name();
     return Stream.of(
             byDatabase("binlog", database),
             byDatabase("replicate", database),
             Stream.of(SqlTable.values())
-                .flatMap(table -> byTable(database + "." + table.label()).stream())
+                .flatMap(table -> byTable(database + "." + names.label(table)).stream())
                 .findFirst(),
             Optional.of("replicate_rewrite_db")
                 .filter(name -> list(name).stream().anyMatch(r -> r.startsWith(database + "->"))))

@@ -1,5 +1,7 @@
 package io.ledgerwatch.mariadb;
 
+import io.ledgerwatch.sql.WriteEndpoint;
+import java.util.OptionalLong;
 import io.ledgerwatch.api.CheckQuery;
 import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.Electing;
@@ -53,11 +55,12 @@ public final class MariaAdapter implements StoreAdapter {
     return EnumSet.allOf(Style.class);
   }
 
-  @Override
-  public void validate(StoreSettings settings, Needs needs) {
+  @Override public boolean takesPayments() { return true; }
+
+@Override public void validate(StoreSettings settings, Needs needs) {
     MariaOptions.of(settings.options());
-    Database.of(settings);
-    if (!settings.endpoints().isEmpty()) {
+    Database.of(settings).columns().requireFor(settings.style());
+    MariaSetup.of(Database.of(settings)); if (!settings.endpoints().isEmpty()) {
       MariaServer.all(settings);
     }
   }
@@ -130,7 +133,7 @@ public final class MariaAdapter implements StoreAdapter {
 
   @Override
   public List<String> claim(StoreSettings settings, Needs needs) {
-    Set<String> warnings = new TreeSet<>();
+    Database database = Database.of(settings); database.columns().requireMaker(); Optional<MariaSetup> setup = MariaSetup.of(database); Set<String> warnings = new TreeSet<>();
     Set<String> numberings = new HashSet<>();
     for (MariaServer server : MariaServer.all(settings)) {
       NodeSettings node = refusing(() -> NodeSettings.of(server, DDL_LIMIT));
@@ -151,9 +154,41 @@ public final class MariaAdapter implements StoreAdapter {
       throw new IllegalArgumentException(
           "all nodes need the same wsrep_gtid_domain_id, and the same server_id");
     }
+    first(settings).pooler().ifPresent(pooler -> requireLeadsHere(settings, pooler));
+    onSchema(settings, (schema, on) -> schema.dropLedger(on, false));
     Contents contents = contents(settings);
-    onSchema(settings, (schema, on) -> schema.claim(on, contents, needs.accounts()));
+    onSchema(settings, (schema, on) -> schema.claim(on, contents));
+    setup.ifPresent(own -> runSetup(settings, own, needs));
+    onSchema(settings, (plain, on) -> new MariaSchema(database).create(on, OptionalLong.of(needs.accounts())));
     return List.copyOf(warnings);
+  }
+
+  /** No transaction can undo a setup, so what it has made is listed even if it fails. */
+  private void runSetup(StoreSettings settings, MariaSetup setup, Needs needs) {
+    try {
+      onSchema(settings, MariaSchema::expectSetup);
+      try {
+        onSchema(settings, (schema, on) -> setup.run(on));
+      } finally {
+        onSchema(settings, (schema, on) -> new MariaInventory(schema.database()).take(on));
+      }
+      onSchema(settings, (schema, on) -> setup.rehearse(on, needs, settings.style()));
+    } catch (IllegalArgumentException e) {
+      remove(settings);
+      throw e;
+    }
+  }
+
+  private static void requireLeadsHere(StoreSettings settings, MariaServer pooler) {
+    Connections.Work<String> place = on -> Sql.text(on, "SELECT concat(@@datadir, ' on ', @@hostname, ':', @@port)").orElseThrow();
+    try (Connections through = pooler.connections(QUICK)) {
+      WriteEndpoint.require(through, place, () -> MariaServer.all(settings).stream().map(node -> node.once(QUICK, place)).toList());
+    }
+  }
+
+  /** The last run's tables have these names, whatever this plan's have. */
+  private static Database plain(StoreSettings settings) {
+    return new Database(Database.of(settings).name());
   }
 
   @Override
@@ -172,7 +207,7 @@ public final class MariaAdapter implements StoreAdapter {
   }
 
   @Override
-  public void remove(StoreSettings settings) {
+  public void remove(StoreSettings settings) { onSchema(settings, (schema, on) -> schema.dropLedger(on, true));
     Contents contents = contents(settings);
     onSchema(settings, (schema, on) -> schema.remove(on, contents));
   }
@@ -181,7 +216,7 @@ public final class MariaAdapter implements StoreAdapter {
   public List<String> remains(StoreSettings settings) {
     List<String> remains = new ArrayList<>();
     if (!settings.endpoints().isEmpty()) {
-      remains.addAll(caughtUp(first(settings), new MariaSchema(Database.of(settings))::remains));
+      remains.addAll(caughtUp(first(settings), new MariaSchema(plain(settings))::remains));
     }
     remains.add("The run's commits stay in each node's binlog until that expires.");
     return remains;
@@ -206,7 +241,7 @@ public final class MariaAdapter implements StoreAdapter {
 
   /** Returns once every node that is up has done the step, so that none shows the old tables. */
   private void onSchema(StoreSettings settings, Step step) {
-    MariaSchema schema = new MariaSchema(Database.of(settings));
+    MariaSchema schema = new MariaSchema(plain(settings));
     caughtUp(
         first(settings),
         connection -> {
@@ -220,7 +255,7 @@ public final class MariaAdapter implements StoreAdapter {
     List<MariaServer> synced = synced(settings).toList();
     return (synced.isEmpty() ? List.of(first(settings)) : synced)
         .stream()
-            .map(server -> caughtUp(server, on -> Contents.of(on, Database.of(settings))))
+            .map(server -> caughtUp(server, on -> Contents.of(on, plain(settings))))
             .reduce(Contents::and)
             .orElseThrow();
   }

@@ -23,7 +23,8 @@ record MariaSchema(Database database) {
   /** Long enough for several heartbeats of a live run. */
   private static final Duration QUIET = Duration.ofMillis(1500);
 
-  void claim(Connection connection, Contents contents, long accounts) throws SQLException {
+  /** Leaves the database held, and with none of the three tables. */
+void claim(Connection connection, Contents contents) throws SQLException {
     if (!contents.others().isEmpty()) {
       throw foreign(contents.others().values().iterator().next());
     }
@@ -34,18 +35,34 @@ record MariaSchema(Database database) {
       if (e.getErrorCode() != EXISTS) {
         throw e;
       }
-      throw new IllegalArgumentException(
-          "another run holds the database "
-              + database.quoted()
-              + "; choose another store.prefix or, if that run was killed, remove its tables with"
-              + " `ledgerwatch clean PLAN`",
-          e);
+      throw held();
     }
     if (!dropTables(connection, contents)) {
       release(connection);
       throw foreign("a foreign key that refers to a table of the last run");
     }
-    create(connection, OptionalLong.of(accounts));
+    }
+
+  /** Drops what the last run's setup made, if it had one. */
+  void dropLedger(Connection connection, boolean evenIfHeld) throws SQLException {
+    if (Contents.isMarked(connection, database, MariaInventory.TABLE)) {
+      if (!evenIfHeld && Contents.isMarked(connection, database, Contents.IN_USE)) {
+        throw held();
+      }
+      if (evenIfHeld && Contents.isMarked(connection, database, SqlTable.MARKER.label())) {
+        requireQuiet(connection);
+      }
+      new MariaInventory(database).drop(connection);
+    }
+  }
+
+  /** Makes the list for a setup, in a database that has just been claimed. */
+  void expectSetup(Connection connection) throws SQLException {
+    List<MariaInventory.Item> present = new MariaInventory(database).present(connection);
+    if (!present.isEmpty()) {
+      throw foreign(present.get(0).name().replaceAll("\\p{Cntrl}", "?"));
+    }
+    createTable(connection, "TABLE", MariaInventory.TABLE, ", kind text, name text CHARSET utf8mb4", OptionalLong.empty());
   }
 
   void release(Connection connection) throws SQLException {
@@ -87,7 +104,7 @@ record MariaSchema(Database database) {
   void create(Connection connection, OptionalLong accounts) throws SQLException {
     createDatabase(connection);
     for (SqlTable table : SqlTable.values()) {
-      boolean account = table == SqlTable.ACCOUNT;
+      boolean account = table == SqlTable.ACCOUNT; if (account && database.columns().setup().isPresent()) { continue; }
       createTable(
           connection,
           "TABLE IF NOT EXISTS",
@@ -97,7 +114,9 @@ record MariaSchema(Database database) {
     }
   }
 
-  private IllegalArgumentException foreign(String what) {
+  private IllegalArgumentException held() { return new IllegalArgumentException( "another run holds the database " + database.quoted() + "; choose another store.prefix or, if that run was killed, remove its tables with" + " `ledgerwatch clean PLAN`"); }
+
+private IllegalArgumentException foreign(String what) {
     return new IllegalArgumentException(
         "the database %s holds data that Ledgerwatch did not write, such as %s; choose another store.prefix"
             .formatted(database.quoted(), what));
@@ -151,7 +170,7 @@ record MariaSchema(Database database) {
    * Filters judge DDL by the current database. With none, a replica that skips the database would
    * still try to make its tables, and stop.
    */
-  private void alterTables(Connection connection, String ddl) throws SQLException {
+  void alterTables(Connection connection, String ddl) throws SQLException {
     Sql.execute(connection, "USE " + database.quoted());
     alter(connection, ddl);
   }

@@ -1,5 +1,6 @@
 package io.ledgerwatch.mariadb;
 
+import io.ledgerwatch.sql.WriteEndpoint;
 import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.LatestRows;
@@ -32,31 +33,41 @@ final class MariaWriter implements AutoCloseable {
   private static final int FILL_TRIES = 5;
   private static final int CONFLICT = 1213;
 
-  /** A duplicate key, a lock timeout, a conflict, a row changed since the snapshot, our signal. */
-  private static final Set<Integer> REFUSALS = Set.of(1062, 1205, CONFLICT, 1020, 1644);
+  /** A duplicate key, a lock timeout, a conflict, a row changed since the snapshot, a signal; and what a setup refuses with: a check, a foreign key, a number out of range. */
+  private static final Set<Integer> REFUSALS = Set.of(1062, 1205, CONFLICT, 1020, 1644, 4025, 1452, 1264, 1690);
 
   private final Nodes nodes;
   private final Database database;
   private final Statements statements;
   private final boolean oneString;
-  private final Writers commits;
+  private final Route own;
+
+  /** Heartbeats and fences must not wait behind transfers that a pooler holds up. */
+  private final Route transfers;
+
   private final Pool reads = new Pool("read-latest", 8, Duration.ofSeconds(2));
   private final Pool fills = new Pool("fill", FILLERS, Duration.ofMinutes(2));
 
-  MariaWriter(List<MariaServer> servers, Database database, Style style) {
+  private record Route(Nodes nodes, Writers commits) {}
+
+MariaWriter(List<MariaServer> servers, Database database, Style style) {
     MariaOptions options = servers.get(0).options();
     this.database = database;
     nodes = new Nodes(servers);
     statements = new Statements(database, style);
     oneString = options.oneString();
-    commits =
-        new Writers(
+    own = route(nodes, options);
+    transfers = servers.get(0).pooler().map(pooler -> route(new Nodes(List.of(pooler)), options)).orElse(own);
+  }
+
+  private Route route(Nodes to, MariaOptions options) {
+    return new Route(to, new Writers(
             options.inFlight(),
             added ->
                 options.sizesWriters()
                     ? MariaRoom.moreWriters(nodes.leastOf(MariaRoom::free), added)
                     : 0,
-            Duration.ofSeconds(1));
+            Duration.ofSeconds(1)));
   }
 
   CompletableFuture<LatestRows> readLatest(long[] keys) {
@@ -75,19 +86,18 @@ final class MariaWriter implements AutoCloseable {
 
   CompletableFuture<Commits> commit(Transactions batch) {
     Commits answers = new Commits(batch.size());
-    CompletableFuture<?>[] tries = new CompletableFuture<?>[batch.size()];
+    Route route = WriteEndpoint.isFor(batch) ? transfers : own; CompletableFuture<?>[] tries = new CompletableFuture<?>[batch.size()];
     for (int i = 0; i < batch.size(); i++) {
       int transaction = i;
       Consumer<Commits.Status> outcome = status -> answers.set(transaction, status, 0);
       outcome.accept(Commits.Status.REFUSED); // Stands unless a COMMIT is sent.
       tries[i] =
-          commits.run(
+          route.commits.run(
               () -> {
                 List<Statements.Step> steps = statements.of(batch, transaction);
                 boolean marker =
                     SqlTable.of(batch.keys().get(batch.firstWrite(transaction))) == SqlTable.MARKER;
-                Nodes.Node node = nodes.next();
-                answers.sentTo(transaction, node.index);
+                Nodes.Node node = route.nodes.next(); if (route.equals(own)) { answers.sentTo(transaction, node.index); }
                 return node.call(connection -> attempt(connection, steps, marker, outcome)) ? 1 : 0;
               });
     }
@@ -116,9 +126,8 @@ final class MariaWriter implements AutoCloseable {
 
   @Override
   public void close() {
-    commits.close();
+    for (Route route : List.of(own, transfers)) { route.commits.close(); route.nodes.close(); }
     List.of(reads, fills).forEach(Pool::close);
-    nodes.close();
   }
 
   private boolean attempt(

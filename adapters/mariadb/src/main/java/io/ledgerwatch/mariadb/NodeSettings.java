@@ -109,7 +109,7 @@ record NodeSettings(String endpoint, Map<String, String> variables, Map<String, 
       throw new IllegalArgumentException(
           endpoint + " has lower_case_table_names, so write store.prefix in lower case");
     }
-    Optional<String> filter = Filters.on(connection, variables).excluding(name);
+    Optional<String> filter = Filters.on(connection, variables).excluding(database);
     if (filter.isPresent()) {
       throw new IllegalArgumentException(
           "%s would leave the database %s out of replication, by its %s; change that, or choose a store.prefix that it lets through"
@@ -122,7 +122,7 @@ record NodeSettings(String endpoint, Map<String, String> variables, Map<String, 
     Map<String, String> now = MariaServer.variables(connection);
     return Stream.concat(
             amiss(now).map(name -> name + " = " + now.get(name)),
-            Filters.on(connection, now).excluding(database.name()).stream()
+            Filters.on(connection, now).excluding(database).stream()
                 .map(filter -> "a " + filter + " that leaves out " + database.quoted()))
         .findFirst();
   }

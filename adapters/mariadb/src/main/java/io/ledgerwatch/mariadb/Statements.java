@@ -1,5 +1,7 @@
 package io.ledgerwatch.mariadb;
 
+import java.util.Optional;
+import io.ledgerwatch.api.Payment;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.ledgerwatch.api.KeyRange;
@@ -19,25 +21,38 @@ import org.jspecify.annotations.Nullable;
 
 /** The SQL of a transaction's writes, in the plan's style. It holds only numbers and hex. */
 record Statements(Database database, Style style) {
-  /** A statement, and whether the transaction must fail unless it matches a row. */
-  record Step(String sql, boolean mustMatch) {}
+  /** A statement, and whether the transaction must fail unless it matches a row, or gives true. */
+  record Step(String sql, boolean mustMatch) {
+    /** The condition of a query that must give true; empty for any other statement. */
+    Optional<String> condition() {
+      return Optional.of(sql).filter(any -> mustMatch && sql.startsWith(ASK)).map(any -> sql.substring(ASK.length()));
+    }
+  }
+
+  private static final String ASK = "SELECT ";
 
   /** Rows go in key order, so that transfers on one node never deadlock. */
   List<Step> of(Transactions batch, int transaction) {
-    return IntStream.range(batch.firstWrite(transaction), batch.endWrite(transaction))
+    Stream<Step> writes = IntStream.range(batch.firstWrite(transaction), batch.endWrite(transaction))
         .boxed()
         .sorted(Comparator.comparingLong(batch.keys()::get))
-        .flatMap(i -> write(batch.keys().get(i), batch.expected().get(i), batch.values().get(i)))
-        .toList();
+        .flatMap(i -> write(batch.keys().get(i), batch.expected().get(i), batch.values().get(i)));
+    return Stream.concat(writes, batch.payments().isEmpty() ? Stream.empty() : pay(batch.payments().get(transaction))).toList();
+  }
+
+  Stream<Step> pay(Payment payment) {
+    String call = "%s.transfer(_utf8mb4 x'%s', %d, %d, %d%s)".formatted(database.quoted(), HexFormat.of().formatHex(payment.id().getBytes(UTF_8)),
+        payment.source(), payment.target(), payment.amount(), payment.fee() == 0 ? "" : ", " + payment.feeAccount() + ", " + payment.fee());
+    Stream<String> original = Stream.ofNullable(payment.original()).map(row -> "EXISTS (SELECT 1 FROM %s WHERE id = %d AND body = %s)".formatted(
+        database.name(SqlTable.RECEIPT), Keys.index(row.key()), literal(SqlTable.RECEIPT, row.value().getBytes(UTF_8))));
+    return Stream.concat(Stream.of(call), original).map(condition -> new Step(ASK + condition, true));
   }
 
   /** The whole transaction. An error stops the string, so the server itself tests each match. */
   static String oneString(List<Step> steps) {
     return steps.stream()
         .map(
-            step ->
-                step.mustMatch()
-                    ? step.sql() + "; IF ROW_COUNT() = 0 THEN SIGNAL SQLSTATE '45000'; END IF"
+            step -> step.condition().isPresent() ? "IF " + step.condition().get() + " THEN DO 0; ELSE SIGNAL SQLSTATE '45000'; END IF" : step.mustMatch() ? step.sql() + "; IF ROW_COUNT() = 0 THEN SIGNAL SQLSTATE '45000'; END IF"
                     : step.sql())
         .collect(Collectors.joining("; ", "START TRANSACTION; ", "; COMMIT"));
   }
@@ -45,6 +60,11 @@ record Statements(Database database, Style style) {
   String fill(KeyRange range, byte[] value) {
     SqlTable table = SqlTable.of(range.from());
     String literal = literal(table, value);
+    if (table == SqlTable.ACCOUNT && database.columns().setup().isPresent()) {
+      // IGNORE would hide a setup's errors, and fire its triggers again.
+      return "SET STATEMENT sql_mode = 'STRICT_ALL_TABLES,NO_AUTO_VALUE_ON_ZERO' FOR INSERT INTO %s (%s) SELECT seq, %s FROM %s.seq_%d_to_%d WHERE seq NOT IN (SELECT %s FROM %1$s WHERE %7$s BETWEEN %5$d AND %6$d)"
+          .formatted(database.name(table), database.quotedPair(table), literal, database.quoted(), Keys.index(range.from()), Keys.index(range.to() - 1), database.quotedId(table));
+    }
     return LongStream.range(range.from(), range.to())
         .mapToObj(key -> "(" + Keys.index(key) + "," + literal + ")")
         .collect(Collectors.joining(",", "INSERT IGNORE" + into(table), ""));
@@ -53,7 +73,7 @@ record Statements(Database database, Style style) {
   private Stream<Step> write(long key, byte @Nullable [] expected, byte @Nullable [] value) {
     SqlTable table = SqlTable.of(key);
     String name = database.name(table);
-    String row = " WHERE id = " + Keys.index(key);
+    String column = database.quotedColumn(table); String row = " WHERE " + database.quotedId(table) + " = " + Keys.index(key);
     if (value == null) {
       throw new IllegalArgumentException("a run deletes no row");
     }
@@ -61,17 +81,17 @@ record Statements(Database database, Style style) {
       String values = "(" + Keys.index(key) + ", " + literal(table, value) + ")";
       return Stream.of(new Step("INSERT" + into(table) + values, false));
     }
-    String update = "UPDATE " + name + " SET " + table.column() + " = ";
-    if (table != SqlTable.ACCOUNT || style == Style.CONDITIONAL) {
-      String holds = " AND " + table.column() + " = " + literal(table, expected);
+    String update = "UPDATE " + name + " SET " + column + " = ";
+    if (table != SqlTable.ACCOUNT || !style.writesDifferences()) {
+      String holds = " AND " + column + " = " + literal(table, expected);
       return Stream.of(new Step(update + literal(table, value) + row + holds, true));
     }
     String result =
-        (style == Style.RELATIVE ? "balance" : "@balance")
+        (style == Style.RELATIVE ? column : "@balance")
             + " + "
             + Math.subtractExact(number(value), number(expected));
     Step write = new Step(update + result + row + " AND " + result + " >= 0", true);
-    String read = "SELECT balance INTO @balance FROM " + name + row;
+    String read = "SELECT " + column + " INTO @balance FROM " + name + row;
     return switch (style) {
       case READ_WRITE -> Stream.of(new Step(read, false), write);
       case LOCKING -> Stream.of(new Step(read + " FOR UPDATE", false), write);
@@ -80,7 +100,7 @@ record Statements(Database database, Style style) {
   }
 
   private String into(SqlTable table) {
-    return " INTO " + database.name(table) + " (id, " + table.column() + ") VALUES ";
+    return " INTO " + database.name(table) + " (" + database.quotedPair(table) + ") VALUES ";
   }
 
   private static String literal(SqlTable table, byte[] value) {

@@ -59,10 +59,7 @@ public final class PostgresAdapter implements StoreAdapter {
     if (layout.schema().startsWith("pg_")) {
       throw new IllegalArgumentException("store.prefix: PostgreSQL reserves names that start pg_");
     }
-    if (PostgresSetup.of(layout).isEmpty() && settings.style() == Style.CUSTOM) {
-      throw new IllegalArgumentException(
-          "the style custom calls the function transfer, which store.options.setup must make");
-    }
+    layout.columns().requireFor(settings.style()); PostgresSetup.of(layout);
     if (settings.owned()) {
       layout.columns().requireMaker();
       LocalPostgres.validate(settings);

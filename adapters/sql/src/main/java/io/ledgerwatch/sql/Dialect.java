@@ -34,6 +34,11 @@ public interface Dialect {
     return columns().column(table);
   }
 
+  /** Ledgerwatch's own names need no quotes. */
+  default String quotedLabel(SqlTable table) {
+    return label(table).equals(table.label()) ? table.label() : identifier(label(table));
+  }
+
   default String quotedId(SqlTable table) {
     return identifier(id(table));
   }

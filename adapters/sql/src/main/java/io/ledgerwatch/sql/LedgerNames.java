@@ -1,5 +1,6 @@
 package io.ledgerwatch.sql;
 
+import io.ledgerwatch.api.Style;
 import io.ledgerwatch.api.kit.Options;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -39,6 +40,12 @@ public record LedgerNames(
     if (setup.isEmpty() && !equals(PLAIN)) {
       throw new IllegalArgumentException(
           "store.options.account_table, account_id and account_balance need store.options.setup");
+    }
+  }
+
+  public void requireFor(Style style) {
+    if (setup.isEmpty() && style == Style.CUSTOM) {
+      throw new IllegalArgumentException("the style custom calls the function transfer, which store.options.setup must make");
     }
   }
 

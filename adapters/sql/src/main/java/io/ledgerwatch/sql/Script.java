@@ -1,5 +1,10 @@
 package io.ledgerwatch.sql;
 
+import java.sql.SQLException;
+import java.sql.Connection;
+import java.util.function.Function;
+import java.util.Optional;
+import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -16,7 +21,7 @@ import java.util.regex.Pattern;
  *
  * @param text with no byte order mark, and with Unix line ends
  */
-public record Script(Path file, String text) {
+public record Script(Path file, String text, List<Command> commands) {
   private static final int MAX_BYTES = 16 << 20;
 
   /**
@@ -34,21 +39,67 @@ public record Script(Path file, String text) {
     }
   }
 
-  public static Script read(Path file) {
-    Script none = new Script(file, "");
+  /** {@code splitter} is given the script with no commands yet. */
+  public static Script read(Path file, Function<Script, List<Command>> splitter) {
+    String text = textOf(file);
+    return new Script(file, text, splitter.apply(new Script(file, text, List.of())));
+  }
+
+  /** Names the line of the function {@code transfer}, if it has one. */
+  public IllegalArgumentException atFunction(String why) {
+    return commands.stream()
+        .filter(each -> each.is("create [^(]*(function|procedure) ([^(]*\\.)?[\"`]?transfer"))
+        .findFirst()
+        .map(each -> refusal(each.offset(), why))
+        .orElseGet(() -> refusal(why));
+  }
+
+  public IllegalArgumentException wrongSignature(String said, boolean fees) {
+    return atFunction(
+        "%s; the style custom calls transfer(id text, source bigint, target bigint, amount bigint%s) returns boolean"
+            .formatted(said, fees ? ", fee_account bigint, fee bigint" : ""));
+  }
+
+  public IllegalArgumentException takesName(SqlTable own) {
+    return refusal("it makes " + own.label() + ", a name that Ledgerwatch needs itself");
+  }
+
+  /** Refuses a table of accounts that has rows. */
+  public void requireEmpty(Connection connection, Dialect names) throws SQLException {
+    String table = names.name(SqlTable.ACCOUNT);
+    if (Sql.text(connection, "SELECT 1 FROM " + table + " LIMIT 1").isPresent()) {
+      throw refusal("it leaves rows in " + table + ", which Ledgerwatch fills itself");
+    }
+  }
+
+  /**
+   * Refuses a column of the accounts that is not there, or has another type.
+   *
+   * @param types joined by {@code |}
+   */
+  public void requireType(String option, String column, Optional<String> type, String types) {
+    if (type.isEmpty()) {
+      throw refusal("the table of accounts has no column %s; name yours in store.options.%s".formatted(column, option));
+    }
+    if (!type.get().matches(types)) {
+      throw refusal("the accounts' column %s is %s, and must be one of: %s".formatted(column, type.get(), types.replace("|", ", ")));
+    }
+  }
+
+  private static String textOf(Path file) {
     try (InputStream in = Files.newInputStream(file)) {
       byte[] bytes = in.readNBytes(MAX_BYTES + 1);
       if (bytes.length > MAX_BYTES) {
-        throw none.refusal("the file is over the limit of 16 MB");
+        throw refusal(file.toString(), "the file is over the limit of 16 MB");
       }
       String text = UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
-      return new Script(file, text.replaceFirst("^\uFEFF", "").replaceAll("\r\n?", "\n"));
+      return text.replaceFirst("^\uFEFF", "").replaceAll("\r\n?", "\n");
     } catch (CharacterCodingException e) {
-      throw none.refusal("the file is not UTF-8 text; save it as UTF-8");
+      throw refusal(file.toString(), "the file is not UTF-8 text; save it as UTF-8");
     } catch (NoSuchFileException e) {
-      throw none.refusal("no such file");
+      throw refusal(file.toString(), "no such file");
     } catch (IOException e) {
-      throw none.refusal("cannot be read (" + e.getMessage() + ")");
+      throw refusal(file.toString(), "cannot be read (" + e.getMessage() + ")");
     }
   }
 

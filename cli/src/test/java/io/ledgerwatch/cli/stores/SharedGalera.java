@@ -34,6 +34,9 @@ final class SharedGalera implements AutoCloseable {
       GRANT SELECT, INSERT, UPDATE, CREATE, DROP ON `ledgerwatch%%`.* TO tester@'127.0.0.1', cleaner@'127.0.0.1';
       GRANT REPLICATION SLAVE, BINLOG MONITOR ON *.* TO tester@'127.0.0.1', cleaner@'127.0.0.1';
       GRANT EXECUTE, EVENT ON `ledgerwatch%%`.* TO cleaner@'127.0.0.1';
+      CREATE USER owner@'127.0.0.1' IDENTIFIED BY '%1$s';
+      GRANT ALL ON ledgerwatch.* TO owner@'127.0.0.1';
+      GRANT REPLICATION SLAVE, BINLOG MONITOR ON *.* TO owner@'127.0.0.1';
       CREATE USER replica@'127.0.0.1' IDENTIFIED BY '%1$s';
       GRANT REPLICATION SLAVE ON *.* TO replica@'127.0.0.1';
       """;
@@ -183,6 +186,7 @@ final class SharedGalera implements AutoCloseable {
         server_id = 1
         log_bin = binlog
         log_slave_updates
+        log_bin_trust_function_creators
         binlog_format = ROW
         binlog_do_db = shop
         binlog_do_db = ledgerwatch

@@ -1,5 +1,7 @@
 package io.ledgerwatch.cli.stores;
 
+import io.ledgerwatch.api.kit.Ports;
+import java.nio.file.Files;
 import static io.ledgerwatch.cli.stores.SharedGalera.NODES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -80,7 +82,34 @@ class SharedGaleraIT {
   }
 
   @Test
-  void aPlanThatWouldNotBeReplicatedOrHasNoRoomIsRefused() throws Throwable {
+  void anOwnLedgerRunsThroughABalancerAndLeavesNothing() throws Exception {
+    String sound = Files.readString(Program.ROOT.resolve("examples/ledger/mariadb.sql"));
+    Path setup = dir.resolve("bank.sql");
+    visitor.cleanAs("owner");
+    try (Ports ports = new Ports()) {
+      String balancer = "127.0.0.1:" + ports.getAsInt();
+      Files.writeString(dir.resolve("haproxy.cfg"),
+          "global\n maxconn 200\nlisten bank\n bind %s\n server a %s\n server b %s\n".formatted(balancer, cluster.endpoint(0), cluster.endpoint(1)));
+      String[] plan = {
+        "store.options.user_file=" + dir.resolve("cleaner"), "store.options.setup=" + setup,
+        "store.options.account_table=wallet", "store.options.account_id=number", "store.options.account_balance=funds",
+        "store.write_endpoint=" + balancer, "load={style='custom',workers=8,rate=100,repeat=0.1}"
+      };
+      try (Program unused = Program.start(dir, "/usr/sbin/haproxy", "-f", "haproxy.cfg")) {
+        Files.writeString(setup, "CREATE TABLE first (n int);\nCREATE TABLE second (\n n nosuch);");
+        assertThat(visitor.doctor(2, plan)).contains("bank.sql, line 2: Unknown data type");
+        Files.writeString(setup, sound.replace("amount bigint)", "amount bigint, more bigint)"));
+        assertThat(visitor.doctor(2, plan)).contains("Incorrect number of arguments");
+        awaitStock();
+
+        Files.writeString(setup, sound);
+        visitor.run(plan).expect(0);
+        visitor.doctor(0, plan);
+      }
+    }
+  }
+
+  @Test void aPlanThatWouldNotBeReplicatedOrHasNoRoomIsRefused() throws Throwable {
     assertRefused("store.prefix=ledgerwatch_other", "out of replication, by its binlog_do_db");
     assertRefused("store.prefix=ledgerwatch_filtered", "by its replicate_wild_ignore_table");
     assertRefused("store.prefix=Ledgerwatch", "write store.prefix in lower case");

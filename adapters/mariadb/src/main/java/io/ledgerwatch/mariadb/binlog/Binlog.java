@@ -205,7 +205,7 @@ public final class Binlog implements FeedSource, AutoCloseable {
             },
             STATE,
             database.name(),
-            SqlTable.ACCOUNT.label())
+            database.label(SqlTable.ACCOUNT))
         .get(0);
   }
 
@@ -254,7 +254,7 @@ public final class Binlog implements FeedSource, AutoCloseable {
             names.computeIfAbsent(
                 map.getTableId(),
                 id -> connections.call(on -> RowShape.present(on, database, map.getTable())));
-    Supplier<CommitEvents> gatherers = () -> new CommitEvents(database.name(), present);
+    Supplier<CommitEvents> gatherers = () -> new CommitEvents(database, present);
     return new BinlogFeed(
         server,
         start,

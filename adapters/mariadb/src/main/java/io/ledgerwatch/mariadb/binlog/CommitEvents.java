@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class CommitEvents {
   private static final Pattern CONTROL = Pattern.compile("(SAVEPOINT|ROLLBACK TO|XA) ");
 
-  private final String database;
+  private final Database database;
   private final Function<TableMapEventData, List<String>> presentColumns;
   private final Map<Long, RowShape> tables = new HashMap<>();
   private final Map<Long, Change> changes = new LinkedHashMap<>();
@@ -34,14 +34,14 @@ final class CommitEvents {
   private boolean hasStatements;
   private boolean undecoded;
 
-  CommitEvents(String database, Function<TableMapEventData, List<String>> presentColumns) {
+  CommitEvents(Database database, Function<TableMapEventData, List<String>> presentColumns) {
     this.database = database;
     this.presentColumns = presentColumns;
   }
 
   void accept(@Nullable EventData data) {
-    if (data instanceof TableMapEventData map && map.getDatabase().equals(database)) {
-      Database.table(map.getTable()).ifPresent(table -> map(table, map));
+    if (data instanceof TableMapEventData map && map.getDatabase().equals(database.name())) {
+      database.table(map.getTable()).ifPresent(table -> map(table, map));
     } else if (data instanceof WriteRowsEventData write) {
       write
           .getRows()
@@ -106,7 +106,7 @@ final class CommitEvents {
 
   private void map(SqlTable table, TableMapEventData map) {
     writes.rows(table);
-    RowShape.of(table, map, presentColumns)
+    RowShape.of(database.columns(), table, map, presentColumns)
         .ifPresentOrElse(columns -> tables.put(map.getTableId(), columns), this::unreadable);
   }
 

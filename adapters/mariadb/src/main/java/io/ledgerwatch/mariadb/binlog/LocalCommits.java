@@ -137,13 +137,13 @@ final class LocalCommits {
       if (event.type().equals("Table_map")) {
         Stream.of(SqlTable.values())
             .filter(
-                table -> event.info().endsWith("(" + database.name() + "." + table.label() + ")"))
+                table -> event.info().endsWith("(" + database.name() + "." + database.label(table) + ")"))
             .forEach(writes::rows);
       } else if (event.type().startsWith("Delete_rows")) {
         writes.deletion();
       } else if (event.type().equals("Query") && text.matches()) {
         String current = LoggedStatement.unquoted(Objects.requireNonNullElse(text.group(1), ""));
-        writes.statement(LoggedStatement.of(database.name(), current, text.group(2)));
+        writes.statement(LoggedStatement.of(database, current, text.group(2)));
       }
     }
     return writes;

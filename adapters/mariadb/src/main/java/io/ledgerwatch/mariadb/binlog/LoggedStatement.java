@@ -35,7 +35,7 @@ record LoggedStatement(Set<SqlTable> written, boolean mayWrite) {
           .toList();
 
   /** {@code current} is the session's database, or empty. */
-  static LoggedStatement of(String database, String current, String sql) {
+  static LoggedStatement of(Database database, String current, String sql) {
     String bare = COMMENT.matcher(sql).replaceAll(" ");
     for (Pattern form : ONE_TARGET) {
       Matcher target = form.matcher(bare);
@@ -53,9 +53,9 @@ record LoggedStatement(Set<SqlTable> written, boolean mayWrite) {
     return new LoggedStatement(Set.of(), named);
   }
 
-  private static Optional<SqlTable> table(String database, String current, Matcher name) {
+  private static Optional<SqlTable> table(Database database, String current, Matcher name) {
     String its = name.group("db") == null ? current : unquoted(name.group("db"));
-    return its.equals(database) ? Database.table(unquoted(name.group("table"))) : Optional.empty();
+    return its.equals(database.name()) ? database.table(unquoted(name.group("table"))) : Optional.empty();
   }
 
   static String unquoted(String name) {

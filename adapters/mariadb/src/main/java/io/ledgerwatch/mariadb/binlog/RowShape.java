@@ -1,5 +1,7 @@
 package io.ledgerwatch.mariadb.binlog;
 
+import java.util.HashMap;
+import io.ledgerwatch.sql.LedgerNames;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.shyiko.mysql.binlog.event.TableMapEventData;
@@ -26,7 +28,13 @@ import org.jspecify.annotations.Nullable;
  * Where the id and the value are in a table's rows. Someone may have added or moved columns, and a
  * binlog gives their types but not their names.
  */
-record RowShape(SqlTable table, int id, List<Integer> values, BitSet compressed) {
+record RowShape(SqlTable table, int id, List<Integer> values, BitSet compressed, Map<Integer, Long> masks) {
+  /** Follows the name of a column that has no sign. No name ends in a space. */
+  private static final String UNSIGNED = " ";
+
+  /** A binlog gives every integer with a sign. */
+  private static final Map<ColumnType, Long> MASKS = Map.of(ColumnType.TINY, 0xFFL, ColumnType.SHORT, 0xFFFFL, ColumnType.INT24, 0xFF_FFFFL, ColumnType.LONG, 0xFFFF_FFFFL);
+
   private static final Set<ColumnType> NUMBERS =
       Set.of(ColumnType.LONGLONG, ColumnType.LONG, ColumnType.NEWDECIMAL, ColumnType.DOUBLE);
   private static final Set<ColumnType> TEXTS =
@@ -34,26 +42,32 @@ record RowShape(SqlTable table, int id, List<Integer> values, BitSet compressed)
 
   /**
    * Goes by the types, or else by the table as it is now. If that has changed again, several
-   * columns may be the value. Empty if not even the id is known.
+   * columns may be the value. Empty if not even the id is known. The types of a setup's table tell nothing.
    */
-  static Optional<RowShape> of(
-      SqlTable table, TableMapEventData map, Function<TableMapEventData, List<String>> present) {
+  static Optional<RowShape> of(LedgerNames ledger, SqlTable table, TableMapEventData map, Function<TableMapEventData, List<String>> present) {
     byte[] types = map.getColumnTypes();
     List<Integer> ids = fitting(map, NUMBERS, false);
     List<Integer> values = fitting(map, table == SqlTable.ACCOUNT ? NUMBERS : TEXTS, true);
-    if (ids.size() != 1 || values.size() != 1) {
-      List<String> names = present.apply(map);
-      if (names.size() == types.length && names.containsAll(List.of("id", table.column()))) {
-        ids = List.of(names.indexOf("id"));
-        values = List.of(names.indexOf(table.column()));
+    boolean own = table == SqlTable.ACCOUNT && ledger.setup().isPresent();
+    Map<Integer, Long> masks = new HashMap<>();
+    if (own || ids.size() != 1 || values.size() != 1) {
+      List<String> columns = present.apply(map);
+      int id = find(columns, ledger.id(table));
+      int value = find(columns, ledger.column(table));
+      if (columns.size() == types.length && id >= 0 && value >= 0) {
+        ids = List.of(id);
+        values = List.of(value);
+        for (int i : List.of(id, value)) {
+          MASKS.forEach((type, mask) -> { if (columns.get(i).endsWith(UNSIGNED) && type.getCode() == types[i]) { masks.put(i, mask); } });
+        }
       } else {
-        ids = fitting(map, Set.of(ColumnType.LONGLONG), false);
+        ids = own ? List.of() : fitting(map, Set.of(ColumnType.LONGLONG), false);
       }
     }
     BitSet compressed = new BitSet();
     values.forEach(i -> compressed.set(i, TableMaps.uncompressed(types[i]) != types[i]));
     return ids.size() == 1
-        ? Optional.of(new RowShape(table, ids.get(0), values, compressed))
+        ? Optional.of(new RowShape(table, ids.get(0), values, compressed, masks))
         : Optional.empty();
   }
 
@@ -63,7 +77,7 @@ record RowShape(SqlTable table, int id, List<Integer> values, BitSet compressed)
     return Sql.list(
         connection,
         row -> row.getString(1),
-        "SELECT lower(column_name) FROM information_schema.columns"
+        "SELECT concat(column_name, if(column_type LIKE '%unsigned%', ' ', '')) FROM information_schema.columns"
             + " WHERE table_schema = ? AND table_name = ? ORDER BY ordinal_position",
         database.name(),
         table);
@@ -85,8 +99,8 @@ record RowShape(SqlTable table, int id, List<Integer> values, BitSet compressed)
     if (held.size() != 1) {
       return Optional.empty();
     }
-    return value(cell.apply(held.get(0)), compressed.get(held.get(0)))
-        .map(value -> Map.entry(table.key(number.longValue()), value));
+    return value(unsigned(held.get(0), cell.apply(held.get(0))), compressed.get(held.get(0)))
+        .map(value -> Map.entry(table.key(number.longValue() & masks.getOrDefault(id, -1L)), value));
   }
 
   /**
@@ -104,6 +118,15 @@ record RowShape(SqlTable table, int id, List<Integer> values, BitSet compressed)
     }
     return Optional.of(
         table.isAsRead(text, 0, text.length) ? text : table.read(new String(text, UTF_8)));
+  }
+
+  private @Nullable Serializable unsigned(int column, @Nullable Serializable cell) {
+    Long mask = masks.get(column);
+    return mask != null && cell instanceof Number number ? (Serializable) (number.longValue() & mask) : cell;
+  }
+
+  private static int find(List<String> columns, String name) {
+    return IntStream.range(0, columns.size()).filter(i -> columns.get(i).stripTrailing().equalsIgnoreCase(name)).findFirst().orElse(-1);
   }
 
   private static List<Integer> fitting(

@@ -14,10 +14,13 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The database that a plan's prefix names. */
-public record Database(String name) implements Dialect {
+public record Database(String name, LedgerNames columns) implements Dialect {
   private static final int NO_DATABASE = 1049;
   private static final int NO_TABLE = 1146;
   private static final int SNAPSHOT_TRIES = 3;
+
+  /** With the tables that Ledgerwatch makes itself. */
+  public Database(String name) { this(name, LedgerNames.PLAIN); }
 
   public static Database of(StoreSettings settings) {
     String name = SqlTable.schema(settings.prefix(), 64);
@@ -25,41 +28,35 @@ public record Database(String name) implements Dialect {
       throw new IllegalArgumentException(
           "store.prefix names a database, so it must be ASCII and not end in a space");
     }
-    return new Database(name);
+    return new Database(name, LedgerNames.of(MariaOptions.of(settings.options()).all(), 64));
   }
 
   /** The run's table of this name, if it has one. */
-  public static Optional<SqlTable> table(String label) {
-    return Stream.of(SqlTable.values()).filter(table -> table.label().equals(label)).findFirst();
+  public Optional<SqlTable> table(String label) {
+    return Stream.of(SqlTable.values()).filter(table -> label(table).equals(label)).findFirst();
   }
 
   public String quoted() {
     return identifier(name);
   }
 
-  @Override
-  public LedgerNames columns() {
-    return LedgerNames.PLAIN;
-  }
+  
 
   @Override
   public String identifier(String text) {
     return '`' + text.replace("`", "``") + '`';
   }
 
-  @Override
-  public String name(SqlTable table) {
-    return quoted() + "." + table.label();
-  }
+  @Override public String name(SqlTable table) { return quoted() + "." + quotedLabel(table); }
 
   /** Left to itself, the optimizer scans the table for a range that holds all of it. */
   @Override
   public String indexed(Connection connection, SqlTable table) throws SQLException {
     String index =
         "SELECT index_name FROM information_schema.statistics WHERE table_schema = ?"
-            + " AND table_name = ? AND column_name = 'id' AND seq_in_index = 1";
+            + " AND table_name = ? AND column_name = ? AND seq_in_index = 1";
     return name(table)
-        + Sql.text(connection, index, name, table.label())
+        + Sql.text(connection, index, name, label(table), id(table))
             .map(found -> " FORCE INDEX (`" + found.replace("`", "``") + "`)")
             .orElse("");
   }
@@ -94,7 +91,7 @@ public record Database(String name) implements Dialect {
   public boolean hasSnapshots(Connection connection, SqlTable table) throws SQLException {
     String engine =
         "SELECT engine FROM information_schema.tables WHERE table_schema = ? AND table_name = ?";
-    return Sql.text(connection, engine, name, table.label()).equals(Optional.of("InnoDB"));
+    return Sql.text(connection, engine, name, label(table)).equals(Optional.of("InnoDB"));
   }
 
   @Override
@@ -112,11 +109,11 @@ public record Database(String name) implements Dialect {
     String lock =
         """
         SELECT @locked <=> (@locked := (SELECT group_concat(create_time ORDER BY table_name)
-          FROM information_schema.tables WHERE table_schema = ? AND table_name IN (%s))), %s"""
+          FROM information_schema.tables WHERE table_schema = ? AND table_name IN (?, 'receipt', 'marker'))), %s"""
             .formatted(
-                forEachTable(table -> "'" + table.label() + "'"),
-                forEachTable(table -> "(SELECT id FROM " + name(table) + " LIMIT 1)"));
-    return Sql.text(connection, lock, name).equals(Optional.of("1"));
+                
+                forEachTable(table -> "(SELECT 1 FROM " + name(table) + " LIMIT 1)"));
+    return Sql.text(connection, lock, name, columns.accountTable()).equals(Optional.of("1"));
   }
 
   private static String forEachTable(Function<SqlTable, String> part) {

@@ -28,14 +28,15 @@ public record MariaOptions(
         new Options(
             values,
             "binary",
-            "provider",
+            "provider", Options.WRITE_ENDPOINT, "setup", "account_table", "account_id", "account_balance",
             "isolation",
             "one_string",
             "sync_wait",
             "fresh_reads",
             "in_flight",
             "atomic");
-    boolean syncWait = all.choice("sync_wait", "true", "false").equals("true");
+    all.writeEndpoint(); // It refuses a bad value.
+boolean syncWait = all.choice("sync_wait", "true", "false").equals("true");
     return new MariaOptions(
         all,
         values,

@@ -105,6 +105,11 @@ public record MariaServer(
     return new Connections(endpoint.toString(), WHO, new Backoff(opener, System::nanoTime));
   }
 
+  /** The plan's write endpoint, with the same login. */
+  public Optional<MariaServer> pooler() {
+    return options.all().writeEndpoint().map(other -> new MariaServer(other, login, tls, prefersTls, options));
+  }
+
   /** Does some work on a connection of its own. */
   public <T extends @Nullable Object> T once(Duration limit, Connections.Work<T> work) {
     try (Connections connections = connections(limit)) {

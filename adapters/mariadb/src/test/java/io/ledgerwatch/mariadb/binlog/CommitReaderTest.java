@@ -1,5 +1,6 @@
 package io.ledgerwatch.mariadb.binlog;
 
+import io.ledgerwatch.mariadb.server.Database;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -253,7 +254,7 @@ class CommitReaderTest {
 
   private void open(long after, BinlogFile... files) {
     Landmarks.Place start = landmarks.before(files[0], after);
-    Supplier<CommitEvents> gatherers = () -> new CommitEvents("bank", table -> List.of());
+    Supplier<CommitEvents> gatherers = () -> new CommitEvents(new Database("bank"), table -> List.of());
     reader =
         new CommitReader(gatherers, domain, List.of(files), start, after, landmarks, omissions);
     nextFile(start.file(), 0);

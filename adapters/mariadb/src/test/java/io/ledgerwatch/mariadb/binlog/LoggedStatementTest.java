@@ -1,5 +1,6 @@
 package io.ledgerwatch.mariadb.binlog;
 
+import io.ledgerwatch.mariadb.server.Database;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,7 +24,7 @@ class LoggedStatementTest {
           shop | DELETE orders FROM orders, account                     | []        | false
           """)
   void onlyAStatementsTargetIsWritten(String current, String sql, String written, boolean may) {
-    LoggedStatement statement = LoggedStatement.of("bank", current, sql);
+    LoggedStatement statement = LoggedStatement.of(new Database("bank"), current, sql);
     assertThat(statement.written()).hasToString(written);
     assertThat(statement.mayWrite()).isEqualTo(may);
   }

@@ -47,7 +47,7 @@ record AccountTable(SchemaNames layout, Script script) {
     String name = layout.name(SqlTable.ACCOUNT);
     for (SqlTable own : List.of(SqlTable.RECEIPT, SqlTable.MARKER)) {
       if (layout.has(connection, own)) {
-        throw script.refusal("it makes " + own.label() + ", a name that Ledgerwatch needs itself");
+        throw script.takesName(own);
       }
     }
     if (!layout.has(connection, SqlTable.ACCOUNT)) {
@@ -83,17 +83,4 @@ record AccountTable(SchemaNames layout, Script script) {
 
   private void requireType(Connection connection, String column, String types, String option)
       throws SQLException {
-    String table = layout.name(SqlTable.ACCOUNT);
-    Optional<String> type = Sql.text(connection, TYPE, table, column);
-    if (type.isEmpty()) {
-      throw script.refusal(
-          "%s has no column %s; name yours in store.options.%s"
-              .formatted(table, SchemaNames.quote(column), option));
-    }
-    if (!type.get().matches(types)) {
-      throw script.refusal(
-          "the column %s of %s is %s, and must be one of: %s"
-              .formatted(SchemaNames.quote(column), table, type.get(), types.replace("|", ", ")));
-    }
-  }
-}
+script.requireType(option, SchemaNames.quote(column), Sql.text(connection, TYPE, layout.name(SqlTable.ACCOUNT), column), types);}}

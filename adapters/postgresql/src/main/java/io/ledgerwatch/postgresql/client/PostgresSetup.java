@@ -17,7 +17,7 @@ import org.postgresql.util.PSQLException;
 import org.postgresql.util.ServerErrorMessage;
 
 /** Runs a user's setup inside the caller's transaction, so that a failure leaves nothing. */
-public record PostgresSetup(SchemaNames layout, Script script, List<Command> commands) {
+public record PostgresSetup(SchemaNames layout, Script script) {
   private static final Duration FOR_A_STATEMENT = Duration.ofMinutes(10);
 
   /** What the one transaction makes needless. */
@@ -35,8 +35,7 @@ public record PostgresSetup(SchemaNames layout, Script script, List<Command> com
     return layout
         .columns()
         .setup()
-        .map(Script::read)
-        .map(script -> new PostgresSetup(layout, script, PsqlSplitter.split(script)));
+        .map(file -> new PostgresSetup(layout, Script.read(file, PsqlSplitter::split)));
   }
 
   /** The schema and the run's procedure must be there. */
@@ -72,7 +71,7 @@ public record PostgresSetup(SchemaNames layout, Script script, List<Command> com
     Duration usual = Duration.ofMillis(connection.getNetworkTimeout());
     PostgresServer.limit(connection, FOR_A_STATEMENT);
     layout.enter(connection);
-    for (Command command : commands) {
+    for (Command command : script.commands()) {
       if (command.is(ENDS_TRANSACTION)) {
         throw script.refusal(
             command.offset(), "a setup runs as one transaction, and may not end it");

@@ -26,12 +26,7 @@ public record Rehearsal(PostgresSetup setup, Needs needs, Style style) {
     SchemaNames layout = setup.layout();
     Sql.execute(connection, "BEGIN; SET LOCAL statement_timeout = '20s'");
     layout.enter(connection);
-    String table = layout.name(SqlTable.ACCOUNT);
-    if (Sql.text(connection, "SELECT 1 FROM " + table + " LIMIT 1").isPresent()) {
-      throw setup
-          .script()
-          .refusal("it leaves rows in " + table + ", which Ledgerwatch fills itself");
-    }
+setup.script().requireEmpty(connection, layout);
     open(connection, layout);
     if (style == Style.CUSTOM) {
       pay(connection, layout);
@@ -81,10 +76,10 @@ public record Rehearsal(PostgresSetup setup, Needs needs, Style style) {
           Sql.text(connection, "SELECT pg_typeof((SELECT " + call + " WHERE false))::text")
               .orElseThrow();
     } catch (SQLException e) {
-      throw wrongSignature(PostgresSetup.said(connection, e));
+      throw setup.script().wrongSignature(PostgresSetup.said(connection, e), needs.fees());
     }
     if (!type.equals("boolean")) {
-      throw wrongSignature("transfer returns " + type);
+      throw setup.script().wrongSignature("transfer returns " + type, needs.fees());
     }
     try {
       Sql.tries(
@@ -92,7 +87,7 @@ public record Rehearsal(PostgresSetup setup, Needs needs, Style style) {
           "SELECT WHERE " + call + "; SET CONSTRAINTS ALL IMMEDIATE",
           state -> !state.matches(MISTAKES));
     } catch (SQLException e) {
-      throw atFunction(
+      throw setup.script().atFunction(
           "a call of transfer fails: "
               + PostgresSetup.said(connection, e)
               + PostgresSetup.details(e)
@@ -102,17 +97,4 @@ public record Rehearsal(PostgresSetup setup, Needs needs, Style style) {
     }
   }
 
-  private IllegalArgumentException wrongSignature(String said) {
-    return atFunction(
-        "%s; the style custom calls transfer(id text, source bigint, target bigint, amount bigint%s) returns boolean"
-            .formatted(said, needs.fees() ? ", fee_account bigint, fee bigint" : ""));
-  }
-
-  private IllegalArgumentException atFunction(String why) {
-    return setup.commands().stream()
-        .filter(each -> each.is("create (or replace )?(function|procedure) ([^(]*\\.)?\"?transfer"))
-        .findFirst()
-        .map(each -> setup.script().refusal(each.offset(), why))
-        .orElseGet(() -> setup.script().refusal(why));
-  }
 }

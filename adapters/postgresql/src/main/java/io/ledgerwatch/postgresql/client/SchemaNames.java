@@ -128,8 +128,7 @@ public record SchemaNames(String database, String schema, LedgerNames columns) i
 
   @Override
   public String name(SqlTable table) {
-    String label = label(table);
-    return quote(schema) + "." + (label.equals(table.label()) ? label : quote(label));
+    return quote(schema) + "." + quotedLabel(table);
   }
 
   @Override

@@ -1,0 +1,131 @@
+package io.ledgerwatch.mariadb;
+
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.api.Payment;
+import io.ledgerwatch.api.StoreAdapter.Needs;
+import io.ledgerwatch.api.Style;
+import io.ledgerwatch.mariadb.server.Database;
+import io.ledgerwatch.mariadb.server.MariaServer;
+import io.ledgerwatch.sql.Script;
+import io.ledgerwatch.sql.Script.Command;
+import io.ledgerwatch.sql.Sql;
+import io.ledgerwatch.sql.SqlTable;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Runs a user's setup in the run's empty database, and tries what it has made. */
+record MariaSetup(Database database, Script script) {
+  private static final String INTEGERS = "tinyint|smallint|mediumint|int|bigint";
+  private static final String ON_DATABASE = "(/\\*!\\d* )?(use|(create|drop) (database|schema))";
+  private static final Pattern LINE = Pattern.compile(" at line ([0-9]{1,9})\\z");
+
+  /** No such function, or a wrong number of arguments. */
+  private static final Set<Integer> WRONG_SIGNATURE = Set.of(1305, 1318);
+
+  /** Reads the plan's setup, if it has one. */
+  static Optional<MariaSetup> of(Database database) {
+    return database.columns().setup().map(file -> new MariaSetup(database, Script.read(file, MariaSplitter::split)));
+  }
+
+  /** The connection is of no use afterwards, as the setup may have set anything. */
+  void run(Connection connection) throws SQLException {
+    // A routine keeps the mode in which it was made.
+    new MariaSchema(database).alterTables(connection, "SET SESSION sql_mode = DEFAULT");
+    String own = ON_DATABASE + " (/\\*.*?\\*/ |if (not )?exists )?`?(?-i:" + Pattern.quote(database.name()) + ")";
+    for (Command command : script.commands()) {
+      if (!command.is(ON_DATABASE)) {
+        execute(connection, command);
+      } else if (!command.is(own)) {
+        throw script.refusal(command.offset(), "a setup stays in the run's database, " + database.quoted() + ", which store.prefix names");
+      }
+    }
+  }
+
+  /** Refuses a ledger that a run cannot use. It opens a few accounts, pays once, and rolls back. */
+  void rehearse(Connection connection, Needs needs, Style style) throws SQLException {
+    requireTable(connection);
+    script.requireEmpty(connection, database);
+    Statements statements = new Statements(database, style);
+    long end = Keys.of(Keys.ACCOUNTS, needs.accounts());
+    long first = Keys.of(Keys.ACCOUNTS, 0);
+    Sql.execute(connection, "START TRANSACTION");
+    try {
+      for (KeyRange some : List.of(new KeyRange(first, first + 2), new KeyRange(end - 1, end))) {
+        Sql.execute(connection, statements.fill(some, SqlTable.value("1000")));
+      }
+    } catch (SQLException e) {
+      throw script.refusal("an account cannot be opened with just an id and a balance: " + said(connection, e));
+    }
+    if (style == Style.CUSTOM) {
+      pay(connection, statements, needs.fees());
+    }
+    Sql.execute(connection, "ROLLBACK");
+  }
+
+  private void requireTable(Connection connection) throws SQLException {
+    String engine = "SELECT coalesce(engine, table_type) FROM information_schema.tables WHERE table_schema = ? AND table_name = ?";
+    for (SqlTable own : List.of(SqlTable.RECEIPT, SqlTable.MARKER)) {
+      if (Sql.text(connection, engine, database.name(), own.label()).isPresent()) {
+        throw script.takesName(own);
+      }
+    }
+    SqlTable table = SqlTable.ACCOUNT;
+    if (!database.hasSnapshots(connection, table)) {
+      throw script.refusal("it makes no InnoDB table " + database.name(table) + "; name yours in store.options.account_table");
+    }
+    requireType(connection, "account_id", database.id(table), INTEGERS);
+    requireType(connection, "account_balance", database.column(table), INTEGERS + "|decimal");
+if (database.indexed(connection, table).equals(database.name(table))) { throw script.refusal(database.name(table) + " needs a primary key or a unique index on its id"); }
+  }
+
+  private void requireType(Connection connection, String option, String column, String types) throws SQLException {
+    String type = "SELECT data_type FROM information_schema.columns WHERE table_schema = ? AND table_name = ? AND column_name = ?";
+    script.requireType(option, database.identifier(column), Sql.text(connection, type, database.name(), database.label(SqlTable.ACCOUNT), column), types);
+  }
+
+  /** An error that is not in the code may be the ledger's answer to these made-up amounts. */
+  private void pay(Connection connection, Statements statements, boolean fees) throws SQLException {
+    String returns = "SELECT data_type FROM information_schema.routines WHERE routine_schema = ? AND routine_name = 'transfer' AND routine_type = 'FUNCTION'";
+    Optional<String> type = Sql.text(connection, returns, database.name());
+    if (type.isPresent() && !type.get().matches(INTEGERS)) {
+      throw script.wrongSignature("transfer returns " + type.get(), fees);
+    }
+    Payment payment = new Payment("rehearsal", 0, 1, 1, 1, fees ? 1 : 0, null);
+    try {
+      Sql.execute(connection, statements.pay(payment).toList().get(0).sql());
+    } catch (SQLException e) {
+      String said = said(connection, e);
+      if (WRONG_SIGNATURE.contains(e.getErrorCode())) {
+        throw script.wrongSignature(said, fees);
+      }
+      if (String.valueOf(e.getSQLState()).startsWith("42")) {
+        throw script.atFunction("a call of transfer fails: " + said);
+      }
+    }
+  }
+
+  private void execute(Connection connection, Command command) throws SQLException {
+    try {
+      Sql.execute(connection, command.sql());
+    } catch (SQLException e) {
+      Matcher line = LINE.matcher(said(connection, e));
+      long before = line.find() ? Math.max(0, Long.parseLong(line.group(1)) - 1) : 0;
+      int within = command.sql().lines().limit(before).mapToInt(each -> each.length() + 1).sum();
+      throw script.refusal(command.offset() + within, line.replaceFirst(""));
+    }
+  }
+
+  /** The server's own words, unless it is the connection that has failed. */
+  private static String said(Connection connection, SQLException failure) throws SQLException {
+    if (connection.isClosed()) {
+      throw failure;
+    }
+    return MariaServer.withoutUser(failure).replaceFirst("^\\(conn=[0-9]+\\) ", "");
+  }
+}

@@ -1,0 +1,37 @@
+package io.ledgerwatch.mariadb.binlog;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.github.shyiko.mysql.binlog.event.TableMapEventData;
+import com.github.shyiko.mysql.binlog.event.deserialization.ColumnType;
+import io.ledgerwatch.sql.LedgerNames;
+import io.ledgerwatch.sql.SqlTable;
+import java.io.Serializable;
+import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class RowShapeTest {
+  /** By its types alone, the first column would be the id and the last the balance. */
+  @Test
+  void aSetupsColumnsGoByTheirNamesAndMayHaveNoSign() {
+    byte integer = (byte) ColumnType.LONG.getCode();
+    TableMapEventData map = new TableMapEventData();
+    map.setColumnTypes(new byte[] {integer, (byte) ColumnType.SHORT.getCode(), integer});
+    map.setColumnNullability(BitSet.valueOf(new long[] {0b100}));
+    LedgerNames names = new LedgerNames("wallet", "no", "funds", Optional.of(Path.of("bank.sql")));
+
+    Map.Entry<Long, byte[]> row =
+        RowShape.of(names, SqlTable.ACCOUNT, map, any -> List.of("Funds ", "no ", "branch"))
+            .orElseThrow()
+            .read(new Serializable[] {-1, -2, 7}, BitSet.valueOf(new long[] {0b111}))
+            .orElseThrow();
+
+    assertThat(row.getKey()).isEqualTo(SqlTable.ACCOUNT.key(65534));
+    assertThat(new String(row.getValue(), UTF_8)).isEqualTo("4294967295");
+  }
+}
