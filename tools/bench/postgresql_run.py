@@ -13,7 +13,7 @@ PLAN = "examples/postgresql-full.toml"
 
 WAITS = """
 SELECT coalesce(wait_event, 'running') FROM pg_stat_activity
-WHERE state = 'active' AND query ~ '^(CALL|BEGIN|UPDATE|COMMIT)'"""
+WHERE state = 'active' AND query ~ '^(.{0,20}CALL|BEGIN|UPDATE|COMMIT|SELECT ledgerwatch)'"""
 
 DECODERS = "SELECT pid FROM pg_stat_replication WHERE application_name ~ '^ledgerwatch'"
 

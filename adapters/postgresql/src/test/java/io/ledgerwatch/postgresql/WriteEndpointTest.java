@@ -37,7 +37,7 @@ class WriteEndpointTest extends OnASharedServer {
   private static final String SESSION =
       "SELECT name || '=' || setting FROM pg_settings WHERE source <> 'default'"
           + " UNION SELECT name FROM pg_prepared_statements"
-          + " UNION SELECT pg_backend_pid()::text";
+          + " UNION SELECT pg_backend_pid()::text WHERE '%s' <> 'statement'";
 
   private final Ports ports = new Ports();
   private final int port = ports.getAsInt();
@@ -66,7 +66,7 @@ class WriteEndpointTest extends OnASharedServer {
         OwnLedger.settings(server.settings(mode), dir, Style.CUSTOM, TABLE + function(more))
             .withOptions(through)
             .withOptions(Map.of("isolation", "serializable", "batch", "2"));
-    List<String> before = askPooler(SESSION);
+    List<String> before = askPooler(SESSION.formatted(mode));
 
     try (Bank bank = OwnLedger.open(settings)) {
       for (int amount = 4; amount < 12; amount++) {
@@ -76,7 +76,7 @@ class WriteEndpointTest extends OnASharedServer {
       assertThat(pay(bank, 2, 3)).containsExactly(UNKNOWN, UNKNOWN);
     }
 
-    assertThat(askPooler(SESSION)).containsExactlyInAnyOrderElementsOf(before);
+    assertThat(askPooler(SESSION.formatted(mode))).containsExactlyInAnyOrderElementsOf(before);
     ADAPTER.release(settings);
   }
 

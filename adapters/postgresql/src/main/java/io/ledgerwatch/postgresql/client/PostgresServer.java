@@ -123,7 +123,24 @@ public final class PostgresServer implements AutoCloseable {
   public Connections through(Endpoint pooler) {
     Properties own = new Properties();
     own.setProperty("prepareThreshold", "0");
-    return new Connections("store.write_endpoint " + pooler, WHO, () -> dial(pooler, own));
+    return new Connections("store.write_endpoint " + pooler, WHO, () -> dialPooler(pooler, own));
+  }
+
+  /**
+   * The driver asks for the date style "ISO", which the server spells "ISO, MDY". PgBouncer 1.18
+   * then sets it again before every transaction, until it has seen it change for this client.
+   */
+  private Connection dialPooler(Endpoint pooler, Properties own) throws SQLException {
+    Connection connection = dial(pooler, own);
+    try {
+      Sql.execute(connection, "BEGIN; SET LOCAL DateStyle = 'ISO, YMD'");
+      Sql.execute(connection, "SET LOCAL DateStyle = 'ISO, DMY'");
+      Sql.execute(connection, "COMMIT");
+      return connection;
+    } catch (SQLException e) {
+      Connections.discard(connection);
+      return dial(pooler, own); // A pool of statements takes no BEGIN.
+    }
   }
 
   /** Connections of the caller's own, each of which the server ends after two idle minutes. */
