@@ -99,7 +99,10 @@ record Contents(Set<String> marked, Map<String, String> others, boolean hasNoPro
 
   private static Optional<Matcher> mark(Database database, String table, String comment) {
     String start = comment.equals(MARK) ? MARK : comment(database, table, OptionalLong.empty());
-    boolean known = table.equals(IN_USE) || table.equals(MariaInventory.TABLE) || database.table(table).isPresent();
+    boolean known =
+        table.equals(IN_USE)
+            || table.equals(MariaInventory.TABLE)
+            || database.table(table).isPresent();
     return known && comment.startsWith(start)
         ? Optional.of(SIZE.matcher(comment.substring(start.length()))).filter(Matcher::matches)
         : Optional.empty();

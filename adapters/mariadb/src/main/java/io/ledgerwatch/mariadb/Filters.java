@@ -32,7 +32,8 @@ record Filters(Map<String, String> settings) {
   }
 
   /** The setting that leaves out one of the run's tables, if any does. */
-  Optional<String> excluding(Database names) { String database = names.name();
+  Optional<String> excluding(Database names) {
+    String database = names.name();
     return Stream.of(
             byDatabase("binlog", database),
             byDatabase("replicate", database),

@@ -39,6 +39,7 @@ final class HaltedReplica {
 
   private static boolean namesATable(String error, Database database) {
     return Stream.of(SqlTable.values())
-        .anyMatch(table -> error.contains(" " + database.name() + "." + database.label(table) + ";"));
+        .anyMatch(
+            table -> error.contains(" " + database.name() + "." + database.label(table) + ";"));
   }
 }

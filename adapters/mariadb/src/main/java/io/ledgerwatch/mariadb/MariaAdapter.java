@@ -1,7 +1,5 @@
 package io.ledgerwatch.mariadb;
 
-import io.ledgerwatch.sql.WriteEndpoint;
-import java.util.OptionalLong;
 import io.ledgerwatch.api.CheckQuery;
 import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.Electing;
@@ -21,6 +19,7 @@ import io.ledgerwatch.mariadb.server.MariaOptions;
 import io.ledgerwatch.mariadb.server.MariaServer;
 import io.ledgerwatch.sql.Connections;
 import io.ledgerwatch.sql.Sql;
+import io.ledgerwatch.sql.WriteEndpoint;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -31,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
@@ -55,12 +55,17 @@ public final class MariaAdapter implements StoreAdapter {
     return EnumSet.allOf(Style.class);
   }
 
-  @Override public boolean takesPayments() { return true; }
+  @Override
+  public boolean takesPayments() {
+    return true;
+  }
 
-@Override public void validate(StoreSettings settings, Needs needs) {
+  @Override
+  public void validate(StoreSettings settings, Needs needs) {
     MariaOptions.of(settings.options());
     Database.of(settings).columns().requireFor(settings.style());
-    MariaSetup.of(Database.of(settings)); if (!settings.endpoints().isEmpty()) {
+    MariaSetup.of(Database.of(settings));
+    if (!settings.endpoints().isEmpty()) {
       MariaServer.all(settings);
     }
   }
@@ -133,7 +138,10 @@ public final class MariaAdapter implements StoreAdapter {
 
   @Override
   public List<String> claim(StoreSettings settings, Needs needs) {
-    Database database = Database.of(settings); database.columns().requireMaker(); Optional<MariaSetup> setup = MariaSetup.of(database); Set<String> warnings = new TreeSet<>();
+    Database database = Database.of(settings);
+    database.columns().requireMaker();
+    Optional<MariaSetup> setup = MariaSetup.of(database);
+    Set<String> warnings = new TreeSet<>();
     Set<String> numberings = new HashSet<>();
     for (MariaServer server : MariaServer.all(settings)) {
       NodeSettings node = refusing(() -> NodeSettings.of(server, DDL_LIMIT));
@@ -159,7 +167,9 @@ public final class MariaAdapter implements StoreAdapter {
     Contents contents = contents(settings);
     onSchema(settings, (schema, on) -> schema.claim(on, contents));
     setup.ifPresent(own -> runSetup(settings, own, needs));
-    onSchema(settings, (plain, on) -> new MariaSchema(database).create(on, OptionalLong.of(needs.accounts())));
+    onSchema(
+        settings,
+        (plain, on) -> new MariaSchema(database).create(on, OptionalLong.of(needs.accounts())));
     return List.copyOf(warnings);
   }
 
@@ -180,9 +190,14 @@ public final class MariaAdapter implements StoreAdapter {
   }
 
   private static void requireLeadsHere(StoreSettings settings, MariaServer pooler) {
-    Connections.Work<String> place = on -> Sql.text(on, "SELECT concat(@@datadir, ' on ', @@hostname, ':', @@port)").orElseThrow();
+    Connections.Work<String> place =
+        on ->
+            Sql.text(on, "SELECT concat(@@datadir, ' on ', @@hostname, ':', @@port)").orElseThrow();
     try (Connections through = pooler.connections(QUICK)) {
-      WriteEndpoint.require(through, place, () -> MariaServer.all(settings).stream().map(node -> node.once(QUICK, place)).toList());
+      WriteEndpoint.require(
+          through,
+          place,
+          () -> MariaServer.all(settings).stream().map(node -> node.once(QUICK, place)).toList());
     }
   }
 
@@ -207,7 +222,8 @@ public final class MariaAdapter implements StoreAdapter {
   }
 
   @Override
-  public void remove(StoreSettings settings) { onSchema(settings, (schema, on) -> schema.dropLedger(on, true));
+  public void remove(StoreSettings settings) {
+    onSchema(settings, (schema, on) -> schema.dropLedger(on, true));
     Contents contents = contents(settings);
     onSchema(settings, (schema, on) -> schema.remove(on, contents));
   }

@@ -1,23 +1,11 @@
 package io.ledgerwatch.mariadb;
 
-import io.ledgerwatch.api.KeyRange;
-import io.ledgerwatch.api.Keys;
-import io.ledgerwatch.api.Payment;
-import io.ledgerwatch.api.StoreAdapter.Needs;
-import io.ledgerwatch.api.Style;
 import io.ledgerwatch.mariadb.server.Database;
-import io.ledgerwatch.mariadb.server.MariaServer;
-import io.ledgerwatch.sql.Script;
-import io.ledgerwatch.sql.Script.Command;
 import io.ledgerwatch.sql.Sql;
-import io.ledgerwatch.sql.SqlTable;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /** What a setup has made in the run's database. The list is a table there. */
 record MariaInventory(Database database) {
@@ -31,7 +19,8 @@ record MariaInventory(Database database) {
       UNION SELECT 'EVENT', event_name FROM information_schema.events WHERE event_schema = ?"""
           .formatted(Contents.IN_USE, TABLE);
 
-  private static final Set<String> KINDS = Set.of("VIEW", "TABLE", "FUNCTION", "PROCEDURE", "EVENT");
+  private static final Set<String> KINDS =
+      Set.of("VIEW", "TABLE", "FUNCTION", "PROCEDURE", "EVENT");
 
   record Item(String kind, String name) {}
 
@@ -44,7 +33,12 @@ record MariaInventory(Database database) {
   void take(Connection connection) throws SQLException {
     int number = 0;
     for (Item item : present(connection)) {
-      Sql.update(connection, "INSERT INTO " + name(TABLE) + " VALUES (?, ?, ?)", number++, item.kind, item.name);
+      Sql.update(
+          connection,
+          "INSERT INTO " + name(TABLE) + " VALUES (?, ?, ?)",
+          number++,
+          item.kind,
+          item.name);
     }
   }
 
@@ -55,10 +49,18 @@ record MariaInventory(Database database) {
         "SELECT referenced_table_name, if(constraint_schema = unique_constraint_schema, table_name,"
             + " concat(constraint_schema, '.', table_name)) FROM information_schema.referential_constraints"
             + " WHERE unique_constraint_schema = ?";
-    for (List<String> key : Sql.list(connection, row -> List.of(row.getString(1), row.getString(2)), keys, database.name())) {
-      if (listed.contains(new Item("TABLE", key.get(0))) && !listed.contains(new Item("TABLE", key.get(1)))) {
+    for (List<String> key :
+        Sql.list(
+            connection,
+            row -> List.of(row.getString(1), row.getString(2)),
+            keys,
+            database.name())) {
+      if (listed.contains(new Item("TABLE", key.get(0)))
+          && !listed.contains(new Item("TABLE", key.get(1)))) {
         throw new IllegalArgumentException(
-            "table %s, which the setup of the last run made, stays: %s refers to it".formatted(key.get(0), key.get(1)).replaceAll("\\p{Cntrl}", "?"));
+            "table %s, which the setup of the last run made, stays: %s refers to it"
+                .formatted(key.get(0), key.get(1))
+                .replaceAll("\\p{Cntrl}", "?"));
       }
     }
     MariaSchema schema = new MariaSchema(database);
@@ -76,7 +78,9 @@ record MariaInventory(Database database) {
     return database.quoted() + "." + database.identifier(object);
   }
 
-  private static List<Item> items(Connection connection, String query, Object... parameters) throws SQLException {
-    return Sql.list(connection, row -> new Item(row.getString(1), row.getString(2)), query, parameters);
+  private static List<Item> items(Connection connection, String query, Object... parameters)
+      throws SQLException {
+    return Sql.list(
+        connection, row -> new Item(row.getString(1), row.getString(2)), query, parameters);
   }
 }

@@ -40,7 +40,14 @@ final class MariaLookup {
     }
     String table = Database.of(settings).name(SqlTable.of(key));
     return client(
-        server, "mariadb", "--execute=SELECT * FROM " + table + " WHERE " + Database.of(settings).quotedId(SqlTable.of(key)) + " = " + Keys.index(key));
+        server,
+        "mariadb",
+        "--execute=SELECT * FROM "
+            + table
+            + " WHERE "
+            + Database.of(settings).quotedId(SqlTable.of(key))
+            + " = "
+            + Keys.index(key));
   }
 
   private static List<String> client(MariaServer server, String program, String... arguments) {

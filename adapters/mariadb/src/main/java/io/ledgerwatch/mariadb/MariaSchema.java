@@ -24,7 +24,7 @@ record MariaSchema(Database database) {
   private static final Duration QUIET = Duration.ofMillis(1500);
 
   /** Leaves the database held, and with none of the three tables. */
-void claim(Connection connection, Contents contents) throws SQLException {
+  void claim(Connection connection, Contents contents) throws SQLException {
     if (!contents.others().isEmpty()) {
       throw foreign(contents.others().values().iterator().next());
     }
@@ -41,7 +41,7 @@ void claim(Connection connection, Contents contents) throws SQLException {
       release(connection);
       throw foreign("a foreign key that refers to a table of the last run");
     }
-    }
+  }
 
   /** Drops what the last run's setup made, if it had one. */
   void dropLedger(Connection connection, boolean evenIfHeld) throws SQLException {
@@ -62,7 +62,12 @@ void claim(Connection connection, Contents contents) throws SQLException {
     if (!present.isEmpty()) {
       throw foreign(present.get(0).name().replaceAll("\\p{Cntrl}", "?"));
     }
-    createTable(connection, "TABLE", MariaInventory.TABLE, ", kind text, name text CHARSET utf8mb4", OptionalLong.empty());
+    createTable(
+        connection,
+        "TABLE",
+        MariaInventory.TABLE,
+        ", kind text, name text CHARSET utf8mb4",
+        OptionalLong.empty());
   }
 
   void release(Connection connection) throws SQLException {
@@ -104,7 +109,10 @@ void claim(Connection connection, Contents contents) throws SQLException {
   void create(Connection connection, OptionalLong accounts) throws SQLException {
     createDatabase(connection);
     for (SqlTable table : SqlTable.values()) {
-      boolean account = table == SqlTable.ACCOUNT; if (account && database.columns().setup().isPresent()) { continue; }
+      boolean account = table == SqlTable.ACCOUNT;
+      if (account && database.columns().setup().isPresent()) {
+        continue;
+      }
       createTable(
           connection,
           "TABLE IF NOT EXISTS",
@@ -114,9 +122,15 @@ void claim(Connection connection, Contents contents) throws SQLException {
     }
   }
 
-  private IllegalArgumentException held() { return new IllegalArgumentException( "another run holds the database " + database.quoted() + "; choose another store.prefix or, if that run was killed, remove its tables with" + " `ledgerwatch clean PLAN`"); }
+  private IllegalArgumentException held() {
+    return new IllegalArgumentException(
+        "another run holds the database "
+            + database.quoted()
+            + "; choose another store.prefix or, if that run was killed, remove its tables with"
+            + " `ledgerwatch clean PLAN`");
+  }
 
-private IllegalArgumentException foreign(String what) {
+  private IllegalArgumentException foreign(String what) {
     return new IllegalArgumentException(
         "the database %s holds data that Ledgerwatch did not write, such as %s; choose another store.prefix"
             .formatted(database.quoted(), what));

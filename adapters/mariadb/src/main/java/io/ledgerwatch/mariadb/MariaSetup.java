@@ -30,19 +30,30 @@ record MariaSetup(Database database, Script script) {
 
   /** Reads the plan's setup, if it has one. */
   static Optional<MariaSetup> of(Database database) {
-    return database.columns().setup().map(file -> new MariaSetup(database, Script.read(file, MariaSplitter::split)));
+    return database
+        .columns()
+        .setup()
+        .map(file -> new MariaSetup(database, Script.read(file, MariaSplitter::split)));
   }
 
   /** The connection is of no use afterwards, as the setup may have set anything. */
   void run(Connection connection) throws SQLException {
     // A routine keeps the mode in which it was made.
     new MariaSchema(database).alterTables(connection, "SET SESSION sql_mode = DEFAULT");
-    String own = ON_DATABASE + " (/\\*.*?\\*/ |if (not )?exists )?`?(?-i:" + Pattern.quote(database.name()) + ")";
+    String own =
+        ON_DATABASE
+            + " (/\\*.*?\\*/ |if (not )?exists )?`?(?-i:"
+            + Pattern.quote(database.name())
+            + ")";
     for (Command command : script.commands()) {
       if (!command.is(ON_DATABASE)) {
         execute(connection, command);
       } else if (!command.is(own)) {
-        throw script.refusal(command.offset(), "a setup stays in the run's database, " + database.quoted() + ", which store.prefix names");
+        throw script.refusal(
+            command.offset(),
+            "a setup stays in the run's database, "
+                + database.quoted()
+                + ", which store.prefix names");
       }
     }
   }
@@ -60,7 +71,8 @@ record MariaSetup(Database database, Script script) {
         Sql.execute(connection, statements.fill(some, SqlTable.value("1000")));
       }
     } catch (SQLException e) {
-      throw script.refusal("an account cannot be opened with just an id and a balance: " + said(connection, e));
+      throw script.refusal(
+          "an account cannot be opened with just an id and a balance: " + said(connection, e));
     }
     if (style == Style.CUSTOM) {
       pay(connection, statements, needs.fees());
@@ -69,7 +81,8 @@ record MariaSetup(Database database, Script script) {
   }
 
   private void requireTable(Connection connection) throws SQLException {
-    String engine = "SELECT coalesce(engine, table_type) FROM information_schema.tables WHERE table_schema = ? AND table_name = ?";
+    String engine =
+        "SELECT coalesce(engine, table_type) FROM information_schema.tables WHERE table_schema = ? AND table_name = ?";
     for (SqlTable own : List.of(SqlTable.RECEIPT, SqlTable.MARKER)) {
       if (Sql.text(connection, engine, database.name(), own.label()).isPresent()) {
         throw script.takesName(own);
@@ -77,21 +90,34 @@ record MariaSetup(Database database, Script script) {
     }
     SqlTable table = SqlTable.ACCOUNT;
     if (!database.hasSnapshots(connection, table)) {
-      throw script.refusal("it makes no InnoDB table " + database.name(table) + "; name yours in store.options.account_table");
+      throw script.refusal(
+          "it makes no InnoDB table "
+              + database.name(table)
+              + "; name yours in store.options.account_table");
     }
     requireType(connection, "account_id", database.id(table), INTEGERS);
     requireType(connection, "account_balance", database.column(table), INTEGERS + "|decimal");
-if (database.indexed(connection, table).equals(database.name(table))) { throw script.refusal(database.name(table) + " needs a primary key or a unique index on its id"); }
+    if (database.indexed(connection, table).equals(database.name(table))) {
+      throw script.refusal(
+          database.name(table) + " needs a primary key or a unique index on its id");
+    }
   }
 
-  private void requireType(Connection connection, String option, String column, String types) throws SQLException {
-    String type = "SELECT data_type FROM information_schema.columns WHERE table_schema = ? AND table_name = ? AND column_name = ?";
-    script.requireType(option, database.identifier(column), Sql.text(connection, type, database.name(), database.label(SqlTable.ACCOUNT), column), types);
+  private void requireType(Connection connection, String option, String column, String types)
+      throws SQLException {
+    String type =
+        "SELECT data_type FROM information_schema.columns WHERE table_schema = ? AND table_name = ? AND column_name = ?";
+    script.requireType(
+        option,
+        database.identifier(column),
+        Sql.text(connection, type, database.name(), database.label(SqlTable.ACCOUNT), column),
+        types);
   }
 
   /** An error that is not in the code may be the ledger's answer to these made-up amounts. */
   private void pay(Connection connection, Statements statements, boolean fees) throws SQLException {
-    String returns = "SELECT data_type FROM information_schema.routines WHERE routine_schema = ? AND routine_name = 'transfer' AND routine_type = 'FUNCTION'";
+    String returns =
+        "SELECT data_type FROM information_schema.routines WHERE routine_schema = ? AND routine_name = 'transfer' AND routine_type = 'FUNCTION'";
     Optional<String> type = Sql.text(connection, returns, database.name());
     if (type.isPresent() && !type.get().matches(INTEGERS)) {
       throw script.wrongSignature("transfer returns " + type.get(), fees);

@@ -1,6 +1,5 @@
 package io.ledgerwatch.mariadb;
 
-import io.ledgerwatch.sql.WriteEndpoint;
 import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.LatestRows;
@@ -14,6 +13,7 @@ import io.ledgerwatch.mariadb.server.MariaServer;
 import io.ledgerwatch.sql.Reads;
 import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlTable;
+import io.ledgerwatch.sql.WriteEndpoint;
 import io.ledgerwatch.sql.Writers;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -33,8 +33,12 @@ final class MariaWriter implements AutoCloseable {
   private static final int FILL_TRIES = 5;
   private static final int CONFLICT = 1213;
 
-  /** A duplicate key, a lock timeout, a conflict, a row changed since the snapshot, a signal; and what a setup refuses with: a check, a foreign key, a number out of range. */
-  private static final Set<Integer> REFUSALS = Set.of(1062, 1205, CONFLICT, 1020, 1644, 4025, 1452, 1264, 1690);
+  /**
+   * A duplicate key, a lock timeout, a conflict, a row changed since the snapshot, a signal; and
+   * what a setup refuses with: a check, a foreign key, a number out of range.
+   */
+  private static final Set<Integer> REFUSALS =
+      Set.of(1062, 1205, CONFLICT, 1020, 1644, 4025, 1452, 1264, 1690);
 
   private final Nodes nodes;
   private final Database database;
@@ -50,18 +54,25 @@ final class MariaWriter implements AutoCloseable {
 
   private record Route(Nodes nodes, Writers commits) {}
 
-MariaWriter(List<MariaServer> servers, Database database, Style style) {
+  MariaWriter(List<MariaServer> servers, Database database, Style style) {
     MariaOptions options = servers.get(0).options();
     this.database = database;
     nodes = new Nodes(servers);
     statements = new Statements(database, style);
     oneString = options.oneString();
     own = route(nodes, options);
-    transfers = servers.get(0).pooler().map(pooler -> route(new Nodes(List.of(pooler)), options)).orElse(own);
+    transfers =
+        servers
+            .get(0)
+            .pooler()
+            .map(pooler -> route(new Nodes(List.of(pooler)), options))
+            .orElse(own);
   }
 
   private Route route(Nodes to, MariaOptions options) {
-    return new Route(to, new Writers(
+    return new Route(
+        to,
+        new Writers(
             options.inFlight(),
             added ->
                 options.sizesWriters()
@@ -86,7 +97,8 @@ MariaWriter(List<MariaServer> servers, Database database, Style style) {
 
   CompletableFuture<Commits> commit(Transactions batch) {
     Commits answers = new Commits(batch.size());
-    Route route = WriteEndpoint.isFor(batch) ? transfers : own; CompletableFuture<?>[] tries = new CompletableFuture<?>[batch.size()];
+    Route route = WriteEndpoint.isFor(batch) ? transfers : own;
+    CompletableFuture<?>[] tries = new CompletableFuture<?>[batch.size()];
     for (int i = 0; i < batch.size(); i++) {
       int transaction = i;
       Consumer<Commits.Status> outcome = status -> answers.set(transaction, status, 0);
@@ -97,7 +109,10 @@ MariaWriter(List<MariaServer> servers, Database database, Style style) {
                 List<Statements.Step> steps = statements.of(batch, transaction);
                 boolean marker =
                     SqlTable.of(batch.keys().get(batch.firstWrite(transaction))) == SqlTable.MARKER;
-                Nodes.Node node = route.nodes.next(); if (route.equals(own)) { answers.sentTo(transaction, node.index); }
+                Nodes.Node node = route.nodes.next();
+                if (route.equals(own)) {
+                  answers.sentTo(transaction, node.index);
+                }
                 return node.call(connection -> attempt(connection, steps, marker, outcome)) ? 1 : 0;
               });
     }
@@ -126,7 +141,10 @@ MariaWriter(List<MariaServer> servers, Database database, Style style) {
 
   @Override
   public void close() {
-    for (Route route : List.of(own, transfers)) { route.commits.close(); route.nodes.close(); }
+    for (Route route : List.of(own, transfers)) {
+      route.commits.close();
+      route.nodes.close();
+    }
     List.of(reads, fills).forEach(Pool::close);
   }
 

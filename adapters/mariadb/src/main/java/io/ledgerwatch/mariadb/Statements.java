@@ -1,11 +1,10 @@
 package io.ledgerwatch.mariadb;
 
-import java.util.Optional;
-import io.ledgerwatch.api.Payment;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.api.Payment;
 import io.ledgerwatch.api.Style;
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.mariadb.server.Database;
@@ -13,6 +12,7 @@ import io.ledgerwatch.sql.SqlTable;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -25,7 +25,9 @@ record Statements(Database database, Style style) {
   record Step(String sql, boolean mustMatch) {
     /** The condition of a query that must give true; empty for any other statement. */
     Optional<String> condition() {
-      return Optional.of(sql).filter(any -> mustMatch && sql.startsWith(ASK)).map(any -> sql.substring(ASK.length()));
+      return Optional.of(sql)
+          .filter(any -> mustMatch && sql.startsWith(ASK))
+          .map(any -> sql.substring(ASK.length()));
     }
   }
 
@@ -33,27 +35,53 @@ record Statements(Database database, Style style) {
 
   /** Rows go in key order, so that transfers on one node never deadlock. */
   List<Step> of(Transactions batch, int transaction) {
-    Stream<Step> writes = IntStream.range(batch.firstWrite(transaction), batch.endWrite(transaction))
-        .boxed()
-        .sorted(Comparator.comparingLong(batch.keys()::get))
-        .flatMap(i -> write(batch.keys().get(i), batch.expected().get(i), batch.values().get(i)));
-    return Stream.concat(writes, batch.payments().isEmpty() ? Stream.empty() : pay(batch.payments().get(transaction))).toList();
+    Stream<Step> writes =
+        IntStream.range(batch.firstWrite(transaction), batch.endWrite(transaction))
+            .boxed()
+            .sorted(Comparator.comparingLong(batch.keys()::get))
+            .flatMap(
+                i -> write(batch.keys().get(i), batch.expected().get(i), batch.values().get(i)));
+    return Stream.concat(
+            writes,
+            batch.payments().isEmpty() ? Stream.empty() : pay(batch.payments().get(transaction)))
+        .toList();
   }
 
   Stream<Step> pay(Payment payment) {
-    String call = "%s.transfer(_utf8mb4 x'%s', %d, %d, %d%s)".formatted(database.quoted(), HexFormat.of().formatHex(payment.id().getBytes(UTF_8)),
-        payment.source(), payment.target(), payment.amount(), payment.fee() == 0 ? "" : ", " + payment.feeAccount() + ", " + payment.fee());
-    Stream<String> original = Stream.ofNullable(payment.original()).map(row -> "EXISTS (SELECT 1 FROM %s WHERE id = %d AND body = %s)".formatted(
-        database.name(SqlTable.RECEIPT), Keys.index(row.key()), literal(SqlTable.RECEIPT, row.value().getBytes(UTF_8))));
-    return Stream.concat(Stream.of(call), original).map(condition -> new Step(ASK + condition, true));
+    String call =
+        "%s.transfer(_utf8mb4 x'%s', %d, %d, %d%s)"
+            .formatted(
+                database.quoted(),
+                HexFormat.of().formatHex(payment.id().getBytes(UTF_8)),
+                payment.source(),
+                payment.target(),
+                payment.amount(),
+                payment.fee() == 0 ? "" : ", " + payment.feeAccount() + ", " + payment.fee());
+    Stream<String> original =
+        Stream.ofNullable(payment.original())
+            .map(
+                row ->
+                    "EXISTS (SELECT 1 FROM %s WHERE id = %d AND body = %s)"
+                        .formatted(
+                            database.name(SqlTable.RECEIPT),
+                            Keys.index(row.key()),
+                            literal(SqlTable.RECEIPT, row.value().getBytes(UTF_8))));
+    return Stream.concat(Stream.of(call), original)
+        .map(condition -> new Step(ASK + condition, true));
   }
 
   /** The whole transaction. An error stops the string, so the server itself tests each match. */
   static String oneString(List<Step> steps) {
     return steps.stream()
         .map(
-            step -> step.condition().isPresent() ? "IF " + step.condition().get() + " THEN DO 0; ELSE SIGNAL SQLSTATE '45000'; END IF" : step.mustMatch() ? step.sql() + "; IF ROW_COUNT() = 0 THEN SIGNAL SQLSTATE '45000'; END IF"
-                    : step.sql())
+            step ->
+                step.condition().isPresent()
+                    ? "IF "
+                        + step.condition().get()
+                        + " THEN DO 0; ELSE SIGNAL SQLSTATE '45000'; END IF"
+                    : step.mustMatch()
+                        ? step.sql() + "; IF ROW_COUNT() = 0 THEN SIGNAL SQLSTATE '45000'; END IF"
+                        : step.sql())
         .collect(Collectors.joining("; ", "START TRANSACTION; ", "; COMMIT"));
   }
 
@@ -63,7 +91,14 @@ record Statements(Database database, Style style) {
     if (table == SqlTable.ACCOUNT && database.columns().setup().isPresent()) {
       // IGNORE would hide a setup's errors, and fire its triggers again.
       return "SET STATEMENT sql_mode = 'STRICT_ALL_TABLES,NO_AUTO_VALUE_ON_ZERO' FOR INSERT INTO %s (%s) SELECT seq, %s FROM %s.seq_%d_to_%d WHERE seq NOT IN (SELECT %s FROM %1$s WHERE %7$s BETWEEN %5$d AND %6$d)"
-          .formatted(database.name(table), database.quotedPair(table), literal, database.quoted(), Keys.index(range.from()), Keys.index(range.to() - 1), database.quotedId(table));
+          .formatted(
+              database.name(table),
+              database.quotedPair(table),
+              literal,
+              database.quoted(),
+              Keys.index(range.from()),
+              Keys.index(range.to() - 1),
+              database.quotedId(table));
     }
     return LongStream.range(range.from(), range.to())
         .mapToObj(key -> "(" + Keys.index(key) + "," + literal + ")")
@@ -73,7 +108,8 @@ record Statements(Database database, Style style) {
   private Stream<Step> write(long key, byte @Nullable [] expected, byte @Nullable [] value) {
     SqlTable table = SqlTable.of(key);
     String name = database.name(table);
-    String column = database.quotedColumn(table); String row = " WHERE " + database.quotedId(table) + " = " + Keys.index(key);
+    String column = database.quotedColumn(table);
+    String row = " WHERE " + database.quotedId(table) + " = " + Keys.index(key);
     if (value == null) {
       throw new IllegalArgumentException("a run deletes no row");
     }

@@ -22,6 +22,10 @@ class MariaSplitterTest {
 
     assertThat(MariaSplitter.split(new Script(Path.of("bank.sql"), text, List.of())))
         .extracting(Script.Command::sql)
-        .containsExactly("/*!40101 SET NAMES utf8 */", "SELECT 'a\\';', \"b;\", `c;`, 1--1", "BEGIN NOT ATOMIC DO 1; END", "DO 2");
+        .containsExactly(
+            "/*!40101 SET NAMES utf8 */",
+            "SELECT 'a\\';', \"b;\", `c;`, 1--1",
+            "BEGIN NOT ATOMIC DO 1; END",
+            "DO 2");
   }
 }

@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** One way for commits to reach the primary, with threads and connections of its own. */
 final class CommitRoute implements AutoCloseable {
@@ -42,6 +43,10 @@ final class CommitRoute implements AutoCloseable {
   /** No such schema, procedure or table. */
   private static final Set<String> GONE = Set.of("3F000", "42883", SchemaNames.NO_SUCH_TABLE);
 
+  /** How many transfers with no error show that a setup's ledger seldom refuses by one. */
+  private static final int TRUSTED_AFTER = 1000;
+
+  private final AtomicLong sinceError = new AtomicLong();
   private final Via via;
   private final Members members;
   private final PostgresOptions options;
@@ -67,9 +72,10 @@ final class CommitRoute implements AutoCloseable {
       answers.set(i, Commits.Status.REFUSED, 0); // Stands for those that are never sent.
     }
     long deadline = System.nanoTime() + MAX_WAIT.toNanos();
+    int size = tripSize(batch);
     return CompletableFuture.allOf(
-            BatchSplitter.of(batch, options.batch()).stream()
-                .map(group -> commits.run(() -> send(batch, group, deadline, answers)))
+            BatchSplitter.of(batch, size).stream()
+                .map(group -> commits.run(() -> send(batch, group, size, deadline, answers)))
                 .toArray(CompletableFuture<?>[]::new))
         .handle((done, failure) -> answers);
   }
@@ -88,6 +94,20 @@ final class CommitRoute implements AutoCloseable {
     };
   }
 
+  /**
+   * An error leaves a whole round trip unknown. So a setup's transfers share one only while its
+   * ledger raises none, and no writer would be left idle.
+   */
+  private int tripSize(Transactions batch) {
+    if (via == Via.OWN
+        || options.all().text("setup").isEmpty()
+        || options.all().text("batch").isPresent()) {
+      return options.batch();
+    }
+    int share = Math.max(1, batch.size() / commits.size());
+    return sinceError.get() < TRUSTED_AFTER ? 1 : Math.min(options.batch(), share);
+  }
+
   private int moreWriters(int added) {
     return options.sizesWriters()
         ? members.primary().call(PostgresServer.QUICK, Room::on).moreWriters(added)
@@ -95,7 +115,8 @@ final class CommitRoute implements AutoCloseable {
   }
 
   /** Says how many were committed. */
-  private int send(Transactions batch, List<Integer> group, long deadline, Commits answers) {
+  private int send(
+      Transactions batch, List<Integer> group, int size, long deadline, Commits answers) {
     int index =
         via == Via.POOLER
             ? members.findPrimary().orElse(lastPrimary.get())
@@ -109,13 +130,10 @@ final class CommitRoute implements AutoCloseable {
       group.forEach(transaction -> answers.sentTo(transaction, index));
     }
     Optional<String> isolation = Optional.of(options.isolation()).filter(any -> via != Via.OWN);
-    for (int at = 0; at < group.size() && System.nanoTime() - deadline < 0; at += options.batch()) {
+    for (int at = 0; at < group.size() && System.nanoTime() - deadline < 0; at += size) {
       RoundTrip trip =
           new RoundTrip(
-              batch,
-              group.subList(at, Math.min(group.size(), at + options.batch())),
-              style,
-              isolation);
+              batch, group.subList(at, Math.min(group.size(), at + size)), style, isolation);
       try {
         seats.run(
             commits.size(),
@@ -126,6 +144,8 @@ final class CommitRoute implements AutoCloseable {
           seats.run(commits.size(), connection -> remake(connection, primary));
         }
         throw e;
+      } finally {
+        sinceError.updateAndGet(count -> trip.failed() ? 0 : count + size);
       }
     }
     return (int) group.stream().filter(t -> answers.status(t) == Commits.Status.COMMITTED).count();

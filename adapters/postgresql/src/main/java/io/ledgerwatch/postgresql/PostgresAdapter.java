@@ -59,7 +59,8 @@ public final class PostgresAdapter implements StoreAdapter {
     if (layout.schema().startsWith("pg_")) {
       throw new IllegalArgumentException("store.prefix: PostgreSQL reserves names that start pg_");
     }
-    layout.columns().requireFor(settings.style()); PostgresSetup.of(layout);
+    layout.columns().requireFor(settings.style());
+    PostgresSetup.of(layout);
     if (settings.owned()) {
       layout.columns().requireMaker();
       LocalPostgres.validate(settings);

@@ -59,6 +59,7 @@ final class RoundTrip {
   private final @Nullable String[] olds;
   private final @Nullable String[] news;
   private int steps;
+  private boolean failed;
 
   /** {@code isolation} is given for a connection that has none of the run's settings. */
   RoundTrip(
@@ -84,6 +85,11 @@ final class RoundTrip {
       }
       ends[i] = steps;
     }
+  }
+
+  /** Whether the server has ended it with an error. */
+  boolean failed() {
+    return failed;
   }
 
   /** Sends them once. After an exception, those that may have committed are unknown. */
@@ -113,6 +119,7 @@ final class RoundTrip {
         }
       }
     } catch (SQLException e) {
+      failed = true;
       String state = String.valueOf(e.getSQLState());
       // Any error can come after a commit in the procedure, which has none for a lone transaction.
       boolean alone = ends.length == 1;

@@ -112,6 +112,26 @@ class OwnLedgerTest extends OnASharedServer {
   }
 
   @Test
+  void paymentsShareARoundTripOnlyWhileTheLedgerRaisesNoError() throws Exception {
+    StoreSettings settings =
+        custom(
+                "sharing",
+                TABLE.replace(">= 0", "< 1e9")
+                    + function(
+                        "SET LOCAL synchronous_commit = off; IF amount < 3 THEN RAISE 'small'; END IF;"))
+            .withOptions(Map.of("in_flight", "1"));
+    try (Bank bank = OwnLedger.open(settings)) {
+      for (long amount = 10; amount < 1010; amount++) {
+        pay(bank, amount);
+      }
+
+      assertThat(pay(bank, 3, 1)).containsExactly(UNKNOWN, UNKNOWN);
+      assertThat(pay(bank, 4, 2)).containsExactly(COMMITTED, REFUSED);
+    }
+    ADAPTER.release(settings);
+  }
+
+  @Test
   void aRepeatCommitsOnlyBesideItsOriginal() throws Exception {
     StoreSettings settings = custom("repeats", TABLE + function(""));
     try (Bank bank = OwnLedger.open(settings)) {

@@ -45,7 +45,8 @@ public record LedgerNames(
 
   public void requireFor(Style style) {
     if (setup.isEmpty() && style == Style.CUSTOM) {
-      throw new IllegalArgumentException("the style custom calls the function transfer, which store.options.setup must make");
+      throw new IllegalArgumentException(
+          "the style custom calls the function transfer, which store.options.setup must make");
     }
   }
 

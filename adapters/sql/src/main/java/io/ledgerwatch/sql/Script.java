@@ -1,10 +1,5 @@
 package io.ledgerwatch.sql;
 
-import java.sql.SQLException;
-import java.sql.Connection;
-import java.util.function.Function;
-import java.util.Optional;
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -14,6 +9,11 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 
 /**
@@ -79,10 +79,14 @@ public record Script(Path file, String text, List<Command> commands) {
    */
   public void requireType(String option, String column, Optional<String> type, String types) {
     if (type.isEmpty()) {
-      throw refusal("the table of accounts has no column %s; name yours in store.options.%s".formatted(column, option));
+      throw refusal(
+          "the table of accounts has no column %s; name yours in store.options.%s"
+              .formatted(column, option));
     }
     if (!type.get().matches(types)) {
-      throw refusal("the accounts' column %s is %s, and must be one of: %s".formatted(column, type.get(), types.replace("|", ", ")));
+      throw refusal(
+          "the accounts' column %s is %s, and must be one of: %s"
+              .formatted(column, type.get(), types.replace("|", ", ")));
     }
   }
 

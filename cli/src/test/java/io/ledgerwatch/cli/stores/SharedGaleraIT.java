@@ -1,7 +1,5 @@
 package io.ledgerwatch.cli.stores;
 
-import io.ledgerwatch.api.kit.Ports;
-import java.nio.file.Files;
 import static io.ledgerwatch.cli.stores.SharedGalera.NODES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,7 +7,9 @@ import static org.awaitility.Awaitility.await;
 
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreSettings;
+import io.ledgerwatch.api.kit.Ports;
 import io.ledgerwatch.cli.adapter.AdapterLoader;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -88,12 +88,18 @@ class SharedGaleraIT {
     visitor.cleanAs("owner");
     try (Ports ports = new Ports()) {
       String balancer = "127.0.0.1:" + ports.getAsInt();
-      Files.writeString(dir.resolve("haproxy.cfg"),
-          "global\n maxconn 200\nlisten bank\n bind %s\n server a %s\n server b %s\n".formatted(balancer, cluster.endpoint(0), cluster.endpoint(1)));
+      Files.writeString(
+          dir.resolve("haproxy.cfg"),
+          "global\n maxconn 200\nlisten bank\n bind %s\n server a %s\n server b %s\n"
+              .formatted(balancer, cluster.endpoint(0), cluster.endpoint(1)));
       String[] plan = {
-        "store.options.user_file=" + dir.resolve("cleaner"), "store.options.setup=" + setup,
-        "store.options.account_table=wallet", "store.options.account_id=number", "store.options.account_balance=funds",
-        "store.write_endpoint=" + balancer, "load={style='custom',workers=8,rate=100,repeat=0.1}"
+        "store.options.user_file=" + dir.resolve("cleaner"),
+        "store.options.setup=" + setup,
+        "store.options.account_table=wallet",
+        "store.options.account_id=number",
+        "store.options.account_balance=funds",
+        "store.write_endpoint=" + balancer,
+        "load={style='custom',workers=8,rate=100,repeat=0.1}"
       };
       try (Program unused = Program.start(dir, "/usr/sbin/haproxy", "-f", "haproxy.cfg")) {
         Files.writeString(setup, "CREATE TABLE first (n int);\nCREATE TABLE second (\n n nosuch);");
@@ -109,7 +115,8 @@ class SharedGaleraIT {
     }
   }
 
-  @Test void aPlanThatWouldNotBeReplicatedOrHasNoRoomIsRefused() throws Throwable {
+  @Test
+  void aPlanThatWouldNotBeReplicatedOrHasNoRoomIsRefused() throws Throwable {
     assertRefused("store.prefix=ledgerwatch_other", "out of replication, by its binlog_do_db");
     assertRefused("store.prefix=ledgerwatch_filtered", "by its replicate_wild_ignore_table");
     assertRefused("store.prefix=Ledgerwatch", "write store.prefix in lower case");

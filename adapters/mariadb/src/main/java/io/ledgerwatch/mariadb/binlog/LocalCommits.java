@@ -137,7 +137,10 @@ final class LocalCommits {
       if (event.type().equals("Table_map")) {
         Stream.of(SqlTable.values())
             .filter(
-                table -> event.info().endsWith("(" + database.name() + "." + database.label(table) + ")"))
+                table ->
+                    event
+                        .info()
+                        .endsWith("(" + database.name() + "." + database.label(table) + ")"))
             .forEach(writes::rows);
       } else if (event.type().startsWith("Delete_rows")) {
         writes.deletion();

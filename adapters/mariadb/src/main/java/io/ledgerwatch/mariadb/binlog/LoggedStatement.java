@@ -55,7 +55,9 @@ record LoggedStatement(Set<SqlTable> written, boolean mayWrite) {
 
   private static Optional<SqlTable> table(Database database, String current, Matcher name) {
     String its = name.group("db") == null ? current : unquoted(name.group("db"));
-    return its.equals(database.name()) ? database.table(unquoted(name.group("table"))) : Optional.empty();
+    return its.equals(database.name())
+        ? database.table(unquoted(name.group("table")))
+        : Optional.empty();
   }
 
   static String unquoted(String name) {

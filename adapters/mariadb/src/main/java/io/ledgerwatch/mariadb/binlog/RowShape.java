@@ -1,12 +1,11 @@
 package io.ledgerwatch.mariadb.binlog;
 
-import java.util.HashMap;
-import io.ledgerwatch.sql.LedgerNames;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.shyiko.mysql.binlog.event.TableMapEventData;
 import com.github.shyiko.mysql.binlog.event.deserialization.ColumnType;
 import io.ledgerwatch.mariadb.server.Database;
+import io.ledgerwatch.sql.LedgerNames;
 import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlTable;
 import java.io.Serializable;
@@ -14,6 +13,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -28,12 +28,22 @@ import org.jspecify.annotations.Nullable;
  * Where the id and the value are in a table's rows. Someone may have added or moved columns, and a
  * binlog gives their types but not their names.
  */
-record RowShape(SqlTable table, int id, List<Integer> values, BitSet compressed, Map<Integer, Long> masks) {
+record RowShape(
+    SqlTable table, int id, List<Integer> values, BitSet compressed, Map<Integer, Long> masks) {
   /** Follows the name of a column that has no sign. No name ends in a space. */
   private static final String UNSIGNED = " ";
 
   /** A binlog gives every integer with a sign. */
-  private static final Map<ColumnType, Long> MASKS = Map.of(ColumnType.TINY, 0xFFL, ColumnType.SHORT, 0xFFFFL, ColumnType.INT24, 0xFF_FFFFL, ColumnType.LONG, 0xFFFF_FFFFL);
+  private static final Map<ColumnType, Long> MASKS =
+      Map.of(
+          ColumnType.TINY,
+          0xFFL,
+          ColumnType.SHORT,
+          0xFFFFL,
+          ColumnType.INT24,
+          0xFF_FFFFL,
+          ColumnType.LONG,
+          0xFFFF_FFFFL);
 
   private static final Set<ColumnType> NUMBERS =
       Set.of(ColumnType.LONGLONG, ColumnType.LONG, ColumnType.NEWDECIMAL, ColumnType.DOUBLE);
@@ -42,9 +52,14 @@ record RowShape(SqlTable table, int id, List<Integer> values, BitSet compressed,
 
   /**
    * Goes by the types, or else by the table as it is now. If that has changed again, several
-   * columns may be the value. Empty if not even the id is known. The types of a setup's table tell nothing.
+   * columns may be the value. Empty if not even the id is known. The types of a setup's table tell
+   * nothing.
    */
-  static Optional<RowShape> of(LedgerNames ledger, SqlTable table, TableMapEventData map, Function<TableMapEventData, List<String>> present) {
+  static Optional<RowShape> of(
+      LedgerNames ledger,
+      SqlTable table,
+      TableMapEventData map,
+      Function<TableMapEventData, List<String>> present) {
     byte[] types = map.getColumnTypes();
     List<Integer> ids = fitting(map, NUMBERS, false);
     List<Integer> values = fitting(map, table == SqlTable.ACCOUNT ? NUMBERS : TEXTS, true);
@@ -58,7 +73,12 @@ record RowShape(SqlTable table, int id, List<Integer> values, BitSet compressed,
         ids = List.of(id);
         values = List.of(value);
         for (int i : List.of(id, value)) {
-          MASKS.forEach((type, mask) -> { if (columns.get(i).endsWith(UNSIGNED) && type.getCode() == types[i]) { masks.put(i, mask); } });
+          MASKS.forEach(
+              (type, mask) -> {
+                if (columns.get(i).endsWith(UNSIGNED) && type.getCode() == types[i]) {
+                  masks.put(i, mask);
+                }
+              });
         }
       } else {
         ids = own ? List.of() : fitting(map, Set.of(ColumnType.LONGLONG), false);
@@ -100,7 +120,8 @@ record RowShape(SqlTable table, int id, List<Integer> values, BitSet compressed,
       return Optional.empty();
     }
     return value(unsigned(held.get(0), cell.apply(held.get(0))), compressed.get(held.get(0)))
-        .map(value -> Map.entry(table.key(number.longValue() & masks.getOrDefault(id, -1L)), value));
+        .map(
+            value -> Map.entry(table.key(number.longValue() & masks.getOrDefault(id, -1L)), value));
   }
 
   /**
@@ -122,11 +143,16 @@ record RowShape(SqlTable table, int id, List<Integer> values, BitSet compressed,
 
   private @Nullable Serializable unsigned(int column, @Nullable Serializable cell) {
     Long mask = masks.get(column);
-    return mask != null && cell instanceof Number number ? (Serializable) (number.longValue() & mask) : cell;
+    return mask != null && cell instanceof Number number
+        ? (Serializable) (number.longValue() & mask)
+        : cell;
   }
 
   private static int find(List<String> columns, String name) {
-    return IntStream.range(0, columns.size()).filter(i -> columns.get(i).stripTrailing().equalsIgnoreCase(name)).findFirst().orElse(-1);
+    return IntStream.range(0, columns.size())
+        .filter(i -> columns.get(i).stripTrailing().equalsIgnoreCase(name))
+        .findFirst()
+        .orElse(-1);
   }
 
   private static List<Integer> fitting(

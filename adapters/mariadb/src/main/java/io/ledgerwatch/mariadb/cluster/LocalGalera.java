@@ -60,7 +60,8 @@ public final class LocalGalera implements LocalCluster {
   private final List<Path> folders = new ArrayList<>();
   private @Nullable GaleraOperator operator;
   private @Nullable ClusterKeys keys;
-  private String database = ""; private boolean hasSetup;
+  private String database = "";
+  private boolean hasSetup;
 
   private record Ports(int client, int group, int increment, int transfer) {}
 
@@ -94,13 +95,17 @@ public final class LocalGalera implements LocalCluster {
             .toList();
     int[] groups = ports.stream().mapToInt(Ports::group).map(front).toArray();
     keys = ClusterKeys.under(dir);
-    database = Database.of(settings).quoted(); hasSetup = Database.of(settings).columns().setup().isPresent();
+    database = Database.of(settings).quoted();
+    hasSetup = Database.of(settings).columns().setup().isPresent();
     List<Member> members = new ArrayList<>();
     for (int i = 0; i < MEMBERS; i++) {
       Ports own = ports.get(i);
       Path folder = dir.toAbsolutePath().resolve("member-" + (i + 1));
       Map<String, String> layout = layout(i, own, groups, front.applyAsInt(own.increment()));
-      layout.put("wsrep_provider", provider); if (hasSetup) { layout.put("log_bin_trust_function_creators", "ON"); }
+      layout.put("wsrep_provider", provider);
+      if (hasSetup) {
+        layout.put("log_bin_trust_function_creators", "ON");
+      }
       // The group's port and that of incremental transfers admit only holders of this key. The
       // paths
       // are relative to the server's data folder, because the run's may have a semicolon.
@@ -227,7 +232,8 @@ public final class LocalGalera implements LocalCluster {
         CREATE USER ''@'127.0.0.1' IDENTIFIED BY '%s';
         GRANT %s ON %s.* TO ''@'127.0.0.1';
         GRANT REPLICATION SLAVE, BINLOG MONITOR ON *.* TO ''@'127.0.0.1';"""
-        .formatted(password, hasSetup ? "ALL" : "SELECT, INSERT, UPDATE, DELETE, CREATE, DROP", database);
+        .formatted(
+            password, hasSetup ? "ALL" : "SELECT, INSERT, UPDATE, DELETE, CREATE, DROP", database);
   }
 
   /** Debian puts the server in a folder that is not on an ordinary user's path. */

@@ -20,7 +20,9 @@ public record Database(String name, LedgerNames columns) implements Dialect {
   private static final int SNAPSHOT_TRIES = 3;
 
   /** With the tables that Ledgerwatch makes itself. */
-  public Database(String name) { this(name, LedgerNames.PLAIN); }
+  public Database(String name) {
+    this(name, LedgerNames.PLAIN);
+  }
 
   public static Database of(StoreSettings settings) {
     String name = SqlTable.schema(settings.prefix(), 64);
@@ -40,14 +42,15 @@ public record Database(String name, LedgerNames columns) implements Dialect {
     return identifier(name);
   }
 
-  
-
   @Override
   public String identifier(String text) {
     return '`' + text.replace("`", "``") + '`';
   }
 
-  @Override public String name(SqlTable table) { return quoted() + "." + quotedLabel(table); }
+  @Override
+  public String name(SqlTable table) {
+    return quoted() + "." + quotedLabel(table);
+  }
 
   /** Left to itself, the optimizer scans the table for a range that holds all of it. */
   @Override
@@ -110,9 +113,7 @@ public record Database(String name, LedgerNames columns) implements Dialect {
         """
         SELECT @locked <=> (@locked := (SELECT group_concat(create_time ORDER BY table_name)
           FROM information_schema.tables WHERE table_schema = ? AND table_name IN (?, 'receipt', 'marker'))), %s"""
-            .formatted(
-                
-                forEachTable(table -> "(SELECT 1 FROM " + name(table) + " LIMIT 1)"));
+            .formatted(forEachTable(table -> "(SELECT 1 FROM " + name(table) + " LIMIT 1)"));
     return Sql.text(connection, lock, name, columns.accountTable()).equals(Optional.of("1"));
   }
 

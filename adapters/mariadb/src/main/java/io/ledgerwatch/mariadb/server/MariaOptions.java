@@ -28,7 +28,12 @@ public record MariaOptions(
         new Options(
             values,
             "binary",
-            "provider", Options.WRITE_ENDPOINT, "setup", "account_table", "account_id", "account_balance",
+            "provider",
+            Options.WRITE_ENDPOINT,
+            "setup",
+            "account_table",
+            "account_id",
+            "account_balance",
             "isolation",
             "one_string",
             "sync_wait",
@@ -36,7 +41,7 @@ public record MariaOptions(
             "in_flight",
             "atomic");
     all.writeEndpoint(); // It refuses a bad value.
-boolean syncWait = all.choice("sync_wait", "true", "false").equals("true");
+    boolean syncWait = all.choice("sync_wait", "true", "false").equals("true");
     return new MariaOptions(
         all,
         values,

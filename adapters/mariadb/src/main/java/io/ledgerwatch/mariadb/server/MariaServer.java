@@ -107,7 +107,10 @@ public record MariaServer(
 
   /** The plan's write endpoint, with the same login. */
   public Optional<MariaServer> pooler() {
-    return options.all().writeEndpoint().map(other -> new MariaServer(other, login, tls, prefersTls, options));
+    return options
+        .all()
+        .writeEndpoint()
+        .map(other -> new MariaServer(other, login, tls, prefersTls, options));
   }
 
   /** Does some work on a connection of its own. */

@@ -1,6 +1,5 @@
 package io.ledgerwatch.mariadb.binlog;
 
-import io.ledgerwatch.mariadb.server.Database;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -16,6 +15,7 @@ import com.github.shyiko.mysql.binlog.event.UpdateRowsEventData;
 import com.github.shyiko.mysql.binlog.event.XidEventData;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.mariadb.server.Database;
 import io.ledgerwatch.testing.KnownIssue;
 import java.io.Serializable;
 import java.util.ArrayList;
@@ -254,7 +254,8 @@ class CommitReaderTest {
 
   private void open(long after, BinlogFile... files) {
     Landmarks.Place start = landmarks.before(files[0], after);
-    Supplier<CommitEvents> gatherers = () -> new CommitEvents(new Database("bank"), table -> List.of());
+    Supplier<CommitEvents> gatherers =
+        () -> new CommitEvents(new Database("bank"), table -> List.of());
     reader =
         new CommitReader(gatherers, domain, List.of(files), start, after, landmarks, omissions);
     nextFile(start.file(), 0);

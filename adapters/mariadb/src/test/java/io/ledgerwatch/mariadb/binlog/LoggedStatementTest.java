@@ -1,8 +1,8 @@
 package io.ledgerwatch.mariadb.binlog;
 
-import io.ledgerwatch.mariadb.server.Database;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ledgerwatch.mariadb.server.Database;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 

@@ -83,4 +83,10 @@ record AccountTable(SchemaNames layout, Script script) {
 
   private void requireType(Connection connection, String column, String types, String option)
       throws SQLException {
-script.requireType(option, SchemaNames.quote(column), Sql.text(connection, TYPE, layout.name(SqlTable.ACCOUNT), column), types);}}
+    script.requireType(
+        option,
+        SchemaNames.quote(column),
+        Sql.text(connection, TYPE, layout.name(SqlTable.ACCOUNT), column),
+        types);
+  }
+}

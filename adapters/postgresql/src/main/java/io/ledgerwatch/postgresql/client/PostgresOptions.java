@@ -73,12 +73,8 @@ public record PostgresOptions(
       throw new IllegalArgumentException(
           "store.options.wait_for = \"batch\" cannot go through store.write_endpoint: it could leave synchronous_commit off for the pooler's next client");
     }
-    // One error makes a whole batch unknown. Above read committed every conflict is an error, and
-    // a team's own ledger may refuse by one.
-    int batch =
-        isolation.equals("read-committed") && all.text("setup").isEmpty()
-            ? waitsForEach ? 8 : 128
-            : 1;
+    // One error makes a whole batch unknown, and above read committed every conflict is an error.
+    int batch = isolation.equals("read-committed") ? waitsForEach ? 8 : 128 : 1;
     PostgresOptions options =
         new PostgresOptions(
             all,

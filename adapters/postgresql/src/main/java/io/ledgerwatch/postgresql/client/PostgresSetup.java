@@ -8,7 +8,6 @@ import io.ledgerwatch.sql.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import org.postgresql.PGConnection;

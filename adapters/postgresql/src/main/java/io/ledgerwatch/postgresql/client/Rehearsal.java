@@ -3,7 +3,6 @@ package io.ledgerwatch.postgresql.client;
 import io.ledgerwatch.api.StoreAdapter.Needs;
 import io.ledgerwatch.api.Style;
 import io.ledgerwatch.sql.Sql;
-import io.ledgerwatch.sql.SqlTable;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Optional;
@@ -26,7 +25,7 @@ public record Rehearsal(PostgresSetup setup, Needs needs, Style style) {
     SchemaNames layout = setup.layout();
     Sql.execute(connection, "BEGIN; SET LOCAL statement_timeout = '20s'");
     layout.enter(connection);
-setup.script().requireEmpty(connection, layout);
+    setup.script().requireEmpty(connection, layout);
     open(connection, layout);
     if (style == Style.CUSTOM) {
       pay(connection, layout);
@@ -87,14 +86,15 @@ setup.script().requireEmpty(connection, layout);
           "SELECT WHERE " + call + "; SET CONSTRAINTS ALL IMMEDIATE",
           state -> !state.matches(MISTAKES));
     } catch (SQLException e) {
-      throw setup.script().atFunction(
-          "a call of transfer fails: "
-              + PostgresSetup.said(connection, e)
-              + PostgresSetup.details(e)
-                  .map(ServerErrorMessage::getWhere)
-                  .map(" (%s)"::formatted)
-                  .orElse(""));
+      throw setup
+          .script()
+          .atFunction(
+              "a call of transfer fails: "
+                  + PostgresSetup.said(connection, e)
+                  + PostgresSetup.details(e)
+                      .map(ServerErrorMessage::getWhere)
+                      .map(" (%s)"::formatted)
+                      .orElse(""));
     }
   }
-
 }

@@ -1,6 +1,5 @@
 package io.ledgerwatch.postgresql.cluster;
 
-import java.util.stream.Stream;
 import io.ledgerwatch.api.LocalCluster;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.kit.ClientTls;
@@ -147,7 +146,13 @@ public final class LocalPostgres implements LocalCluster {
   public Map<String, String> makeKeys() {
     String password = Objects.requireNonNull(keys).makeLogin(PostgresServer.DEFAULT_USER);
     String lines =
-Stream.concat(places.stream().flatMap(place -> Stream.of(place.port(), place.front())).distinct().map(port -> "127.0.0.1:" + port), pooler().stream().map(Member::endpoint)).map(address -> address + ":*:*:" + password)
+        Stream.concat(
+                places.stream()
+                    .flatMap(place -> Stream.of(place.port(), place.front()))
+                    .distinct()
+                    .map(port -> "127.0.0.1:" + port),
+                pooler().stream().map(Member::endpoint))
+            .map(address -> address + ":*:*:" + password)
             .collect(Collectors.joining("\n"));
     Map<String, String> variables =
         new HashMap<>(patroni == null ? Map.of() : patroni.makeKeys(password));
