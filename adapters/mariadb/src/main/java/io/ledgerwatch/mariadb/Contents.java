@@ -137,7 +137,7 @@ record Contents(Set<String> marked, Map<String, String> others, boolean hasNoPro
       foreign =
           "id < 0 OR id >= "
               + Keys.FIRST_STRAY
-              + " OR (body RLIKE '^[0-9]+( [0-9]+){0,5}$|^[0-9]+ repeats [0-9]+$') IS NOT TRUE";
+              + " OR (body RLIKE '^[0-9]+( [0-9]+){0,5}$') IS NOT TRUE";
     }
     return Sql.text(connection, "SELECT id FROM " + quoted + " WHERE " + foreign + " LIMIT 1")
         .map(id -> "the row with the id " + id);

@@ -16,6 +16,7 @@ import io.ledgerwatch.sql.SqlTable;
 import io.ledgerwatch.sql.WriteEndpoint;
 import io.ledgerwatch.sql.Writers;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
@@ -182,12 +183,19 @@ final class MariaWriter implements AutoCloseable {
       throws SQLException {
     statement.execute("START TRANSACTION");
     for (Statements.Step step : steps) {
-      statement.execute(step.sql());
-      if (step.mustMatch() && statement.getUpdateCount() == 0) {
+      boolean holds =
+          statement.execute(step.sql())
+              ? isTrue(statement.getResultSet())
+              : statement.getUpdateCount() > 0;
+      if (step.mustMatch() && !holds) {
         return false;
       }
     }
     return true;
+  }
+
+  private static boolean isTrue(ResultSet answer) throws SQLException {
+    return answer.next() && answer.getLong(1) != 0;
   }
 
   /** Two nodes that fill the same rows at once conflict, and the second try finds them there. */

@@ -136,7 +136,7 @@ class OwnLedgerTest extends OnASharedServer {
     StoreSettings settings = custom("repeats", TABLE + function(""));
     try (Bank bank = OwnLedger.open(settings)) {
       Transactions repeat = new Transactions(1);
-      Bank.write(repeat, slot(99), null, "2 repeats 1");
+      Bank.write(repeat, slot(99), null, "2 1 2 0 1");
       repeat.end(new Payment("p-7", 1, 2, 7, 0, 0, new Payment.Original(slot(7), "1 1 2 7")));
 
       assertThat(bank.store().commit(repeat).join().status(0)).isEqualTo(REFUSED);

@@ -108,7 +108,8 @@ class SharedGaleraIT {
         assertThat(visitor.doctor(2, plan)).contains("Incorrect number of arguments");
         awaitStock();
 
-        Files.writeString(setup, sound);
+        Files.writeString(
+            setup, sound.replace("BEGIN", "BEGIN IF amount = 4 THEN RETURN FALSE; END IF;"));
         visitor.run(plan).expect(0);
         visitor.doctor(0, plan);
       }

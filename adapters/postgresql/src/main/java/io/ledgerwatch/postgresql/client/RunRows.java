@@ -103,9 +103,7 @@ public record RunRows(List<FoundTable> tables, Optional<Long> accounts) {
     }
     return table.kind() == SqlTable.ACCOUNT
         ? "id >= 0 AND id < " + accounts.get()
-        : "id >= 0 AND id < "
-            + Keys.FIRST_STRAY
-            + " AND body ~ '^[0-9]+( [0-9]+){0,5}$|^[0-9]+ repeats [0-9]+$'";
+        : "id >= 0 AND id < " + Keys.FIRST_STRAY + " AND body ~ '^[0-9]+( [0-9]+){0,5}$'";
   }
 
   private static boolean hasRow(Connection connection, String from) throws SQLException {
