@@ -6,6 +6,7 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.Arrays;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
@@ -34,17 +35,23 @@ public interface Dialect {
     return columns().column(table);
   }
 
-  /** Ledgerwatch's own names need no quotes. */
   default String quotedLabel(SqlTable table) {
-    return label(table).equals(table.label()) ? table.label() : identifier(label(table));
+    return inSql(label(table));
   }
 
   default String quotedId(SqlTable table) {
-    return identifier(id(table));
+    return inSql(id(table));
   }
 
   default String quotedColumn(SqlTable table) {
-    return identifier(column(table));
+    return inSql(column(table));
+  }
+
+  /** Ledgerwatch's own names need no quotes. */
+  private String inSql(String name) {
+    return Set.of("account", "receipt", "marker", "id", "balance", "body").contains(name)
+        ? name
+        : identifier(name);
   }
 
   /** Both columns, as a statement lists them. */
