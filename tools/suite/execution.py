@@ -89,6 +89,7 @@ def java_command(job: Job, folder: Path, lanes: int) -> list[str]:
         *(SIMULATION_FLAGS if job.needs is Needs.SPARE_TIME else ["-XX:+UseSerialGC"]),
         f"-Djava.io.tmpdir={folder}",
         f"-Dlanes={lanes}",
+        f"-Dledgerwatch.classes={job.module / 'target/test-class-archive'}",
         *("-cp", class_path(job.module)),
         "io.ledgerwatch.testing.RunTests",
         *(str(folder / name) for name in ("tests.txt", "results.txt")),

@@ -52,10 +52,13 @@ def build() -> bool:
 
 
 def class_path(module: Path) -> str:
-    """The command line is tested as its jar, whose manifest has the release."""
+    """The command line is tested as its jar, whose manifest has the release.
+
+    The tests come last, as a class archive can follow no folder on the class path.
+    """
     target = module / "target"
     own = next(target.glob("lib/ledgerwatch-cli-*.jar"), target / "classes")
-    return f"{target / 'test-classes'}:{own}:{(target / 'test.classpath').read_text()}"
+    return f"{own}:{(target / 'test.classpath').read_text()}:{target / 'test-classes'}"
 
 
 def test_jobs() -> list[Job]:

@@ -24,6 +24,7 @@ import io.ledgerwatch.cli.plan.Node.Role;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.Topology;
 import io.ledgerwatch.cli.plan.UsageException;
+import io.ledgerwatch.cli.process.ClassArchive;
 import io.ledgerwatch.cli.process.Jvm;
 import io.ledgerwatch.cli.process.NodeProcess;
 import io.ledgerwatch.cli.process.OwingRuns;
@@ -79,6 +80,7 @@ public final class Deployment implements AutoCloseable {
   private List<String> copies = List.of();
   private @Nullable RunConnection connection;
   private boolean releasing;
+  private volatile Optional<ClassArchive> learning = Optional.empty();
 
   /** What the {@link RunMark} says, if this launcher has claimed the prefix. */
   private @Nullable String mark;
@@ -275,12 +277,28 @@ public final class Deployment implements AutoCloseable {
     releasing = site.first();
   }
 
-  void start(Predicate<Node> wanted) throws IOException {
+  /**
+   * Starts every node. A fleet's hosts are too small to write a class archive beside their work.
+   */
+  void start() throws IOException {
+    if (plan.fleet() == null) {
+      learning = ClassArchive.toLearn(plan.store().kind());
+    }
+    start(node -> true);
+  }
+
+  /** Says that each node has done all of its usual work at least once. */
+  void warm() {
+    learning.ifPresent(ClassArchive::begin);
+  }
+
+  private void start(Predicate<Node> wanted) throws IOException {
     site.checkPorts();
     List<NodeProcess> processes = new ArrayList<>();
     for (Node node :
         site.nodes().stream().filter(wanted.and(topology.nodes()::contains)).toList()) {
-      NodeProcess.Program program = NodeProcess.Program.always(Jvm.node(folder, plan, node));
+      NodeProcess.Program program =
+          NodeProcess.Program.always(Jvm.node(folder, plan, node, learning));
       String address = site.address(node).toString();
       processes.add(equipment.fit(folder, node, address, folder.data(node.name()), program));
     }
@@ -346,7 +364,8 @@ public final class Deployment implements AutoCloseable {
   public void close() throws IOException {
     try (ports;
         store;
-        supervisor) {
+        supervisor;
+        ClassArchive unused = learning.orElse(null)) {
       store.stopTending();
       if (connection != null) {
         connection.close();

@@ -96,6 +96,12 @@ public final class Launcher {
     try (Interrupt interrupt = new Interrupt(this::mustWait, this::interrupted)) {
       Deployment deployment = new Deployment(plan, dir, host);
       files = new ReportFiles(dir, deployment.folder().way());
+      views.add(
+          report -> {
+            if (report.transfers().verified() > 0) {
+              deployment.warm();
+            }
+          });
       ownsFolder = deployment.supervisor()::ownsFolder;
       try {
         return finish(deployment, interrupt);
@@ -254,7 +260,7 @@ public final class Launcher {
             deployment.connection().network(),
             deployment.site().first(),
             System::nanoTime);
-    deployment.start(node -> true);
+    deployment.start();
     watch = new Watch(deployment, observer, reporter(), interrupt, deeds, keepStore);
     keepsEarlier = false;
     List<Reason> objections;
