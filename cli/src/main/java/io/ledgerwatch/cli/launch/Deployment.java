@@ -287,9 +287,9 @@ public final class Deployment implements AutoCloseable {
     start(node -> true);
   }
 
-  /** Says that each node has done all of its usual work at least once. */
-  void warm() {
-    learning.ifPresent(ClassArchive::begin);
+  /** The class archive that this run is to write. The caller closes it. */
+  Optional<ClassArchive> learning() {
+    return learning;
   }
 
   private void start(Predicate<Node> wanted) throws IOException {
@@ -364,8 +364,7 @@ public final class Deployment implements AutoCloseable {
   public void close() throws IOException {
     try (ports;
         store;
-        supervisor;
-        ClassArchive unused = learning.orElse(null)) {
+        supervisor) {
       store.stopTending();
       if (connection != null) {
         connection.close();

@@ -13,6 +13,7 @@ import io.ledgerwatch.cli.plan.ExitStatus;
 import io.ledgerwatch.cli.plan.Node;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.UsageException;
+import io.ledgerwatch.cli.process.ClassArchive;
 import io.ledgerwatch.cli.process.Supervisor;
 import io.ledgerwatch.cli.store.RunStore;
 import io.ledgerwatch.harness.RunSpec;
@@ -99,7 +100,7 @@ public final class Launcher {
       views.add(
           report -> {
             if (report.transfers().verified() > 0) {
-              deployment.warm();
+              deployment.learning().ifPresent(ClassArchive::begin);
             }
           });
       ownsFolder = deployment.supervisor()::ownsFolder;
@@ -108,6 +109,11 @@ public final class Launcher {
       } finally {
         if (book != null) {
           book.close();
+        }
+        if (deployment.learning().isPresent()) {
+          try (ClassArchive classes = deployment.learning().get()) {
+            classes.await(interrupt::happened);
+          }
         }
       }
     }

@@ -12,11 +12,13 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,8 +26,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A cache of parsed and verified classes, which every JVM of a run maps. The first run on each kind
- * of store notes what its nodes load, and writes the archive beside its load, at the lowest
- * priority. No run waits for it, or fails for lack of it. See journal/node-start-up.md.
+ * of store notes what its nodes load, and writes the archive beside its load. No run fails for lack
+ * of it. See journal/node-start-up.md.
  */
 public final class ClassArchive implements AutoCloseable {
   /** Names the cache's folder. The start scripts set it, and know {@link #ARCHIVE} too. */
@@ -34,12 +36,13 @@ public final class ClassArchive implements AutoCloseable {
   private static final String ARCHIVE = "classes.jsa";
   private static final String LEARNED = ".learned";
   private static final String DRAFT = ".draft";
+  private static final Duration TO_FINISH = Duration.ofSeconds(10);
   private static final Logger LOG = LoggerFactory.getLogger(ClassArchive.class);
 
   private final Path dir;
   private final Path learned;
   private final FileChannel lock;
-  private boolean begun;
+  private final Thread writer = Threads.daemons("class-archive").newThread(this::write);
   private boolean closed;
   private @Nullable Process step;
 
@@ -97,10 +100,15 @@ public final class ClassArchive implements AutoCloseable {
 
   /** Starts to write the archive, once. The nodes should have done all of their usual work. */
   public synchronized void begin() {
-    if (!begun) {
-      begun = true;
-      Threads.daemons("class-archive").newThread(this::write).start();
+    if (writer.getState() == Thread.State.NEW) {
+      writer.start();
     }
+  }
+
+  /** Gives the writing a little more time, or short runs would begin it again and again. */
+  public void await(BooleanSupplier hurried) {
+    Shell.await(
+        () -> !writer.isAlive() || hurried.getAsBoolean(), System.nanoTime() + TO_FINISH.toNanos());
   }
 
   void write() {
@@ -152,8 +160,7 @@ public final class ClassArchive implements AutoCloseable {
 
   private void run(List<String> flags, String... arguments) throws IOException {
     List<String> command = Jvm.command("io.ledgerwatch.cli.Main", flags);
-    command.add(1, "-Xmx256m");
-    command.addAll(0, List.of("nice", "-n", "19"));
+    command.addAll(1, List.of("-Xmx256m", "-XX:TieredStopAtLevel=1"));
     command.addAll(List.of(arguments));
     int status = start(new ProcessBuilder(command)).onExit().join().exitValue();
     if (status != 0) {
