@@ -128,7 +128,10 @@ public final class Supervisor implements AutoCloseable {
     List<NodeProcess> some = nodes().stream().filter(node -> which.test(node.node())).toList();
     some.forEach(NodeProcess::terminate);
     long deadline = System.nanoTime() + STOP_NANOS;
-    some.forEach(node -> node.awaitEnd(deadline));
+    // Ratis takes longer than that to close, so a commit node would be killed all the same.
+    some.stream()
+        .filter(node -> node.node().role() != Node.Role.COMMIT)
+        .forEach(node -> node.awaitEnd(deadline));
     some.forEach(NodeProcess::kill);
     some.forEach(NodeProcess::awaitDeath);
     if (ownsFolder()) {
