@@ -11,25 +11,38 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** Tells which node of a run holds a TCP socket, from what Linux shows of its own processes. */
 public final class SocketOwners {
   private static final Path TABLES = Path.of("/proc/self/net");
+  private static final Pattern SPACES = Pattern.compile(" +");
+
+  /** The state and the empty queues of a closed socket. Most of a busy machine's are such. */
+  private static final String TIME_WAIT = " 06 00000000:00000000 ";
 
   /** A pair of ports is not used again this soon. */
   private static final long FRESH_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final RunFolder folder;
 
-  /** Fair, or connections that no node owns would keep a cluster's own waiting until they fail. */
-  private final ReentrantLock reading = new ReentrantLock(true);
+  private final Reading<String> socketByPorts = new Reading<>(SocketOwners::readSockets);
+  private final Reading<Holder> holderByFile = new Reading<>(this::readHolders);
 
-  private volatile Map<String, String> nodeByPorts = Map.of();
-  private volatile long readAt = System.nanoTime();
+  /**
+   * Those that have held a socket that was asked for. A look at all processes can outlast a
+   * caller's patience, and each of its new tries would wait for another.
+   */
+  private final Set<Holder> usual = ConcurrentHashMap.newKeySet();
+
+  private record Holder(String node, ProcessHandle process) {}
 
   SocketOwners(RunFolder folder) {
     this.folder = folder;
@@ -42,51 +55,43 @@ public final class SocketOwners {
   /** The remote port of a listening socket is 0. */
   Optional<String> of(int localPort, int remotePort) {
     String ports = "%04X %04X".formatted(localPort, remotePort);
-    long askedAt = System.nanoTime();
-    String known = askedAt - readAt < FRESH_NANOS ? nodeByPorts.get(ports) : null;
-    if (known != null) {
-      return Optional.of(known);
-    }
-    reading.lock();
-    try {
-      // When a cut begins, every connection asks at once. One reading serves all that waited.
-      if (readAt - askedAt < 0
-          && (askedAt - readAt >= FRESH_NANOS || !nodeByPorts.containsKey(ports))) {
-        long startedAt = System.nanoTime();
-        nodeByPorts = read();
-        readAt = startedAt;
-      }
-      return Optional.ofNullable(nodeByPorts.get(ports));
-    } finally {
-      reading.unlock();
-    }
+    Optional<Holder> holder = socketByPorts.find(ports).flatMap(this::holderOf);
+    holder.ifPresent(usual::add);
+    return holder.map(Holder::node);
   }
 
-  private Map<String, String> read() {
-    Map<String, String> nodeByFile = new HashMap<>();
+  private Optional<Holder> holderOf(String socket) {
+    return holderByFile
+        .recall(socket)
+        .or(() -> usual.stream().filter(each -> openFiles(each.process).contains(socket)).findAny())
+        .or(() -> holderByFile.find(socket));
+  }
+
+  private Map<String, Holder> readHolders() {
+    usual.removeIf(each -> !each.process.isAlive());
+    Map<String, Holder> found = new HashMap<>();
     for (JsonNode node : Json.MAPPER.readTree(RunFolder.read(folder.nodesFile()).orElse("[]"))) {
-      String name = node.get("name").asString();
       boolean ours = node.get("side").asString().equals("harness");
       ProcessHandle.of(node.get("pid").asLong()).stream()
           .flatMap(
               root -> Stream.concat(Stream.of(root), ours ? Stream.of() : Descendants.of(root)))
-          .forEach(process -> openFiles(process).forEach(file -> nodeByFile.put(file, name)));
+          .map(process -> new Holder(node.get("name").asString(), process))
+          .forEach(holder -> openFiles(holder.process).forEach(file -> found.put(file, holder)));
     }
+    return found;
+  }
+
+  private static Map<String, String> readSockets() {
     Map<String, String> found = new HashMap<>();
     for (String table : List.of("tcp", "tcp6")) {
       RunFolder.read(TABLES.resolve(table))
           .orElse("")
           .lines()
           .skip(1)
-          .forEach(
-              line -> {
-                // sl, local address:port, remote address:port, six more, inode
-                String[] columns = line.strip().split(" +", -1);
-                String node = nodeByFile.get("socket:[" + columns[9] + "]");
-                if (node != null) {
-                  found.put(port(columns[1]) + " " + port(columns[2]), node);
-                }
-              });
+          .filter(line -> !line.contains(TIME_WAIT))
+          // sl, local address:port, remote address:port, six more, inode
+          .map(line -> SPACES.split(line.strip(), 11))
+          .forEach(row -> found.put(port(row[1]) + " " + port(row[2]), "socket:[" + row[9] + "]"));
     }
     return found;
   }
@@ -108,6 +113,51 @@ public final class SocketOwners {
       return Files.readSymbolicLink(link).toString();
     } catch (IOException closedMeanwhile) {
       return "";
+    }
+  }
+
+  /** When a cut begins, every connection asks at once. One reading serves all that waited. */
+  private static final class Reading<T> {
+    private final Supplier<Map<String, T>> reader;
+
+    /**
+     * Fair, or connections that no node owns would keep a cluster's own waiting until they fail.
+     */
+    private final ReentrantLock turn = new ReentrantLock(true);
+
+    private volatile Map<String, T> last = Map.of();
+    private volatile long readAt = System.nanoTime();
+
+    Reading(Supplier<Map<String, T>> reader) {
+      this.reader = reader;
+    }
+
+    /** From the last reading, however old. */
+    Optional<T> recall(String key) {
+      return Optional.ofNullable(last.get(key));
+    }
+
+    Optional<T> find(String key) {
+      long askedAt = System.nanoTime();
+      return fresh(key, askedAt).or(() -> read(key, askedAt));
+    }
+
+    private Optional<T> fresh(String key, long askedAt) {
+      return askedAt - readAt < FRESH_NANOS ? recall(key) : Optional.empty();
+    }
+
+    private Optional<T> read(String key, long askedAt) {
+      turn.lock();
+      try {
+        if (readAt - askedAt < 0 && fresh(key, askedAt).isEmpty()) {
+          long startedAt = System.nanoTime();
+          last = reader.get();
+          readAt = startedAt;
+        }
+        return recall(key);
+      } finally {
+        turn.unlock();
+      }
     }
   }
 }
