@@ -13,6 +13,9 @@ record Control(Path folder) {
   /** The port at which the primary is reached; empty while there is none. */
   static final String PRIMARY = "primary";
 
+  /** The port at which the harness reaches the latest primary. */
+  static final String PRIMARY_FOR_CLIENTS = "primary-for-clients";
+
   /** A link to the cluster's password, which stays where only the run's user can read it. */
   static final String PASSWORD = "password";
 

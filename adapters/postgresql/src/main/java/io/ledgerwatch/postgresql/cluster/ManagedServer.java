@@ -9,7 +9,6 @@ import io.ledgerwatch.postgresql.client.PostgresOptions;
 import io.ledgerwatch.postgresql.client.PostgresServer;
 import io.ledgerwatch.postgresql.client.SchemaNames;
 import io.ledgerwatch.sql.Sql;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
@@ -31,6 +30,7 @@ final class ManagedServer {
   private final Map<String, String> planSettings;
   private final PostgresServer asSuperuser;
   private final PostgresServer asRun;
+  private final int clientPort;
   private int generation = 1;
   private String conninfo = "";
 
@@ -55,6 +55,7 @@ final class ManagedServer {
     PostgresOptions options = PostgresOptions.of(settings.options());
     SchemaNames layout = SchemaNames.of(options, settings.prefix());
     Endpoint endpoint = new Endpoint("127.0.0.1", place.port);
+    clientPort = settings.endpoints().contains(endpoint.toString()) ? place.port : place.front;
     Login login = new Login(Configuration.SUPERUSER, control.read(Control.PASSWORD));
     asSuperuser = new PostgresServer(endpoint, options, layout, Optional.of(login));
     asRun = new PostgresServer(endpoint, options, layout, options.all().login());
@@ -66,6 +67,12 @@ final class ManagedServer {
 
   int front() {
     return place.front;
+  }
+
+  /** Tells the subscriber and the pooler that this is the primary. */
+  void announce() {
+    control.write(Control.PRIMARY, Integer.toString(place.front));
+    control.write(Control.PRIMARY_FOR_CLIENTS, Integer.toString(clientPort));
   }
 
   /** Its physical slot on the primary. */
@@ -88,18 +95,8 @@ final class ManagedServer {
 
   /** Empty if it does not answer, or has no current data. */
   Optional<State> state() {
-    return hasData() ? answer().filter(any -> hasData()) : Optional.empty();
-  }
-
-  /** Whether its folder holds a database, of whatever age. A clone gets this file last. */
-  boolean hasFiles() {
-    return Files.exists(place.home.resolve("data/global/pg_control"));
-  }
-
-  /** Empty if it does not answer. */
-  Optional<State> answer() {
     try {
-      return Optional.of(ask());
+      return hasData() ? Optional.of(ask()).filter(any -> hasData()) : Optional.empty();
     } catch (StoreException e) {
       return Optional.empty();
     }

@@ -27,7 +27,6 @@ final class PatroniOperator implements Operator {
   private static final Pattern ETCD_SEEN = Pattern.compile("\"dcs_last_seen\": [0-9]+");
 
   private final List<ManagedServer> members;
-  private final Control control;
   private final Patroni patroni;
   private final String configuration;
   private final String password;
@@ -46,7 +45,6 @@ final class PatroniOperator implements Operator {
       String configuration,
       Consumer<ManagedServer> ready) {
     this.members = members;
-    this.control = control;
     this.patroni = patroni;
     this.configuration = configuration;
     this.ready = ready;
@@ -55,7 +53,7 @@ final class PatroniOperator implements Operator {
 
   @Override
   public synchronized boolean tend() {
-    if (!founding && members.stream().noneMatch(ManagedServer::hasFiles)) {
+    if (!founding && members.stream().noneMatch(ManagedServer::hasData)) {
       patroni.etcd().begin(configuration);
       members.get(0).order("create");
       founding = true;
@@ -71,9 +69,10 @@ final class PatroniOperator implements Operator {
       founding = false;
       ready.accept(leader);
       primary = leader;
-      control.write(Control.PRIMARY, Integer.toString(leader.front()));
+      leader.announce();
     }
-    return Replication.ailment(members.stream().map(ManagedServer::asSuperuser).toList()).isEmpty();
+    return haveSubscriberSlot()
+        && Replication.ailment(members.stream().map(ManagedServer::asSuperuser).toList()).isEmpty();
   }
 
   @Override
@@ -84,6 +83,9 @@ final class PatroniOperator implements Operator {
   /** Patroni names its synchronous standby in etcd only seconds after the server has it. */
   @Override
   public Optional<String> ailment() {
+    if (!haveSubscriberSlot()) {
+      return Optional.of("Patroni has yet to copy the subscriber's slot to a standby");
+    }
     return patroni.options().synchronous() && answering("/synchronous").isEmpty()
         ? Optional.of("Patroni has no standby that it may promote")
         : Operator.super.ailment();
@@ -93,7 +95,7 @@ final class PatroniOperator implements Operator {
   @Override
   public void keepUp(ManagedServer standby, ManagedServer primary) {
     Standstill last = standstills.remove(standby);
-    Optional<State> state = standby.answer();
+    Optional<State> state = standby.state();
     if (state.filter(State::streaming).isPresent()) {
       return;
     }
@@ -127,6 +129,18 @@ final class PatroniOperator implements Operator {
             throw new StoreException(StoreException.Kind.UNAVAILABLE, "no other member leads");
           }
         });
+  }
+
+  private boolean haveSubscriberSlot() {
+    return !members.get(0).asRun().options().keepsSubscriberSlot()
+        || Pool.askEach(
+                    members,
+                    each -> each.asSuperuser().call(PostgresServer.QUICK, Subscriber.SLOT::start))
+                .values()
+                .stream()
+                .filter(Optional::isPresent)
+                .count()
+            == members.size();
   }
 
   /** The member that runs as the primary, and whose Patroni holds the lease. */

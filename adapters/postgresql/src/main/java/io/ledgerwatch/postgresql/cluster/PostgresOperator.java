@@ -94,7 +94,7 @@ final class PostgresOperator implements Operator {
 
   @Override
   public void keepUp(ManagedServer standby, ManagedServer primary) {
-    if (!standbySlots.mirror(primary, standby)) {
+    if (standby.hasData() && !standbySlots.mirror(primary, standby)) {
       reseed(standby, primary);
     }
   }
@@ -184,7 +184,7 @@ final class PostgresOperator implements Operator {
     ready.accept(winner);
     primary = winner;
     notStreamingSince.clear();
-    control.write(Control.PRIMARY, Integer.toString(winner.front()));
+    winner.announce();
   }
 
   private void detachAll() {

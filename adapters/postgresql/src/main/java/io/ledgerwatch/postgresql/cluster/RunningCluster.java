@@ -69,7 +69,7 @@ final class RunningCluster {
 
   private synchronized void startChores(ManagedServer primary) {
     for (ManagedServer standby : members) {
-      if (!standby.equals(primary) && standby.hasData()) {
+      if (!standby.equals(primary)) {
         start(standby, BETWEEN_UPKEEPS, () -> operator.keepUp(standby, primary));
       }
     }

@@ -21,6 +21,10 @@ run() { (unprivileged "$@"); }
 
 read_orders() { read -r generation action port source <"$control/$name.orders"; }
 
+tell_held() {
+  echo "$held" >"$control/$name.holds.new" && mv "$control/$name.holds.new" "$control/$name.holds"
+}
+
 # It asks the shell's own list of jobs. The id of a server that has ended may be a stranger's by now.
 serving() {
   jobs -l >"$control/$name.jobs"
@@ -117,7 +121,10 @@ manage() {
   LEDGERWATCH_PEM=$(cat "$login/cert.pem" "$login/key.pem")
   export LEDGERWATCH_PEM PATRONI_RESTAPI_USERNAME=admin PATRONI_RESTAPI_PASSWORD="$PGPASSWORD" TZ=UTC
   while read_orders; do
-    if [ "$action" = create ] && [ ! -e "$data/global/pg_control" ]; then
+    before=${held-unknown} held=''
+    [ ! -e "$data/global/pg_control" ] || held=$generation # A clone gets this file last.
+    [ "$held" = "$before" ] || tell_held
+    if [ "$action" = create ] && [ -z "$held" ]; then
       stop
       replace_data create
     fi
@@ -139,7 +146,7 @@ cd / || exit
 failures=0
 while read_orders; do
   held=$(cat "$data/generation" 2>/dev/null)
-  echo "$held" >"$control/$name.holds.new" && mv "$control/$name.holds.new" "$control/$name.holds"
+  tell_held
   if [ "$held" = "$generation" ]; then
     serve
     # The processes of a server that was killed can hold its shared memory for a moment.

@@ -36,7 +36,7 @@ END
 
 while sleep 0.2; do
   primary=''
-  [ ! -e "$control/primary" ] || read -r primary <"$control/primary"
+  [ ! -e "$control/primary-for-clients" ] || read -r primary <"$control/primary-for-clients"
   if [ -n "$pooler" ] && ! kill -0 "$pooler"; then
     pooler=''
     exit 1
