@@ -31,3 +31,5 @@ and `etcd_api = "v3"` brings the bug back.
 - Patroni rests 5 s if etcd is not up yet. When all three started together, one clone also began during the first promotion and took 7 s, against 0.3 s. Now the first member waits for etcd, and the others for the first.
 - The server has its synchronous standby 2 s before etcd does, and in that time Patroni would promote nobody. So "well" asks Patroni too.
 - `cluster_name` is the same on all members, so the launcher took them for one server. They are told apart by port and start time, as a user's are.
+- On a starved machine, isolating one member cut all three from etcd. A relay holds a new connection until it knows the caller, and a look at every process outlasted Patroni's 1 s timeout, try after try.
+  It now looks first at the processes that have called before. That cause was inferred from the logs; no test reproduces it.
