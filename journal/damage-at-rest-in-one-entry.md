@@ -14,6 +14,7 @@ A new test then found, in 4 of 150 seeds, that with no row history a well-formed
 **A table swap.** The first guess was that entries of nested copies only had to be merged. That mended the three known seeds, and left others. The cause is that a search keeps four rows of each copy, not the
 same ones, and a row that was not kept was read as a right one. A transfer that had read before the swap was even named as a proven cause. `DamageAtRest` now says that a copy with four such rows may have any other.
 The price: two such faults on different copies, or a wrong amount after one, are one entry.
+A store with no row history is not mended: 4 of 24 seeds give several entries, or leave a copy out.
 
 **A refused transfer before a dropped one.** It was put behind every missing commit of its version. Now only a skip of the same copy goes first, and only if its rows did not differ already.
 

@@ -5,6 +5,7 @@ import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.harness.sim.Broken.Invariant;
 import io.ledgerwatch.harness.sim.store.Cluster;
 import io.ledgerwatch.harness.sim.store.Mode;
+import io.ledgerwatch.testing.KnownIssue;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -27,6 +28,14 @@ class TableSwapSimulationTest {
   void soItIsWithABorrower() {
     Schedules.requireAllHold(
         6, Schedules.withModes(seed -> new Swap(-Math.abs(seed)), Mode.NO_OLD_READS));
+  }
+
+  @Test
+  @KnownIssue(
+      value = "reads show the swap at another commit on each copy",
+      failsWith = "one swap is [2-9] entries|not damage on every copy")
+  void soItIsWithNoRowHistory() {
+    Schedules.requireStillHold(Schedules.withModes(Swap::new, Mode.NO_HISTORY), 907, 913, 917, 921);
   }
 
   private static final class Swap extends RunSchedule {
