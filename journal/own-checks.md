@@ -21,7 +21,7 @@ A long query on a standby would stop its replay, and so the audit. It runs under
 | run the check inside each transaction | It reads whole tables. |
 | **bounds, and the named transfers with their versions** | |
 
-The lower bound is the floor of the heartbeat in the last snapshot with no row. It is a fact, so a new leader has it. The upper bound is the next heartbeat after the one that
+The lower bound is the heartbeat in the last snapshot with no row, or the one before it on a primary. That heartbeat's floor is a fact, so a new leader has nearly the same. The upper bound is the next heartbeat after the one that
 the failing snapshot shows, or the second next on a primary, which may show commits out of order. The newest position at the time of the answer was the first idea; a slow query or a lagging standby makes that far too late.
 
 ## One entry

@@ -1,9 +1,12 @@
 package io.ledgerwatch.audit.judge;
 
 import io.ledgerwatch.audit.Decimal;
+import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Kind;
+import io.ledgerwatch.audit.Legs;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -91,7 +94,7 @@ final class SlotEffects {
             .allMatch(shown -> shown.receipts().isEmpty() || shown.copy().equals(step.copy()));
   }
 
-  /** Whether a commit applied both legs of the first transfer that the slots lack. */
+  /** Whether a commit applied every leg of the first transfer that the slots lack. */
   private static boolean movedItsMoney(Map.Entry<Anomaly, Filing> entry, Exhibit.Loss loss) {
     Transfer first = Objects.requireNonNull(loss.first());
     Anomaly anomaly = entry.getKey();
@@ -99,32 +102,38 @@ final class SlotEffects {
       return anomaly.kind() == Kind.MISPLACED_LEG && placement.id().equals(TransferId.of(first));
     }
     return (loss.position() == 0 || loss.position() == anomaly.badAt())
-        && bareLegs(entry).equals(Optional.of(List.of(first.from(), first.to(), first.amount())));
+        && bareLegs(entry)
+            .filter(
+                legs ->
+                    legs.size() == first.legs()
+                        && legs.entrySet().stream()
+                            .allMatch(leg -> first.move(leg.getKey()) == leg.getValue()))
+            .isPresent();
   }
 
-  /** The accounts and the amount of a step that moved money with no receipt. */
-  private static Optional<List<Long>> bareLegs(Map.Entry<Anomaly, Filing> entry) {
+  /** The legs of a step that moved money with no receipt, by account. */
+  private static Optional<Map<Long, Long>> bareLegs(Map.Entry<Anomaly, Filing> entry) {
     Anomaly anomaly = entry.getKey();
     if (!(entry.getValue().exhibit() instanceof Exhibit.Step step)
         || (anomaly.kind() != Kind.STRAY_WRITE && anomaly.kind() != Kind.MISSING_LEG)
-        || anomaly.accounts().size() != 2) {
+        || anomaly.accounts().size() > Legs.MOST) {
       return Optional.empty();
     }
-    List<Long> keys = anomaly.accounts().stream().map(one -> one.account()).toList();
-    long[] moved =
-        anomaly.accounts().stream()
-            .mapToLong(
-                one -> {
-                  long is = Text.balance(one.actual().get(step.copy()));
-                  return one.expected() == null || is == Decimal.MALFORMED
-                      ? 0
-                      : is - one.expected();
-                })
-            .toArray();
-    int debit = moved[0] < 0 ? 0 : 1;
-    boolean written = step.changes().stream().map(Exhibit.Change::key).toList().containsAll(keys);
-    return written && moved[0] != 0 && moved[0] == -moved[1]
-        ? Optional.of(List.of(keys.get(debit), keys.get(1 - debit), -moved[debit]))
+    Map<Long, Long> moved = new HashMap<>();
+    for (Finding.Account one : anomaly.accounts()) {
+      long is = Text.balance(one.actual().get(step.copy()));
+      moved.put(
+          one.account(),
+          one.expected() == null || is == Decimal.MALFORMED ? 0 : is - one.expected());
+    }
+    boolean written =
+        step.changes().stream().map(Exhibit.Change::key).toList().containsAll(moved.keySet());
+    boolean oneDebit = moved.values().stream().filter(by -> by <= 0).count() == 1;
+    return written
+            && oneDebit
+            && moved.size() > 1
+            && moved.values().stream().mapToLong(by -> by).sum() == 0
+        ? Optional.of(moved)
         : Optional.empty();
   }
 

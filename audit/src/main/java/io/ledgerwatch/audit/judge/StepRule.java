@@ -1,5 +1,6 @@
 package io.ledgerwatch.audit.judge;
 
+import io.ledgerwatch.audit.Terms;
 import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.audit.Finding;
@@ -180,7 +181,7 @@ final class StepRule {
     if (wrong.stream().anyMatch(net -> isMalformed(bank, net))) {
       return Kind.MALFORMED_ROW;
     }
-    if (transfers.stream().anyMatch(one -> paidAgain(one, wrong))) {
+    if (paidAgain(bank.terms(), transfers, wrong)) {
       return Kind.REPEATED_COMMIT;
     }
     Set<Long> named =
@@ -203,10 +204,13 @@ final class StepRule {
     return stray ? Kind.STRAY_WRITE : Kind.WRONG_AMOUNT;
   }
 
-  private static boolean paidAgain(Transfer one, List<Net> wrong) {
-    return one.repeats()
-        && wrong.stream().anyMatch(net -> net.key == one.from() && net.moved() < net.receipted);
-  }
+  /** Whether money has moved, and only among the accounts that the step's repeats stand for. */
+private static boolean paidAgain(Terms terms, List<Transfer> transfers, List<Net> wrong) {
+Set<Long> repeated = transfers.stream().filter(Transfer::repeats).flatMap(one -> Stream.of(one.from(), one.to())).collect(Collectors.toSet());
+return wrong.stream().anyMatch(net -> net.moved() < net.receipted && repeated.contains(net.key))
+&& wrong.stream().anyMatch(net -> net.moved() > net.receipted)
+&& wrong.stream().allMatch(net -> repeated.contains(net.key) || net.key < terms.feeAccounts());
+}
 
   private static List<Change> held(Step step, long key) {
     return Stream.ofNullable(step.held())

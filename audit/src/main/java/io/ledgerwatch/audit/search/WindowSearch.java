@@ -253,11 +253,10 @@ public final class WindowSearch {
             .toList());
   }
 
-  private static boolean names(@Nullable Receipt receipt, List<Long> keys) {
+  /** A repeat has no legs, and may be the cause all the same. */
+private static boolean names(@Nullable Receipt receipt, List<Long> keys) {
     return receipt != null
-        && (receipt.repeats()
-            ? keys.contains(receipt.from())
-            : !Collections.disjoint(keys, receipt.accounts()));
+        && (receipt.repeats() || !Collections.disjoint(keys, receipt.accounts()));
   }
 
   private static List<TransferId> ids(Step step) {

@@ -6,6 +6,7 @@ import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Outcome;
+import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
@@ -25,13 +26,24 @@ class SlotEffectsTest {
 
   @Test
   void aCommitWithNoReceiptLacksALegAndIsNotLost() {
+    assertLacksOnlyItsReceipt(SENT, LEGS);
+  }
+
+  @Test
+  void soDoesOneWithAFee() {
+    assertLacksOnlyItsReceipt(
+        Transfer.of(1, new Receipt(0, 3, 4, 5, 0, 2, 0), Outcome.COMMITTED, 9, false),
+        List.of(new Change(9, 3, "100", "93"), LEGS.get(1), new Change(9, 0, "100", "102")));
+  }
+
+  private static void assertLacksOnlyItsReceipt(Transfer sent, List<Change> legs) {
+    List<Long> keys = sent.accounts();
     Exhibit step =
-        new Exhibit.Step(
-            "a", Exhibit.Grain.POSITION, 9, 9, List.of(3L, 4L), LEGS, List.of(), List.of());
+        new Exhibit.Step("a", Exhibit.Grain.POSITION, 9, 9, keys, legs, List.of(), List.of());
     Exhibit loss =
         new Exhibit.Loss(
             null,
-            SENT,
+            sent,
             9,
             5,
             20,
@@ -41,7 +53,7 @@ class SlotEffectsTest {
     assertThat(findings(step, loss))
         .singleElement()
         .returns("missing-leg", Finding::kind)
-        .returns(List.of(SENT), Finding::transfers)
+        .returns(List.of(sent), Finding::transfers)
         .returns(null, Finding::lost);
   }
 

@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Files the rows of a failed check at once, and then adds what takes time to learn: by when it had
@@ -38,11 +39,13 @@ final class FailedQueries {
   private final Windows windows;
   private final LedgerAudit ledger;
 
-  /** The positions of the latest heartbeats, by ordinal. A slow check outlasts their windows. */
-  private final NavigableMap<Long, Long> positions = new TreeMap<>();
+  /** The latest heartbeats, by ordinal. A slow check outlasts their windows. */
+  private final NavigableMap<Long, Mark> marks = new TreeMap<>();
 
   /** The subjects whose transfers have been looked for. */
   private final Set<String> looked = new HashSet<>();
+
+  private record Mark(Heartbeat heartbeat, long position) {}
 
   FailedQueries(FactKeeper keeper, Windows windows, LedgerAudit ledger) {
     this.keeper = keeper;
@@ -51,7 +54,11 @@ final class FailedQueries {
   }
 
   /** A snapshot that is no prefix may hold commits after the first heartbeat that it lacks. */
-  void file(CheckQuery query, String copy, QueryAudit.Answer answer) {
+  void file(
+      CheckQuery query,
+      String copy,
+      QueryAudit.Answer answer,
+      QueryAudit.@Nullable Answer lastGood) {
     long shown =
         answer.shown().equals(Heartbeat.NONE)
             ? keeper.facts().heartbeat().ordinal() + 1
@@ -62,7 +69,8 @@ final class FailedQueries {
             KnownSecrets.ofProcess().hide(query.text()),
             copy,
             answer.rows(),
-            held().through(copy, query.name()),
+            Math.max(
+                held().through(copy, query.name()), lastGood == null ? 0 : wholeThrough(lastGood)),
             shown + (answer.isPrefix() ? 1 : 2),
             Finding.UNBOUNDED,
             List.of(),
@@ -85,24 +93,37 @@ final class FailedQueries {
   }
 
   void advance() {
-    for (Window window : windows.after(positions.isEmpty() ? 0 : positions.lastKey())) {
+    for (Window window : windows.after(marks.isEmpty() ? 0 : marks.lastKey())) {
       if (!windows.isPlaced(window)) {
         break;
       }
-      windows.shownAt(window).ifPresent(position -> positions.put(window.ordinal(), position));
+      windows
+          .shownAt(window)
+          .ifPresent(position -> marks.put(window.ordinal(), new Mark(window.heartbeat, position)));
     }
-    while (positions.size() > MAX_HEARTBEATS) {
-      positions.pollFirstEntry();
+    while (marks.size() > MAX_HEARTBEATS) {
+      marks.pollFirstEntry();
     }
     all().toList().forEach(this::extend);
   }
 
+  /** A position up to which a snapshot held every commit; 0 if its heartbeat is off the chain. */
+  private long wholeThrough(QueryAudit.Answer answer) {
+    Mark own = marks.get(answer.shown().ordinal());
+    if (own == null || !own.heartbeat.equals(answer.shown())) {
+      return 0;
+    }
+    Map.Entry<Long, Mark> last =
+        marks.floorEntry(own.heartbeat.ordinal() - (answer.isPrefix() ? 0 : 1));
+    return last == null ? 0 : last.getValue().position;
+  }
+
   private void extend(Queried known) {
-    Map.Entry<Long, Long> next = positions.ceilingEntry(known.nextHeartbeat());
+    Map.Entry<Long, Mark> next = marks.ceilingEntry(known.nextHeartbeat());
     if (next == null) {
       return;
     }
-    long through = Math.min(known.through(), next.getValue());
+    long through = Math.min(known.through(), next.getValue().position);
     List<String> heldOn =
         keeper.judge().setting().copies().stream()
             .filter(

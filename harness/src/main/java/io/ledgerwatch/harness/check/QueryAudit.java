@@ -115,7 +115,7 @@ final class QueryAudit {
   private final class Task {
     final String copy;
     final CheckQuery query;
-    long heldAt;
+    @Nullable Answer lastGood;
     long dueAt = loop.nanoTime();
     long longestNanos;
     String trouble = "";
@@ -130,6 +130,7 @@ final class QueryAudit {
     }
 
     boolean isOwed() {
+      long heldAt = lastGood == null ? 0 : lastGood.shown.ordinal();
       return !hasFailed() && (heldAt < owed || failed.mayShare(query, copy));
     }
 
@@ -141,10 +142,10 @@ final class QueryAudit {
     void take(Answer answer) {
       trouble = "";
       if (answer.rows.rows().isEmpty()) {
-        heldAt = answer.shown.ordinal();
+        lastGood = answer;
         keeper.learn(Facts.of(HeldChecks.of(copy, query.name(), answer.shown.floor())));
       } else {
-        failed.file(query, copy, answer);
+        failed.file(query, copy, answer, lastGood);
       }
     }
   }

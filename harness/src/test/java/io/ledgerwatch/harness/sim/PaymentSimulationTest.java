@@ -66,6 +66,11 @@ class PaymentSimulationTest {
   }
 
   @Test
+  void repeatsThatShareAPositionAddNoEntry() {
+    Schedules.requireStillHold(Flawed::new, 301000, 332000, 92000);
+  }
+
+  @Test
   void theTransfersThatAChecksRowsNameArePlaced() {
     assertThat(
             Schedules.requireAllHold(
@@ -175,8 +180,12 @@ class PaymentSimulationTest {
     private boolean names(Finding entry, Commit first) {
       entry.checks().forEach(one -> world.mark("a check as an effect"));
       return Objects.equals(entry.firstBadCommit(), first.version())
-          && entry.transfers().stream().map(TransferId::of).anyMatch(first.id()::equals)
-          && (entry.kind().equals(flaw.kind.label()) || modes.contains(Mode.SHARED_POSITIONS));
+          && (modes.contains(Mode.SHARED_POSITIONS)
+              || (entry.kind().equals(flaw.kind.label())
+                  && entry.transfers().stream()
+                      .map(TransferId::of)
+                      .toList()
+                      .equals(List.of(first.id()))));
     }
   }
 
@@ -206,7 +215,7 @@ class PaymentSimulationTest {
     void judge(RunState report) {
       Finding entry = onlyEntry(report);
       require(
-          bounds(entry, cluster.teller.damaged.get(member))
+          bounds(entry, cluster.teller.damaged.get(member) + 1)
               && cluster.hasTransferIn(0, entry.goodThrough())
               && entry.copies().equals(List.of(member))
               && entry.unexamined().isEmpty()
