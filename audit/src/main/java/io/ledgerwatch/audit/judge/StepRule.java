@@ -1,12 +1,12 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.Terms;
 import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Kind;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Streams;
+import io.ledgerwatch.audit.Terms;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.judge.Exhibit.Change;
@@ -205,12 +205,17 @@ final class StepRule {
   }
 
   /** Whether money has moved, and only among the accounts that the step's repeats stand for. */
-private static boolean paidAgain(Terms terms, List<Transfer> transfers, List<Net> wrong) {
-Set<Long> repeated = transfers.stream().filter(Transfer::repeats).flatMap(one -> Stream.of(one.from(), one.to())).collect(Collectors.toSet());
-return wrong.stream().anyMatch(net -> net.moved() < net.receipted && repeated.contains(net.key))
-&& wrong.stream().anyMatch(net -> net.moved() > net.receipted)
-&& wrong.stream().allMatch(net -> repeated.contains(net.key) || net.key < terms.feeAccounts());
-}
+  private static boolean paidAgain(Terms terms, List<Transfer> transfers, List<Net> wrong) {
+    Set<Long> repeated =
+        transfers.stream()
+            .filter(Transfer::repeats)
+            .flatMap(one -> Stream.of(one.from(), one.to()))
+            .collect(Collectors.toSet());
+    return wrong.stream().anyMatch(net -> net.moved() < net.receipted && repeated.contains(net.key))
+        && wrong.stream().anyMatch(net -> net.moved() > net.receipted)
+        && wrong.stream()
+            .allMatch(net -> repeated.contains(net.key) || net.key < terms.feeAccounts());
+  }
 
   private static List<Change> held(Step step, long key) {
     return Stream.ofNullable(step.held())

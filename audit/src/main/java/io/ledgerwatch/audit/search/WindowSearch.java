@@ -254,7 +254,7 @@ public final class WindowSearch {
   }
 
   /** A repeat has no legs, and may be the cause all the same. */
-private static boolean names(@Nullable Receipt receipt, List<Long> keys) {
+  private static boolean names(@Nullable Receipt receipt, List<Long> keys) {
     return receipt != null
         && (receipt.repeats() || !Collections.disjoint(keys, receipt.accounts()));
   }

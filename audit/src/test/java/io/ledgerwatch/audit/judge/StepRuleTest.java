@@ -60,7 +60,7 @@ class StepRuleTest {
     assertThat(ruling(step(repeat))).isEmpty();
     assertThat(ruling(step(repeat, DEBIT, CREDIT))).isEqualTo("REPEATED_COMMIT [b] OWN 50 (49,50]");
     assertThat(ruling(step(repeat, DEBIT, CREDIT, row(0, "1", "3")))).startsWith("REPEATED");
-assertThat(ruling(step(repeat, row(0, "100", "95"), CREDIT))).startsWith("STRAY_WRITE");
+    assertThat(ruling(step(repeat, row(0, "100", "95"), CREDIT))).startsWith("STRAY_WRITE");
     assertThat(ruling(step(repeat, row(1, "100", "105"), CREDIT))).startsWith("STRAY_WRITE");
     assertThat(ruling(step(repeat, DEBIT, row(3, "100", "105")))).startsWith("STRAY_WRITE");
     assertThat(ruling(step(repeat, DEBIT, row(2, "100", "95")))).startsWith("STRAY_WRITE");

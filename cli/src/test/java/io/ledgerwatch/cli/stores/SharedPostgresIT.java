@@ -91,6 +91,32 @@ class SharedPostgresIT {
   }
 
   @Test
+  void doctorTriesTheFunctionAndTheChecksAndARefusedCheckLeavesNothing() throws Exception {
+    Files.writeString(
+        dir.resolve("bank.sql"),
+        """
+    CREATE TABLE account (id bigint PRIMARY KEY, balance bigint NOT NULL);
+    CREATE FUNCTION transfer(id text, source bigint, target bigint, amount bigint)
+    RETURNS boolean LANGUAGE sql AS $$
+      UPDATE account SET balance = balance + amount WHERE account.id = target;
+      UPDATE account SET balance = balance - amount WHERE account.id = source RETURNING balance >= 0
+    $$;
+    """);
+    String setup = "store.options.setup=bank.sql";
+    String custom = "load.style=custom";
+
+    assertThat(visitor.doctor(0, setup, custom, "checks=[{name='a', query='table account'}]"))
+        .contains("refuses an overdraft", "each runs on every member");
+    assertThat(
+            visitor.doctor(
+                1, setup, custom, "load.repeat=0.1", "checks=[{name='a', query='select 1/0'}]"))
+        .contains("after a repeat of that payment", "division by zero");
+    assertThat(visitor.refusals(setup, "checks=[{name='a', query='table posting'}]"))
+        .isNotEmpty()
+        .allSatisfy(said -> assertThat(said).contains("checks[0]", "\"posting\" does not exist"));
+  }
+
+  @Test
   void cleanLeavesNothingOfAFleetsRun() throws Throwable {
     try (Ports ports = new Ports()) {
       String fleet =
