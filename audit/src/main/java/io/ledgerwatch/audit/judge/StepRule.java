@@ -93,7 +93,12 @@ final class StepRule {
     Kind kind =
         step.changes().isEmpty()
             ? Kind.MISSING_COMMIT
-            : kind(bank, wrong, transfers, step.logged());
+            : kind(
+                bank,
+                wrong,
+                paidAgain(bank.terms(), transfers, off),
+                receipted.keySet(),
+                step.logged());
     if (step.grain() == Grain.WINDOW && wrong.stream().anyMatch(net -> Text.isSlot(net.key))) {
       // All slots are compared only when the load rests, however long ago one went wrong.
       String remark = "That row is a slot, and nothing shows since when it has been wrong.";
@@ -177,15 +182,14 @@ final class StepRule {
   }
 
   private static Kind kind(
-      Bank bank, List<Net> wrong, List<Transfer> transfers, List<Transfer> logged) {
+      Bank bank, List<Net> wrong, boolean paidAgain, Set<Long> named, List<Transfer> logged) {
     if (wrong.stream().anyMatch(net -> isMalformed(bank, net))) {
       return Kind.MALFORMED_ROW;
     }
-    if (paidAgain(bank.terms(), transfers, wrong)) {
+    if (paidAgain) {
       return Kind.REPEATED_COMMIT;
     }
-    Set<Long> named =
-        transfers.stream().flatMap(one -> one.accounts().stream()).collect(Collectors.toSet());
+
     boolean stray = wrong.stream().anyMatch(net -> !named.contains(net.key));
     if (wrong.stream().anyMatch(net -> net.changes.isEmpty())) {
       return stray ? Kind.MISPLACED_LEG : Kind.MISSING_LEG;

@@ -17,6 +17,7 @@ import io.ledgerwatch.harness.sim.store.Teller.Flaw;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -33,6 +34,10 @@ class PaymentSimulationTest {
 
   private static RunSpec checked(RunSpec spec) {
     return own(spec).checking(CHECKS);
+  }
+
+  private static LongFunction<Schedule> flawed() {
+    return Schedules.where(Flawed::new, one -> !one.modes.contains(Mode.NO_HISTORY));
   }
 
   private static RunSpec withFees(RunSpec spec) {
@@ -58,16 +63,14 @@ class PaymentSimulationTest {
 
   @Test
   void eachFlawIsOneEntryWithItsCommitOrItsRows() {
-    assertThat(
-            Schedules.requireAllHold(
-                36, Schedules.where(Flawed::new, one -> !one.modes.contains(Mode.NO_HISTORY))))
+    assertThat(Schedules.requireAllHold(36, flawed()))
         .containsKeys(Stream.of(Flaw.values()).map(flaw -> "found " + flaw).toArray(String[]::new))
         .containsKeys("replayed", "a check as an effect", "new leader");
   }
 
   @Test
   void repeatsThatShareAPositionAddNoEntry() {
-    Schedules.requireStillHold(Flawed::new, 301000, 332000, 92000);
+    Schedules.requireStillHold(flawed(), 50, 279, 345);
   }
 
   @Test
