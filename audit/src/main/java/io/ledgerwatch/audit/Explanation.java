@@ -56,6 +56,13 @@ public final class Explanation {
         account -> account(account, finding.kind().equals(Kind.WRONG_READ.label())),
         "accounts",
         lines);
+    if (finding.kind().equals(Kind.MISSING_LEG.label())) {
+      list(
+          accounts.stream().filter(account -> account.actual().isEmpty()).toList(),
+          account -> "Account %d was not written.".formatted(account.account()),
+          "accounts",
+          lines);
+    }
   }
 
   /** A sentence on the copies that may share the anomaly, if some could not be read. */

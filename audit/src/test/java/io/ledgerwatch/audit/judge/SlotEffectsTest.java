@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Check;
+import io.ledgerwatch.audit.Explanation;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Receipt;
@@ -30,7 +31,17 @@ class SlotEffectsTest {
   }
 
   @Test
-  void soDoesOneWithAFee() {
+  void aFeeThatNoCopyCreditsIsToldByItsAccount() {
+    Change receipt = new Change(9, Streams.slotKey(1, 0, 64), null, "0 3 4 5 1 2");
+    Exhibit step =
+        new Exhibit.Step(
+            "a", Exhibit.Grain.POSITION, 9, 9, List.of(1L), List.of(receipt), List.of(), List.of());
+
+    assertThat(Explanation.of(findings(step).get(0))).contains("Account 1 was not written.");
+  }
+
+  @Test
+  void aCommitWithAFeeAndNoReceiptLacksALegToo() {
     assertLacksOnlyItsReceipt(
         Transfer.of(1, new Receipt(0, 3, 4, 5, 0, 2, 0), Outcome.COMMITTED, 9, false),
         List.of(new Change(9, 3, "100", "93"), LEGS.get(1), new Change(9, 0, "100", "102")));

@@ -111,9 +111,8 @@ class SharedPostgresIT {
             visitor.doctor(
                 1, setup, custom, "load.repeat=0.1", "checks=[{name='a', query='select 1/0'}]"))
         .contains("after a repeat of that payment", "division by zero");
-    assertThat(visitor.refusals(setup, "checks=[{name='a', query='table posting'}]"))
-        .isNotEmpty()
-        .allSatisfy(said -> assertThat(said).contains("checks[0]", "\"posting\" does not exist"));
+    assertThat(visitor.doctor(2, setup, "checks=[{name='a', query='table posting'}]"))
+        .contains("checks[0]", "\"posting\" does not exist");
   }
 
   @Test
