@@ -48,6 +48,7 @@ class StepRuleTest {
     Change debit = row(1, "100", "93");
 
     assertThat(ruling(step(receipt, debit, CREDIT, row(0, "7", "9")))).isEmpty();
+    assertThat(ruling(step(receipt, debit, CREDIT))).startsWith("MISSING_LEG");
     assertThat(ruling(step(receipt, DEBIT, CREDIT, row(0, "7", "9")))).startsWith("WRONG_AMOUNT");
     assertThat(ruling(step(row(SLOT, null, "70 1 2 5 2 2"), debit, row(2, "1", "8")))).isEmpty();
     assertThat(ruling(step(row(SLOT, null, "70 1 2 5 1 2"), DEBIT, CREDIT))).isEmpty();
@@ -235,7 +236,7 @@ class StepRuleTest {
 
   private static Exhibit at(
       Grain grain, long position, List<Peer> peers, List<Transfer> logged, Change... changes) {
-    List<Long> keys = List.of(1L, 2L, 3L, SLOT, MARKER);
+    List<Long> keys = List.of(0L, 1L, 2L, 3L, SLOT, MARKER);
     return new Exhibit.Step("b", grain, position, 50, keys, List.of(changes), peers, logged);
   }
 }
