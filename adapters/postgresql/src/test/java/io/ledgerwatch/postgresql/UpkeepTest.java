@@ -30,11 +30,13 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -565,11 +567,14 @@ class UpkeepTest extends OnASharedServer {
       run.pinUntil(pinned, () -> !server.column(held, pinned, run.name).isEmpty());
       run.bank.insist(1, "5");
 
-      // The hold has had its turn beside the first new slot by the time that the second is made.
-      for (int drops = 0; drops < 3; drops++) {
-        soon().until(() -> server.column("SELECT pg_drop_replication_slot(?)", run.name) != null);
-        run.pinUntil(pinned, () -> server.column(SLOTS, run.name).contains("f"));
-      }
+      soon().until(() -> server.column("SELECT pg_drop_replication_slot(?)", run.name) != null);
+      run.pinUntil(pinned, () -> server.column(SLOTS, run.name).contains("f"));
+      // The hold has a turn each second.
+      String turn =
+          "SELECT date_trunc('second', query_start) FROM pg_stat_activity JOIN pg_replication_slots"
+              + " ON pid = active_pid WHERE starts_with(slot_name, ? || '_hold_')";
+      Set<String> turns = new HashSet<>();
+      run.pinUntil(pinned, () -> turns.addAll(server.column(turn, run.name)) && turns.size() > 3);
 
       assertThat(server.column(held, pinned, run.name)).containsExactly("t");
       run.bank.insist(1, "6");
