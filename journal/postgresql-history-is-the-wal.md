@@ -38,6 +38,7 @@ One run each, at 200 transfers a second, with three members.
 | Patroni: `reinit` of a standby and a switchover to it at once, three times | pass |
 | a rolling upgrade from 17.2 to 17.10 | pass |
 | `pg_upgrade` from 16.14 to 18.6 | pass; with 5 moved between two accounts meanwhile, a `stray-write` on those, with bounds |
+| a restore from a dump into another cluster, one member | pass; with the last 2 s left out, `lost-history` with the true count, also if the heartbeat was kept |
 | a sound swap | pass; was inconclusive |
 | a swap that sets 328 balances back | one entry, with the swap's commit; had bounds |
 
