@@ -10,7 +10,9 @@ import io.ledgerwatch.harness.reads.WorkerReads;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.agrona.collections.Long2LongHashMap;
 
@@ -40,8 +42,10 @@ final class Pipeline {
   /** The rounds of the trickle, of which the pacer knows nothing. */
   private final List<Round> trickling = new ArrayList<>();
 
+  /** Since when each round has been there. */
+  private final Map<Round, Long> atTheStore = new LinkedHashMap<>();
+
   private boolean alarmSet;
-  private int roundsAtTheStore;
   private long acknowledged;
 
   Pipeline(
@@ -79,7 +83,10 @@ final class Pipeline {
 
   /** Moves on the rounds that wait for a stream that has stalled, and starts those that are due. */
   void advance() {
-    if (roundsAtTheStore > 0 || unknowns.isAsking()) {
+    // A read that is answered at once asks for no commit: its transfers may all overdraw.
+    long tickAgo = loop.nanoTime() - Workers.TICK.toNanos();
+    if (atTheStore.values().stream().anyMatch(since -> since - tickAgo < 0)
+        || unknowns.isAsking()) {
       health.trying();
     }
     unknowns.markStuckStreams();
@@ -156,13 +163,12 @@ final class Pipeline {
       return;
     }
     long readAt = loop.nanoTime();
-    roundsAtTheStore++;
+    atTheStore.put(round, readAt);
     long[] keys = round.keysToRead(accounts);
     if (keys.length == 0) {
       abandon(round);
       return;
     }
-    health.trying();
     loop.when(
         store.readLatest(keys),
         (read, failure) -> {
@@ -171,6 +177,7 @@ final class Pipeline {
             send(round, read, readAt);
             reads.saw(keys, read);
           } else {
+            health.trying();
             if (loop.nanoTime() - readAt > TIMED_OUT_NANOS) {
               health.answered(readAt, round.size(), loop.nanoTime());
             }
@@ -184,6 +191,7 @@ final class Pipeline {
     int count = batch.size();
     if (count == 0 && round.lackedRows()) {
       // A store that has lost its rows answers at once, and more attempts would only fill the log.
+      health.trying();
       abandon(round);
       return;
     }
@@ -192,6 +200,7 @@ final class Pipeline {
       return;
     }
     long sentAt = loop.nanoTime();
+    health.trying();
     health.sent(count);
     CompletableFuture<Commits> answers = round.send(store, batch);
     CompletableFuture<Long> answeredAt = answers.thenApply(given -> loop.nanoTime());
@@ -237,7 +246,7 @@ final class Pipeline {
   }
 
   private void logOutcomes(Round round, List<StreamReplies> replies) {
-    roundsAtTheStore--;
+    atTheStore.remove(round);
     round.logOutcomes(replies, unknowns);
     for (Round.Part part : round.parts()) {
       loop.when(part.stream.sync(), (ignored, failure) -> startRounds());
