@@ -1,5 +1,6 @@
 # A nightly campaign on clusters of your own, for GitLab CI. Copy it to .gitlab-ci.yml, add a pipeline
-# schedule, and keep your plan beside it as ledgerwatch.toml. The runners need Java 17. Set:
+# schedule, and keep your plan beside it as ledgerwatch.toml, with the [store.commands] that apply
+# faults to your cluster. The runners need Java 17. Set:
 #   LEDGERWATCH_ARCHIVE       the address of your copy of the archive
 #   ENDPOINTS_1, ENDPOINTS_2  a cluster for each part, such as ["db1:5432", "db2:5432", "db3:5432"]
 #   LEDGERWATCH_STORE_USER, LEDGERWATCH_STORE_PASSWORD
