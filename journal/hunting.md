@@ -1,5 +1,7 @@
 # Drawing faults for a campaign, and shrinking a failure
 
+Status: moves no longer have fixed times; see [holds](holds.md).
+
 ## The problem
 
 Stores lose money at bad moments, such as a leader that dies while it is ahead of the others. Faults drawn one at a time, at uniform

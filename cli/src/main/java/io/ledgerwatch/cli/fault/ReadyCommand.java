@@ -36,24 +36,32 @@ public record ReadyCommand(String script, RunFolder folder, Duration patience) {
   /** Waits before a run, and says why that cannot begin, if it cannot. */
   public Optional<Reason> await(BooleanSupplier cutShort) {
     long deadline = System.nanoTime() + patience.toNanos();
-    Optional<String> ailment = ask(cutShort);
-    while (ailment.isPresent() && !cutShort.getAsBoolean() && System.nanoTime() - deadline < 0) {
+    while (true) {
+      Optional<Shell.Failure> failure = ask(cutShort);
+      if (failure.filter(Shell.Failure::missing).isPresent()) {
+        String text = "Whether the cluster is ready cannot be asked: " + failure.get().text() + ".";
+        return Optional.of(new Reason(ReasonCode.NOT_READY, text));
+      }
+      if (failure.isEmpty() || cutShort.getAsBoolean() || System.nanoTime() - deadline > 0) {
+        return failure.map(last -> neverCame(patience, "before the run", last.text()));
+      }
       var unused = Shell.await(cutShort, System.nanoTime() + BETWEEN_TRIES.toNanos());
-      ailment = ask(cutShort);
     }
-    return ailment.map(why -> neverCame(patience, "before the run", why));
   }
 
   /** Runs it once, and gives how it failed. */
-  Optional<String> ask(BooleanSupplier cutShort) {
+  Optional<Shell.Failure> ask(BooleanSupplier cutShort) {
     Path log = folder.log(Effect.READY);
-    return Shell.run(
+    return Shell.attempt(
             ToolLogin.before(folder, script),
             List.of(),
             Map.of("LEDGERWATCH_RUN", folder.root().toString()),
             log,
             Collections.min(List.of(Effect.TIMEOUT, patience)),
             cutShort)
-        .map(how -> "store.commands.ready %s; see %s".formatted(how, log));
+        .map(
+            how ->
+                new Shell.Failure(
+                    "store.commands.ready %s; see %s".formatted(how.text(), log), how.missing()));
   }
 }

@@ -70,6 +70,7 @@ final class Vigils implements AutoCloseable {
     Optional<ReadyCommand> ready = command.filter(any -> whole);
     return ready
         .flatMap(script -> script.ask(threads::isShutdown))
+        .map(Shell.Failure::text)
         .or(() -> store.silent(expected).map(member -> member + " does not answer"))
         .or(
             () ->

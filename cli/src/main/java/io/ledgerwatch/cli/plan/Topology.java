@@ -124,8 +124,11 @@ public record Topology(List<Node> nodes) {
       return Optional.empty();
     }
     Effect effect = fault.effect();
+    // A kill that lasts until the cluster is ready leaves the restart to a supervisor.
+    boolean held =
+        fault.until() != null && !(fault.until() == Plan.Until.READY && effect.action().kills());
     boolean needsUndo =
-        fault.lasts() != null
+        (fault.lasts() != null || held)
             && effect.action() != Action.NAMED
             && effect.action() != Action.FAILOVER;
     return Stream.of(effect.command(), needsUndo ? effect.undoCommand() : effect.command())

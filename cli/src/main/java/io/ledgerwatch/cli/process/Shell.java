@@ -42,6 +42,24 @@ public final class Shell {
       Path log,
       Duration limit,
       BooleanSupplier cutShort) {
+    return attempt(script, arguments, variables, log, limit, cutShort).map(Failure::text);
+  }
+
+  /**
+   * How a script failed.
+   *
+   * @param missing whether a program in it was not found, or could not be run
+   */
+  public record Failure(String text, boolean missing) {}
+
+  /** The same as {@link #run}, for a caller that may try again. */
+  public static Optional<Failure> attempt(
+      String script,
+      List<String> arguments,
+      Map<String, String> variables,
+      Path log,
+      Duration limit,
+      BooleanSupplier cutShort) {
     ProcessBuilder builder = builder(script, arguments).redirectOutput(outputFor(log));
     builder.environment().putAll(variables);
     Spool.settle(log);
@@ -53,9 +71,12 @@ public final class Shell {
         return Optional.empty();
       }
       List<String> said = log.toFile().length() > logged ? lastLines(log, 1) : List.of();
-      return Optional.of(failureOf(status, limit, cutShort.getAsBoolean(), said));
+      return Optional.of(
+          new Failure(
+              failureOf(status, limit, cutShort.getAsBoolean(), said),
+              List.of(126, 127).contains(status.orElse(0))));
     } catch (IOException e) {
-      return Optional.of("could not be started (" + e.getMessage() + ")");
+      return Optional.of(new Failure("could not be started (" + e.getMessage() + ")", false));
     }
   }
 

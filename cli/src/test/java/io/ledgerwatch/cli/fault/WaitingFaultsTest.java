@@ -1,6 +1,7 @@
 package io.ledgerwatch.cli.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.ledgerwatch.audit.Reason;
@@ -246,6 +247,16 @@ class WaitingFaultsTest {
     now += 1000;
     step(2);
     assertThat(injector.down()).contains("member-1");
+  }
+
+  @Test
+  void aReadyThatIsMissingIsNotWaitedForAndAHoldNeedsItsUndo() throws IOException {
+    start("ready = 'no-such-tool'\npause = 'true'", "at='0s', " + HOLD);
+    assertThat(ReadyCommand.of(plan, supervisor.folder()).orElseThrow().await(() -> false))
+        .isPresent();
+    assertThat(Files.readAllLines(supervisor.folder().log("ready"))).hasSize(1);
+    assertThatThrownBy(PlanFile.of("plan", plan.toToml()).set("faults.0.action=pause")::plan)
+        .hasMessageContaining("needs store.commands.resume");
   }
 
   @Test
