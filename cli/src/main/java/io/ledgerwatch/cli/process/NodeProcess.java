@@ -16,7 +16,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.apache.commons.io.file.PathUtils;
+import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -230,7 +230,7 @@ public final class NodeProcess {
     try {
       // The life that refused these files stays excused until the next has begun.
       servedPid = 0;
-      PathUtils.cleanDirectory(Files.createDirectories(folder.reach(dataDir)));
+      FileUtils.cleanDirectory(Files.createDirectories(folder.reach(dataDir)).toFile());
       emptied = true;
       Files.deleteIfExists(folder.crash(node.name()));
     } catch (IOException e) {

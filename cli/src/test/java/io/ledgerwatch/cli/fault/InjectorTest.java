@@ -678,6 +678,19 @@ class InjectorTest {
     assertThat(failed).isEmpty();
   }
 
+  /** Patroni clones a member only into a folder with nothing in it. */
+  @Test
+  void aWipeLeavesNoFolderBehind() throws IOException {
+    Injector injector = onLog1("at='1s', action='wipe'");
+    Files.createDirectories(folder.data("log-1").resolve("data/base"));
+    Path outside = Files.createFile(Files.createDirectory(dir.resolve("other")).resolve("kept"));
+    Files.createSymbolicLink(folder.data("log-1").resolve("data/link"), dir.resolve("other"));
+    Files.createSymbolicLink(folder.data("log-1").resolve("link"), dir.resolve("other"));
+    advance(injector, 1000);
+    assertThat(folder.data("log-1")).isEmptyDirectory();
+    assertThat(outside).exists();
+  }
+
   @Test
   void anActionThatTheUserNamesRunsOnAnyNodeAndIsUndone() throws IOException {
     Injector injector =
