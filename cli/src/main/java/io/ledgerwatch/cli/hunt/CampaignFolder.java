@@ -70,6 +70,11 @@ public record CampaignFolder(Path dir) {
     if (page.results().isEmpty()) {
       append("");
     }
+    if (page.results().isEmpty() && page.lacks().isEmpty()) {
+      System.err.println(
+          "No seed falls to this part, so it has tested nothing. `collect` gives the verdict.");
+      return;
+    }
     page.lacks().forEach(lack -> System.err.println(Words.printable(lack)));
     System.err.println(
         page.verdict().name() + ": " + page.headline() + ". See " + dir.resolve("index.html"));

@@ -127,6 +127,12 @@ public record Topology(List<Node> nodes) {
     // A kill that lasts until the cluster is ready leaves the restart to a supervisor.
     boolean held =
         fault.until() != null && !(fault.until() == Plan.Until.READY && effect.action().kills());
+    if ((fault.lasts() != null || held)
+        && effect.verb().equals(Action.ISOLATE.verb())
+        && store.commands().containsKey(effect.verb())
+        && !store.commands().containsKey(effect.undoCommand())) {
+      return Optional.of("nothing would end it: it needs store.commands." + Effect.HEAL);
+    }
     boolean needsUndo =
         (fault.lasts() != null || held)
             && effect.action() != Action.NAMED

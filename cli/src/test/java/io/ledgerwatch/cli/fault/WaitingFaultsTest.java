@@ -257,6 +257,12 @@ class WaitingFaultsTest {
     assertThat(Files.readAllLines(supervisor.folder().log("ready"))).hasSize(1);
     assertThatThrownBy(PlanFile.of("plan", plan.toToml()).set("faults.0.action=pause")::plan)
         .hasMessageContaining("needs store.commands.resume");
+    assertThatThrownBy(
+            PlanFile.of("plan", plan.toToml())
+                    .set("faults.0.action=isolate")
+                    .set("store.commands.isolate='true'")
+                ::plan)
+        .hasMessageContaining("needs store.commands.heal");
   }
 
   @Test
