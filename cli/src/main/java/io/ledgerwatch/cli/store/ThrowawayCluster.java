@@ -175,12 +175,16 @@ final class ThrowawayCluster implements AutoCloseable {
     }
   }
 
-  /** A refused run leaves no logs, so the message has the end of one. */
+  /**
+   * A refused run leaves no logs, so the message has the end of one, unless it blames a key of the
+   * plan.
+   */
   private void rethrow(CompletableFuture<Void> formed, NodeProcess first) {
     try {
       formed.join();
     } catch (CompletionException e) {
-      if (e.getCause() instanceof IllegalArgumentException refusal) {
+      if (e.getCause() instanceof IllegalArgumentException refusal
+          && !String.valueOf(refusal.getMessage()).startsWith("store.")) {
         throw new IllegalArgumentException(
             refusal.getMessage() + StoreCrashes.logEnd(folder, first), refusal);
       }

@@ -24,7 +24,8 @@ class OwnLedgerIT {
 
   @Test
   void passesThroughAPoolerThatFollowsAFailover() throws Exception {
-    try (Run run = Run.openEnded(dir, PLAN, "faults=[{at='1s',action='failover'}]")) {
+    try (Run run =
+        Run.openEnded(dir, PLAN, "store.options.ttl=5s", "faults=[{at='1s',action='failover'}]")) {
       run.awaitFault();
 
       JsonNode report = run.finishAfter(1000).expectPass();
