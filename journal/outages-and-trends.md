@@ -19,6 +19,7 @@ A trickle's commits end an outage but no pause. Otherwise seconds at ten transfe
 Writes of markers were the other option. They cannot see a store that takes a marker but no transfer.
 
 Workers that a fault cuts off cannot tell that from a dead store. The launcher can, so it makes that time the harness's.
+A real run then put 2.1 s after the cut on the store, while swallowed calls timed out. Such a rest is now `unknown`.
 
 One run of each store, on three busy cores, with the leader killed, frozen, and cut off while a third of the harness was dead. The report less the client, in seconds:
 

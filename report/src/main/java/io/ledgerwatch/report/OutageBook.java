@@ -21,6 +21,9 @@ final class OutageBook {
   /** An outage is dated by the last commit before it, so a fault that caused it may seem later. */
   private static final long LEAD_MILLIS = 1000;
 
+  /** For so long after a cut, workers may only be waiting for calls that it swallowed. */
+  private static final long TIMEOUT_MILLIS = 5000;
+
   private final NavigableMap<Long, Outage> outages = new TreeMap<>();
   private boolean overflowed;
 
@@ -83,10 +86,11 @@ final class OutageBook {
   private static Stream<Outage> split(Outage outage, long heldFrom, long heldTo) {
     long from = heldFrom - outage.atMillis() <= LEAD_MILLIS ? outage.atMillis() : heldFrom;
     long to = outage.endMillis() - heldTo <= LEAD_MILLIS ? outage.endMillis() : heldTo;
+    long rest = outage.endMillis() - to;
     return Stream.of(
             new Outage(outage.atMillis(), from - outage.atMillis(), outage.cause()),
             new Outage(from, to - from, Outage.Cause.HARNESS),
-            new Outage(to, outage.endMillis() - to, outage.cause()))
+            new Outage(to, rest, rest <= TIMEOUT_MILLIS ? Outage.Cause.UNKNOWN : outage.cause()))
         .filter(part -> part.millis() > 0);
   }
 

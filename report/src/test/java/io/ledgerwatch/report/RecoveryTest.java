@@ -132,6 +132,14 @@ class RecoveryTest {
   }
 
   @Test
+  void norIsTheWaitForCallsThatACutSwallowed() {
+    run.serve(8000, 10, 2000).stop(7200, STORE).serve(5000, 10, 2000);
+    fault("partition", WORKERS, 8000, 13_000L);
+    assertThat(run.pass().outages())
+        .containsExactly(new Outage(8000, 5000, HARNESS), new Outage(13_000, 2200, UNKNOWN));
+  }
+
+  @Test
   void slowAnswersCountAgainstTheObjectiveUnlessAFaultMetThem() {
     // These were sent before the fault, and timed out in it.
     run.serve(9500, 10, 2000)
