@@ -1,4 +1,4 @@
-# Five wrong entries: lost receipts, table swaps, and a heartbeat in no log
+# Wrong entries: lost receipts, table swaps, and a heartbeat in no log
 
 **A receipt that every copy loses.** With a borrower, 4 of 8 seeds called it a loss, or left the borrower out. The borrower's slots were held against its lender's,
 which were taken to be right. Damage that struck between the two reads made the borrower seem to have written a slot. That failed a window, and slots are judged only while none has.
@@ -17,6 +17,9 @@ The price: two such faults on different copies, or a wrong amount after one, are
 A store with no row history is not mended: 4 of 24 seeds give several entries, or leave a copy out.
 
 **A refused transfer before a dropped one.** It was put behind every missing commit of its version. Now only a skip of the same copy goes first, and only if its rows did not differ already.
+
+**A member that goes back between two readings** left a missing commit and a damaged row, which held just what that commit would have left. The row is now its effect.
+A first rule asked that of every account at that place, and missed: each came of another transfer of one version.
 
 **An anomaly could vanish.** A step with two wrong accounts was left out as an effect of two entries, even if the second entry had that account on another copy, from where no error could have come. Only entries that a relation links to the step count now.
 

@@ -20,6 +20,7 @@ final class Effects {
             ? ofALoss(cause, effect)
             : inAGap(setting, cause, effect)
                 || isHalfOfASwap(cause, effect)
+                || ofAHistoryReadInTurns(cause, effect)
                 || ofWrongSlots(setting, cause, effect)
                 || ofDamagedSlots(cause, effect)
                 || ofALeftOutWrite(setting, cause, effect)
@@ -43,6 +44,19 @@ final class Effects {
         && effect.filings().stream().allMatch(one -> one.exhibit() instanceof Exhibit.Placement)
         && effect.copies().size() > cause.copies().size()
         && effect.cleared().equals(cause.copies());
+  }
+
+  /**
+   * A copy may go back between the readings of two windows. The later one then goes on from what a
+   * commit left, and the earlier one lacks that commit.
+   */
+  private static boolean ofAHistoryReadInTurns(Event cause, Event effect) {
+    return cause.is(Kind.MISSING_COMMIT)
+        && cause.anomaly().blame() == Anomaly.Blame.OWN
+        && effect.is(Kind.DAMAGED_ROW)
+        && cause.copies().containsAll(effect.copies())
+        && reaches(cause, effect)
+        && effect.holdsWhatWasDueIn(cause);
   }
 
   /** Each side lacks the other's commits, and numbers its own alike. */

@@ -319,6 +319,16 @@ record Event(
         .anyMatch(account -> !Collections.disjoint(values(account), later.values(account)));
   }
 
+  /** Whether one of its wrong accounts has the balance that another event says it should. */
+  boolean holdsWhatWasDueIn(Event other) {
+    return wrongAccounts().stream()
+        .flatMap(other::views)
+        .anyMatch(
+            due ->
+                due.expected() != null
+                    && values(due.account()).contains(due.expected().toString()));
+  }
+
   private Set<Long> errors(long account) {
     return views(account)
         .filter(view -> view.expected() != null)

@@ -284,6 +284,14 @@ class RelationTest {
   }
 
   @Test
+  void aRowThatGoesOnFromACommitWhichItsHistoryLacksIsNotDamaged() {
+    Seen missing = seen(Kind.MISSING_COMMIT, "b", 26);
+    Seen row = seen(Kind.DAMAGED_ROW, "b", 27).since(15);
+    assertThat(entries(missing, row)).hasSize(2);
+    assertThat(entries(missing, row.holding("100"))).containsExactly("missing-commit b");
+  }
+
+  @Test
   void anEffectOfTwoEntriesIsInTheEvidenceOfNeither() {
     Seen torn = seen(Kind.MISSING_LEG, "a", 10);
     Seen stray = seen(Kind.STRAY_WRITE, "a", 15).in(8);
