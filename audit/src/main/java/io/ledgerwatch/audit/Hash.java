@@ -7,6 +7,8 @@ import io.ledgerwatch.api.Values;
  * store's mistakes, not against a store that forges collisions.
  */
 public final class Hash {
+  private static final int WORD_BYTES = Long.BYTES - 1;
+
   private Hash() {}
 
   /** The starting state for a run's seed. */
@@ -28,21 +30,24 @@ public final class Hash {
       return mix(state, -1);
     }
     byte[] bytes = values.array();
-    int length = values.length(i);
-    // The leading 1 makes a word tell its own length.
-    if (ShortText.fit(bytes, values.offset(i), length)) {
-      return mix(
-          state, (1L << (Byte.SIZE * length)) | ShortText.of(bytes, values.offset(i), length));
-    }
     long hash = state;
+    int at = values.offset(i);
+    int end = at + values.length(i);
+    for (; end - at > WORD_BYTES; at += WORD_BYTES) {
+      hash = mix(hash, word(bytes, at, WORD_BYTES));
+    }
+    return mix(hash, word(bytes, at, end - at));
+  }
+
+  /** The leading 1 makes a word tell its own length. */
+  private static long word(byte[] bytes, int from, int length) {
+    if (ShortText.fit(bytes, from, length)) {
+      return (1L << (Byte.SIZE * length)) | ShortText.of(bytes, from, length);
+    }
     long word = 1;
-    for (int at = values.offset(i), end = at + length; at < end; at++) {
-      if (word >>> 56 != 0) {
-        hash = mix(hash, word);
-        word = 1;
-      }
+    for (int at = from; at < from + length; at++) {
       word = word << 8 | (bytes[at] & 0xFF);
     }
-    return mix(hash, word);
+    return word;
   }
 }

@@ -69,16 +69,16 @@ public record Receipt(
     byte[] bytes = values.array();
     int start = values.offset(i);
     int end = start + values.length(i);
-    int first = space(bytes, start, end);
-    int second = space(bytes, first + 1, end);
-    int third = space(bytes, second + 1, end);
+    int first = ShortText.space(bytes, start, end);
+    int second = ShortText.space(bytes, first + 1, end);
+    int third = ShortText.space(bytes, second + 1, end);
     if (third >= end) {
       return null;
     }
     long sequence = Decimal.read(bytes, start, first);
     long from = Decimal.read(bytes, first + 1, second);
     long to = Decimal.read(bytes, second + 1, third);
-    int fourth = space(bytes, third + 1, end);
+    int fourth = ShortText.space(bytes, third + 1, end);
     long amount = Decimal.read(bytes, third + 1, fourth);
     if ((sequence | from | to | amount) < 0) {
       return null;
@@ -90,7 +90,7 @@ public record Receipt(
       long back = Decimal.read(bytes, fourth + 1, end);
       return back < 1 || back > sequence ? null : new Receipt(sequence, from, to, 0, 0, 0, back);
     }
-    int fifth = space(bytes, fourth + 1, end);
+    int fifth = ShortText.space(bytes, fourth + 1, end);
     long feeAccount = Decimal.read(bytes, fourth + 1, fifth);
     long fee = Decimal.read(bytes, Math.min(fifth + 1, end), end);
     return feeAccount < 0 || fee < 1
@@ -129,13 +129,5 @@ public record Receipt(
   private static int append(long number, byte[] buffer, int at) {
     buffer[at] = ' ';
     return Decimal.write(number, buffer, at + 1);
-  }
-
-  private static int space(byte[] bytes, int from, int end) {
-    int at = from;
-    while (at < end && bytes[at] != ' ') {
-      at++;
-    }
-    return at;
   }
 }

@@ -10,6 +10,7 @@ import io.ledgerwatch.api.Longs;
 final class Zipf {
   private static final int STEP_GROWTH_SHIFT = 5;
   private static final int GUIDE_BITS = 11;
+  private static final double CLEAR = 1e-9;
 
   private final double skew;
 
@@ -53,7 +54,7 @@ final class Zipf {
       long width = starts[step + 1] - starts[step];
       long place = starts[step] + (long) (fraction(Hash.mix(bits, 0)) * width);
       double height = fraction(Hash.mix(bits, 1));
-      if (height < sureShares[step] || height < share(step, place)) {
+      if (height < sureShares[step] || isUnderTheCurve(height, step, place)) {
         return place - 1;
       }
     }
@@ -67,6 +68,12 @@ final class Zipf {
       step++;
     }
     return step;
+  }
+
+  /** The quick power may differ in its last bits between JVMs, so it decides only clear cases. */
+  private boolean isUnderTheCurve(double height, int step, long place) {
+    double about = Math.pow((double) starts[step] / place, skew);
+    return height < (Math.abs(height - about) > CLEAR ? about : share(step, place));
   }
 
   private double share(int step, long place) {
