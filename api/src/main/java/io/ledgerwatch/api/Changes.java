@@ -24,6 +24,14 @@ public record Changes(Longs versions, Longs keys, Values before, Values after) {
         + after.heapBytes();
   }
 
+  /** Empties it, and keeps its room. */
+  public void clear() {
+    versions.clear();
+    keys.clear();
+    before.clear();
+    after.clear();
+  }
+
   public void add(long version, long key, byte @Nullable [] was, byte @Nullable [] is) {
     versions.add(version);
     keys.add(key);

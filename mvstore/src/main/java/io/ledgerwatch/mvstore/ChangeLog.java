@@ -1,4 +1,5 @@
 package io.ledgerwatch.mvstore;
+import io.ledgerwatch.api.Changes;
 
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Values;
@@ -25,16 +26,20 @@ final class ChangeLog {
   static final long NONE = 0;
 
   private static final int OFFSET_BITS = 16;
-  private static final int BLOCK_BYTES = 1 << OFFSET_BITS;
+  static final int BLOCK_BYTES = 1 << OFFSET_BITS;
   private static final int USUAL_BYTES = 2 * Long.BYTES;
+  static final int BLOCK_RECORDS = BLOCK_BYTES / USUAL_BYTES;
   private static final int WIDE_BYTES = 5 * Long.BYTES;
   private static final long WIDE = -1;
 
   /** Blocks live just long enough to reach the old generation, so they are reused, not dropped. */
   private static final int MAX_SPARE_BLOCKS = 512;
 
+  private static final Block NO_BLOCK = new Block(new byte[0], 0);
+
   private final List<Block> blocks = new ArrayList<>();
   private final Deque<byte[]> spare = new ArrayDeque<>();
+  private final int[] chosen = new int[BLOCK_RECORDS];
   private long firstBlock = 1;
   private long bytes;
 
@@ -72,6 +77,14 @@ final class ChangeLog {
         System.arraycopy(values.array(), values.offset(i), array, size, length);
       }
       size += length;
+    }
+
+    void addTo(Values column, int offset, int valueSize) {
+      if (valueSize == 0) {
+        column.addAbsent();
+      } else {
+        column.add(array, offset, valueSize - 1);
+      }
     }
 
     void addWide(long back, long version, long beforeSize, long afterSize) {
@@ -139,24 +152,40 @@ final class ChangeLog {
   }
 
   /**
-   * Passes over records that change no key of a range, but never over the last of a block. A
-   * listing of a few keys would otherwise cost as much as one of all, on the thread that writes.
+   * Lists the usual records of one block from a position on, as far as they change a range between two
+   * versions. Returns where it stopped: at a wide record, a later version, or the block's last.
    */
-  long skipOthers(long position, KeyRange range) {
+  long list(long position, KeyRange range, long after, long through, Changes into) {
     Block block = blockAt(position);
     long start = position - offset(position);
     if (block.highestKey < range.from() || block.lowestKey >= range.to()) {
       return start + block.lastOffset;
     }
+    byte[] array = block.array;
+    long least = after + 1 - block.firstVersion;
+    long most = through - block.firstVersion;
     int offset = offset(position);
+    int count = 0;
     while (offset < block.lastOffset) {
-      long word = LittleEndian.get(block.array, offset + Long.BYTES);
-      long key = LittleEndian.get(block.array, offset);
-      // One comparison, as a branch on each bound would be mispredicted for half of the keys.
-      if (word == WIDE || ((key - range.from()) | (range.to() - 1 - key)) >= 0) {
+      long key = LittleEndian.get(array, offset);
+      long word = LittleEndian.get(array, offset + Long.BYTES);
+      long later = word >>> 16 & 0xFFFF;
+      if (word == WIDE || later > most) {
         break;
       }
+      // Tables alternate in no order, so a branch on the key would often be mispredicted.
+      chosen[count] = offset;
+      count += (int) (~((key - range.from()) | (range.to() - 1 - key) | (later - least)) >>> 63);
       offset += USUAL_BYTES + length((int) word >>> 8 & 0xFF) + length((int) word & 0xFF);
+    }
+    for (int i = 0; i < count; i++) {
+      int at = chosen[i];
+      long word = LittleEndian.get(array, at + Long.BYTES);
+      int beforeSize = (int) word >>> 8 & 0xFF;
+      into.versions().add(block.firstVersion + (word >>> 16 & 0xFFFF));
+      into.keys().add(LittleEndian.get(array, at));
+      block.addTo(into.before(), at + USUAL_BYTES, beforeSize);
+      block.addTo(into.after(), at + USUAL_BYTES + length(beforeSize), (int) word & 0xFF);
     }
     return start + offset;
   }
@@ -219,6 +248,7 @@ final class ChangeLog {
     long version;
     long key;
     long next;
+    private Block block = NO_BLOCK;
     private long position;
     private long back;
     private int valuesOffset;
@@ -226,7 +256,9 @@ final class ChangeLog {
     private int afterSize;
 
     Cursor moveTo(long to) {
-      Block block = blockAt(to);
+      if ((to ^ position) >>> OFFSET_BITS != 0) {
+        block = blockAt(to);
+      }
       int offset = offset(to);
       position = to;
       key = LittleEndian.get(block.array, offset);
@@ -268,19 +300,11 @@ final class ChangeLog {
     }
 
     void addBefore(Values column) {
-      add(column, valuesOffset, beforeSize);
+      block.addTo(column, valuesOffset, beforeSize);
     }
 
     void addAfter(Values column) {
-      add(column, valuesOffset + length(beforeSize), afterSize);
-    }
-
-    private void add(Values column, int offset, int size) {
-      if (size == 0) {
-        column.addAbsent();
-      } else {
-        column.add(blockAt(position).array, offset, size - 1);
-      }
+      block.addTo(column, valuesOffset + length(beforeSize), afterSize);
     }
   }
 }

@@ -5,7 +5,6 @@ import io.ledgerwatch.api.KeyRange;
 
 /** Builds one page of the changes to a range. A page ends between versions, or inside a fill. */
 public final class ChangesPage {
-  private static final int FIRST_CAPACITY = 1024;
 
   /** Passing over this much of the log costs about as much as listing one change. */
   private static final int SKIPPED_BYTES_PER_STEP = 128;
@@ -15,7 +14,7 @@ public final class ChangesPage {
   private final KeyRange range;
   private final ChangeLog.Cursor record;
   private final ChangeLog.Cursor chain;
-  private final Changes changes = new Changes(FIRST_CAPACITY);
+  private final Changes changes;
   private int steps;
 
   /**
@@ -33,7 +32,8 @@ public final class ChangesPage {
   /** A page, and where to go on. It is the last if the mark has reached the version asked for. */
   public record Listed(Changes changes, Mark next) {}
 
-  ChangesPage(RowPages pages, ChangeLog log, KeyRange range) {
+  ChangesPage(RowPages pages, ChangeLog log, KeyRange range, Changes changes) {
+    this.changes = changes;
     this.pages = pages;
     this.log = log;
     this.range = range;
@@ -45,7 +45,10 @@ public final class ChangesPage {
     long listed = from.after();
     long fillKey = from.fillKey();
     for (long next = log.seek(listed); next < log.end(); next = record.next) {
-      long position = log.skipOthers(next, range);
+      // A page that is nearly full goes on record by record, to find the end of a version.
+      long position = fillKey >= 0 || !hasRoomForABlock() ? next : log.list(next, range, from.after(), through, changes);
+      steps += (int) (position - next) / SKIPPED_BYTES_PER_STEP;
+      listed = changes.size() == 0 ? listed : Math.max(listed, changes.versions().get(changes.size() - 1));
       long version = record.moveTo(position).version;
       if (version > through) {
         break;
@@ -57,7 +60,7 @@ public final class ChangesPage {
         return new Listed(changes, new Mark(listed));
       }
       listed = version;
-      steps += 1 + (int) (position - next) / SKIPPED_BYTES_PER_STEP;
+      steps++;
       if (record.isFill()) {
         long brokenOff = addFill(position, fillKey);
         if (brokenOff >= 0) {
@@ -101,9 +104,17 @@ public final class ChangesPage {
     record.addAfter(changes.after());
   }
 
+  private boolean hasRoomForABlock() {
+    return !isFullWith(ChangeLog.BLOCK_RECORDS, ChangeLog.BLOCK_BYTES);
+  }
+
   private boolean isFull() {
-    return changes.size() >= Table.PAGE_ROWS
+    return isFullWith(0, 0);
+  }
+
+  private boolean isFullWith(int rows, int bytes) {
+    return changes.size() + rows >= Table.PAGE_ROWS
         || steps >= Table.PAGE_STEPS
-        || changes.before().byteCount() + changes.after().byteCount() >= Table.PAGE_BYTES;
+        || changes.before().byteCount() + changes.after().byteCount() + bytes >= Table.PAGE_BYTES;
   }
 }

@@ -1,4 +1,5 @@
 package io.ledgerwatch.mvstore;
+import io.ledgerwatch.api.Changes;
 
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Longs;
@@ -210,8 +211,13 @@ public final class Table {
 
   /** The first page of the changes to a range, from a mark up to a version. */
   public ChangesPage.Listed changes(KeyRange range, ChangesPage.Mark from, long through) {
+    return changes(range, from, through, new Changes(0));
+  }
+
+  /** The same, in empty columns that the caller has at hand. */
+  ChangesPage.Listed changes(KeyRange range, ChangesPage.Mark from, long through, Changes into) {
     checkRead(from.after(), through);
-    return new ChangesPage(pages, log, range).list(from, through);
+    return new ChangesPage(pages, log, range, into).list(from, through);
   }
 
   private void checkWrite(long version) {

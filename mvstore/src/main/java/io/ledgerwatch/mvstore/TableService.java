@@ -1,4 +1,5 @@
 package io.ledgerwatch.mvstore;
+import io.ledgerwatch.api.Changes;
 
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Longs;
@@ -38,6 +39,10 @@ final class TableService {
       new PriorityQueue<>(Comparator.comparingLong(Request::version));
 
   private final long life = ThreadLocalRandom.current().nextLong();
+
+  /** Each page of changes is encoded before the next is listed, so all use the same columns. */
+  private final Changes listing = new Changes(0);
+
   private long readForWritingUntil;
 
   private record Request(long version, Supplier<Out> answer, CompletableFuture<Out> reply) {}
@@ -213,7 +218,8 @@ final class TableService {
             ? new ChangesPage.Mark(versionAt(request.unsigned()))
             : new ChangesPage.Mark(request.unsigned(), request.signed());
     long through = readable(position);
-    ChangesPage.Listed page = table.changes(range, from, through);
+    listing.clear();
+    ChangesPage.Listed page = table.changes(range, from, through, listing);
     int valueBytes = page.changes().before().byteCount() + page.changes().after().byteCount();
     Out out = reply(valueBytes + 10 * page.changes().size() + 64);
     out.flag(page.next().after() < through);
