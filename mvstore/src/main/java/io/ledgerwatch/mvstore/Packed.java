@@ -87,7 +87,7 @@ public final class Packed {
     int plain = in.count();
     int blocksAt = in.skip(Math.multiplyExact(blocks, Long.BYTES));
     int plainAt = in.skip(plain);
-    byte[] text = new byte[blocks * BLOCK_BYTES + plain];
+    byte[] text = new byte[blocks * BLOCK_BYTES + plain + Long.BYTES];
     for (int block = 0; block < blocks; block++) {
       long both = word(in.array(), blocksAt + block * Long.BYTES);
       WORD.set(text, block * BLOCK_BYTES, widen(both & NIBBLES));
@@ -99,9 +99,7 @@ public final class Packed {
     for (int i = 0; i < size; i++) {
       lengths[i] = in.count() - 1;
     }
-    Values column = new Values(size);
-    column.addAll(text, 0, lengths);
-    return column;
+    return new Values(text, lengths);
   }
 
   static void write(Out out, Changes changes) {

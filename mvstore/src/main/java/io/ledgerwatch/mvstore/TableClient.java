@@ -254,6 +254,11 @@ public final class TableClient implements RowHistory, AutoCloseable {
   private static Rows rows(long version, int[] nodeOfKey, List<Rows> replies) {
     long readAt =
         replies.stream().map(Rows::version).filter(at -> at != version).findAny().orElse(version);
+    for (Rows reply : replies) {
+      if (reply.size() == nodeOfKey.length) {
+        return reply;
+      }
+    }
     Rows rows = new Rows(readAt, nodeOfKey.length);
     int[] taken = new int[replies.size()];
     for (int node : nodeOfKey) {
