@@ -28,6 +28,14 @@ class WordsTest {
   }
 
   @Test
+  void aLongTextIsHashedSevenBytesAtATime() {
+    Values column = new Values(1);
+    column.add("123456789012345".getBytes(StandardCharsets.US_ASCII));
+
+    assertThat(Hash.mix(5, column, 0)).isEqualTo(Hash.mix(Hash.mix(Hash.mix(5, 0x0131323334353637L), 0x0138393031323334L), 0x0135));
+  }
+
+  @Test
   void aShortTextIsHashedAsItsBytesBehindAOne() {
     byte[] bytes = {(byte) 0xFF, 0, '1', (byte) 0x80, 7, '9', 0};
     long word = 1;
