@@ -20,7 +20,8 @@ class ShortTextTest {
       int end = random.nextInt(from, bytes.length + 1);
 
       assertThat(ShortText.space(bytes, from, end))
-          .isEqualTo(IntStream.range(from, end).filter(i -> bytes[i] == ' ').findFirst().orElse(end));
+          .isEqualTo(
+              IntStream.range(from, end).filter(i -> bytes[i] == ' ').findFirst().orElse(end));
     }
   }
 }

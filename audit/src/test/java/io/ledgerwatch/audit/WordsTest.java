@@ -32,7 +32,9 @@ class WordsTest {
     Values column = new Values(1);
     column.add("123456789012345".getBytes(StandardCharsets.US_ASCII));
 
-    assertThat(Hash.mix(5, column, 0)).isEqualTo(Hash.mix(Hash.mix(Hash.mix(5, 0x0131323334353637L), 0x0138393031323334L), 0x0135));
+    assertThat(Hash.mix(5, column, 0))
+        .isEqualTo(
+            Hash.mix(Hash.mix(Hash.mix(5, 0x0131323334353637L), 0x0138393031323334L), 0x0135));
   }
 
   @Test

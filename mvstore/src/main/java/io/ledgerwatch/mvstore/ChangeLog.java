@@ -1,6 +1,6 @@
 package io.ledgerwatch.mvstore;
-import io.ledgerwatch.api.Changes;
 
+import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Values;
 import java.util.ArrayDeque;
@@ -152,8 +152,8 @@ final class ChangeLog {
   }
 
   /**
-   * Lists the usual records of one block from a position on, as far as they change a range between two
-   * versions. Returns where it stopped: at a wide record, a later version, or the block's last.
+   * Lists the usual records of one block from a position on, as far as they change a range between
+   * two versions. Returns where it stopped: at a wide record, a later version, or the block's last.
    */
   long list(long position, KeyRange range, long after, long through, Changes into) {
     Block block = blockAt(position);

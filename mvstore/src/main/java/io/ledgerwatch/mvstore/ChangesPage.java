@@ -46,9 +46,15 @@ public final class ChangesPage {
     long fillKey = from.fillKey();
     for (long next = log.seek(listed); next < log.end(); next = record.next) {
       // A page that is nearly full goes on record by record, to find the end of a version.
-      long position = fillKey >= 0 || !hasRoomForABlock() ? next : log.list(next, range, from.after(), through, changes);
+      long position =
+          fillKey >= 0 || !hasRoomForABlock()
+              ? next
+              : log.list(next, range, from.after(), through, changes);
       steps += (int) (position - next) / SKIPPED_BYTES_PER_STEP;
-      listed = changes.size() == 0 ? listed : Math.max(listed, changes.versions().get(changes.size() - 1));
+      listed =
+          changes.size() == 0
+              ? listed
+              : Math.max(listed, changes.versions().get(changes.size() - 1));
       long version = record.moveTo(position).version;
       if (version > through) {
         break;

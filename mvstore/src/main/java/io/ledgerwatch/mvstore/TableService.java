@@ -1,6 +1,6 @@
 package io.ledgerwatch.mvstore;
-import io.ledgerwatch.api.Changes;
 
+import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Longs;
 import io.ledgerwatch.api.Rows;

@@ -53,9 +53,12 @@ public record Footprint(long maxHeapBytes, long youngBytes, long liveBytes, long
     return alone && rate(plan) > RATE_PER_CORE ? Effort.FLAT_OUT : effort(plan);
   }
 
-  /** Whether a short run has enough transfers to repay optimising. An auditor does most for each. */
+  /**
+   * Whether a short run has enough transfers to repay optimising. An auditor does most for each.
+   */
   public static boolean handlesMillions(Plan plan, Node node) {
-    return rate(plan) * plan.duration().toSeconds() >= (node.role() == Node.Role.AUDITOR ? 4_000_000 : 8_000_000);
+    return rate(plan) * plan.duration().toSeconds()
+        >= (node.role() == Node.Role.AUDITOR ? 4_000_000 : 8_000_000);
   }
 
   public static Footprint of(Plan plan, Node node) {

@@ -16,7 +16,9 @@ final class PaceText {
     }
     StringBuilder text = new StringBuilder("set by the " + Words.name(pace.setBy()));
     if (pace.setBy() == Pace.Setter.STORE && aborted > committed / 2) {
-      text.append("; %d%% of the attempts aborted, so more bank.accounts, a lower load.skew or a larger bank.total may raise the rate".formatted(100 * aborted / (committed + aborted)));
+      text.append(
+          "; %d%% of the attempts aborted, so more bank.accounts, a lower load.skew or a larger bank.total may raise the rate"
+              .formatted(100 * aborted / (committed + aborted)));
     }
     if (pace.auditMillis() > 0) {
       text.append(

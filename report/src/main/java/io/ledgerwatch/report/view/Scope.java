@@ -34,7 +34,8 @@ public final class Scope {
     coverage.members().forEach(member -> lines.add(new Line(member.copy(), who(member, kind))));
     coverage.followers().forEach(follower -> lines.add(new Line(follower.copy(), whose(follower))));
     lines.add(new Line("faults", faults(report)));
-    PaceText.of(report.now().pace(), report.transfers().committed(), report.transfers().aborted()).ifPresent(text -> lines.add(new Line("pace", text)));
+    PaceText.of(report.now().pace(), report.transfers().committed(), report.transfers().aborted())
+        .ifPresent(text -> lines.add(new Line("pace", text)));
     lines.add(new Line("checks", checks(report)));
     if (report.reads() != null && report.reads().checked() > 0) {
       lines.add(new Line("reads", reads(report.reads())));

@@ -9,7 +9,8 @@ import org.junit.jupiter.api.Test;
 class PaceTextTest {
   @Test
   void theBankIsNamedOnlyIfManyAbortAndTheStoreSetThePace() {
-    assertThat(text(Pace.Setter.STORE, 22, 78)).contains("78% of the attempts", "bank.accounts", "load.skew");
+    assertThat(text(Pace.Setter.STORE, 22, 78))
+        .contains("78% of the attempts", "bank.accounts", "load.skew");
     assertThat(text(Pace.Setter.STORE, 78, 22)).isEqualTo("set by the store");
     assertThat(text(Pace.Setter.PLAN, 22, 78)).isEqualTo("set by the plan");
   }
