@@ -1,4 +1,5 @@
 package io.ledgerwatch.harness.worker;
+import io.ledgerwatch.harness.RunSpec;
 
 import io.ledgerwatch.audit.Bank;
 import java.util.concurrent.TimeUnit;
@@ -65,7 +66,9 @@ final class Pacer {
   private int inFlight;
   private long commits;
 
-  Pacer(Bank bank, int workerNodes, boolean storeTakesChains, long now) {
+  Pacer(RunSpec spec, boolean storeTakesChains, long now) {
+    Bank bank = spec.bank();
+    int workerNodes = spec.workerNodes().size();
     boolean mayChain = storeTakesChains && !bank.terms().custom();
     // Every transfer with a fee writes one of a few accounts, as in a small bank.
     boolean fewAccounts = bank.terms().fee() > 0 && !bank.terms().custom();
@@ -74,7 +77,7 @@ final class Pacer {
             fewAccounts
                 ? Math.min(bank.accounts(), 2 * bank.terms().feeAccounts())
                 : bank.accounts(),
-            mayChain);
+            mayChain, spec.likelyRate() / workerNodes);
     otherNodes = workerNodes - 1;
     chains = mayChain && limit.isSmallBank();
     runUntil = now;

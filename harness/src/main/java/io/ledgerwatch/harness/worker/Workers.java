@@ -46,7 +46,7 @@ public final class Workers implements Load {
     ReplyBook book = ReplyBook.takeOver(disk);
     handIns = new HandIns(new Intents(spec.bank()), loop, log, book);
     streams = new WorkerStreams(spec, node, loop, log, book, handIns);
-    pacer = new Pacer(spec.bank(), spec.workerNodes().size(), store.takesChains(), loop.nanoTime());
+    pacer = new Pacer(spec, store.takesChains(), loop.nanoTime());
     trickle = new Trickle(spec.workerNodes().size(), loop.nanoTime());
     health = new WorkerHealth(loop, trickle);
     slots = new SlotWatch(loop, store);
