@@ -1,7 +1,7 @@
 package io.ledgerwatch.harness.worker;
-import io.ledgerwatch.harness.RunSpec;
 
 import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.harness.RunSpec;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -77,7 +77,8 @@ final class Pacer {
             fewAccounts
                 ? Math.min(bank.accounts(), 2 * bank.terms().feeAccounts())
                 : bank.accounts(),
-            mayChain, spec.likelyRate() / workerNodes);
+            mayChain,
+            spec.likelyRate() / workerNodes);
     otherNodes = workerNodes - 1;
     chains = mayChain && limit.isSmallBank();
     runUntil = now;
