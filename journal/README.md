@@ -33,6 +33,7 @@ figures are of that code. [The manual](../README.md#manual) describes today's pr
 | [What a follower can hide](what-a-follower-can-hide.md) | Four cases that no observer can know are stated as not checked. | |
 | [Facts cost what changed](facts-cost-what-changed.md) | Facts travel in slices that are hashed once, and a fault is one record. | |
 | [Large banks](large-banks.md) | The feed's owner lends its changes, so that all auditors scan. | |
+| [A plan's own checks](own-checks.md) | A failed query gives rows and bounds, and names no commit. | |
 
 ## Workers and the intent log
 
@@ -49,6 +50,7 @@ figures are of that code. [The manual](../README.md#manual) describes today's pr
 | [100,000 workers](many-workers.md) | Beyond 2,048, workers share streams. | |
 | [Dating commits](dating-commits.md) | Workers date their commits, and pauses and outages are the gaps. | |
 | [A fast start](fast-start.md) | The first rate follows from the machines, and readers that fall behind lower it. | |
+| [Fees and repeats](fees-and-repeats.md) | A fee is a third leg of one receipt. A repeat commits only where its original has. | |
 
 ## Stores and adapters
 
@@ -72,6 +74,9 @@ figures are of that code. [The manual](../README.md#manual) describes today's pr
 | [A history that is gone for good](history-gone-for-good.md) | The adapter begins a new one where it may; otherwise the rows are read as they are. | |
 | [What the binlog's library cannot decode](binlog-undecodable.md) | It is a doubt, unless it is known to be another tenant's. | |
 | [A balancing endpoint](balancing-endpoint.md) | It is refused at the start; later, each connection is asked who it is. | |
+| [A team's own ledger](own-ledger.md) | How a payment reaches a team's function through a pooler, and how just what its setup made is removed. | |
+| [A cluster under Patroni](patroni.md) | A subreaper keeps Patroni's server in its member, and an early Patroni gets etcd's v2 API. | |
+| [PostgreSQL's history is its WAL](postgresql-history-is-the-wal.md) | What a slot or publication lacks is read from the raw WAL. | |
 
 ## Faults, the launcher and reports
 
@@ -90,6 +95,9 @@ figures are of that code. [The manual](../README.md#manual) describes today's pr
 | [The report's timeline](report-timeline.md) | Neighbouring samples merge, and keep their worst readings. | |
 | [Mask before writing](mask-before-writing.md) | Children write to a file with no name, and the launcher copies it masked. | |
 | [Ownership outside the folder](ownership-outside-the-folder.md) | What a run holds and owes is in the user's note, the process table and the store. | |
+| [Holds](holds.md) | A fault lasts until the store reacts, and a campaign is a list of moves. | |
+| [Outages and trends](outages-and-trends.md) | A trickle dates an outage's end, and a trend ignores what is within a figure's resolution. | |
+| [The waits of a short run](waits-of-a-short-run.md) | Nothing waits for commit nodes to close; what an idle harness does. | |
 
 ## The reference store
 
@@ -325,3 +333,5 @@ One entry for each: who found it, how it showed, its cause, the fix and its test
 - [A sound borrower was blamed for its lender's fault](borrower-blamed-for-its-lender.md)
 - [A storage node that was behind passed its history budget](budget-passed-in-one-reply.md)
 - [What fresh seeds of the loss schedules showed](sweep-of-losses.md)
+- [A read that was rolled back dated damage before it came](rolled-back-read-dated-early.md)
+- [Wrong entries: lost receipts, table swaps, and a heartbeat in no log](damage-at-rest-in-one-entry.md)
