@@ -33,3 +33,10 @@ and `etcd_api = "v3"` brings the bug back.
 - `cluster_name` is the same on all members, so the launcher took them for one server. They are told apart by port and start time, as a user's are.
 - On a starved machine, isolating one member cut all three from etcd. A relay holds a new connection until it knows the caller, and a look at every process outlasted Patroni's 1 s timeout, try after try.
   It now looks first at the processes that have called before. That cause was inferred from the logs; no test reproduces it.
+
+## Seeds
+
+With synchronous mode on, 23 seeds passed before that change to the relays, and 28 others after it. `examples/postgresql-patroni-paused-leader.toml` was run once, and lost 146 transfers at its second pause.
+
+With it off, two of ten first failures gave bounds and no commit. Both bounds hold the fork that the timeline's history file has. In one, the only member with those commits was killed just after its promotion, and was still down at the close.
+The other was an isolated leader on overloaded cores, and was not traced.
