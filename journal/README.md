@@ -34,6 +34,7 @@ figures are of that code. [The manual](../README.md#manual) describes today's pr
 | [Facts cost what changed](facts-cost-what-changed.md) | Facts travel in slices that are hashed once, and a fault is one record. | |
 | [Large banks](large-banks.md) | The feed's owner lends its changes, so that all auditors scan. | |
 | [A plan's own checks](own-checks.md) | A failed query gives rows and bounds, and names no commit. | |
+| [Cheaper reading](cheaper-reading.md) | What each change to the readers and to listing history gained. | |
 
 ## Workers and the intent log
 

@@ -71,3 +71,8 @@ Who writes the archive:
 
 An archive that was damaged inside crashed every command, as the JVM checks only its header. The launcher now verifies it, and has it written anew.
 Java 17 archives no class of an adapter's own loader, nor of a jar whose path has a space.
+
+## One compiler thread
+
+On 32 cores those two changes gave far less than on four: medians of 17.5 s and 113 CPU-seconds of the whole machine, against 19.3 s and 128 for 0.3.0, in three runs each.
+The four cores had hidden that each JVM starts up to twelve compiler threads there. With one thread in every JVM, the built-in plan took 15.3 s and 55 CPU-seconds in place of 17.3 s and 89, in one run each on another machine. Light nodes now have one.
