@@ -9,7 +9,7 @@ A run on the reference store went on for over a second after its verdict.
 | | until the last other node had ended | until the command had |
 |---|---|---|
 | as it was | 0.24 s | 1.25 s |
-| each node closes its network first | 0.42 s | 1.20 s |
+| each node closes its network first (commit 60a4c9b7) | 0.42 s | 1.20 s |
 | **commit nodes are not waited for** | 0.30 s | 0.46 s |
 
 The guess was that each JVM waited for its threads in system calls. In fact the three commit nodes were still closing Ratis when their second ran out, and were killed. Now they are killed as soon as the others have ended.

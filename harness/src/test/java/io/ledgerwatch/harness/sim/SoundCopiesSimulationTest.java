@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ledgerwatch.harness.sim.LapseSchedule.Sequel;
 import io.ledgerwatch.harness.sim.OmittedWriteSchedule.Mishap;
 import io.ledgerwatch.harness.sim.store.Mode;
+import io.ledgerwatch.testing.KnownIssue;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -38,6 +39,14 @@ class SoundCopiesSimulationTest {
   @Test
   void norForALaterMarkerThatItHasAtAVersionUsedAgain() {
     Schedules.requireStillHold(seed -> new LapseSchedule(seed, Sequel.DIVERGES), 52075);
+  }
+
+  @Test
+  @KnownIssue(
+      value = "a restored member that answers clients is taken to have split off",
+      failsWith = "the first lost commit is.*split-brain-[0-9]+-replica-2")
+  void itsLossIsNotCalledASplit() {
+    Schedules.requireStillHold(seed -> new LapseSchedule(seed, Sequel.DIVERGES_AND_ANSWERS), 52052);
   }
 
   @Test
