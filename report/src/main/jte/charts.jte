@@ -5,6 +5,9 @@
 <p class="aside">
   <i class="swatch fault"></i>fault <i class="swatch pause"></i>load paused <i class="swatch outage"></i>the store's outage <i class="swatch alarm"></i>violation reported
   &middot; Time runs from the start of load. Where a point stands for many seconds, it shows the worst of them.
+  @if(page.report().faultsApplied() > page.report().faults().size())
+  Only ${page.report().faults().size()} of the faults are shaded, most of them the latest.
+  @endif
 </p>
 <%-- The shading and the time axis are drawn once, and every chart uses them. --%>
 <svg class="shared" aria-hidden="true"><defs><g id="time">

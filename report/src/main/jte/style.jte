@@ -91,6 +91,7 @@ text { fill: var(--soft); font-size: 11px; }
   .accounts td { display: flex; justify-content: space-between; gap: 16px; max-width: none; padding-right: 6px; }
   .accounts td::before { content: attr(data-label); color: var(--soft); font-size: 13px; }
   .transfers td, #checked td { padding-right: 8px; overflow-wrap: anywhere; white-space: normal; }
+  #checked td:first-child { white-space: nowrap; }
   .transfers td:last-child { width: 35%; }
 }
 </style>

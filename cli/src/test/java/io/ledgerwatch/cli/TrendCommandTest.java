@@ -1,0 +1,59 @@
+package io.ledgerwatch.cli;
+
+import java.util.stream.Stream;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import java.io.StringWriter;
+import java.io.PrintWriter;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class TrendCommandTest {
+  private static final String RELEASED =
+      """
+      {"name":"seed-1","verdict":"pass","seed":1,"failure":null,"text":"","faults":{},"verified":5,"at_millis":9""";
+
+  @TempDir Path dir;
+
+  private final StringWriter errors = new StringWriter();
+
+  @Test
+  void aLongerOutageIsStatus4AlsoBesideACampaignOfTheRelease() throws IOException {
+    String old = campaign("old", RELEASED + "}");
+    assertThat(trend(old, night(22_000), night(23_000))).isZero();
+    assertThat(trend(old, night(22_000), night(47_000), "--max-regression=150%")).isZero();
+    assertThat(trend(old, night(22_000), night(47_000))).isEqualTo(4);
+    assertThat(dir.resolve("out/trend.json")).content().contains("\"regressed\" : true");
+    assertThat(dir.resolve("out/index.html")).content().contains("47.0 s, against 22.0 s");
+  }
+
+  @Test
+  void badInputIsNamed() throws IOException {
+    assertThat(trend(dir.toString())).isEqualTo(2);
+    assertThat(trend(campaign("torn", RELEASED))).isEqualTo(2);
+    assertThat(trend(night(1), "--max-regression=0.2")).isEqualTo(2);
+    assertThat(trend(campaign("out", RELEASED + "}"))).isEqualTo(2);
+    assertThat(errors.toString()).contains("neither report.json nor", "results.jsonl:1", "such as 20%", "holds a campaign");
+  }
+
+  private String night(long millis) throws IOException {
+    String figures =
+        """
+        ,"figures":{"started_at":null,"releases":[],"figures":{"outage_millis: kill":{"value":%d,"resolution":1000}}}}"""
+            .formatted(millis);
+    return campaign("night-" + millis, RELEASED + figures);
+  }
+
+  private String campaign(String name, String line) throws IOException {
+    Path folder = Files.createDirectories(dir.resolve(name));
+    Files.writeString(folder.resolve("results.jsonl"), line);
+    return folder.toString();
+  }
+
+  private int trend(String... words) {
+    Stream<String> all = Stream.concat(Stream.of("trend", "--out=" + dir.resolve("out")), Stream.of(words));
+    return Main.commandLine().setErr(new PrintWriter(errors)).execute(all.toArray(String[]::new));
+  }
+}

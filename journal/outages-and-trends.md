@@ -1,0 +1,36 @@
+# Outages, objectives and trends
+
+An outage that grew from 22 s to 47 s passed twice, unremarked. To gate on outages they must be right to half a second, and a comparison must stay quiet on noise.
+
+## Dating an outage
+
+`tools/outages` sets the report beside a client that writes to every member with the store's own tools. The simulation does the same with a store that is out for exactly 15 s.
+
+| tried | result |
+|---|---|
+| Count the leader's failing heartbeats as the tries | 15.6 and 15.8 s, since the outage ended when the leader ordered load again. With no leader, as after a freeze, 2 to 4 s were `unknown` |
+| Workers whose lease runs out in an outage send single transfers; every candidate dates its own failed writes | within 0.5 s in all four simulated cases, which all failed before |
+| Date by the last sending, as for pauses | where answers took 0.3 s, gaps of 0.6 s were listed. Outages now go by prompt acknowledgements, and pauses keep the safe bound |
+
+A trickle's commits end an outage but no pause. Otherwise seconds at ten transfers a second would count as load, and a sound run could miss `min_load`.
+Writes of markers were the other option. They cannot see a store that takes a marker but no transfer.
+
+Workers that a fault cuts off cannot tell that from a dead store. The launcher can, so it makes that time the harness's.
+
+## Keeping a night
+
+Putting every outage into the facts would make what each node hears and saves grow with the night. The facts keep the latest 400 and the longest 100, and launchers keep all.
+Eight driven hours with 10,731 faults and outages give a `report.json` of 1.36 MB, and a page of 92 KB.
+
+Latency by fault needs each fault's recovery first, so the workers' files are read twice. A histogram for each second would need one pass, and memory that grows with the run.
+
+## Recovery
+
+"A second at 90% that is kept" cannot be tested second by second: at 50 transfers a second a second has four rounds or five. A mean over 3 s is fooled by the burst that makes up for a short stall.
+So the rate counts as lost when commits have fallen 0.4 s behind 90% of it, and recovery is the first good second after the last such time.
+
+## Trends
+
+Each figure carries its own resolution. A short run's 99th percentile is set by its one worst moment, so what it has above the run's better quarter is taken for chance.
+The floors of 2 ms and 20 ms are judgement, not measurement. A campaign draws its faults' lengths, so its resolution also takes four standard errors of its runs.
+In 1,000 drawn pairs of campaigns of 1 to 10 runs, outages of 1 to 5 s never gave an alarm, and 22 s against 47 s always did.
