@@ -17,6 +17,9 @@
   @for(var regression : page.regressions())
   <p class="missed">${regression}</p>
   @endfor
+  @for(var text : page.news())
+  <p class="aside">${text}</p>
+  @endfor
 </header>
 <main>
 @if(!page.comparisons().isEmpty())

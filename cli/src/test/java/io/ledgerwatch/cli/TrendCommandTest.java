@@ -1,14 +1,15 @@
 package io.ledgerwatch.cli;
 
-import java.util.stream.Stream;
-import java.nio.file.Path;
-import java.nio.file.Files;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import java.io.StringWriter;
-import java.io.PrintWriter;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class TrendCommandTest {
   private static final String RELEASED =
@@ -35,7 +36,8 @@ class TrendCommandTest {
     assertThat(trend(campaign("torn", RELEASED))).isEqualTo(2);
     assertThat(trend(night(1), "--max-regression=0.2")).isEqualTo(2);
     assertThat(trend(campaign("out", RELEASED + "}"))).isEqualTo(2);
-    assertThat(errors.toString()).contains("neither report.json nor", "results.jsonl:1", "such as 20%", "holds a campaign");
+    assertThat(errors.toString())
+        .contains("neither report.json nor", "results.jsonl:1", "such as 20%", "holds a campaign");
   }
 
   private String night(long millis) throws IOException {
@@ -53,7 +55,8 @@ class TrendCommandTest {
   }
 
   private int trend(String... words) {
-    Stream<String> all = Stream.concat(Stream.of("trend", "--out=" + dir.resolve("out")), Stream.of(words));
+    Stream<String> all =
+        Stream.concat(Stream.of("trend", "--out=" + dir.resolve("out")), Stream.of(words));
     return Main.commandLine().setErr(new PrintWriter(errors)).execute(all.toArray(String[]::new));
   }
 }

@@ -4,12 +4,16 @@ import static io.ledgerwatch.audit.Outage.Cause.HARNESS;
 import static io.ledgerwatch.audit.Outage.Cause.STORE;
 import static io.ledgerwatch.audit.Outage.Cause.UNKNOWN;
 import static io.ledgerwatch.report.WorkerRecords.Extent.ALL_WORKERS;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.ledgerwatch.audit.Outage;
 import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.report.view.ReportFiles;
+import io.ledgerwatch.report.view.Terminal;
+import java.io.ByteArrayOutputStream;
+import java.io.PrintStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -166,6 +170,18 @@ class RecoveryTest {
     assertThat(run.second(100).pass().objectives().get(1))
         .extracting(Objective::measured, Objective::met)
         .containsExactly(null, false);
+  }
+
+  @Test
+  void theTerminalTellsOfAFaultsEndOnceThoughItsFiguresComeLater() {
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    FakeRun shown =
+        new FakeRun(new Terminal(new PrintStream(out, true, UTF_8), false, Path.of("")));
+    shown.reporter.fault(new AppliedFault(1, "kill", List.of("member-1"), 1000, 2000L, ""));
+    shown.serve(1000, 10, 2000).stop(3000, STORE).serve(5000, 10, 2000);
+    assertThat(out.toString(UTF_8).lines())
+        .filteredOn(line -> line.contains("kill member-1"))
+        .hasSize(2);
   }
 
   private void fault(String action, List<String> nodes, long at, Long until) {

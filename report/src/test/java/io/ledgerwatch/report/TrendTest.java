@@ -50,6 +50,10 @@ class TrendTest {
     assertThat(Trend.of(List.of(old, night(22_000)), 0.2).comparisons())
         .extracting(Trend.Comparison::figure)
         .containsExactly(RunFigures.RATE);
+    assertThat(new TrendPage(Trend.of(List.of(old, night(22_000)), 0.2)).lines())
+        .last()
+        .asString()
+        .contains("not compared", "kill member, 22.0 s");
     assertThat(worse(0.2, old, old, night(22_000), night(23_000))).doesNotContain(KILL);
   }
 

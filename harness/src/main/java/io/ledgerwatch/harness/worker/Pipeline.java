@@ -10,7 +10,9 @@ import io.ledgerwatch.harness.reads.WorkerReads;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.agrona.collections.Long2LongHashMap;
 
@@ -40,8 +42,12 @@ final class Pipeline {
   /** The rounds of the trickle, of which the pacer knows nothing. */
   private final List<Round> trickling = new ArrayList<>();
 
+  private final Trickle trickle;
+
+  /** Since when each round has been there, the oldest first. */
+  private final Map<Round, Long> atTheStore = new LinkedHashMap<>();
+
   private boolean alarmSet;
-  private int roundsAtTheStore;
   private long acknowledged;
 
   Pipeline(
@@ -63,6 +69,7 @@ final class Pipeline {
     this.slots = slots;
     this.reads = reads;
     this.health = health;
+    this.trickle = new Trickle(spec.workerNodes().size(), loop.nanoTime());
     this.unknowns = new UnknownOutcomes(loop, new Fencer(spec, store, loop), slots, pacer, health);
     this.intents = new Intents(spec.bank());
     this.acknowledgements = new Acknowledgements(loop);
@@ -79,7 +86,10 @@ final class Pipeline {
 
   /** Moves on the rounds that wait for a stream that has stalled, and starts those that are due. */
   void advance() {
-    if (roundsAtTheStore > 0 || unknowns.isAsking()) {
+    // A read that is answered at once asks for no commit: its transfers may all overdraw.
+    long tickAgo = loop.nanoTime() - Workers.TICK.toNanos();
+    if (atTheStore.values().stream().anyMatch(since -> since - tickAgo < 0)
+        || unknowns.isAsking()) {
       health.trying();
     }
     unknowns.markStuckStreams();
@@ -87,9 +97,22 @@ final class Pipeline {
     startRounds();
   }
 
-  /** Starts one transfer of the trickle that began at that moment. */
-  void sendOne(long trickleFrom) {
-    if (trickling.size() + unknowns.since(trickleFrom) < MOST_TRICKLING) {
+  Trickle trickle() {
+    return trickle;
+  }
+
+  /** Starts one transfer of the trickle, if that is due. */
+  void keepTrying() {
+    long now = loop.nanoTime();
+    long waited =
+        now
+            - atTheStore.entrySet().stream()
+                .filter(one -> !trickling.contains(one.getKey()))
+                .map(Map.Entry::getValue)
+                .findFirst()
+                .orElse(now);
+    if (trickle.isDue(pacer.runs(now), waited, now)
+        && trickling.size() + unknowns.since(trickle.from()) < MOST_TRICKLING) {
       Round round = draw(1);
       if (round.size() > 0) {
         trickling.add(round);
@@ -156,13 +179,12 @@ final class Pipeline {
       return;
     }
     long readAt = loop.nanoTime();
-    roundsAtTheStore++;
+    atTheStore.put(round, readAt);
     long[] keys = round.keysToRead(accounts);
     if (keys.length == 0) {
       abandon(round);
       return;
     }
-    health.trying();
     loop.when(
         store.readLatest(keys),
         (read, failure) -> {
@@ -171,6 +193,7 @@ final class Pipeline {
             send(round, read, readAt);
             reads.saw(keys, read);
           } else {
+            health.trying();
             if (loop.nanoTime() - readAt > TIMED_OUT_NANOS) {
               health.answered(readAt, round.size(), loop.nanoTime());
             }
@@ -184,14 +207,16 @@ final class Pipeline {
     int count = batch.size();
     if (count == 0 && round.lackedRows()) {
       // A store that has lost its rows answers at once, and more attempts would only fill the log.
+      health.trying();
       abandon(round);
       return;
     }
     if (count == 0) {
-      finish(round, writeDown(round, new Commits(0)), readAt);
+      finish(round, writeDown(round, new Commits(0)), readAt, readAt);
       return;
     }
     long sentAt = loop.nanoTime();
+    health.trying();
     health.sent(count);
     CompletableFuture<Commits> answers = round.send(store, batch);
     CompletableFuture<Long> answeredAt = answers.thenApply(given -> loop.nanoTime());
@@ -205,10 +230,7 @@ final class Pipeline {
           health.answered(sentAt, count, answeredAt.join());
           round.note(answers.join(), sentAt, acknowledgements);
           reads.answered(batch, answers.join(), sentAt);
-          finish(round, replies, readAt);
-          if (round.committed() > 0) {
-            health.committed(sentAt, round.committed());
-          }
+          finish(round, replies, readAt, sentAt);
         });
   }
 
@@ -218,12 +240,21 @@ final class Pipeline {
     return replies;
   }
 
-  private void finish(Round round, List<StreamReplies> replies, long readAt) {
+  private void finish(Round round, List<StreamReplies> replies, long readAt, long sentAt) {
     logOutcomes(round, replies);
     acknowledged += round.committed();
     long now = loop.nanoTime();
-    if (!trickling.remove(round)) {
-      pacer.finished(round.size(), round.committed() + round.inDoubt(), now - readAt, now);
+    boolean ofTrickle = trickling.remove(round);
+    if (!ofTrickle) {
+      pacer.finished(round.size(), round.committed(), round.inDoubt(), now - readAt, now);
+    }
+    if (round.committed() > 0) {
+      trickle.committed(ofTrickle, readAt, now);
+      if (ofTrickle) {
+        health.trickled(sentAt, round.committed());
+      } else {
+        health.committed(sentAt, round.committed());
+      }
     }
     startRounds();
   }
@@ -237,7 +268,7 @@ final class Pipeline {
   }
 
   private void logOutcomes(Round round, List<StreamReplies> replies) {
-    roundsAtTheStore--;
+    atTheStore.remove(round);
     round.logOutcomes(replies, unknowns);
     for (Round.Part part : round.parts()) {
       loop.when(part.stream.sync(), (ignored, failure) -> startRounds());

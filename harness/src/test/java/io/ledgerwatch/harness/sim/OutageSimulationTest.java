@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-/** The store is out for 15 s, and the report must say so whatever the harness goes through. */
+/** The store is out for a while, and the report must say so whatever the harness goes through. */
 class OutageSimulationTest {
   private static final long OUT_MILLIS = 15_000;
 
@@ -36,7 +36,14 @@ class OutageSimulationTest {
     Schedules.requireAllHold(3, seed -> new Out(seed, Trouble.ALL_FREEZE));
   }
 
+  @Test
+  void roundsThatHangDoNotLengthenIt() {
+    Schedules.requireAllHold(3, seed -> new Out(seed, Trouble.ROUNDS_HANG));
+  }
+
   private enum Trouble {
+    /** The store is back after 600 ms, but what was sent meanwhile fails only after 3 s. */
+    ROUNDS_HANG,
     NONE,
     LEADER_DIES,
     WORKERS_DIE_TOO,
@@ -63,9 +70,15 @@ class OutageSimulationTest {
           () -> {
             out = true;
             String leader = leader().orElseThrow();
-            after(6000, () -> strike(leader));
-            after(OUT_MILLIS, () -> out = false);
+            if (trouble != Trouble.ROUNDS_HANG) {
+              after(6000, () -> strike(leader));
+            }
+            after(outMillis(), () -> out = false);
           });
+    }
+
+    private long outMillis() {
+      return trouble == Trouble.ROUNDS_HANG ? 600 : OUT_MILLIS;
     }
 
     private void strike(String leader) {
@@ -92,9 +105,14 @@ class OutageSimulationTest {
       return new ForwardingStore(super.connect(node)) {
         @Override
         public CompletableFuture<LatestRows> readLatest(long[] keys) {
-          return out
-              ? CompletableFuture.failedFuture(new IllegalStateException("no leader"))
-              : super.readLatest(keys);
+          if (!out) {
+            return super.readLatest(keys);
+          }
+          CompletableFuture<LatestRows> failed = new CompletableFuture<>();
+          after(
+              trouble == Trouble.ROUNDS_HANG ? 3000 : 0,
+              () -> failed.completeExceptionally(new IllegalStateException("no leader")));
+          return failed;
         }
       };
     }
@@ -108,7 +126,7 @@ class OutageSimulationTest {
               .filter(one -> one.cause() == Cause.STORE)
               .mapToLong(Outage::millis)
               .sum();
-      long seen = OUT_MILLIS - (trouble == Trouble.ALL_FREEZE ? FROZEN_MILLIS : 0);
+      long seen = outMillis() - (trouble == Trouble.ALL_FREEZE ? FROZEN_MILLIS : 0);
       require(Math.abs(stores - seen) <= 500, Invariant.NO_FALSE_ALARM, "" + outages, report);
     }
   }

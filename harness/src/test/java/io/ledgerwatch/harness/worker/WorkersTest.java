@@ -195,6 +195,16 @@ class WorkersTest {
   }
 
   @Test
+  void transfersThatAllOverdrawAskTheStoreForNoCommit() {
+    start(new Bank(1, 20_000, 1, 0, 5), 4);
+    workers.direct(new Load.Order(Mode.RUN, 4).at(0));
+    order(Mode.RUN, 5);
+    assertThat(batches).isZero();
+    assertThat(workers.status().effort().offers().all()).isNotEmpty();
+    assertThat(workers.status().effort().tries().all()).isEmpty();
+  }
+
+  @Test
   void aSlowStoreIsNotBuried() {
     long[] freeAt = {0};
     start(

@@ -36,7 +36,8 @@ public final class RecoveryText {
   static List<Scope.Line> details(Report report) {
     return Stream.concat(
             report.recovery().kinds().stream()
-                .filter(kind -> kind.longestOutageMillis() > 0)
+                .filter(
+                    kind -> kind.longestOutageMillis() > 0 && !kind.kind().matches("\\S+ harness"))
                 .limit(MOST_KINDS)
                 .map(
                     kind ->

@@ -91,7 +91,8 @@ public final class Terminal implements View {
       if (shown == null) {
         line(text, "fault at " + Words.clock(fault.atMillis()) + ": " + fault.text());
       }
-      if (fault.untilMillis() != null && !fault.equals(shown)) {
+      if (fault.untilMillis() != null
+          && (shown == null || !fault.untilMillis().equals(shown.untilMillis()))) {
         String what = fault.action() + " " + Words.names(fault.nodes());
         String ended = fault.action().equals("failover") ? "done at " : "undone at ";
         line(text, ended + Words.clock(fault.untilMillis()) + ": " + what);

@@ -24,7 +24,8 @@ public record TrendPage(Trend trend) {
   /** The headline, and then each regression. */
   public List<String> lines() {
     return Stream.concat(
-            Stream.of(word() + ": " + headline()), regressions().stream().map(text -> "  " + text))
+            Stream.of(word() + ": " + headline()),
+            Stream.concat(regressions().stream(), news().stream()).map(text -> "  " + text))
         .map(Words::printable)
         .toList();
   }
@@ -62,6 +63,20 @@ public record TrendPage(Trend trend) {
                         title(one.figure()),
                         value(one.figure(), one.last()),
                         value(one.figure(), one.median())))
+        .toList();
+  }
+
+  /** The last night's outages that there is nothing to compare with. */
+  public List<String> news() {
+    return trend.nights().get(trend.nights().size() - 1).figures().entrySet().stream()
+        .filter(one -> isOutage(one.getKey()) && one.getValue() > 0)
+        .filter(
+            one ->
+                trend.comparisons().stream().noneMatch(made -> made.figure().equals(one.getKey())))
+        .map(
+            one ->
+                "not compared, as no earlier one has it: %s, %s"
+                    .formatted(title(one.getKey()), value(one.getKey(), one.getValue())))
         .toList();
   }
 
