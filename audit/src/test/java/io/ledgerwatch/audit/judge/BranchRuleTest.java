@@ -126,7 +126,11 @@ class BranchRuleTest {
     unlisted = new Exhibit.Unlisted("", 45, 60);
     exact = false;
     assertThat(only(branch(new Side("a", OLD, null, false, false), lags)).remark())
-        .contains("history. Among them are at least 2", "that b lacks,");
+        .contains("history. Among them are at least 2", "that b lacks, which moved 9");
+
+    transfer = null;
+    assertThat(only(branch(LEFT, lags)).remark())
+        .endsWith("Among them is an acknowledged write that b lacks.");
   }
 
   private static Side ahead(String copy) {
