@@ -9,3 +9,6 @@
 It later turned out that a deleted receipt which is written again is called a `wrong-read`, so every kind of finding now does that.
 
 **Test.** `DamagedSlotsSimulationTest`.
+
+Doing that for every kind went too far. A lost marker's lower bound is only a heartbeat's floor, and a run claimed it for a moment, though no snapshot was taken there.
+Any finding but those two now withdraws the claim, as one that names a commit does (`RunStateTest`).

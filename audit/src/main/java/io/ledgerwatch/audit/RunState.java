@@ -47,7 +47,7 @@ public record RunState(
   /**
    * A store can lose commits that every check had passed, and a worker that wakes can convict one.
    * Earlier progress is not kept, so such a claim is withdrawn whole. Not every snapshot reads the
-   * slots, so a claim for any blamed copy goes back to where it was last known to be right.
+   * slots, so after a wrong row a claim goes back only to where that was last known to be right.
    */
   public RunState {
     long verified = verifiedThrough.values().stream().min(Long::compare).orElse(0L);
@@ -57,14 +57,16 @@ public record RunState(
       if (convicts && verified > finding.goodThrough()) {
         verifiedTransfers = 0;
       }
+      boolean ofARow =
+          !convicts
+              && Stream.of(Kind.DAMAGED_ROW, Kind.WRONG_READ)
+                  .anyMatch(kind -> kind.label().equals(finding.kind()));
+      long stands = ofARow ? finding.goodThrough() : 0;
       verifiedThrough.replaceAll(
           (copy, version) ->
-              convicts && version > finding.goodThrough() && finding.copies().contains(copy)
-                  ? 0
+              version > finding.goodThrough() && finding.copies().contains(copy)
+                  ? stands
                   : version);
-      verifiedThrough.replaceAll(
-          (copy, version) ->
-              finding.copies().contains(copy) ? Math.min(version, finding.goodThrough()) : version);
     }
   }
 
