@@ -82,7 +82,7 @@ public final class NodeMain {
         store -> CutOffStore.whenever(store, () -> cuts.hides(members));
     UnaryOperator<Store> leased =
         store -> fleetRun.map(run -> leased(store, wiring, run)).orElse(store);
-    return switch (role) {
+    AutoCloseable node = switch (role) {
       case WORKER, LOG, AUDITOR ->
           HarnessNode.start(
               wiring.spec(),
@@ -95,6 +95,12 @@ public final class NodeMain {
       case FOLLOWER ->
           FollowerNode.start(partitioned.apply(connection.openAdapter()), network, data);
       case MEMBER -> throw new IllegalArgumentException("a member is its store's own program");
+    };
+    // A JVM that exits waits 0.3 s for any thread that is in a system call, as the network's are.
+    return () -> {
+      try (connection) {
+        node.close();
+      }
     };
   }
 
