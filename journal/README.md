@@ -336,3 +336,4 @@ One entry for each: who found it, how it showed, its cause, the fix and its test
 - [What fresh seeds of the loss schedules showed](sweep-of-losses.md)
 - [A read that was rolled back dated damage before it came](rolled-back-read-dated-early.md)
 - [Wrong entries: lost receipts, table swaps, and a heartbeat in no log](damage-at-rest-in-one-entry.md)
+- [A reader's objection came after the verdict](objection-behind-its-tally.md)

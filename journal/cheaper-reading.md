@@ -25,3 +25,13 @@ In turn with 0.3.0, what was kept [doubles the rate on six cores](../docs/perfor
 
 **Not built.** One read of history for readers and audit; sending a shard only its rows, whose decoding is about a tenth of a storage node; tallying equal bytes once; pre-images on MongoDB.
 MongoDB verified 1,546 a second beside a bare client's 3,013, in one run on 12 cores.
+
+## Real stores
+
+The built-in plan at `"max"` on 32 cores, 0.3.0 and d04c7d1b in turn; verified a second. All passed. Galera's loss of a tenth is not traced.
+
+| store | 0.3.0 | d04c7d1b |
+|---|---|---|
+| PostgreSQL | 8,701; 9,332; 9,501 | 9,233; 9,128; 9,274 |
+| etcd | 3,415; 4,034; 3,905 | 3,770; 3,996; 3,982 |
+| Galera | 2,498; 2,704; 2,670 | 2,464; 2,309; 2,410 |

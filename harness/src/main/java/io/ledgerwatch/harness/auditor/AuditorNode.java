@@ -14,6 +14,7 @@ import io.ledgerwatch.harness.Roster;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.capture.CaptureServer;
+import io.ledgerwatch.harness.capture.ObjectingNetwork;
 import io.ledgerwatch.harness.capture.Released;
 import io.ledgerwatch.harness.capture.SpreadScans;
 import io.ledgerwatch.harness.check.WindowEnd;
@@ -86,6 +87,7 @@ public final class AuditorNode {
 
   private final RunSpec spec;
   private final Network network;
+  private final ObjectingNetwork tallies;
   private final Loop loop;
   private final Clock wallClock;
   private final Leader.Tools tools;
@@ -123,6 +125,7 @@ public final class AuditorNode {
             spec.slots(),
             plain.copies().stream().filter(copy -> plain.kind(copy).downstream()).toList());
     keeper = new FactKeeper(loop, setting, given.shelf(), given.wallClock());
+    tallies = new ObjectingNetwork(network, why -> loop.execute(() -> keeper.ruleOutPass(why)));
     reads = new ReadLink(loop, given.store(), keeper);
     LongFunction<CompletableFuture<Void>> timer =
         millis -> Futures.after(loop, Duration.ofMillis(millis));
@@ -132,7 +135,7 @@ public final class AuditorNode {
             given.ledger(),
             spec.bank(),
             spec.slots(),
-            new FactNotebook(loop, keeper),
+            new FactNotebook(loop, keeper, tallies::object),
             timer);
     time = new RunTime(loop::nanoTime);
     tools = new Leader.Tools(store, given.ledger(), given.slowWork(), this::patienceNanos, time);
@@ -143,7 +146,7 @@ public final class AuditorNode {
     SpreadScans spread =
         new SpreadScans(
             plain, store, given.ledger(), spec.slots(), network, given.tallying(), timer);
-    captures = new CaptureServer(spec, store, watched, spread, network, given.tallying());
+    captures = new CaptureServer(spec, store, watched, spread, tallies, given.tallying());
     heartbeats = new Heartbeats(loop, store, keeper, rank, given.random());
     election = new Election(loop, rank);
     pulse = new Pulse(given.pulse(), network, roster.candidates());
@@ -388,7 +391,7 @@ public final class AuditorNode {
 
     ClosableLoop scope = new ClosableLoop(loop);
     Auditors auditors =
-        new Auditors(scope, network, new Layout(tools.store(), spec.bank()), new Cells(spec));
+        new Auditors(scope, tallies, new Layout(tools.store(), spec.bank()), new Cells(spec));
     long gapMillis = heard == null ? 0 : Duration.ofNanos(now - heardAt).toMillis();
     List<WindowEnd> marks =
         heard == null

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /** Keeps the marks of the followers' checks among a node's facts. */
 final class FactNotebook implements Notebook {
@@ -23,9 +24,11 @@ final class FactNotebook implements Notebook {
 
   private final Loop loop;
   private final FactKeeper keeper;
+  private final Consumer<Reason> object;
   private volatile Facts known;
 
-  FactNotebook(Loop loop, FactKeeper keeper) {
+  FactNotebook(Loop loop, FactKeeper keeper, Consumer<Reason> object) {
+    this.object = object;
     this.loop = loop;
     this.keeper = keeper;
     known = keeper.facts();
@@ -66,7 +69,7 @@ final class FactNotebook implements Notebook {
     String text =
         "%s has \"%s\" in the row %s, which no worker of this run wrote. It made that up, unless its pipeline still delivers the rows of a run with another seed. Let the pipeline drain between runs."
             .formatted(follower, receipt, Keys.name(slot));
-    loop.execute(() -> keeper.ruleOutPass(new Reason(ReasonCode.UNEXPLAINED, text)));
+    object.accept(new Reason(ReasonCode.UNEXPLAINED, text));
   }
 
   @Override
@@ -74,13 +77,10 @@ final class FactNotebook implements Notebook {
     String replaced = "%s was replaced, so its last writes before that were not checked.";
     String collected =
         "%s dropped history before each write in it was checked. Let it keep a few minutes of history.";
-    loop.execute(
-        () -> {
-          if (wasReplaced) {
-            keeper.skipped(replaced.formatted(follower));
-          } else {
-            keeper.ruleOutPass(new Reason(ReasonCode.HISTORY_LOST, collected.formatted(follower)));
-          }
-        });
+    if (wasReplaced) {
+      loop.execute(() -> keeper.skipped(replaced.formatted(follower)));
+    } else {
+      object.accept(new Reason(ReasonCode.HISTORY_LOST, collected.formatted(follower)));
+    }
   }
 }
