@@ -171,6 +171,13 @@
                 </artifactItem>
                 <artifactItem>
                   <groupId>io.ledgerwatch</groupId>
+                  <artifactId>ledgerwatch-mariadb</artifactId>
+                  <version>${project.version}</version>
+                  <classifier>adapter</classifier>
+                  <destFileName>mysql.jar</destFileName>
+                </artifactItem>
+                <artifactItem>
+                  <groupId>io.ledgerwatch</groupId>
                   <artifactId>ledgerwatch-remote</artifactId>
                   <version>${project.version}</version>
                   <classifier>adapter</classifier>

@@ -38,14 +38,14 @@ final class MariaLookup {
     } catch (StoreException down) {
       // The row can still be shown once the node is back.
     }
-    String table = Database.of(settings).name(SqlTable.of(key));
+    String table = Database.of(server.product(), settings).name(SqlTable.of(key));
     return client(
         server,
         "mariadb",
         "--execute=SELECT * FROM "
             + table
             + " WHERE "
-            + Database.of(settings).quotedId(SqlTable.of(key))
+            + Database.of(server.product(), settings).quotedId(SqlTable.of(key))
             + " = "
             + Keys.index(key));
   }

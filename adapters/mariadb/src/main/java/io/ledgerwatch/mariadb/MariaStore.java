@@ -19,6 +19,7 @@ import io.ledgerwatch.api.kit.Pool;
 import io.ledgerwatch.mariadb.binlog.Binlog;
 import io.ledgerwatch.mariadb.server.Database;
 import io.ledgerwatch.mariadb.server.MariaServer;
+import io.ledgerwatch.mariadb.server.Product;
 import io.ledgerwatch.mariadb.server.VotedOut;
 import io.ledgerwatch.sql.Connections;
 import io.ledgerwatch.sql.Reads;
@@ -54,9 +55,9 @@ final class MariaStore implements Store {
   private record Copy(
       Connections connections, VotedOut votedOut, Binlog binlog, Pool reads, Pool history) {}
 
-  MariaStore(StoreSettings settings, CopyKind.History history) {
-    List<MariaServer> servers = MariaServer.all(settings);
-    database = Database.of(settings);
+  MariaStore(Product product, StoreSettings settings, CopyKind.History history) {
+    List<MariaServer> servers = MariaServer.all(product, settings);
+    database = Database.of(product, settings);
     writer = new MariaWriter(servers, database, settings.style());
     reads = new Reads(database);
     freshReads = servers.get(0).options().freshReads();

@@ -1,4 +1,4 @@
-/** The adapter for MariaDB Galera. Start at {@link MariaAdapter}. */
+/** The adapters for MariaDB and MySQL. Start at {@link BinlogAdapter}. */
 @NullMarked
 package io.ledgerwatch.mariadb;
 

@@ -13,7 +13,7 @@ import java.util.Set;
  * @param ownServers whether the members run on those too
  */
 public record AuditTime(long accounts, int members, int auditors, long cores, boolean ownServers) {
-  private static final Set<String> MEASURED = Set.of("postgresql", "mariadb");
+  private static final Set<String> MEASURED = Set.of("postgresql", "mariadb", "mysql");
   private static final int THROWAWAY_MEMBERS = 3;
   private static final double MOST_SECONDS = 30 / 2.0;
 

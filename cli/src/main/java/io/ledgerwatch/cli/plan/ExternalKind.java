@@ -11,7 +11,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** A store that is a program of its own, such as PostgreSQL. */
 record ExternalKind(String name) implements StoreKind {
   /** These have never come near the rate at which an auditor needs a core of its own. */
-  private static final Set<String> SLOWER = Set.of("etcd", "mariadb", "mongodb");
+  private static final Set<String> SLOWER = Set.of("etcd", "mariadb", "mongodb", "mysql");
 
   @Override
   public boolean hasEndpoints() {

@@ -11,6 +11,7 @@ import io.ledgerwatch.api.kit.Options;
 import io.ledgerwatch.mariadb.server.Database;
 import io.ledgerwatch.mariadb.server.MariaOptions;
 import io.ledgerwatch.mariadb.server.MariaServer;
+import io.ledgerwatch.mariadb.server.Product;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -75,7 +76,7 @@ public final class LocalGalera implements LocalCluster {
   @Override
   public List<Member> members(
       Path dir, IntSupplier freePorts, IntUnaryOperator front, StoreSettings settings) {
-    Options options = MariaOptions.of(settings.options()).all();
+    Options options = MariaOptions.of(Product.MARIADB, settings.options()).all();
     Path server = Path.of(binary(options));
     Path tools = server.resolveSibling("../bin").normalize();
     String provider = options.text("provider").orElse("/usr/lib/galera/libgalera_smm.so");
@@ -95,8 +96,8 @@ public final class LocalGalera implements LocalCluster {
             .toList();
     int[] groups = ports.stream().mapToInt(Ports::group).map(front).toArray();
     keys = ClusterKeys.under(dir);
-    database = Database.of(settings).quoted();
-    hasSetup = Database.of(settings).columns().setup().isPresent();
+    database = Database.of(Product.MARIADB, settings).quoted();
+    hasSetup = Database.of(Product.MARIADB, settings).columns().setup().isPresent();
     List<Member> members = new ArrayList<>();
     for (int i = 0; i < MEMBERS; i++) {
       Ports own = ports.get(i);
@@ -160,12 +161,12 @@ public final class LocalGalera implements LocalCluster {
 
   @Override
   public void initialize(StoreSettings settings) {
-    Objects.requireNonNull(operator).form(MariaServer.all(settings));
+    Objects.requireNonNull(operator).form(MariaServer.all(Product.MARIADB, settings));
   }
 
   @Override
   public void tend(StoreSettings settings) {
-    Objects.requireNonNull(operator).tend(MariaServer.all(settings));
+    Objects.requireNonNull(operator).tend(MariaServer.all(Product.MARIADB, settings));
   }
 
   /** The settings that tie a node to its place, which a plan cannot change. */

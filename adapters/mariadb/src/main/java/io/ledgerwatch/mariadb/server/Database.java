@@ -14,23 +14,24 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The database that a plan's prefix names. */
-public record Database(String name, LedgerNames columns) implements Dialect {
+public record Database(Product product, String name, LedgerNames columns) implements Dialect {
   private static final int NO_DATABASE = 1049;
   private static final int NO_TABLE = 1146;
   private static final int SNAPSHOT_TRIES = 3;
 
   /** With the tables that Ledgerwatch makes itself. */
-  public Database(String name) {
-    this(name, LedgerNames.PLAIN);
+  public Database(Product product, String name) {
+    this(product, name, LedgerNames.PLAIN);
   }
 
-  public static Database of(StoreSettings settings) {
+  public static Database of(Product product, StoreSettings settings) {
     String name = SqlTable.schema(settings.prefix(), 64);
     if (name.endsWith(" ") || name.chars().anyMatch(c -> c > '~')) {
       throw new IllegalArgumentException(
           "store.prefix names a database, so it must be ASCII and not end in a space");
     }
-    return new Database(name, LedgerNames.of(MariaOptions.of(settings.options()).all(), 64));
+    return new Database(
+        product, name, LedgerNames.of(MariaOptions.of(product, settings.options()).all(), 64));
   }
 
   /** The run's table of this name, if it has one. */

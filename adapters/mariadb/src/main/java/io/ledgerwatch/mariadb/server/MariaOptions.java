@@ -14,6 +14,8 @@ import java.util.Map;
  * @param atomic whether a follower gets each commit whole
  */
 public record MariaOptions(
+    Product product,
+    ReplicationMode replication,
     Options all,
     Map<String, String> values,
     String isolation,
@@ -23,10 +25,13 @@ public record MariaOptions(
     int inFlight,
     boolean atomic) {
 
-  public static MariaOptions of(Map<String, String> values) {
+  public static MariaOptions of(Product product, Map<String, String> values) {
     Options all =
         new Options(
             values,
+            "replication",
+            "failover_after",
+            "diverged",
             "binary",
             "provider",
             Options.WRITE_ENDPOINT,
@@ -43,6 +48,8 @@ public record MariaOptions(
     all.writeEndpoint(); // It refuses a bad value.
     boolean syncWait = all.choice("sync_wait", "true", "false").equals("true");
     return new MariaOptions(
+        product,
+        product.replication(all),
         all,
         values,
         all.choice("isolation", "read-committed", "repeatable-read", "serializable")

@@ -64,14 +64,18 @@ public record MariaServer(
     System.setProperty("mariadb.logging.disable", "true");
   }
 
-  public static List<MariaServer> all(StoreSettings settings) {
-    MariaOptions options = MariaOptions.of(settings.options());
+  public static List<MariaServer> all(Product product, StoreSettings settings) {
+    MariaOptions options = MariaOptions.of(product, settings.options());
     Options.Login login = options.all().login().orElse(new Options.Login("root", ""));
     Optional<ClientTls> tls = settings.owned() ? Optional.empty() : ClientTls.of(options.all());
     boolean prefersTls = !settings.owned() && options.all().text("tls").isEmpty();
     return Endpoint.parse(settings.endpoints()).stream()
         .map(endpoint -> new MariaServer(endpoint, login, tls, prefersTls, options))
         .toList();
+  }
+
+  public Product product() {
+    return options.product();
   }
 
   /**
@@ -157,6 +161,8 @@ public record MariaServer(
     properties.setProperty("socketTimeout", Long.toString(limit.toMillis()));
     properties.setProperty("allowMultiQueries", Boolean.toString(options.oneString()));
     properties.setProperty("allowLocalInfile", "false");
+    // Without TLS, MySQL's default login sends the password under a key that the server gives.
+    properties.setProperty("allowPublicKeyRetrieval", Boolean.toString(mayStreamInClear()));
     if (tls.isPresent()) {
       PemTls.configure(properties, options.values());
     }

@@ -16,6 +16,7 @@ import com.github.shyiko.mysql.binlog.event.XidEventData;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.mariadb.server.Database;
+import io.ledgerwatch.mariadb.server.Product;
 import io.ledgerwatch.testing.KnownIssue;
 import java.io.Serializable;
 import java.util.ArrayList;
@@ -255,7 +256,7 @@ class CommitReaderTest {
   private void open(long after, BinlogFile... files) {
     Landmarks.Place start = landmarks.before(files[0], after);
     Supplier<CommitEvents> gatherers =
-        () -> new CommitEvents(new Database("bank"), table -> List.of());
+        () -> new CommitEvents(new Database(Product.MARIADB, "bank"), table -> List.of());
     reader =
         new CommitReader(gatherers, domain, List.of(files), start, after, landmarks, omissions);
     nextFile(start.file(), 0);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.Mishaps;
 import io.ledgerwatch.mariadb.server.Database;
+import io.ledgerwatch.mariadb.server.Product;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -42,7 +43,7 @@ class LocalCommitsTest {
   }
 
   private Mishaps.LocalCommit found(long after) {
-    LocalCommits search = new LocalCommits(new Database("bank"), new Landmarks());
+    LocalCommits search = new LocalCommits(new Database(Product.MARIADB, "bank"), new Landmarks());
     search.scan(events, 1, after, new Landmarks.Place("binlog.000001", 0, 7));
     return search.found();
   }

@@ -3,6 +3,7 @@ package io.ledgerwatch.mariadb.binlog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.mariadb.server.Database;
+import io.ledgerwatch.mariadb.server.Product;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -24,7 +25,8 @@ class LoggedStatementTest {
           shop | DELETE orders FROM orders, account                     | []        | false
           """)
   void onlyAStatementsTargetIsWritten(String current, String sql, String written, boolean may) {
-    LoggedStatement statement = LoggedStatement.of(new Database("bank"), current, sql);
+    LoggedStatement statement =
+        LoggedStatement.of(new Database(Product.MARIADB, "bank"), current, sql);
     assertThat(statement.written()).hasToString(written);
     assertThat(statement.mayWrite()).isEqualTo(may);
   }

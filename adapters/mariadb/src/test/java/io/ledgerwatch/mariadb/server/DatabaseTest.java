@@ -23,7 +23,7 @@ class DatabaseTest {
 
   @Test
   void aSnapshotIsTakenBetweenTwoCommitsAndThenLocksEveryTable() throws SQLException {
-    new Database("bank").beginSnapshot(server(Stream.of("1")));
+    new Database(Product.MARIADB, "bank").beginSnapshot(server(Stream.of("1")));
 
     assertThat(sent).hasSize(2).startsWith(IN_ORDER);
     assertThat(sent.get(1)).contains("`bank`.account", "`bank`.receipt", "`bank`.marker");
@@ -31,14 +31,17 @@ class DatabaseTest {
 
   @Test
   void itIsTakenAgainIfATableMayHaveBeenSwappedBeforeItsLock() throws SQLException {
-    new Database("bank").beginSnapshot(server(Stream.of("0", "1")));
+    new Database(Product.MARIADB, "bank").beginSnapshot(server(Stream.of("0", "1")));
 
     assertThat(sent).filteredOn(IN_ORDER::equals).hasSize(2);
   }
 
   @Test
   void itFailsWhileTablesKeepBeingSwapped() {
-    assertThatThrownBy(() -> new Database("bank").beginSnapshot(server(Stream.generate(() -> "0"))))
+    assertThatThrownBy(
+            () ->
+                new Database(Product.MARIADB, "bank")
+                    .beginSnapshot(server(Stream.generate(() -> "0"))))
         .hasMessageContaining("being replaced");
   }
 

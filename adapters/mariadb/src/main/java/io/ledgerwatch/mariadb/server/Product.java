@@ -1,0 +1,43 @@
+package io.ledgerwatch.mariadb.server;
+
+import io.ledgerwatch.api.kit.Options;
+import java.util.List;
+import java.util.Locale;
+
+/** The two servers that keep a binlog and speak MySQL's protocol. */
+public enum Product {
+  MARIADB("MariaDB", ReplicationMode.GALERA, ReplicationMode.SEMI_SYNC, ReplicationMode.ASYNC),
+  MYSQL("MySQL", ReplicationMode.SEMI_SYNC, ReplicationMode.ASYNC, ReplicationMode.GROUP);
+
+  private final String title;
+
+  @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
+  private final List<ReplicationMode> replications;
+
+  Product(String title, ReplicationMode... replications) {
+    this.title = title;
+    this.replications = List.of(replications);
+  }
+
+  /** Its name in a message. */
+  public String title() {
+    return title;
+  }
+
+  /** Its {@code store.kind}. */
+  public String kind() {
+    return title.toLowerCase(Locale.ROOT);
+  }
+
+  /** The one of two things that is for this product. */
+  public <T> T either(T onMariadb, T onMysql) {
+    return this == MARIADB ? onMariadb : onMysql;
+  }
+
+  /** What a plan asks for. The first of a product's is its default. */
+  ReplicationMode replication(Options options) {
+    List<String> labels = replications.stream().map(ReplicationMode::label).toList();
+    return replications.get(
+        labels.indexOf(options.choice("replication", labels.toArray(String[]::new))));
+  }
+}
