@@ -22,7 +22,7 @@ Server time for 2,000,000 accounts on 15.18, one run each, on four cores that ot
 | Some of the audit's snapshots scan the heap | The choice must travel from the window through the piece, the store's interface and the roll-back to the adapter, and every second look must repeat it. A busy account's value changes between two looks, so the row rule would call it a wrong read. |
 | A comparison of its own | Chosen. "Both paths give the same rows in one transaction" needs no position, no history and no roll-back. |
 
-The auditor [hashes the rows of each path itself](digest-of-the-server.md).
+The auditor [hashes the rows of each path itself](bugs/digest-of-the-server.md).
 
 The close waits for a comparison in a snapshot that shows the last heartbeat. That is done by not verifying the last window before it, so the verdict needs no rule of its own.
 

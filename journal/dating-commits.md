@@ -4,7 +4,7 @@
 
 No transfer committed for 36 s, `max_pause` was 20 s, and the run passed with pauses of 12 and 13 s. One commit from before the stall had been settled in the middle of it.
 
-It was the fifth bug of a kind ([1](long-pause-passed.md), [2](time-with-no-leader.md), [3](killed-harness-in-no-pause.md), [4](whole-fleet-outage.md), [5](late-word-splits-a-pause.md)).
+It was the fifth bug of a kind ([1](bugs/long-pause-passed.md), [2](bugs/time-with-no-leader.md), [3](bugs/killed-harness-in-no-pause.md), [4](bugs/whole-fleet-outage.md), [5](bugs/late-word-splits-a-pause.md)).
 The leader, a new leader and two classes of the launcher each took a rising count for a new commit, and each fix had added one more rule about counts.
 
 ## How to date a commit

@@ -19,7 +19,7 @@ After a crash of all nodes they may be other commits, so the later file wins.
 
 But under load the recovered GTID was `0-0-0` in 7 of 11 kills, and the node then counts on from the end of its binlog, whatever InnoDB holds. That node ended with 2,144 commits logged twice,
 under new numbers. Dropping repeats by their contents would mend that, but not the reverse: a commit that InnoDB has and the binlog lacks leaves no trace in the numbers.
-So numbers that run on across a crash are a break in the history. The price is a window whose commits are [checked one by one, but not counted](galera-commits-in-a-break.md).
+So numbers that run on across a crash are a break in the history. The price is a window whose commits are [checked one by one, but not counted](bugs/galera-commits-in-a-break.md).
 
 At first the audit went on from the node's newest position. That passed a run in which `mariadb-binlog` showed a lost commit: the node was killed every 12 s, was never audited between, and
 the rows were overwritten. It now bisects to the break and reads on from there; after one kill at 1,000 transfers a second the stretch was 51 commits. A node needs 12 to 14 s to be synced on a busy

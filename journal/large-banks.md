@@ -41,7 +41,7 @@ Server CPU for a row, on 15.18 and a busy Xeon, with 4,000,000 rows that do not 
 
 The guess that small pages would save page faults was wrong. Leaving out the sort, and making the last wave of calls as full as the others, took a snapshot of 3 x 50,000,000 from 9.5 s to 7 s; they were not measured apart.
 With 20 of 32 cores busy a row costs 0.6 µs in the server and 0.3 in the auditor. At 0.2 µs on every core the snapshot would take 1 s, so this is seven times the roofline.
-What the server spends beyond `count` is the building of arrays. Only a hash inside the server would avoid it, and [that is not believed](digest-of-the-server.md).
+What the server spends beyond `count` is the building of arrays. Only a hash inside the server would avoid it, and [that is not believed](bugs/digest-of-the-server.md).
 
 ## The row that nobody kept
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Logs were masked [in place](secret-in-a-running-log.md). A secret was in a command's log for a moment, and for good if a process that the command had left printed it after the run.
+Logs were masked [in place](bugs/secret-in-a-running-log.md). A secret was in a command's log for a moment, and for good if a process that the command had left printed it after the run.
 Worse, a password that a `command` adapter printed stayed in a node's log, mode 644, until the run ended, and went to the launcher's terminal as it was.
 An adapter's error message reached the report unmasked.
 

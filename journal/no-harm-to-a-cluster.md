@@ -33,5 +33,5 @@ therefore tested against a mock server only.
 
 They live in a system collection until the oplog has rolled past them, and the owner of a database has no right to delete them. Waiting for them
 or warning of them leaves them there. So the feed now reads earlier values from the member's own snapshots. That costs
-[a read for each commit](mongodb-shared-read.md). In return, a collection that is lost and made
+[a read for each commit](bugs/mongodb-shared-read.md). In return, a collection that is lost and made
 again by a heartbeat has history too, which one that needs an option would not.

@@ -54,6 +54,6 @@ own cores. No other test, seed or trial was changed for the queue. A test that w
 - A mutant that timed out counted as killed. It now survives, and the time limit is 30 s so that a busy machine does not cause one.
 - The judge's rules and the join had 537 surviving mutants of 900, and `Checks` had no unit test: only the simulation tested them. With a test for each rule, 11 survive, and each of those gives the same answers.
 - A model checker who had not written the queue found all 1,535 test methods in it, and four ways to a wrong green: an exit in mid-test, a private test, a parameterised known issue, and a mistyped pattern. All now fail.
-- One "starved" test was [a bug of the product](budget-passed-in-one-reply.md).
+- One "starved" test was [a bug of the product](bugs/budget-passed-in-one-reply.md).
 - The kept folders explained two rare failures of `EtcdHistoryIT`. A member that skipped entries was reported for the refused transfer that it applied at the skipped version; the skip now comes first.
   And the test of a power loss synced its members one after another under load, so one kept 20 entries more than the new leader and never served again. The report rightly called it not examined. The test now stops all three while it syncs.

@@ -6,7 +6,7 @@ Three harms had one cause: only the run's folder said what the run held.
 
 - A CI server kills a job and deletes its folder. The faults stayed in force.
 - A live run's folder was deleted and made again. The old run replaced the new one's report.
-- `clean`, as another user or from another machine, freed the prefix of a [suspended run](suspended-run-lost-its-prefix.md). That woke during the next run, and a sound store failed.
+- `clean`, as another user or from another machine, freed the prefix of a [suspended run](bugs/suspended-run-lost-its-prefix.md). That woke during the next run, and a sound store failed.
 
 ## Decisions
 

@@ -36,8 +36,8 @@ With new seeds, 10,000 schedules of a reseed and a bug then had no failure, wher
 |---|---|---|
 | 2,000 of two bugs | The second strikes in a shared version that also carries the first one's error, and joins its entry. | Mended. A step joins by an account only if some entry explains each of its wrong ones, so a version with both errors makes no third. `RelationTest.aSharedVersionThatCarriesAnErrorCanHaveAFaultOfItsOwn`. |
 | 1,500 off the chain | Damage to two rows on every copy is two entries, as one copy has exact bounds for one of them. | Mended. Entries of damaged rows that end with the same copies are one. `RelationTest.damageToTwoRowsOfEveryCopyIsOneEntry`. |
-| 10,000 bugs | A wrong listing is called damage at rest, after the leader has lost the store. | [Mended](wrong-listing-never-asked-again.md). |
-| 8,000 sound runs | With no row history, a slot's last aborted transfer is verified and has left all three log nodes, so the close waits for its outcome in vain. | Taking a missing record for an abort would give a stale leader a false step, so [the transfer's accounts decide](trimmed-abort.md). |
+| 10,000 bugs | A wrong listing is called damage at rest, after the leader has lost the store. | [Mended](bugs/wrong-listing-never-asked-again.md). |
+| 8,000 sound runs | With no row history, a slot's last aborted transfer is verified and has left all three log nodes, so the close waits for its outcome in vain. | Taking a missing record for an abort would give a stale leader a false step, so [the transfer's accounts decide](bugs/trimmed-abort.md). |
 | 8,000 with an absent copy | With the first member gone for good and the search's attempts spent in a partition, a commit that was refused and applied ends as inconclusive. | Not seen again in 116 schedules that aimed at it: the leader or all nodes were cut off from the log, the other auditor or the store for up to 20 s, around the failed check. Nothing was changed, and no test shows it. |
 | 10,000 of disks | An auditor keeps a capture from before a restore that every witness has forgotten, so the loss is called an undone commit. | It stays. The capture shows that the commit was applied, and the rows that it is gone. Nothing that is left shows that it was acknowledged, which `lost-history` would claim. |
 | 10,000 with an absent copy | A search that is repeated after the ending files half of a swap, until the next window has been searched again. | Dropping exhibits that come after an ending would make a merge depend on its order. So `Effects` joins the half to the entry of the one copy that shows it. If the half comes first, that entry is not proven first, and is good only up to the half. `RelationTest.halfOfASwapJoinsItsEntry` shows it. |
@@ -50,8 +50,8 @@ Sixteen times CI's count of every seeded test, on new seeds and with deputies, w
 
 | seed | schedule | what was wrong | now |
 |---|---|---|---|
-| 9400006, 9440035 | a split brain | A missing marker was blamed on every copy. | [mended](split-behind-shared-markers.md) |
-| 9540005 | a store that goes back, with cells | A later commit was named as proven first. | [mended](window-read-across-a-restore.md) |
-| 9440150 | a store that goes back | The follower was listed as not examined, though an earlier look had read it. | [mended](slow-taken-for-silent.md) |
+| 9400006, 9440035 | a split brain | A missing marker was blamed on every copy. | [mended](bugs/split-behind-shared-markers.md) |
+| 9540005 | a store that goes back, with cells | A later commit was named as proven first. | [mended](bugs/window-read-across-a-restore.md) |
+| 9440150 | a store that goes back | The follower was listed as not examined, though an earlier look had read it. | [mended](bugs/slow-taken-for-silent.md) |
 | 9540071 | a gap | A downstream follower was listed as not examined. | The schedule was wrong: such a follower is not judged by its slots, and its history showed nothing. |
-| 9540007 | a split brain, with no row history | `lost-history` is blamed on the side that stayed. | [mended](split-without-row-history.md) |
+| 9540007 | a split brain, with no row history | `lost-history` is blamed on the side that stayed. | [mended](bugs/split-without-row-history.md) |

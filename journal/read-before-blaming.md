@@ -35,7 +35,7 @@ A member that keeps what the others lost has it in its own history. If that hist
 It must be seen twice, as a deposed member may roll back between the two readings. Where the history is not served, only the adapter can tell, so MariaDB's reads the node's settings again.
 Refusing such a node in mid-run was rejected: the loss is real for any client that reaches it, and the run should fail.
 
-If the member took only a heartbeat, and tells of no setting, the next heartbeat writes over it. That was taken for a limit, wrongly: see [damage-at-rest-in-one-entry](damage-at-rest-in-one-entry.md).
+If the member took only a heartbeat, and tells of no setting, the next heartbeat writes over it. That was taken for a limit, wrongly: see [damage-at-rest-in-one-entry](bugs/damage-at-rest-in-one-entry.md).
 
 The new reads shifted one seed into an older fault: a member that had skipped commits was also called a split brain, because the others lagged by two transfers at each look. It must now keep the same write in both.
 

@@ -13,7 +13,7 @@ With no gap, a receipt that every copy lost was called a missing commit, though 
 | put that memory into the progress | not built: 2 MB that every node would hear |
 
 The second was expected to be enough. On a real log of 3 GiB it is, but only the third needs nothing that can be trimmed.
-A new deputy does not know what its first lap replaces, so both stay: the ledger check first, then the log. If both fail, [the old check](receipt-lost-in-a-gap.md) is tried, and now bars the pass where it used to add a note.
+A new deputy does not know what its first lap replaces, so both stay: the ledger check first, then the log. If both fail, [the old check](bugs/receipt-lost-in-a-gap.md) is tried, and now bars the pass where it used to add a note.
 The join pays two hashes and one array write for each receipt, and 8 bytes for each slot.
 
 **Damage, not a loss.** Scans that agree with each other and not with the fingerprint are read again after 2.5 s, and are then a `damaged-row`: the balances were the log's at that heartbeat.

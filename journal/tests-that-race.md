@@ -19,7 +19,7 @@ The suite was split into five parts and run several times on ten slow machines o
 
 Later, the test of `pg_resetwal` failed in 5 of 24 runs. In the two that were examined, the first 6 and 10 transfers that its copy of the server lacked were not counted. They had committed
 just after the checkpoint began. The inferred cause is that their rows reached the disk, and showed again when the reset server gave out their transaction ids anew.
-The test now holds writers off during the checkpoint. [The cause was later confirmed](postgresql-reset-brings-rows-back.md), and has a test of its own.
+The test now holds writers off during the checkpoint. [The cause was later confirmed](bugs/postgresql-reset-brings-rows-back.md), and has a test of its own.
 
 The guess had been that all were races in the tests. Four were faults of the product that a quick machine hides.
 

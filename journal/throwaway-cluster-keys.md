@@ -40,7 +40,7 @@ None of those four runs reached its planned load. The token has not been timed a
 Logging in needs a quorum, and etcd's simple tokens die with a member, so a member that restarts while cut off could not be read. The launcher
 therefore fetched one long-lived JWT (HS256) for all nodes. A wrong guess was that we could sign a token ourselves with a huge revision: no read was served with it.
 
-The price was that etcd started open, until the launcher had made `root`; likewise after all members were wiped. So [certificates came back](throwaway-etcd-open.md).
+The price was that etcd started open, until the launcher had made `root`; likewise after all members were wiped. So [certificates came back](bugs/throwaway-etcd-open.md).
 
 ## MongoDB
 

@@ -25,7 +25,7 @@ After a restore the chain regains its height, so the highest heartbeat says noth
 | Keep each term as a fact: what it built on, and its last acknowledged heartbeat | Chosen. Sorted by their starts, each term must begin at or above the end of the one before. |
 
 The test is pure and has no clock, so `collect` finds a fork between two folders that never met. Only the newest term is sent while the digests agree.
-No term covers heartbeats whose replies were all lost, so [the history does](heartbeats-hide-behind-unheard-ones.md).
+No term covers heartbeats whose replies were all lost, so [the history does](bugs/heartbeats-hide-behind-unheard-ones.md).
 
 ## Marks of transfers
 

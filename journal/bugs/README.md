@@ -1,0 +1,389 @@
+# Bugs
+
+One entry for each: who found it, how it showed, its cause, the fix and its test. Each is listed once, under its worst harm and its main cause; both are model-labelled.
+[The known issues](../../docs/known-issues.md) list those that are still open.
+
+## False passes
+
+A guess was taken for a fact:
+
+- [After one `restore`, every later crash of that node was excused](crash-after-restore.md)
+- [A failover whose command only failed was listed as applied](failed-failover-counts.md)
+- [A fleet passed, and listed a fault that never ran](fault-that-never-ran.md)
+- [A deleted binlog passed as a state transfer](galera-lost-binlog.md)
+- [A kill was taken for a state that lasts](kill-taken-for-a-lasting-state.md)
+- [A pause far longer than `max_pause` passed](long-pause-passed.md)
+- [Time in which no transfer committed counted as load](no-commit-counted-as-load.md)
+- [The run's own new slot excused lost history](postgresql-own-new-slot.md)
+
+Nothing looked there:
+
+- [A follower went unread while the first member was away](follower-unread-while-its-lender-is-away.md)
+- [The break at a Galera node's crash hid commits](galera-commits-in-a-break.md)
+- [An edit on one Galera node passed if it was undone](galera-local-edit-undone.md)
+- [A lost heartbeat hid behind ones that nobody heard of](heartbeats-hide-behind-unheard-ones.md)
+- [A member with damaged receipts passed](member-receipts-damaged-at-rest.md)
+- [MongoDB's history missed damage that the next commit overwrote](mongodb-shared-read.md)
+- [An ordered follower dropped a leg, and a later write hid it](ordered-follower-drops-a-leg.md)
+- [The commits around a promotion got only a snapshot](postgresql-gap-after-promotion.md)
+- [A receipt in the wrong row passed](receipt-in-the-wrong-row.md)
+- [A receipt that every copy lost in a gap passed](receipt-lost-in-a-gap.md)
+- [Replies of a remote adapter that were out of range were believed](remote-replies-out-of-range.md)
+- [A wrong read of a whole second can be missed](starved-readers.md)
+- [A store drops its tail with no crash, while a worker is wiped](tail-dropped-beside-a-wipe.md)
+- [A follower with borrowed history could hold any wrong receipt](wrong-receipts-on-a-borrower.md)
+
+A store, library or system did not behave as assumed:
+
+- [The server's digest was believed](digest-of-the-server.md)
+- [MongoDB 6.0 hid what `applyOps` wrote](mongodb-apply-ops.md)
+- [Rows that a MongoDB `$out` or rename brought were never checked](mongodb-collection-replaced.md)
+- [A restart of MongoDB 6.0 left commits checked by snapshot only](mongodb-restart-of-six.md)
+- [Two table rewrites could make money and take it back unseen](postgresql-rewrite-round-the-history.md)
+- [A subscriber left out updates, and the run passed](subscriber-drops-updates.md)
+
+A race, or knowledge that ended with a process:
+
+- [`collect` passed a run whose launcher was killed](collect-passed-killed-launcher.md)
+- [A fault that struck after the last audit counted](fault-after-the-last-audit.md)
+- [A stall that began with a killed harness passed](killed-harness-in-no-pause.md)
+- [Late word of an earlier commit splits one stall in two](late-word-splits-a-pause.md)
+- [A borrower's skipped commit could be overwritten before it was looked for](skip-overwritten-on-a-borrower.md)
+- [Time with no leader was in no pause](time-with-no-leader.md)
+- [A fleet passed after an outage longer than `max_pause`](whole-fleet-outage.md)
+- [A reader's objection came after the verdict](objection-behind-its-tally.md)
+
+Another run's or owner's things were taken for this run's:
+
+- [`collect` passed a night whose load never began](collect-mixed-nights.md)
+- [An earlier run's receipts stood for this run's](receipts-of-an-earlier-run.md)
+
+A failure was dropped:
+
+- [A partition that never happened was reported as applied](partition-on-full-disk.md)
+- [A wrong piece of a snapshot was dropped with the rest](piece-of-a-collected-snapshot.md)
+- [A wrong opening snapshot was dropped, and the run passed](wrong-opening-dropped.md)
+
+## False alarms
+
+A guess was taken for a fact:
+
+- [A sound read was called wrong when the store applied differences](guessed-leg.md)
+
+Nothing looked there:
+
+- [Ledgerwatch's own follower believed a scan of another version](own-follower-scan-position.md)
+
+A store, library or system did not behave as assumed:
+
+- [`doctor` called a sound standby broken](doctor-holds-up-a-standby.md)
+- [Upkeep of the run's tables on MariaDB](galera-upkeep.md)
+- [A false `wrong-read` on Galera](galera-wrong-read-in-upkeep.md)
+- [A sound MariaDB follower in Aria failed as `damaged-row`](mariadb-follower-in-aria.md)
+- [An error was taken for an abort of the commits before it](postgresql-error-after-commit.md)
+- [A publication that was altered and put back gave a false finding](postgresql-publication-put-back.md)
+- [A table rewrite looked like a wrong read](postgresql-rewrite-under-snapshot.md)
+
+A legal case was not allowed for:
+
+- [An ordered follower was accused of deleting rows](deleted-rows-on-an-ordered-follower.md)
+- [An atomic follower that reloaded its rows was accused](follower-reloads-its-rows.md)
+- [An atomic follower that groups commits was accused](grouped-commits-on-a-follower.md)
+- [Rows that came again in a merged batch were called misplaced](merged-redelivery.md)
+- [A slow replay on an ordered follower was a wrong read](slow-replay-accused.md)
+
+Another run's or owner's things were taken for this run's:
+
+- [An earlier run's receipt came late, and the store was blamed](earlier-receipt-comes-late.md)
+- [A follower failed for the accounts of an earlier run](follower-with-a-larger-bank.md)
+- [Half a fleet outlasted its run, and drew the next night in](half-a-fleet-outlasts-its-run.md)
+- [`clean` freed the prefix of a suspended run](suspended-run-lost-its-prefix.md)
+
+## Wrong or missing commits and bounds
+
+A guess was taken for a fact:
+
+- [`bad_at` was a version that was right](bad-at-before-the-commit.md)
+- [`bad_at` was a version that was right, in a gap](bad-at-in-a-gap.md)
+- [Findings on a borrower claimed more than its history can show](borrower-claims-too-much.md)
+- [A loss was placed at a version that was never lost](bounds-before-the-loss.md)
+- [Bounds stood still while Galera's first node was away](galera-bounds-while-first-node-away.md)
+- [`good_through` lay past a loss when every disk went back](good-through-past-a-loss.md)
+- [A heartbeat was named as the bad commit](heartbeat-named-as-the-bad-commit.md)
+- [With no row history and own positions, a heartbeat was named](heartbeat-named-without-row-history.md)
+- [With no row history, a commit that replaced a damaged row was named](innocent-commit-over-damage.md)
+- [A later commit was proven first](later-commit-proven-first.md)
+- [What fresh seeds of the loss schedules showed](sweep-of-losses.md)
+- [A read that was rolled back dated damage before it came](rolled-back-read-dated-early.md)
+
+Nothing looked there:
+
+- [A dropped commit has no version where replies give none](lost-commit-with-own-positions.md)
+- [A loss began with a settled transfer, and a later commit was proven first](settled-commit-lost-first.md)
+- [A loss on MongoDB was named seconds too late](settled-loss-named-late.md)
+
+A store, library or system did not behave as assumed:
+
+- [An `aborted-commit` on a restored Galera node gets only bounds](galera-voted-out-bounds.md)
+- [A commit that is lost before it is decoded has only bounds](postgresql-loss-not-decoded.md)
+- [After `pg_resetwal`, a later commit was called the first](postgresql-reset-brings-rows-back.md)
+
+A race, or knowledge that ended with a process:
+
+- [A window that was read across a restore placed a loss too late](window-read-across-a-restore.md)
+- [A wrong listing stood as a wrong commit](wrong-listing-never-asked-again.md)
+
+A size, a number, a name or an option:
+
+- [A credit too high by 2^61 - 1 passed the commit check](error-of-the-prime.md)
+
+## Wrong entries
+
+A guess was taken for a fact:
+
+- [Junk in one member's slots was blamed on the others](junk-slots-blamed-the-others.md)
+- [Four seeds still give a wrong entry or figure](open-seeds.md)
+- [One skipped commit gave a second entry on a borrower](second-entry-on-a-borrower.md)
+- [A split brain was called a missing marker on every copy](split-behind-shared-markers.md)
+- [A sound borrower was blamed for its lender's fault](borrower-blamed-for-its-lender.md)
+- [Wrong entries: lost receipts, table swaps, and a heartbeat in no log](damage-at-rest-in-one-entry.md)
+
+Nothing looked there:
+
+- [A follower that was just as wrong was cleared](follower-cleared-across-a-gap.md)
+- [An etcd member that skipped entries got the sound copies blamed](skipping-member-never-compared.md)
+- [With no row history, a split brain was blamed on the side that stayed](split-without-row-history.md)
+
+A store, library or system did not behave as assumed:
+
+- [An edit that its own node did not log as rows was blamed on the others](galera-edit-in-other-format.md)
+- [A node that stopped replicating its writes got the others blamed](galera-replication-off.md)
+
+A legal case was not allowed for:
+
+- [A commit with no receipt was a stray write and a lost transfer](commit-with-no-receipt.md)
+- [Late legs got a second entry, and a swap a number with no owner](late-leg-second-entry.md)
+
+A race, or knowledge that ended with a process:
+
+- [A copy that was seen to lack a loss became "not examined"](first-lost-transfer-changed.md)
+- [A restore of etcd gave two missing commits for one loss](one-lost-transfer-two-entries.md)
+
+A fixed time, or the wrong clock:
+
+- [The search waited by the wall clock](search-by-the-wall-clock.md)
+- [With every auditor on a slow link, the slots were never read](slow-answers-never-awaited.md)
+
+## Wrong figures
+
+A guess was taken for a fact:
+
+- [`collect` said that a folder of 0.2.0 had lost all its history](collect-old-folder.md)
+- [An exact loss can still be a few transfers short](exact-loss-short-of-doubts.md)
+- [Figures that claimed too much](figures-past-the-bad-commit.md)
+- [A loss among unanswered transfers was called exact](loss-among-unanswered-transfers.md)
+- [A misplaced commit's own write was given as the right balance](misplaced-write-called-right.md)
+- [A torn loss was called exact if its balances went unchecked](unchecked-survivors.md)
+- [`verified_through` went past a damaged receipt](verified-past-a-damaged-slot.md)
+
+A store, library or system did not behave as assumed:
+
+- [A loss of thousands of transfers was counted as 0, and blamed on sound standbys](postgresql-slot-ahead-of-server.md)
+
+A race, or knowledge that ended with a process:
+
+- [A loss was counted again from one member](loss-counted-again-from-one-member.md)
+
+A fixed time, or the wrong clock:
+
+- [A leader behind a slow link listed pauses that did not happen](slow-leader.md)
+
+A size, a number, a name or an option:
+
+- [A lost amount stopped at 2^63 - 1, and was called exact](lost-amount-too-large.md)
+- [The amount of a loss could wrap round](lost-amount-wrapped.md)
+
+## Harm to servers or files
+
+Nothing looked there:
+
+- [A tenant's slot on a standby was fed the run's rows](postgresql-slot-on-standby.md)
+
+A store, library or system did not behave as assumed:
+
+- [Full disks made the reference store throw its commits away](full-disk-empties-commit-log.md)
+- [A cancelled guard left a killed run's slot for ever](postgresql-guard-cancelled.md)
+- [Commits that waited for a standby took every connection](postgresql-stalled-commits.md)
+
+A race, or knowledge that ended with a process:
+
+- [A run ended before its kept log was copied](archive-not-awaited.md)
+- [A killed campaign's run went on](killed-campaign.md)
+- [A restart soon after a kill left the run's slot for ever](postgresql-slot-after-restart.md)
+- [The reaper crashed if the run's folder was deleted](reaper-without-a-folder.md)
+- [A refused rejoin erased a host's violation](rejoin-erases-a-violation.md)
+- [A first host that crashed never undid its fault, and ran old commands again](rejoin-forgot-its-commands.md)
+- [A spare reaper gave up, and left a paused node](spare-reaper-ends-itself.md)
+
+Another run's or owner's things were taken for this run's:
+
+- [`clean` deleted other people's rows under a marked prefix](foreign-rows-under-a-marked-prefix.md)
+- [`clean` and `doctor` dropped other people's data on MariaDB](galera-clean-drops-others.md)
+- [A host that stood still went on with a run that had ended](host-that-outlasts-its-run.md)
+- [A run and `clean` deleted other people's rows on PostgreSQL](postgresql-rows-of-others.md)
+
+A fixed time, or the wrong clock:
+
+- [An interrupt left a user's member paused](interrupt-left-faults.md)
+
+A failure was dropped:
+
+- [A worker on a full disk deleted its replies](full-disk-deleted-replies.md)
+- [A restore ran after its backup had failed, or right behind a slow one](restore-without-its-copy.md)
+- [An undo was not run because its log could not be opened](undo-needed-its-log.md)
+
+A size, a number, a name or an option:
+
+- [`--out link/../night` wrote over an earlier run's report](out-through-a-link.md)
+
+## Secrets and access
+
+Nothing looked there:
+
+- [An etcd token was not among the known secrets](token-file-not-hidden.md)
+- [A fleet's messages could be changed on their way](unsigned-fleet-traffic.md)
+
+A store, library or system did not behave as assumed:
+
+- [Any local user could write to a throwaway etcd](throwaway-etcd-open.md)
+
+A race, or knowledge that ended with a process:
+
+- [A secret stayed in a log while its command ran](secret-in-a-running-log.md)
+
+## Needlessly inconclusive
+
+Nothing looked there:
+
+- [A MariaDB replica that lost rows and halted on them was only inconclusive](mariadb-replica-halted.md)
+
+A store, library or system did not behave as assumed:
+
+- [etcd: a low `--max-txn-ops` made a sound run inconclusive](etcd-small-transactions.md)
+- [A Galera node that goes on in GTID domain 0](galera-domain-zero.md)
+- [A server's defaults for sessions stopped a sound run](galera-session-defaults.md)
+- [Another database's row stopped the audit](galera-tenant-rows.md)
+- [An open `GRANT` on columns stopped the audit](postgresql-open-grant.md)
+- [A prepared transaction held the run up after a promotion](postgresql-prepared-over-promotion.md)
+- [Upkeep near a switchover made a sound run inconclusive](postgresql-upkeep-near-a-switchover.md)
+- [A switchover that came too soon made a sound run inconclusive](switchover-too-soon.md)
+
+A legal case was not allowed for:
+
+- [A worker that could not hear kept a sound run from closing](deaf-worker.md)
+- [A window waited for an abort that the log had let go](trimmed-abort.md)
+- [A worker that was wiped near a store's election ended a sound run as `replies-lost`](wipe-near-an-election.md)
+
+A race, or knowledge that ended with a process:
+
+- [A wiped MongoDB set never formed again](mongodb-wiped-set-never-formed.md)
+- [A reader's successor was overtaken, and the feed ended](postgresql-successor-overtaken.md)
+- [A stream id came twice when the log and a worker went back together](stream-id-twice.md)
+
+Another run's or owner's things were taken for this run's:
+
+- [A log node crashed when it returned to a log that was begun anew](log-begun-anew.md)
+- [A deposed leader's hold paused the load after a promotion](postgresql-stale-hold.md)
+
+A fixed time, or the wrong clock:
+
+- [Hosts that started two minutes apart ended the run](late-hosts.md)
+- [Another user's ordinary work stopped the run](postgresql-busy-tenant.md)
+- [A storage node behind a slow link never got another commit](slow-storage-node.md)
+- [A slow node was worse than a dead one](slow-taken-for-silent.md)
+
+A failure was dropped:
+
+- [A `command` adapter that hung was never started again](remote-program-hangs.md)
+
+A size, a number, a name or an option:
+
+- [A small history budget stopped a run for good](small-history-budget-deadlock.md)
+- [A storage node that was behind passed its history budget](budget-passed-in-one-reply.md)
+
+## Late or slow
+
+A guess was taken for a fact:
+
+- [Under overload the rate dipped below a third of what the audit could carry](overload-cut-too-deep.md)
+
+Nothing looked there:
+
+- [A lie that is told to a paused worker is reported only when it wakes](lie-to-a-paused-worker.md)
+
+A race, or knowledge that ended with a process:
+
+- [A MongoDB member that keeps restarting stays unverified](restarting-member-backlog.md)
+
+A fixed time, or the wrong clock:
+
+- [Damage at rest is reported late when scans are slow](slow-scans-report-late.md)
+
+## Commands and runs that did not work
+
+A guess was taken for a fact:
+
+- [`history` was short, and did not say so](history-silently-short.md)
+
+A store, library or system did not behave as assumed:
+
+- [`balances` could not read PostgreSQL or MariaDB](balances-with-no-past.md)
+- [`doctor` failed on an etcd whose tokens expire](etcd-token-expires.md)
+- [The launcher's memory on Galera](launcher-memory-on-galera.md)
+- [A loss of power failed beside another mount namespace](power-loss-beside-a-mount-namespace.md)
+
+A legal case was not allowed for:
+
+- [A MariaDB follower refused `atomic`](mariadb-follower-atomic.md)
+
+Another run's or owner's things were taken for this run's:
+
+- [`collect` needed the hosts' jars](collect-needed-the-jars.md)
+
+A fixed time, or the wrong clock:
+
+- [A host that restarted at once was told that a run was under way](rejoin-while-the-reaper-works.md)
+
+A failure was dropped:
+
+- [A campaign that filled its disk hid its failure](campaign-on-a-full-disk.md)
+- [`collect` did not say why a launcher had given up](collect-dropped-the-reason.md)
+- [`shrink` said "not reproduced" of plans that it never ran](shrink-of-refused-plans.md)
+
+A size, a number, a name or an option:
+
+- [The binlog client printed its progress on the terminal](binlog-client-noise.md)
+- [`campaign` ran nothing on a plan of eight hours](campaign-long-plan.md)
+- [etcd: a token with no login was never sent](etcd-token-alone.md)
+- [A colon in the run's folder stopped a throwaway Galera cluster](galera-colon-in-folder.md)
+- [A Persian locale stopped a run](locale-digits.md)
+- [A heartbeat that a restore took was blamed on one copy](lost-heartbeat-blamed-on-one-copy.md)
+- [Hiding a secret broke the plan and the report in the evidence](masking-breaks-evidence.md)
+- [With no locale, a folder with an accent could not be used](no-locale.md)
+- [A throwaway PostgreSQL did not start in a folder with an accent](postgresql-accented-folder.md)
+- [Closures and dead slots grow with each stream](streams-leave-remains.md)
+
+## Tests and reviews
+
+Nothing looked there:
+
+- [The limits that can end in a pass](limits-that-can-pass.md)
+- [The promise check did not know a lost commit's LSN](promise-check-missed-a-position.md)
+
+A store, library or system did not behave as assumed:
+
+- [The guards for etcd 3.5 and 3.6, held against the source](etcd-guards-against-source.md)
+
+A fixed time, or the wrong clock:
+
+- [`MongoHistoryIT` and `EtcdHistoryIT` failed on a starved machine](mongodb-history-test-when-starved.md)

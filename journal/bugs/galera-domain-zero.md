@@ -1,0 +1,9 @@
+# A Galera node that goes on in GTID domain 0
+
+**Found by** nobody in a new run: it is recorded in [the project's own journal](../galera-binlog.md). **Still open.**
+
+**How it shows.** A node crashes, recovers the GTID `0-0-0`, and rejoins before the cluster has committed anything. It then numbers the cluster's commits in domain 0, and a sound run is inconclusive.
+
+**What would fix it.** Positions that count on from the last GTID of the cluster's domain, with labels that keep the binlog's own numbers. It has not been tried.
+
+**Test.** `CommitReaderTest.theClustersCommitsAreFollowedIntoDomainZero`, expected to fail.
