@@ -35,6 +35,7 @@ import io.ledgerwatch.cli.process.Supervisor;
 import io.ledgerwatch.cli.process.Tether;
 import io.ledgerwatch.cli.store.Abandoned;
 import io.ledgerwatch.cli.store.Adapters;
+import io.ledgerwatch.cli.store.ExternalStore;
 import io.ledgerwatch.cli.store.Followers;
 import io.ledgerwatch.cli.store.Identities;
 import io.ledgerwatch.cli.store.RunStore;
@@ -80,6 +81,10 @@ public final class Deployment implements AutoCloseable {
   private List<String> copies = List.of();
   private @Nullable RunConnection connection;
   private boolean releasing;
+
+  /** Whether the rows go too when the prefix is released, as after a check that was refused. */
+  private boolean removing;
+
   private volatile Optional<ClassArchive> learning = Optional.empty();
 
   /** What the {@link RunMark} says, if this launcher has claimed the prefix. */
@@ -92,7 +97,7 @@ public final class Deployment implements AutoCloseable {
     Secrets.learn(plan);
     Preflight.checkPlan(plan);
     Tether.require();
-    space = new DiskSpace(named);
+    new DiskSpace(named).requireRoom();
     site = Site.of(plan, host, ports);
     store = RunStore.of(plan, named, ports);
     equipment = Preflight.checkFaults(plan, store, true);
@@ -104,6 +109,7 @@ public final class Deployment implements AutoCloseable {
     }
     rejoined = FolderClaim.take(named, plan, host);
     folder = named.held();
+    space = new DiskSpace(folder);
     note = OwingRuns.of(folder, plan);
     supervisor = new Supervisor(folder);
   }
@@ -132,7 +138,7 @@ public final class Deployment implements AutoCloseable {
   /** Starts a throwaway cluster if there is one, learns the store's copies, and wires the nodes. */
   void connect() throws IOException {
     Map<String, Address> addresses = new LinkedHashMap<>(site.addresses());
-    RunStore.Started started = store.start(equipment, supervisor);
+    RunStore.Started started = store.start(folder, equipment, supervisor);
     copies = new ArrayList<>(started.copies());
     storeCopies = copies.size();
     if (started.feedsFollower() && !topology.names(Role.FOLLOWER).isEmpty()) {
@@ -221,11 +227,13 @@ public final class Deployment implements AutoCloseable {
   private List<String> claim(long accounts) {
     Abandoned.prepare(folder, plan);
     List<String> warnings = store.claim(plan.needs().withAccounts(accounts));
-    store.prepareChecks();
     releasing = true;
     if (!plan.store().endpoints().isEmpty() || !plan.followers().isEmpty()) {
       note.hold();
     }
+    removing = true;
+    store.prepareChecks();
+    removing = false;
     if (plan.fleet() == null && !plan.store().endpoints().isEmpty()) {
       putMark();
     }
@@ -376,6 +384,9 @@ public final class Deployment implements AutoCloseable {
           Reaper.startAbandoning(folder);
         } else {
           note.released();
+        }
+        if (released && removing && !plan.store().endpoints().isEmpty()) {
+          ExternalStore.remove(plan.store());
         }
       }
     }

@@ -20,9 +20,12 @@ final class DiskSpace {
   private final RunFolder folder;
   private volatile boolean wasFull;
 
-  /** Refuses a disk that is full already. */
   DiskSpace(RunFolder folder) {
     this.folder = folder;
+  }
+
+  /** Refuses a disk that is full already. */
+  void requireRoom() {
     if (freeBytes() < FULL_BYTES) {
       throw new UsageException(
           "the disk of %s is full; make room, or name another folder with --out"

@@ -118,9 +118,10 @@ public final class ExternalStore implements RunStore, MemberProbe {
 
   /** Starts a throwaway cluster, and refuses endpoints that are not one cluster's members. */
   @Override
-  public Started start(Equipment equipment, Supervisor supervisor) throws IOException {
+  public Started start(RunFolder folder, Equipment equipment, Supervisor supervisor)
+      throws IOException {
     if (throwaway != null) {
-      throwaway.start(equipment, supervisor);
+      throwaway.start(folder, equipment, supervisor);
     }
     Optional<String> objection =
         (throwaway == null ? findBalancer() : Optional.<String>empty()).or(this::identify);
@@ -164,17 +165,10 @@ public final class ExternalStore implements RunStore, MemberProbe {
 
   @Override
   public void prepareChecks() {
-    try {
-      for (CheckQuery check : plan.checks()) {
-        Adapters.telling(
-            "checks[%d], \"%s\"".formatted(plan.checks().indexOf(check), check.name()),
-            () -> adapter.prepareCheck(settings, check));
-      }
-    } catch (UsageException | StoreException refusal) {
-      if (throwaway == null && release()) {
-        remove(plan.store());
-      }
-      throw refusal;
+    for (CheckQuery check : plan.checks()) {
+      Adapters.telling(
+          "checks[%d], \"%s\"".formatted(plan.checks().indexOf(check), check.name()),
+          () -> adapter.prepareCheck(settings, check));
     }
   }
 

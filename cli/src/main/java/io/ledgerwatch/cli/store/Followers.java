@@ -9,6 +9,7 @@ import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.UsageException;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,6 +17,10 @@ import org.slf4j.LoggerFactory;
 /** Asks each follower's adapter what it can give, and has it readied and tidied. */
 public final class Followers {
   private static final Logger LOG = LoggerFactory.getLogger(Followers.class);
+
+  /** Missing tables are not among these, since a server may hide them from a stranger. */
+  private static final Set<StoreException.Kind> ANSWERS =
+      Set.of(StoreException.Kind.NOT_YET, StoreException.Kind.COLLECTED);
 
   private Followers() {}
 
@@ -43,8 +48,7 @@ public final class Followers {
     } catch (CompletionException | StoreException | IllegalArgumentException e) {
       Throwable cause =
           e instanceof CompletionException ? Objects.requireNonNullElse(e.getCause(), e) : e;
-      if (cause instanceof StoreException failure
-          && failure.kind() != StoreException.Kind.UNAVAILABLE) {
+      if (cause instanceof StoreException failure && ANSWERS.contains(failure.kind())) {
         return;
       }
       throw new UsageException(

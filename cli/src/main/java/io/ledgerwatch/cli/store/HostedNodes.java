@@ -14,7 +14,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 
 /** A store that is new for each run, and whose nodes start together with the harness's. */
-record HostedNodes(Plan plan, HostedKind kind, RunFolder folder) implements RunStore {
+record HostedNodes(Plan plan, HostedKind kind) implements RunStore {
   @Override
   public StoreAdapter adapter() {
     return kind.adapter();
@@ -31,7 +31,8 @@ record HostedNodes(Plan plan, HostedKind kind, RunFolder folder) implements RunS
   }
 
   @Override
-  public Started start(Equipment equipment, Supervisor supervisor) throws IOException {
+  public Started start(RunFolder folder, Equipment equipment, Supervisor supervisor)
+      throws IOException {
     if (!Files.exists(folder.planted())) {
       Files.createFile(folder.planted());
     }

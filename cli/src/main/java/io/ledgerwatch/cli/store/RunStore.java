@@ -26,7 +26,7 @@ public interface RunStore extends AutoCloseable {
   /** Lays the store out, and starts nothing. */
   static RunStore of(Plan plan, RunFolder folder, Ports ports) {
     return plan.store().traits() instanceof HostedKind hosted
-        ? new HostedNodes(plan, hosted, folder)
+        ? new HostedNodes(plan, hosted)
         : new ExternalStore(plan, folder, ports);
   }
 
@@ -47,8 +47,8 @@ public interface RunStore extends AutoCloseable {
     return Optional.empty();
   }
 
-  /** Starts what must be up before Ledgerwatch's own nodes. */
-  Started start(Equipment equipment, Supervisor supervisor) throws IOException;
+  /** Starts what must be up before Ledgerwatch's own nodes, in the folder as the run holds it. */
+  Started start(RunFolder folder, Equipment equipment, Supervisor supervisor) throws IOException;
 
   /**
    * Asks who the members are, unless all have said, and tells why they cannot be compared if so.
@@ -70,7 +70,7 @@ public interface RunStore extends AutoCloseable {
     return Adapters.asking("store", () -> adapter().claim(settings(), needs));
   }
 
-  /** Comes after the claim, as a check may name what that makes. A refusal removes all of it. */
+  /** Comes after the claim, as a check may name what that makes. */
   default void prepareChecks() {}
 
   /** Lets a later run have the prefix. False if it failed, which has no bearing on the verdict. */

@@ -48,7 +48,6 @@ final class ThrowawayCluster implements AutoCloseable {
       new Node(NetworkFault.MANAGER, Node.Role.MEMBER, NetworkFault.MANAGER, NetworkFault.MANAGER);
 
   private final Plan plan;
-  private final RunFolder folder;
   private final LocalCluster cluster;
   private final Map<String, Member> byNode = new LinkedHashMap<>();
   private final StoreSettings settings;
@@ -59,7 +58,6 @@ final class ThrowawayCluster implements AutoCloseable {
   /** Lays the cluster out, and starts nothing. */
   ThrowawayCluster(Plan plan, StoreAdapter adapter, RunFolder folder, Ports ports) {
     this.plan = plan;
-    this.folder = folder;
     cluster =
         adapter
             .localCluster()
@@ -104,7 +102,7 @@ final class ThrowawayCluster implements AutoCloseable {
   }
 
   /** Starts the members, and waits until they have formed the cluster or one has given up. */
-  void start(Equipment equipment, Supervisor supervisor) throws IOException {
+  void start(RunFolder folder, Equipment equipment, Supervisor supervisor) throws IOException {
     List<String> environment =
         MemberEnvironment.clearing(plan.store().kind(), System.getenv().keySet());
     KnownSecrets.ofProcess().watch(settings);
@@ -125,8 +123,8 @@ final class ThrowawayCluster implements AutoCloseable {
           equipment.fit(
               folder, node, member.endpoint(), member.dataDir(), program.through(environment)));
     }
-    cluster.manager().ifPresent(own -> processes.add(beside(MANAGER, own, environment)));
-    cluster.pooler().ifPresent(own -> processes.add(beside(POOLER, own, environment)));
+    cluster.manager().ifPresent(own -> processes.add(beside(folder, MANAGER, own, environment)));
+    cluster.pooler().ifPresent(own -> processes.add(beside(folder, POOLER, own, environment)));
     supervisor.start(processes);
     CompletableFuture<Void> formed =
         CompletableFuture.runAsync(() -> cluster.initialize(settings), operator);
@@ -140,7 +138,7 @@ final class ThrowawayCluster implements AutoCloseable {
                 .formatted(process.node().name(), StoreCrashes.logEnd(folder, process)));
       }
     }
-    Adapters.telling("store", () -> rethrow(formed, processes.get(0)));
+    Adapters.telling("store", () -> rethrow(folder, formed, processes.get(0)));
     // Setting the cluster up is not under test, so no loss of power may undo it.
     for (String node : byNode.keySet()) {
       Disks.sync(folder, node);
@@ -150,7 +148,8 @@ final class ThrowawayCluster implements AutoCloseable {
             this::tend, TEND_MILLIS, TEND_MILLIS, TimeUnit.MILLISECONDS);
   }
 
-  private NodeProcess beside(Node node, Member server, List<String> environment) {
+  private static NodeProcess beside(
+      RunFolder folder, Node node, Member server, List<String> environment) {
     NodeProcess.Program program = NodeProcess.Program.always(server.command()).through(environment);
     return new NodeProcess(folder, node, server.endpoint(), server.dataDir(), program);
   }
@@ -179,7 +178,7 @@ final class ThrowawayCluster implements AutoCloseable {
    * A refused run leaves no logs, so the message has the end of one, unless it blames a key of the
    * plan.
    */
-  private void rethrow(CompletableFuture<Void> formed, NodeProcess first) {
+  private static void rethrow(RunFolder folder, CompletableFuture<Void> formed, NodeProcess first) {
     try {
       formed.join();
     } catch (CompletionException e) {
