@@ -32,6 +32,11 @@
       <version>0.41.5</version>
     </dependency>
     <dependency>
+      <groupId>com.github.luben</groupId>
+      <artifactId>zstd-jni</artifactId>
+      <version>1.5.7-25</version>
+    </dependency>
+    <dependency>
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-api</artifactId>
       <version>${slf4j.version}</version>
@@ -61,11 +66,14 @@
               <shadedArtifactAttached>true</shadedArtifactAttached>
               <shadedClassifierName>adapter</shadedClassifierName>
               <filters>
-                <!-- Without its native libraries: only MySQL compresses transactions with it. -->
+                <!-- MySQL compresses transactions with it. Only the usual platforms' libraries are kept. -->
                 <filter>
                   <artifact>com.github.luben:zstd-jni</artifact>
                   <includes>
                     <include>com/**</include>
+                    <include>linux/amd64/**</include>
+                    <include>linux/aarch64/**</include>
+                    <include>darwin/**</include>
                   </includes>
                 </filter>
               </filters>

@@ -14,12 +14,15 @@ import io.ledgerwatch.api.Style;
 import io.ledgerwatch.api.kit.BlockingStore;
 import io.ledgerwatch.api.kit.Downstream;
 import io.ledgerwatch.mariadb.binlog.Binlog;
+import io.ledgerwatch.mariadb.binlog.BinlogFeed;
 import io.ledgerwatch.mariadb.cluster.LocalGalera;
 import io.ledgerwatch.mariadb.cluster.Throwaway;
+import io.ledgerwatch.mariadb.replica.MemberRole;
 import io.ledgerwatch.mariadb.server.Database;
 import io.ledgerwatch.mariadb.server.MariaOptions;
 import io.ledgerwatch.mariadb.server.MariaServer;
 import io.ledgerwatch.mariadb.server.Product;
+import io.ledgerwatch.mariadb.server.ReplicationMode;
 import io.ledgerwatch.sql.Connections;
 import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.WriteEndpoint;
@@ -28,7 +31,6 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -38,15 +40,15 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** What the adapters for MariaDB and MySQL share, which is all but their names. */
 abstract class BinlogAdapter implements StoreAdapter {
-  private static final Duration QUICK = Duration.ofSeconds(2);
+  private static final Duration QUICK = Arrangement.QUICK;
+  private static final Duration TRIAL = Duration.ofSeconds(10);
   private static final Duration DDL_LIMIT = Duration.ofMinutes(1);
 
-  private final Map<List<String>, String> gtidStarts = new ConcurrentHashMap<>();
+  /** Each remembers what it has seen of its cluster. */
+  private final Map<StoreSettings, Arrangement> arrangements = new ConcurrentHashMap<>();
 
   private final Product product;
 
@@ -81,16 +83,15 @@ abstract class BinlogAdapter implements StoreAdapter {
 
   @Override
   public List<MemberInfo> members(StoreSettings settings) {
-    return answering(settings).map(NodeSettings::info).toList();
+    return MariaServer.all(product, settings).stream()
+        .flatMap(NodeSettings::ifUp)
+        .map(NodeSettings::info)
+        .toList();
   }
 
-  /** Every node takes writes, so this is the first that does. */
   @Override
   public OptionalInt leader(StoreSettings settings) {
-    List<MariaServer> servers = MariaServer.all(product, settings);
-    return IntStream.range(0, servers.size())
-        .filter(i -> ask(servers.get(i)).anyMatch(NodeSettings::isSynced))
-        .findFirst();
+    return arrangement(settings).leader();
   }
 
   @Override
@@ -100,34 +101,33 @@ abstract class BinlogAdapter implements StoreAdapter {
 
   @Override
   public Optional<String> ailment(StoreSettings settings) {
-    List<MariaServer> servers = MariaServer.all(product, settings);
-    return IntStream.range(0, servers.size())
-        .filter(i -> ask(servers.get(i)).noneMatch(NodeSettings::isSynced))
-        .mapToObj(i -> settings.endpoints().get(i) + " is not synced")
-        .findFirst();
+    return arrangement(settings).ailment();
   }
 
   @Override
   public String label(StoreSettings settings, long position) {
-    String start =
-        settings.owned() || settings.endpoints().isEmpty()
-            ? LocalGalera.GTID_START
-            : gtidStarts.computeIfAbsent(
-                settings.endpoints(),
-                any -> answering(settings).map(NodeSettings::gtidStart).findFirst().orElse(null));
-    return start == null ? "the GTID that ends in -" + position : start + position;
+    boolean galera =
+        MariaOptions.of(product, settings.options()).replication() == ReplicationMode.GALERA;
+    if (galera && (settings.owned() || settings.endpoints().isEmpty())) {
+      return LocalGalera.GTID_START + position;
+    }
+    try {
+      return arrangement(settings).label(position);
+    } catch (IllegalArgumentException noLogin) {
+      return Long.toString(position); // A throwaway cluster's login goes with it.
+    }
   }
 
   @Override
   public Store open(StoreSettings settings) {
-    return new MariaStore(product, settings, CopyKind.History.OWN);
+    return new MariaStore(arrange(settings), settings, CopyKind.History.OWN);
   }
 
-  /** Any MariaDB server will do: only its rows are read. */
+  /** Any server will do: only its rows are read. */
   @Override
   public Store openFollower(StoreSettings settings) {
     return new Downstream(
-        new MariaStore(product, settings, CopyKind.History.NONE),
+        new MariaStore(arrange(settings), settings, CopyKind.History.NONE),
         MariaOptions.of(product, settings.options()).atomic());
   }
 
@@ -150,11 +150,11 @@ abstract class BinlogAdapter implements StoreAdapter {
     database.columns().requireMaker();
     Optional<MariaSetup> setup = MariaSetup.of(database);
     Set<String> warnings = new TreeSet<>();
-    Set<String> numberings = new HashSet<>();
+    List<NodeSettings> nodes = new ArrayList<>();
     for (MariaServer server : MariaServer.all(product, settings)) {
       NodeSettings node = refusing(() -> NodeSettings.of(server, DDL_LIMIT));
       warnings.addAll(node.check(needs));
-      numberings.add(node.gtidStart());
+      nodes.add(node);
       refusing(
           () ->
               server.once(
@@ -164,12 +164,9 @@ abstract class BinlogAdapter implements StoreAdapter {
                     return MariaRoom.require(
                         server, connection, MariaRoom.neededOnNode(server, needs));
                   }));
-      refusing(() -> Binlog.tryReading(server, Database.of(product, settings)));
+      refusing(() -> tryReading(settings, server));
     }
-    if (numberings.size() > 1) {
-      throw new IllegalArgumentException(
-          "all nodes need the same wsrep_gtid_domain_id, and the same server_id");
-    }
+    warnings.addAll(refusing(() -> arrangement(settings).check(nodes)));
     first(settings).pooler().ifPresent(pooler -> requireLeadsHere(settings, pooler));
     onSchema(settings, (schema, on) -> schema.dropLedger(on, false));
     Contents contents = contents(settings);
@@ -224,7 +221,10 @@ abstract class BinlogAdapter implements StoreAdapter {
 
   @Override
   public void prepareCheck(StoreSettings settings, CheckQuery query) {
-    caughtUp(first(settings), on -> Database.of(product, settings).checks().require(on, query));
+    onMember(
+        settings,
+        first(settings),
+        on -> Database.of(product, settings).checks().require(on, query));
   }
 
   @Override
@@ -243,7 +243,8 @@ abstract class BinlogAdapter implements StoreAdapter {
   public List<String> remains(StoreSettings settings) {
     List<String> remains = new ArrayList<>();
     if (!settings.endpoints().isEmpty()) {
-      remains.addAll(caughtUp(first(settings), new MariaSchema(plain(settings))::remains));
+      remains.addAll(
+          onMember(settings, first(settings), new MariaSchema(plain(settings))::remains));
     }
     remains.add("The run's commits stay in each node's binlog until that expires.");
     return remains;
@@ -261,7 +262,7 @@ abstract class BinlogAdapter implements StoreAdapter {
         .map(
             endpoint ->
                 MariaServer.all(product, settings).get(settings.endpoints().indexOf(endpoint)))
-        .map(server -> MariaLookup.command(settings, server, QUICK, version, key));
+        .map(server -> MariaLookup.command(settings, arrangement(settings), server, version, key));
   }
 
   private interface Step {
@@ -271,63 +272,91 @@ abstract class BinlogAdapter implements StoreAdapter {
   /** Returns once every node that is up has done the step, so that none shows the old tables. */
   private void onSchema(StoreSettings settings, Step step) {
     MariaSchema schema = new MariaSchema(plain(settings));
-    caughtUp(
+    onMember(
+        settings,
         first(settings),
         connection -> {
           step.on(schema, connection);
           return true;
         });
-    synced(settings).forEach(server -> caughtUp(server, connection -> true));
+    arrangement(settings)
+        .caughtUp()
+        .forEach(server -> onMember(settings, server, connection -> true));
   }
 
   private Contents contents(StoreSettings settings) {
-    List<MariaServer> synced = synced(settings).toList();
+    List<MariaServer> synced = arrangement(settings).caughtUp();
     return (synced.isEmpty() ? List.of(first(settings)) : synced)
         .stream()
-            .map(server -> caughtUp(server, on -> Contents.of(on, plain(settings))))
+            .map(server -> onMember(settings, server, on -> Contents.of(on, plain(settings))))
             .reduce(Contents::and)
             .orElseThrow();
   }
 
+  /** A change to the schema that a replica took would be its alone. */
   private MariaServer first(StoreSettings settings) {
-    return MariaServer.all(product, settings).get(leader(settings).orElse(0));
+    List<MariaServer> servers = MariaServer.all(product, settings);
+    OptionalInt leader = leader(settings);
+    if (leader.isEmpty()) {
+      MariaServer any = servers.get(0);
+      refusing(() -> NodeSettings.of(any, QUICK)).requireAsPlanned();
+      if (any.options().replication() != ReplicationMode.GALERA) {
+        refusing(() -> any.once(QUICK, on -> MemberRole.of(on, any.options())));
+        throw new IllegalArgumentException("none of store.endpoints takes writes");
+      }
+    }
+    return servers.get(leader.orElse(0));
   }
 
-  private Stream<MariaServer> synced(StoreSettings settings) {
-    return MariaServer.all(product, settings).stream()
-        .filter(server -> ask(server).anyMatch(NodeSettings::isSynced));
-  }
-
-  /** Does some work on a node, once that has all that the cluster has committed. */
-  private static <T> T caughtUp(MariaServer server, Connections.Work<T> work) {
-    return refusing(
-        () ->
-            server.once(
-                DDL_LIMIT,
-                connection -> {
-                  Sql.execute(connection, "SET SESSION wsrep_sync_wait = 15");
-                  Sql.execute(connection, "SELECT 1");
-                  return work.on(connection);
-                }));
-  }
-
-  private Stream<NodeSettings> answering(StoreSettings settings) {
-    return MariaServer.all(product, settings).stream().flatMap(BinlogAdapter::ask);
-  }
-
-  private static Stream<NodeSettings> ask(MariaServer server) {
-    try {
-      return Stream.of(NodeSettings.of(server, QUICK));
-    } catch (StoreException down) {
-      return Stream.empty();
+  private <T> T onMember(StoreSettings settings, MariaServer server, Connections.Work<T> work) {
+    List<String> session = arrangement(settings).session(Arrangement.Purpose.SCHEMA);
+    try (Connections connections = server.connections(DDL_LIMIT, session.toArray(String[]::new))) {
+      return refusing(() -> connections.call(work));
     }
   }
 
-  private static <T> T refusing(Supplier<T> step) {
+  /** Fails unless the login may list a member's binlog and stream it. */
+  private long tryReading(StoreSettings settings, MariaServer server) {
+    try (Connections connections = server.connections(TRIAL);
+        Binlog binlog = arrange(settings).binlog("trial", server, connections)) {
+      long newest = binlog.newest();
+      if (!server.mayStreamInClear()
+          && connections
+              .call(
+                  on ->
+                      Sql.list(
+                          on, row -> row.getString(2), "SHOW SESSION STATUS LIKE 'Ssl_cipher'"))
+              .contains("")) {
+        throw new IllegalArgumentException(
+            server.endpoint()
+                + " offers no TLS, so its binlog, with the rows of every database, would cross the"
+                + " network unencrypted; give it TLS, or accept that with store.options.tls = false");
+      }
+      try (BinlogFeed feed = binlog.feed(newest)) {
+        return feed.awaitStart();
+      }
+    }
+  }
+
+  private Arrangement arrangement(StoreSettings settings) {
+    return arrangements.computeIfAbsent(settings, this::arrange);
+  }
+
+  private Arrangement arrange(StoreSettings settings) {
+    List<MariaServer> servers =
+        settings.endpoints().isEmpty() ? List.of() : MariaServer.all(product, settings);
+    Database database = Database.of(product, settings);
+    return MariaOptions.of(product, settings.options()).replication() == ReplicationMode.GALERA
+        ? new GaleraArrangement(servers, database)
+        : new ReplicaArrangement(servers, database);
+  }
+
+  private <T> T refusing(Supplier<T> step) {
     try {
       return step.get();
     } catch (StoreException e) {
-      throw new IllegalArgumentException("cannot use MariaDB: " + MariaServer.withoutUser(e));
+      throw new IllegalArgumentException(
+          "cannot use " + product.title() + ": " + MariaServer.withoutUser(e));
     }
   }
 }

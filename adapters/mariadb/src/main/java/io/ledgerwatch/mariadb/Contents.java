@@ -34,6 +34,9 @@ record Contents(Set<String> marked, Map<String, String> others, boolean hasNoPro
 
   static final String IN_USE = "in_use";
 
+  /** MySQL's databases have no comment, so this empty table says that Ledgerwatch made one. */
+  static final String OWN_DATABASE = "made_by_ledgerwatch";
+
   private static final Pattern SIZE = Pattern.compile("(?: for ([0-9]{1,18}) accounts)?");
   private static final int NO_SUCH_ROUTINE = 1305;
   private static final Set<Integer> DENIED = Set.of(1044, 1370);
@@ -101,6 +104,7 @@ record Contents(Set<String> marked, Map<String, String> others, boolean hasNoPro
     String start = comment.equals(MARK) ? MARK : comment(database, table, OptionalLong.empty());
     boolean known =
         table.equals(IN_USE)
+            || table.equals(OWN_DATABASE)
             || table.equals(MariaInventory.TABLE)
             || database.table(table).isPresent();
     return known && comment.startsWith(start)
@@ -137,7 +141,7 @@ record Contents(Set<String> marked, Map<String, String> others, boolean hasNoPro
       foreign =
           "id < 0 OR id >= "
               + Keys.FIRST_STRAY
-              + " OR (body RLIKE '^[0-9]+( [0-9]+){0,5}$') IS NOT TRUE";
+              + " OR (CONVERT(body USING latin1) RLIKE '^[0-9]+( [0-9]+){0,5}$') IS NOT TRUE";
     }
     return Sql.text(connection, "SELECT id FROM " + quoted + " WHERE " + foreign + " LIMIT 1")
         .map(id -> "the row with the id " + id);

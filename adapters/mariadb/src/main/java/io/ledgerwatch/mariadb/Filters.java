@@ -1,6 +1,8 @@
 package io.ledgerwatch.mariadb;
 
 import io.ledgerwatch.mariadb.server.Database;
+import io.ledgerwatch.mariadb.server.Product;
+import io.ledgerwatch.mariadb.server.ReplicaChannel;
 import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlTable;
 import java.sql.Connection;
@@ -17,8 +19,9 @@ import java.util.stream.Stream;
  * out would stay on the node that took them, and a node that then misses a row is evicted.
  */
 record Filters(Map<String, String> settings) {
-  /** Before release 11.2, the binlog's filters are not among the variables. */
-  static Filters on(Connection connection, Map<String, String> variables) throws SQLException {
+  /** MySQL has no filter among its variables, and MariaDB before 11.2 not the binlog's. */
+  static Filters on(Connection connection, Product product, Map<String, String> variables)
+      throws SQLException {
     Map<String, String> all = new HashMap<>(variables);
     Sql.list(
             connection,
@@ -26,8 +29,15 @@ record Filters(Map<String, String> settings) {
                 Map.of(
                     "binlog_do_db", row.getString("Binlog_Do_DB"),
                     "binlog_ignore_db", row.getString("Binlog_Ignore_DB")),
-            "SHOW MASTER STATUS")
+            product.either("SHOW MASTER STATUS", "SHOW BINARY LOG STATUS"))
         .forEach(all::putAll);
+    if (product == Product.MYSQL) {
+      // Of several channels, any may be the one that brings the run's commits.
+      List<ReplicaChannel> channels = ReplicaChannel.all(connection, product);
+      channels.stream()
+          .filter(any -> channels.size() == 1)
+          .forEach(only -> all.putAll(only.columns()));
+    }
     return new Filters(all);
   }
 
@@ -41,7 +51,11 @@ record Filters(Map<String, String> settings) {
                 .flatMap(table -> byTable(database + "." + names.label(table)).stream())
                 .findFirst(),
             Optional.of("replicate_rewrite_db")
-                .filter(name -> list(name).stream().anyMatch(r -> r.startsWith(database + "->"))))
+                .filter(
+                    name ->
+                        list(name).stream()
+                            .anyMatch(
+                                r -> r.startsWith(database + "->") || r.equals("(" + database))))
         .flatMap(Optional::stream)
         .findFirst();
   }

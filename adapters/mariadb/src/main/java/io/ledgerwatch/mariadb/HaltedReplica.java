@@ -2,10 +2,13 @@ package io.ledgerwatch.mariadb;
 
 import io.ledgerwatch.api.Mishaps;
 import io.ledgerwatch.mariadb.server.Database;
+import io.ledgerwatch.mariadb.server.Product;
+import io.ledgerwatch.mariadb.server.ReplicaChannel;
 import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlTable;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.stream.Stream;
 
 /**
@@ -20,6 +23,9 @@ final class HaltedReplica {
 
   /** None, too, if the login lacks {@code SLAVE MONITOR}. */
   static Mishaps mishaps(Connection connection, Database database) throws SQLException {
+    if (database.product() == Product.MYSQL) {
+      return Mishaps.NONE; // Its error does not name the table.
+    }
     try {
       Sql.RowReader<Boolean> lacksARow =
           row ->
@@ -35,6 +41,14 @@ final class HaltedReplica {
       }
       return Mishaps.NONE;
     }
+  }
+
+  /** A member has nothing else to feed it, so any error counts. Its text may hold others' rows. */
+  static String haltOfMember(Connection connection, Product product) throws SQLException {
+    List<ReplicaChannel> channels = ReplicaChannel.all(connection, product);
+    return !channels.isEmpty() && channels.stream().allMatch(channel -> channel.haltedBy() != 0)
+        ? "its replication has stopped with error " + channels.get(0).haltedBy()
+        : "";
   }
 
   private static boolean namesATable(String error, Database database) {

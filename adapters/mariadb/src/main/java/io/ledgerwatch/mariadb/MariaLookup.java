@@ -5,35 +5,42 @@ import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.kit.Options;
 import io.ledgerwatch.mariadb.binlog.Binlog;
+import io.ledgerwatch.mariadb.binlog.Gtid;
 import io.ledgerwatch.mariadb.server.Database;
 import io.ledgerwatch.mariadb.server.MariaServer;
+import io.ledgerwatch.sql.Connections;
 import io.ledgerwatch.sql.SqlTable;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
-/** Commands that show a finding in MariaDB's own tools. */
+/** Commands that show a finding in the store's own tools. */
 final class MariaLookup {
   private MariaLookup() {}
 
   /** The commit in the node's binlog or, if that is gone, the row as it is now. */
   static List<String> command(
-      StoreSettings settings, MariaServer server, Duration limit, long position, long key) {
-    try {
-      Optional<String> file = server.once(limit, connection -> Binlog.fileOf(connection, position));
-      if (file.isPresent()) {
-        String gtid = NodeSettings.of(server, limit).gtidStart();
+      StoreSettings settings, Arrangement cluster, MariaServer server, long position, long key) {
+    try (Connections connections = server.connections(Arrangement.QUICK);
+        Binlog binlog = cluster.binlog("lookup", server, connections)) {
+      Optional<String> file = binlog.fileOf(position);
+      Optional<Gtid> gtid = file.flatMap(any -> cluster.gtid(position));
+      if (gtid.isPresent()) {
+        List<String> arguments = new ArrayList<>(List.of("--read-from-remote-server"));
+        arguments.addAll(
+            server
+                .product()
+                .either(
+                    List.of(
+                        "--start-position=" + gtid.get().previous(),
+                        "--stop-position=" + gtid.get(),
+                        "--skip-gtid-strict-mode"),
+                    List.of("--include-gtids=" + gtid.get())));
+        arguments.addAll(List.of("--base64-output=decode-rows", "--verbose", file.orElseThrow()));
         return client(
             server,
-            "mariadb-binlog",
-            "--read-from-remote-server",
-            "--start-position=" + gtid + (position - 1),
-            "--stop-position=" + gtid + position,
-            "--skip-gtid-strict-mode",
-            "--base64-output=decode-rows",
-            "--verbose",
-            file.get());
+            server.product().either("mariadb-binlog", "mysqlbinlog"),
+            arguments.toArray(String[]::new));
       }
     } catch (StoreException down) {
       // The row can still be shown once the node is back.
@@ -41,7 +48,7 @@ final class MariaLookup {
     String table = Database.of(server.product(), settings).name(SqlTable.of(key));
     return client(
         server,
-        "mariadb",
+        server.product().kind(),
         "--execute=SELECT * FROM "
             + table
             + " WHERE "
@@ -61,7 +68,12 @@ final class MariaLookup {
                 "--host=" + server.endpoint().host(),
                 "--port=" + server.endpoint().port()));
     if (server.tls().isPresent()) {
-      words.addAll(List.of("--ssl", "--ssl-verify-server-cert"));
+      words.addAll(
+          server
+              .product()
+              .either(
+                  List.of("--ssl", "--ssl-verify-server-cert"),
+                  List.of("--ssl-mode=VERIFY_IDENTITY")));
       for (String part : List.of("ca", "cert", "key")) {
         options.text(part + "_file").ifPresent(file -> words.add("--ssl-" + part + "=" + file));
       }

@@ -2,6 +2,7 @@ package io.ledgerwatch.mariadb;
 
 import io.ledgerwatch.api.StoreAdapter.Needs;
 import io.ledgerwatch.mariadb.server.MariaServer;
+import io.ledgerwatch.mariadb.server.Product;
 import io.ledgerwatch.sql.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -28,7 +29,7 @@ final class MariaRoom {
       """
       SELECT least(
         CAST(@@max_connections AS SIGNED) - (SELECT CAST(variable_value AS SIGNED)
-          FROM information_schema.global_status WHERE variable_name = 'THREADS_CONNECTED'),
+          FROM %s WHERE variable_name = 'THREADS_CONNECTED'),
         IF(@@max_user_connections <= 0, 1000000, CAST(@@max_user_connections AS SIGNED)
           - (SELECT count(*) FROM information_schema.processlist
               WHERE user = substring_index(user(), '@', 1))))""";
@@ -44,8 +45,8 @@ final class MariaRoom {
     return needs.auditors() * AUDITOR + ONCE;
   }
 
-  static int free(Connection connection) throws SQLException {
-    return Sql.list(connection, row -> row.getInt(1), FREE).get(0);
+  static int free(Connection connection, Product product) throws SQLException {
+    return Sql.list(connection, row -> row.getInt(1), FREE.formatted(product.statusTable())).get(0);
   }
 
   /**
@@ -58,7 +59,7 @@ final class MariaRoom {
 
   /** Refuses a server that would be left with too few, and otherwise gives how many are free. */
   static int require(MariaServer server, Connection connection, int needed) throws SQLException {
-    int free = free(connection);
+    int free = free(connection, server.product());
     if (free < needed + SPARE) {
       throw new IllegalArgumentException(
           ("on %s, a run needs %d free connections, of which it leaves %d to others, and has %d;"

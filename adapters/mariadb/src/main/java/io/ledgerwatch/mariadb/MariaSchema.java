@@ -1,6 +1,7 @@
 package io.ledgerwatch.mariadb;
 
 import io.ledgerwatch.mariadb.server.Database;
+import io.ledgerwatch.mariadb.server.Product;
 import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlTable;
 import java.sql.Connection;
@@ -14,7 +15,7 @@ import java.util.OptionalLong;
 /**
  * The run's tables, and the rules for taking and clearing them. Only what {@link Contents} knows to
  * be Ledgerwatch's is dropped. The empty table {@code in_use} stands from the claim to the release;
- * Galera orders DDL across the cluster, so of two claims at once only one can create it.
+ * a cluster orders its DDL, so of two claims at once only one can create it.
  */
 record MariaSchema(Database database) {
   private static final int EXISTS = 1050;
@@ -85,7 +86,10 @@ record MariaSchema(Database database) {
     // Others have had time to add something since the contents were read.
     Contents left = contents.and(Contents.of(connection, database));
     if (dropped && left.others().isEmpty() && left.hasNoPrograms() && madeDatabase(connection)) {
-      alter(connection, "DROP DATABASE " + database.quoted());
+      Sql.execute(connection, "DROP DATABASE " + database.quoted());
+    } else if (!left.others().isEmpty() && left.mayDrop(Contents.OWN_DATABASE)) {
+      alterTables(
+          connection, "DROP TABLE IF EXISTS " + database.quoted() + "." + Contents.OWN_DATABASE);
     }
   }
 
@@ -93,7 +97,8 @@ record MariaSchema(Database database) {
   List<String> remains(Connection connection) throws SQLException {
     Contents left = Contents.of(connection, database);
     List<String> stays = new ArrayList<>();
-    for (String table : left.marked()) {
+    for (String table :
+        left.marked().stream().filter(name -> !name.equals(Contents.OWN_DATABASE)).toList()) {
       stays.add(
           "But the table %s stays, for %s."
               .formatted(table, left.others().getOrDefault(table, "a foreign key onto it")));
@@ -137,14 +142,23 @@ record MariaSchema(Database database) {
   }
 
   private boolean madeDatabase(Connection connection) throws SQLException {
+    if (database.product() == Product.MYSQL) {
+      return Contents.isMarked(connection, database, Contents.OWN_DATABASE);
+    }
     String comment = "SELECT schema_comment FROM information_schema.schemata WHERE schema_name = ?";
     return Sql.text(connection, comment, database.name()).equals(Optional.of(Contents.MARK));
   }
 
   private void createDatabase(Connection connection) throws SQLException {
-    alter(
-        connection,
-        "CREATE DATABASE IF NOT EXISTS " + database.quoted() + " COMMENT '" + Contents.MARK + "'");
+    String create = "CREATE DATABASE IF NOT EXISTS " + database.quoted();
+    String present = "SELECT 1 FROM information_schema.schemata WHERE schema_name = ?";
+    if (database.product() == Product.MARIADB) {
+      Sql.execute(connection, create + " COMMENT '" + Contents.MARK + "'");
+    } else if (Sql.text(connection, present, database.name()).isEmpty()) {
+      Sql.execute(connection, create);
+      createTable(
+          connection, "TABLE IF NOT EXISTS", Contents.OWN_DATABASE, "", OptionalLong.empty());
+    }
   }
 
   private void createTable(
@@ -186,14 +200,6 @@ record MariaSchema(Database database) {
    */
   void alterTables(Connection connection, String ddl) throws SQLException {
     Sql.execute(connection, "USE " + database.quoted());
-    alter(connection, ddl);
-  }
-
-  /**
-   * With the method RSU, one node alone would have the tables, and the first row would evict it.
-   */
-  private static void alter(Connection connection, String ddl) throws SQLException {
-    Sql.execute(connection, "SET SESSION wsrep_OSU_method = TOI");
     Sql.execute(connection, ddl);
   }
 

@@ -19,12 +19,14 @@ import io.ledgerwatch.api.kit.Pool;
 import io.ledgerwatch.mariadb.binlog.Binlog;
 import io.ledgerwatch.mariadb.server.Database;
 import io.ledgerwatch.mariadb.server.MariaServer;
-import io.ledgerwatch.mariadb.server.Product;
+import io.ledgerwatch.mariadb.server.ReplicationMode;
+import io.ledgerwatch.mariadb.server.ServerTokens;
 import io.ledgerwatch.mariadb.server.VotedOut;
 import io.ledgerwatch.sql.Connections;
 import io.ledgerwatch.sql.Reads;
 import io.ledgerwatch.sql.SqlSnapshot;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,16 +36,13 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
-/** A Galera cluster: each node is a copy, with its own binlog and its own snapshots. */
+/** A cluster: each member is a copy, with its own binlog and its own snapshots. */
 final class MariaStore implements Store {
   private static final Duration READ_LIMIT = Duration.ofSeconds(5);
   private static final int THREADS = 16;
   private static final String REPEATABLE =
       "SET SESSION TRANSACTION ISOLATION LEVEL REPEATABLE READ";
-  private static final String TIMEOUT = "SET SESSION idle_transaction_timeout = 30";
-
-  /** A member is read with no wait for the others, and not while it is outside the cluster. */
-  private static final String AS_IT_IS = ", wsrep_sync_wait = 0, wsrep_dirty_reads = OFF";
+  private static final Duration IDLE_LIMIT = Duration.ofSeconds(30);
 
   private final Map<String, Copy> copies = new LinkedHashMap<>();
   private final Database database;
@@ -53,32 +52,43 @@ final class MariaStore implements Store {
   private final CopyKind kind;
 
   private record Copy(
-      Connections connections, VotedOut votedOut, Binlog binlog, Pool reads, Pool history) {}
+      MariaServer server,
+      Connections connections,
+      VotedOut votedOut,
+      Binlog binlog,
+      Pool reads,
+      Pool history) {
+    boolean is(ReplicationMode mode) {
+      return server.options().replication() == mode;
+    }
+  }
 
-  MariaStore(Product product, StoreSettings settings, CopyKind.History history) {
-    List<MariaServer> servers = MariaServer.all(product, settings);
-    database = Database.of(product, settings);
-    writer = new MariaWriter(servers, database, settings.style());
+  MariaStore(Arrangement cluster, StoreSettings settings, CopyKind.History history) {
+    List<MariaServer> servers = cluster.servers();
+    database = Database.of(servers.get(0).product(), settings);
+    writer = new MariaWriter(cluster, database, settings.style());
     reads = new Reads(database);
     freshReads = servers.get(0).options().freshReads();
     kind = new CopyKind(history, false, true, false);
     for (MariaServer server : servers) {
       String name = BlockingStore.copyName(copies.size());
-      Connections connections =
-          server.connections(
-              READ_LIMIT,
-              REPEATABLE,
-              history == CopyKind.History.NONE ? TIMEOUT : TIMEOUT + AS_IT_IS);
+      List<String> session = new ArrayList<>(List.of(REPEATABLE));
+      if (history != CopyKind.History.NONE) {
+        session.addAll(cluster.session(Arrangement.Purpose.AUDIT));
+      }
+      Connections connections = server.forTransactions(READ_LIMIT, IDLE_LIMIT, session);
       copies.put(
           name,
           new Copy(
+              server,
               connections,
               new VotedOut(
-                  server.connections(
+                  server.forTransactions(
                       READ_LIMIT,
-                      REPEATABLE,
-                      TIMEOUT + ", wsrep_dirty_reads = ON, wsrep_sync_wait = 0")),
-              new Binlog(name, server, connections, database, this::binlogs),
+                      IDLE_LIMIT,
+                      List.of(
+                          REPEATABLE, "SET SESSION wsrep_dirty_reads = ON, wsrep_sync_wait = 0"))),
+              cluster.binlog(name, server, connections),
               new Pool(name + "-read", THREADS, READ_LIMIT),
               new Pool(name + "-history", THREADS, READ_LIMIT)));
     }
@@ -90,7 +100,7 @@ final class MariaStore implements Store {
   }
 
   /**
-   * GTIDs should be the same on every node, but a crash can shift them, so that is not promised.
+   * Positions should be the same on every member, but a crash or an errant commit can shift them.
    */
   @Override
   public Set<Promise> promises() {
@@ -129,7 +139,8 @@ final class MariaStore implements Store {
     return copy.reads.call(
         () ->
             kind.history() == CopyKind.History.NONE
-                ? copy.connections.call(copy.binlog::tokens)
+                ? copy.connections.call(
+                    on -> ServerTokens.of(on, copy.connections, database, List.of()))
                 : copy.binlog.state());
   }
 
@@ -142,9 +153,11 @@ final class MariaStore implements Store {
             kind.history() == CopyKind.History.NONE
                 ? HaltedReplica.mishaps(on, database)
                 : new Mishaps(
-                    copy.votedOut.halt(on),
+                    copy.is(ReplicationMode.GALERA)
+                        ? copy.votedOut.halt(on)
+                        : HaltedReplica.haltOfMember(on, database.product()),
                     copy.binlog.localCommit(on, after),
-                    NodeSettings.unfit(on, database).orElse(""));
+                    NodeSettings.on(on, copy.server).unfit(on, database).orElse(""));
     return copy.history.call(() -> copy.connections.call(ask));
   }
 
@@ -174,9 +187,12 @@ final class MariaStore implements Store {
     return Optional.of(
         name -> {
           Copy copy = copy(name);
+          // A member of a group shows its own commits as they finish, and not in the group's order.
+          boolean inOrder = !copy.is(ReplicationMode.GROUP);
           return copy.votedOut
               .snapshot(copy.reads, reads)
-              .orElseGet(() -> SqlSnapshot.open(copy.connections, copy.reads, reads, any -> true));
+              .orElseGet(
+                  () -> SqlSnapshot.open(copy.connections, copy.reads, reads, any -> inOrder));
         });
   }
 
@@ -192,16 +208,12 @@ final class MariaStore implements Store {
     }
   }
 
-  private List<Binlog> binlogs() {
-    return copies.values().stream().map(Copy::binlog).toList();
-  }
-
   private Copy copy(String name) {
     return Objects.requireNonNull(copies.get(name), name);
   }
 
   private static <T> CompletableFuture<T> noOldReads() {
     return CompletableFuture.failedFuture(
-        new StoreException(StoreException.Kind.UNAVAILABLE, "MariaDB cannot read the past"));
+        new StoreException(StoreException.Kind.UNAVAILABLE, "InnoDB cannot read the past"));
   }
 }

@@ -27,7 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 
-/** Writes, and the reads that prepare them, spread over all nodes. */
+/** Writes, and the reads that prepare them, spread over the members that take them. */
 final class MariaWriter implements AutoCloseable {
   private static final int FILL_ROWS = 5000;
   private static final int FILLERS = 4;
@@ -39,7 +39,10 @@ final class MariaWriter implements AutoCloseable {
    * what a setup refuses with: a check, a foreign key, a number out of range.
    */
   private static final Set<Integer> REFUSALS =
-      Set.of(1062, 1205, CONFLICT, 1020, 1644, 4025, 1452, 1264, 1690);
+      Set.of(1062, 1205, CONFLICT, 1020, 1644, 4025, 3819, 1452, 1264, 1690);
+
+  /** A group's conflict. A member that leaves says the same of commits that the others may keep. */
+  private static final int GIVEN_UP = 3101;
 
   private final Nodes nodes;
   private final Database database;
@@ -55,10 +58,12 @@ final class MariaWriter implements AutoCloseable {
 
   private record Route(Nodes nodes, Writers commits) {}
 
-  MariaWriter(List<MariaServer> servers, Database database, Style style) {
+  MariaWriter(Arrangement cluster, Database database, Style style) {
+    List<MariaServer> servers = cluster.servers();
+    List<String> session = cluster.session(Arrangement.Purpose.WRITE);
     MariaOptions options = servers.get(0).options();
     this.database = database;
-    nodes = new Nodes(servers);
+    nodes = new Nodes(servers, cluster.writeTargets(), session);
     statements = new Statements(database, style);
     oneString = options.oneString();
     own = route(nodes, options);
@@ -66,7 +71,7 @@ final class MariaWriter implements AutoCloseable {
         servers
             .get(0)
             .pooler()
-            .map(pooler -> route(new Nodes(List.of(pooler)), options))
+            .map(pooler -> route(new Nodes(List.of(pooler), () -> List.of(0), session), options))
             .orElse(own);
   }
 
@@ -77,7 +82,8 @@ final class MariaWriter implements AutoCloseable {
             options.inFlight(),
             added ->
                 options.sizesWriters()
-                    ? MariaRoom.moreWriters(nodes.leastOf(MariaRoom::free), added)
+                    ? MariaRoom.moreWriters(
+                        nodes.leastOf(on -> MariaRoom.free(on, options.product())), added)
                     : 0,
             Duration.ofSeconds(1)));
   }
@@ -164,6 +170,10 @@ final class MariaWriter implements AutoCloseable {
         return true;
       }
     } catch (SQLException e) {
+      if (e.getErrorCode() == GIVEN_UP) {
+        Sql.execute(connection, "ROLLBACK");
+        return false;
+      }
       boolean lacksTable = database.lacksTable(connection, e);
       if (!lacksTable && !REFUSALS.contains(e.getErrorCode())) {
         throw e;
@@ -205,7 +215,7 @@ final class MariaWriter implements AutoCloseable {
         Sql.execute(connection, sql);
         return true;
       } catch (SQLException e) {
-        if (e.getErrorCode() != CONFLICT || tries == FILL_TRIES) {
+        if (!Set.of(CONFLICT, GIVEN_UP).contains(e.getErrorCode()) || tries == FILL_TRIES) {
           throw e;
         }
       }

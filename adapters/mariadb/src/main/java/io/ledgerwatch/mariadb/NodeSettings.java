@@ -2,92 +2,106 @@ package io.ledgerwatch.mariadb;
 
 import io.ledgerwatch.api.MemberInfo;
 import io.ledgerwatch.api.StoreAdapter;
+import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.kit.Release;
 import io.ledgerwatch.mariadb.server.Database;
+import io.ledgerwatch.mariadb.server.MariaOptions;
 import io.ledgerwatch.mariadb.server.MariaServer;
+import io.ledgerwatch.mariadb.server.Product;
+import io.ledgerwatch.mariadb.server.ReplicationMode;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** What one node says of itself, and whether a run can be audited on it. */
-record NodeSettings(String endpoint, Map<String, String> variables, Map<String, String> status) {
-  private static final Release LOWEST = new Release(10, 11, 0);
+record NodeSettings(
+    String endpoint,
+    MariaOptions options,
+    Map<String, String> variables,
+    Map<String, String> status) {
+  private static final Pattern REPORTED =
+      Pattern.compile(
+          "innodb_flush_log_at_trx_commit|innodb_snapshot_isolation|sync_binlog"
+              + "|group_replication_(consistency|single_primary_mode)");
 
-  private static final Map<String, String> NEEDED =
-      new TreeMap<>(
-          Map.of(
-              "wsrep_on", "ON",
-              "wsrep_gtid_mode", "ON",
-              "log_bin", "ON",
-              "log_slave_updates", "ON",
-              "log_bin_compress", "OFF",
-              "binlog_format", "ROW",
-              "binlog_row_image", "FULL"));
-
-  private static final List<String> REPORTED =
-      List.of(
-          "innodb_flush_log_at_trx_commit",
-          "innodb_snapshot_isolation",
-          "sync_binlog",
-          "wsrep_retry_autocommit",
-          "wsrep_slave_threads",
-          "wsrep_sst_method");
+  private static final Pattern OF_GALERA =
+      Pattern.compile("wsrep_(retry_autocommit|slave_threads|sst_method)");
+  private static final Pattern OF_REPLICAS =
+      Pattern.compile("rpl_semi_sync_(source|master)_(enabled|timeout|wait_point)");
 
   static NodeSettings of(MariaServer server, Duration limit) {
-    return server.once(
-        limit,
-        connection ->
-            new NodeSettings(
-                server.endpoint().toString(),
-                MariaServer.variables(connection),
-                MariaServer.status(connection, "wsrep%")));
+    return server.once(limit, connection -> on(connection, server));
   }
 
-  boolean isSynced() {
-    return "Synced".equals(status.get("wsrep_local_state_comment"));
+  static NodeSettings on(Connection connection, MariaServer server) throws SQLException {
+    return new NodeSettings(
+        server.endpoint().toString(),
+        server.options(),
+        MariaServer.variables(connection),
+        MariaServer.status(connection, "wsrep%"));
   }
 
-  /** A GTID of the cluster's, less its last part. */
-  String gtidStart() {
-    return get("wsrep_gtid_domain_id") + "-" + get("server_id") + "-";
+  /** Empty if it does not answer. */
+  static Stream<NodeSettings> ifUp(MariaServer server) {
+    try {
+      return Stream.of(of(server, Arrangement.QUICK));
+    } catch (StoreException down) {
+      return Stream.empty();
+    }
   }
 
   MemberInfo info() {
     Map<String, String> shown = new TreeMap<>(variables);
-    shown.keySet().retainAll(REPORTED);
-    return new MemberInfo(
-        endpoint,
-        status.getOrDefault("wsrep_cluster_state_uuid", ""),
-        status.getOrDefault("wsrep_gcomm_uuid", endpoint),
-        "MariaDB "
-            + release(get("version"))
-            + " with Galera "
-            + release(status.getOrDefault("wsrep_provider_version", "")),
-        shown);
+    shown
+        .keySet()
+        .removeIf(
+            REPORTED
+                .asMatchPredicate()
+                .or((isGalera() ? OF_GALERA : OF_REPLICAS).asMatchPredicate())
+                .negate());
+    String release = product().title() + " " + release(get("version"));
+    return isGalera()
+        ? new MemberInfo(
+            endpoint,
+            status.getOrDefault("wsrep_cluster_state_uuid", ""),
+            status.getOrDefault("wsrep_gcomm_uuid", endpoint),
+            release + " with Galera " + release(status.getOrDefault("wsrep_provider_version", "")),
+            shown)
+        : new MemberInfo(
+            endpoint,
+            get("group_replication_group_name"),
+            variables.getOrDefault("server_uuid", "server_id " + get("server_id")),
+            release,
+            shown);
   }
 
   /** Refuses a node that cannot be audited, and gives the warnings for one that can. */
   List<String> check(StoreAdapter.Needs needs) {
-    if (!get("version").contains("MariaDB")) {
-      throw new IllegalArgumentException(endpoint + " is not MariaDB; MySQL is not supported");
-    }
-    Release.in(get("version")).ifPresent(release -> release.require(LOWEST, endpoint));
-    List<String> wrong = amiss(variables).map(name -> name + " = " + NEEDED.get(name)).toList();
+    requireAsPlanned();
+    Release lowest = product().either(new Release(10, 11, 0), new Release(8, 4, 0));
+    Release.in(get("version")).ifPresent(release -> release.require(lowest, endpoint));
+    List<String> wrong =
+        amiss().entrySet().stream()
+            .map(
+                each ->
+                    each.getKey() + " = " + (each.getValue().isEmpty() ? "''" : each.getValue()))
+            .toList();
     if (!wrong.isEmpty()) {
-      throw new IllegalArgumentException(endpoint + " needs " + String.join(", ", wrong));
-    }
-    if (get("gtid_domain_id").equals(get("wsrep_gtid_domain_id"))) {
       throw new IllegalArgumentException(
           endpoint
-              + " needs a gtid_domain_id other than its wsrep_gtid_domain_id, or its local"
-              + " statements would take the cluster's numbers");
+              + " needs "
+              + String.join(", ", wrong)
+              + (amiss().containsKey("wsrep_on")
+                  ? "; for a source with replicas, set store.options.replication = \"semi-sync\" or \"async\""
+                  : ""));
     }
     long kept = Long.parseLong(get("binlog_expire_logs_seconds"));
     if (kept != 0 && kept < needs.history().toSeconds()) {
@@ -109,7 +123,7 @@ record NodeSettings(String endpoint, Map<String, String> variables, Map<String, 
       throw new IllegalArgumentException(
           endpoint + " has lower_case_table_names, so write store.prefix in lower case");
     }
-    Optional<String> filter = Filters.on(connection, variables).excluding(database);
+    Optional<String> filter = Filters.on(connection, product(), variables).excluding(database);
     if (filter.isPresent()) {
       throw new IllegalArgumentException(
           "%s would leave the database %s out of replication, by its %s; change that, or choose a store.prefix that it lets through"
@@ -117,22 +131,74 @@ record NodeSettings(String endpoint, Map<String, String> variables, Map<String, 
     }
   }
 
-  /** A setting that a node has now, and that keeps the run's commits out of its binlog. */
-  static Optional<String> unfit(Connection connection, Database database) throws SQLException {
-    Map<String, String> now = MariaServer.variables(connection);
+  /** Refuses a server of another kind than the plan says. */
+  void requireAsPlanned() {
+    if (product() != options.product()) {
+      throw new IllegalArgumentException(
+          "%s is %s; set store.kind = \"%s\""
+              .formatted(endpoint, product().title(), product().kind()));
+    }
+    boolean inGroup = !get("group_replication_group_name").isEmpty();
+    if (inGroup != (options.replication() == ReplicationMode.GROUP)) {
+      throw new IllegalArgumentException(
+          endpoint
+              + (inGroup
+                  ? " has a group_replication_group_name; set store.options.replication = \"group\""
+                  : " is in no group; set store.options.replication = \"semi-sync\" or \"async\""));
+    }
+    if (get("wsrep_on").equals("ON") && !isGalera()) {
+      throw new IllegalArgumentException(
+          endpoint + " is a Galera node; set store.options.replication = \"galera\"");
+    }
+  }
+
+  /** A setting that keeps the run's commits out of its binlog. */
+  Optional<String> unfit(Connection connection, Database database) throws SQLException {
     return Stream.concat(
-            amiss(now).map(name -> name + " = " + now.get(name)),
-            Filters.on(connection, now).excluding(database).stream()
+            amiss().keySet().stream().map(name -> name + " = " + get(name)),
+            Filters.on(connection, product(), variables).excluding(database).stream()
                 .map(filter -> "a " + filter + " that leaves out " + database.quoted()))
         .findFirst();
   }
 
-  private static Stream<String> amiss(Map<String, String> variables) {
-    return NEEDED.keySet().stream()
-        .filter(name -> !Objects.equals(NEEDED.get(name), variables.get(name)));
+  /** The settings that it needs and lacks. MySQL removes a setting once it has only that value. */
+  private Map<String, String> amiss() {
+    Map<String, String> needed =
+        new TreeMap<>(Map.of("log_bin", "ON", "binlog_format", "ROW", "binlog_row_image", "FULL"));
+    if (product() == Product.MARIADB) {
+      needed.putAll(Map.of("log_slave_updates", "ON", "log_bin_compress", "OFF"));
+    } else {
+      needed.putAll(
+          Map.of(
+              "log_replica_updates",
+              "ON",
+              "gtid_mode",
+              "ON",
+              "binlog_order_commits",
+              "ON",
+              "binlog_row_value_options",
+              ""));
+      if (!Set.of("0", "1").contains(get("replica_parallel_workers"))) {
+        needed.put("replica_preserve_commit_order", "ON");
+      }
+      needed.keySet().retainAll(variables.keySet());
+    }
+    if (isGalera()) {
+      needed.putAll(Map.of("wsrep_on", "ON", "wsrep_gtid_mode", "ON"));
+    }
+    needed.entrySet().removeIf(each -> each.getValue().equals(get(each.getKey())));
+    return needed;
   }
 
-  private String get(String name) {
+  private Product product() {
+    return get("version").contains("MariaDB") ? Product.MARIADB : Product.MYSQL;
+  }
+
+  private boolean isGalera() {
+    return options.replication() == ReplicationMode.GALERA;
+  }
+
+  String get(String name) {
     return variables.getOrDefault(name, "");
   }
 

@@ -1,35 +1,30 @@
 package io.ledgerwatch.mariadb;
 
 import io.ledgerwatch.api.StoreException;
-import io.ledgerwatch.api.kit.Pool;
-import io.ledgerwatch.mariadb.server.MariaOptions;
 import io.ledgerwatch.mariadb.server.MariaServer;
+import io.ledgerwatch.mariadb.server.WriteTargets;
 import io.ledgerwatch.sql.Connections;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
-/** The nodes as a client sees them: each takes its turn, unless its last call found it away. */
+/** The members as a client sees them: each that takes writes has its turn. */
 final class Nodes implements AutoCloseable {
   /** Above the 5 s for which Galera holds all commits before it drops a silent node. */
   private static final Duration CALL_LIMIT = Duration.ofSeconds(8);
 
-  private static final Duration PROBE_GAP = Duration.ofMillis(250);
+  /** Keeps a paused worker's open transaction from blocking its fence. */
+  private static final Duration IDLE_LIMIT = Duration.ofSeconds(2);
 
   private final List<Node> nodes = new ArrayList<>();
   private final AtomicInteger turn = new AtomicInteger();
-  private final Pool probes;
-  private volatile boolean closed;
+  private final WriteTargets targets;
 
   final class Node {
     final int index;
     private final Connections connections;
-    private final AtomicBoolean away = new AtomicBoolean();
 
     Node(int index, Connections connections) {
       this.index = index;
@@ -40,51 +35,28 @@ final class Nodes implements AutoCloseable {
       try {
         return connections.call(work);
       } catch (StoreException e) {
-        if (away.compareAndSet(false, true)) {
-          probe();
-        }
+        targets.failed(index);
         throw e;
       }
     }
-
-    private void probe() {
-      probes
-          .call(() -> connections.call(MariaServer::isReady))
-          .whenCompleteAsync(
-              (ready, failure) -> {
-                if (failure == null && ready) {
-                  away.set(false);
-                } else if (!closed) {
-                  probe();
-                }
-              },
-              CompletableFuture.delayedExecutor(PROBE_GAP.toMillis(), TimeUnit.MILLISECONDS));
-    }
   }
 
-  Nodes(List<MariaServer> servers) {
-    probes = new Pool("probe", servers.size(), CALL_LIMIT);
+  Nodes(List<MariaServer> servers, WriteTargets targets, List<String> session) {
+    this.targets = targets;
+    List<String> setUp = new ArrayList<>(session);
+    setUp.add("SET SESSION TRANSACTION ISOLATION LEVEL " + servers.get(0).options().isolation());
+    setUp.add("SET SESSION innodb_lock_wait_timeout = 2");
     for (MariaServer server : servers) {
-      MariaOptions options = server.options();
-      nodes.add(
-          new Node(
-              nodes.size(),
-              server.connections(
-                  CALL_LIMIT,
-                  "SET SESSION TRANSACTION ISOLATION LEVEL " + options.isolation(),
-                  // The timeouts keep a paused worker's open transaction from blocking its fence.
-                  "SET SESSION innodb_lock_wait_timeout = 2, idle_transaction_timeout = 2,"
-                      // A node that is cut off must not answer, nor a fragment take a GTID.
-                      + " wsrep_dirty_reads = OFF, wsrep_trx_fragment_size = 0,"
-                      + " wsrep_sync_wait = "
-                      + (options.syncWait() ? 1 : 0))));
+      nodes.add(new Node(nodes.size(), server.forTransactions(CALL_LIMIT, IDLE_LIMIT, setUp)));
     }
   }
 
   Node next() {
-    List<Node> present = nodes.stream().filter(node -> !node.away.get()).toList();
-    List<Node> choice = present.isEmpty() ? nodes : present;
-    return choice.get(Math.floorMod(turn.getAndIncrement(), choice.size()));
+    List<Integer> choice = targets.now();
+    if (choice.isEmpty()) {
+      throw new StoreException(StoreException.Kind.UNAVAILABLE, "no endpoint takes writes");
+    }
+    return nodes.get(choice.get(Math.floorMod(turn.getAndIncrement(), choice.size())));
   }
 
   /** The lowest of all nodes' answers. It fails while a node is away. */
@@ -94,8 +66,7 @@ final class Nodes implements AutoCloseable {
 
   @Override
   public void close() {
-    closed = true;
-    probes.close();
+    targets.close();
     nodes.forEach(node -> node.connections.close());
   }
 }

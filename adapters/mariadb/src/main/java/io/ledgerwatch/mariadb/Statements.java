@@ -9,6 +9,7 @@ import io.ledgerwatch.api.Style;
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.mariadb.server.Database;
 import io.ledgerwatch.sql.SqlTable;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
@@ -90,15 +91,17 @@ record Statements(Database database, Style style) {
     String literal = literal(table, value);
     if (table == SqlTable.ACCOUNT && database.columns().setup().isPresent()) {
       // IGNORE would hide a setup's errors, and fire its triggers again.
-      return "SET STATEMENT sql_mode = 'STRICT_ALL_TABLES,NO_AUTO_VALUE_ON_ZERO' FOR INSERT INTO %s (%s) SELECT seq, %s FROM %s.seq_%d_to_%d WHERE seq NOT IN (SELECT %s FROM %1$s WHERE %7$s BETWEEN %5$d AND %6$d)"
+      long first = Keys.index(range.from());
+      long last = Keys.index(range.to() - 1);
+      return "INSERT INTO %s (%s) SELECT seq, %s FROM JSON_TABLE('%s', '$[*]' COLUMNS (seq bigint PATH '$')) ids WHERE seq NOT IN (SELECT %s FROM %1$s WHERE %5$s BETWEEN %d AND %d)"
           .formatted(
               database.name(table),
               database.quotedPair(table),
               literal,
-              database.quoted(),
-              Keys.index(range.from()),
-              Keys.index(range.to() - 1),
-              database.quotedId(table));
+              Arrays.toString(LongStream.rangeClosed(first, last).toArray()),
+              database.quotedId(table),
+              first,
+              last);
     }
     return LongStream.range(range.from(), range.to())
         .mapToObj(key -> "(" + Keys.index(key) + "," + literal + ")")

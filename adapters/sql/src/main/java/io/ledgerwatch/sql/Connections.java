@@ -4,12 +4,14 @@ import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.kit.Answerers;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +27,7 @@ public final class Connections implements AutoCloseable {
 
   private final String server;
   private final Opener opener;
-  private final Deque<Connection> idle = new ArrayDeque<>();
+  private final Deque<Idle> idle = new ArrayDeque<>();
   private final String whoQuery;
   private final Answerers answerers = new Answerers();
 
@@ -33,6 +35,10 @@ public final class Connections implements AutoCloseable {
   private final Set<Connection> current = Collections.newSetFromMap(new IdentityHashMap<>());
 
   private boolean closed;
+  private long keptNanos = Long.MAX_VALUE;
+  private LongSupplier nanoTime = () -> 0;
+
+  private record Idle(Connection connection, long since) {}
 
   /** Makes a connection in auto-commit mode, with timeouts, ready for use. */
   public interface Opener {
@@ -56,6 +62,13 @@ public final class Connections implements AutoCloseable {
     this.opener = opener;
   }
 
+  /** For a server that ends idle sessions: closes those that have gone unused for this long. */
+  public synchronized Connections keptFor(Duration unused, LongSupplier clock) {
+    keptNanos = unused.toNanos();
+    nanoTime = clock;
+    return this;
+  }
+
   /** Does the work, or throws a {@link StoreException} whose cause is the driver's exception. */
   public <T extends @Nullable Object> T call(Work<T> work) {
     Connection connection = take();
@@ -73,6 +86,9 @@ public final class Connections implements AutoCloseable {
 
   /** Lends a connection, until {@link #giveBack}. */
   public Connection take() {
+    for (Connection old = pollTooOld(); old != null; old = pollTooOld()) {
+      discard(old);
+    }
     Connection kept = poll();
     try {
       return kept == null ? open() : kept;
@@ -85,7 +101,7 @@ public final class Connections implements AutoCloseable {
   public void giveBack(Connection connection, boolean sound) {
     synchronized (this) {
       if (sound && !closed && current.contains(connection)) {
-        idle.push(connection);
+        idle.push(new Idle(connection, nanoTime.getAsLong()));
         return;
       }
       current.remove(connection);
@@ -149,7 +165,16 @@ public final class Connections implements AutoCloseable {
   }
 
   private synchronized @Nullable Connection poll() {
-    return idle.poll();
+    return idle.isEmpty() ? null : idle.pop().connection;
+  }
+
+  private synchronized @Nullable Connection pollTooOld() {
+    if (idle.isEmpty() || nanoTime.getAsLong() - idle.getLast().since < keptNanos) {
+      return null;
+    }
+    Connection old = idle.removeLast().connection;
+    current.remove(old);
+    return old;
   }
 
   private void dropIdle() {
@@ -157,7 +182,7 @@ public final class Connections implements AutoCloseable {
   }
 
   private synchronized List<Connection> takeIdle() {
-    List<Connection> taken = List.copyOf(idle);
+    List<Connection> taken = idle.stream().map(Idle::connection).toList();
     idle.clear();
     taken.forEach(current::remove);
     return taken;

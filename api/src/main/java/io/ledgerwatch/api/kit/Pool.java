@@ -61,7 +61,8 @@ public final class Pool implements AutoCloseable {
     return answers;
   }
 
-  static Thread daemon(String name, Runnable task) {
+  /** A thread that does not keep its process alive. */
+  public static Thread daemon(String name, Runnable task) {
     Thread thread = new Thread(task, "store-" + name);
     thread.setDaemon(true);
     return thread;

@@ -1,297 +1,48 @@
 package io.ledgerwatch.mariadb.binlog;
 
-import com.github.shyiko.mysql.binlog.event.TableMapEventData;
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Mishaps;
-import io.ledgerwatch.api.RowHistory;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.kit.FeedSource;
-import io.ledgerwatch.api.kit.StreamedHistory;
-import io.ledgerwatch.mariadb.server.Database;
 import io.ledgerwatch.mariadb.server.MariaServer;
 import io.ledgerwatch.sql.Connections;
-import io.ledgerwatch.sql.Sql;
-import io.ledgerwatch.sql.SqlTable;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** One node's changes, from its own binlog. */
-public final class Binlog implements FeedSource, AutoCloseable {
-  private static final Duration TRIAL = Duration.ofSeconds(10);
+/** One member's changes, from its own binlog. Its methods block. */
+public interface Binlog extends FeedSource, AutoCloseable {
+  /** As {@link #newest}, and drops the cache if the member has gone back. */
+  long checkedNewest();
 
-  /** The life, the term, for which a view of the cluster stands, and the history. */
-  private static final String STATE =
-      """
-      SELECT UNIX_TIMESTAMP() - MAX(IF(variable_name = 'UPTIME', variable_value + 0, 0)),
-        GROUP_CONCAT(IF(variable_name = 'UPTIME', NULL, variable_value) ORDER BY variable_name),
-        COALESCE((SELECT UNIX_TIMESTAMP(create_time) FROM information_schema.tables
-          WHERE table_schema = ? AND table_name = ?), 0)
-      FROM information_schema.global_status
-      WHERE variable_name IN ('UPTIME', 'WSREP_CLUSTER_STATE_UUID', 'WSREP_CLUSTER_CONF_ID')""";
+  /** Does what {@link io.ledgerwatch.api.RowHistory#changes} describes. */
+  void changes(KeyRange range, long after, long through, Consumer<Changes> pages)
+      throws InterruptedException;
 
-  private static final String CIPHER =
-      "SELECT variable_value FROM information_schema.session_status WHERE variable_name = 'SSL_CIPHER'";
+  CopyState state();
 
-  private final MariaServer server;
-  private final Connections connections;
-  private final Database database;
-  private final StreamedHistory history;
-  private final Landmarks landmarks = new Landmarks();
-  private final Omissions omissions = new Omissions();
-  private final LocalCommits localCommits;
-  private final Borrower borrower;
-  private final StateTransfer transfer;
+  /** The first commit to the run's tables above a position that this history leaves out. */
+  Mishaps.@Nullable LocalCommit localCommit(Connection connection, long after) throws SQLException;
 
-  /** {@code cluster} gives every node's binlog. */
-  public Binlog(
-      String copy,
-      MariaServer server,
-      Connections connections,
-      Database database,
-      Supplier<List<Binlog>> cluster) {
-    this.server = server;
-    this.connections = connections;
-    this.database = database;
-    localCommits = new LocalCommits(database, landmarks);
-    transfer = new StateTransfer(database, this::begunAt);
-    history = StreamedHistory.of(copy, this);
-    borrower =
-        new Borrower(
-            omissions,
-            () -> cluster.get().stream().filter(node -> node != this).map(Lent::new).toList());
-  }
-
-  /** A node's own rows, for another node's blanks. */
-  private record Lent(Binlog node) implements Borrower.Lender {
-    @Override
-    public NavigableMap<Long, List<CommitReader.Change>> logged(long after, long through)
-        throws InterruptedException {
-      NavigableMap<Long, List<CommitReader.Change>> commits = new TreeMap<>();
-      node.history.changes(
-          KeyRange.ALL,
-          after,
-          through,
-          page -> {
-            for (int i = 0; i < page.size(); i++) {
-              commits
-                  .computeIfAbsent(page.versions().get(i), any -> new ArrayList<>())
-                  .add(
-                      new CommitReader.Change(
-                          page.keys().get(i), page.before().get(i), page.after().get(i)));
-            }
-          });
-      node.landmarks.requireNoGap(after, through);
-      return commits;
-    }
-
-    @Override
-    public boolean lacksRows(long after, long through) {
-      return node.omissions.open(after, through).stream().anyMatch(Omissions.Blank::ours);
-    }
-  }
-
-  /** The name of the file that holds a position, if the node still has it. */
-  public static Optional<String> fileOf(Connection connection, long position) throws SQLException {
-    return BinlogFile.since(connection, domain(connection), position).stream()
-        .filter(file -> file.first() <= position)
-        .map(BinlogFile::name)
-        .findFirst();
-  }
-
-  /** Fails unless the login may list the node's binlog and stream it. Gives its newest position. */
-  public static long tryReading(MariaServer server, Database database) {
-    try (Connections connections = server.connections(TRIAL);
-        Binlog binlog = new Binlog("trial", server, connections, database, List::of)) {
-      long newest = binlog.newest();
-      if (!server.mayStreamInClear()
-          && connections.call(c -> Sql.text(c, CIPHER).orElse("")).isEmpty()) {
-        throw new IllegalArgumentException(
-            server.endpoint()
-                + " offers no TLS, so its binlog, with the rows of every database, would cross the"
-                + " network unencrypted; give it TLS, or accept that with store.options.tls = false");
-      }
-      try (BinlogFeed feed = binlog.feed(newest)) {
-        feed.awaitStart();
-      }
-      return newest;
-    }
-  }
-
-  /** Does what {@link RowHistory#changes} describes, and blocks meanwhile. */
-  public void changes(KeyRange range, long after, long through, Consumer<Changes> pages)
-      throws InterruptedException {
-    landmarks.requireNoGap(after, through);
-    AtomicLong passed = new AtomicLong(after);
-    BiConsumer<Changes, Long> pass =
-        (page, last) -> {
-          landmarks.requireNoGap(after, through);
-          Changes whole = whole(page, range, passed.getAndSet(last), last);
-          if (whole.size() > 0) {
-            pages.accept(whole);
-          }
-        };
-    history.changes(
-        range, after, through, page -> pass.accept(page, page.versions().get(page.size() - 1)));
-    pass.accept(new Changes(0), through);
-  }
-
-  private Changes whole(Changes page, KeyRange range, long after, long through) {
-    try {
-      borrower.fill(after, through);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw StoreException.of(e);
-    }
-    omissions.requireNone(range, after, through);
-    return omissions.with(page, range, after, through);
-  }
-
-  /** The first commit above a position that the node made outside the cluster, if there is one. */
-  public Mishaps.@Nullable LocalCommit localCommit(Connection connection, long after)
-      throws SQLException {
-    return localCommits.first(connection, domain(connection), after);
-  }
-
-  /** As {@link #newest}, and drops the cache if the node has gone back. */
-  public long checkedNewest() {
-    return history.newest();
-  }
-
-  /**
-   * A full state transfer writes each table's definition anew, and InnoDB gives the time of that
-   * file as the table's creation. So do other things, and {@link StateTransfer} tells them apart.
-   */
-  public CopyState state() {
-    return connections.call(
-        connection -> {
-          CopyState state = tokens(connection);
-          return state.begunAt(
-              transfer.through(connection, domain(connection), state.life().split(" ", 2)[0]));
-        });
-  }
-
-  /** The state, as far as it needs no binlog. */
-  public CopyState tokens(Connection connection) throws SQLException {
-    return Sql.list(
-            connection,
-            row -> {
-              String life = row.getString(1) + " " + connections.answerers().last();
-              String tail = life + " " + row.getString(2);
-              return new CopyState(
-                  life,
-                  tail,
-                  row.getString(3),
-                  0,
-                  connections.answerers().balances(),
-                  landmarks.breaks(),
-                  CopyState.NOT_RECORDED);
-            },
-            STATE,
-            database.name(),
-            database.label(SqlTable.ACCOUNT))
-        .get(0);
-  }
-
-  /** A node that is catching up is not asked, since it is still repeating old positions. */
-  @Override
-  public long newest() {
-    return connections.call(
-        connection -> {
-          if (connections.answerers().balances()) {
-            throw new StoreException(
-                StoreException.Kind.UNAVAILABLE,
-                server.endpoint()
-                    + " leads to several nodes in turn, each with a binlog of its own");
-          }
-          if (!MariaServer.isReady(connection)) {
-            throw new StoreException(
-                StoreException.Kind.UNAVAILABLE, server.endpoint() + " is not in the cluster now");
-          }
-          return Sql.list(
-                  connection,
-                  row -> position(row.getString(1), row.getLong(2), row.getString(3)),
-                  "SELECT @@gtid_binlog_pos, @@wsrep_gtid_domain_id, wsrep_last_seen_gtid()")
-              .get(0);
-        });
-  }
+  /** The name of the file that holds a position, if the member still has it. */
+  Optional<String> fileOf(long position);
 
   @Override
-  public BinlogFeed feed(long after) {
-    long newest = newest();
-    long domain = connections.call(Binlog::domain);
-    List<BinlogFile> files = connections.call(c -> BinlogFile.since(c, domain, after));
-    long oldest = Math.min(files.get(0).first(), files.get(0).limit());
-    if (after < newest && oldest > after + 1) {
-      throw new StoreException(
-          StoreException.Kind.COLLECTED,
-          "the binlog of " + server.endpoint() + " begins after position " + (after + 1));
-    }
-    return feed(domain, files, landmarks.before(files.get(0), after), after);
-  }
-
-  private BinlogFeed feed(long domain, List<BinlogFile> files, Landmarks.Place start, long after) {
-    // A table gets a new id when it is altered.
-    Map<Long, List<String>> names = new HashMap<>();
-    Function<TableMapEventData, List<String>> present =
-        map ->
-            names.computeIfAbsent(
-                map.getTableId(),
-                id -> connections.call(on -> RowShape.present(on, database, map.getTable())));
-    Supplier<CommitEvents> gatherers = () -> new CommitEvents(database, present);
-    return new BinlogFeed(
-        server,
-        start,
-        new CommitReader(gatherers, domain, files, start, after, landmarks, omissions));
-  }
-
-  /** Only the stream has the time of an event. This one delivers no commit. */
-  private long begunAt(BinlogFile file) {
-    Landmarks.Place start = new Landmarks.Place(file.name(), Landmarks.FILE_START, file.first());
-    try (BinlogFeed feed =
-        feed(connections.call(Binlog::domain), List.of(file), start, Long.MAX_VALUE - 1)) {
-      return feed.awaitStart();
-    }
-  }
+  BinlogFeed feed(long after);
 
   @Override
-  public void close() {
-    history.close();
-  }
+  void close();
 
-  private static long domain(Connection connection) throws SQLException {
-    return Long.parseLong(Sql.text(connection, "SELECT @@wsrep_gtid_domain_id").orElseThrow());
-  }
-
-  /** The cluster's entry in a list of GTIDs such as {@code 1-1-4711,101-1-2}. */
-  private static long position(String gtids, long domain, String lastSeen) {
-    if (!lastSeen.startsWith(domain + "-")) {
+  /** Fails for the connections of an endpoint that is a balancer. */
+  static void requireOneServer(MariaServer server, Connections connections) {
+    if (connections.answerers().balances()) {
       throw new StoreException(
           StoreException.Kind.UNAVAILABLE,
-          "it has left the cluster's GTID domain, and is at "
-              + lastSeen
-              + "; give it a state transfer");
+          server.endpoint() + " leads to several nodes in turn, each with a binlog of its own");
     }
-    return Stream.of(gtids.split(",", -1))
-        .filter(gtid -> gtid.startsWith(domain + "-"))
-        .mapToLong(gtid -> Long.parseLong(gtid.substring(gtid.lastIndexOf('-') + 1)))
-        .findFirst()
-        .orElse(0);
   }
 }

@@ -9,10 +9,10 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** One line of {@code SHOW BINLOG EVENTS}. */
-record BinlogEvent(String type, long start, long end, String info) {
+public record BinlogEvent(String type, long start, long end, String info) {
   private static final Pattern GTID = Pattern.compile("GTID ([0-9]+-[0-9]+-[0-9]+)");
 
-  static List<BinlogEvent> list(Connection connection, String file, long offset, int most)
+  public static List<BinlogEvent> list(Connection connection, String file, long offset, int most)
       throws SQLException {
     return Sql.list(
         connection,
@@ -27,16 +27,30 @@ record BinlogEvent(String type, long start, long end, String info) {
         offset);
   }
 
-  /** The GTID of the commit that this event begins, if it begins one. */
-  Optional<String> gtid() {
+  /**
+   * Whether a running MariaDB server began the file that has these first events. Its first
+   * checkpoint names the file before it, unless the server is starting.
+   */
+  public static boolean showRotation(List<BinlogEvent> head, String file) {
+    return head.stream()
+        .filter(event -> event.type().equals("Binlog_checkpoint"))
+        .limit(1)
+        .anyMatch(checkpoint -> fileNumber(checkpoint.info()) != fileNumber(file));
+  }
+
+  /** The 8 of {@code binlog.000008}. */
+  public static long fileNumber(String name) {
+    return Long.parseLong(name.substring(name.lastIndexOf('.') + 1));
+  }
+
+  /** MariaDB's GTID of the commit that this event begins, if it begins one. */
+  public Optional<String> gtid() {
     Matcher gtid = GTID.matcher(info);
     return type.equals("Gtid") && gtid.find() ? Optional.of(gtid.group(1)) : Optional.empty();
   }
 
   /** The last part of that GTID, if it is of this domain. */
-  Optional<Long> sequenceIn(long domain) {
-    return gtid()
-        .filter(gtid -> gtid.startsWith(domain + "-"))
-        .map(gtid -> Long.parseLong(gtid.substring(gtid.lastIndexOf('-') + 1)));
+  public Optional<Long> sequenceIn(long domain) {
+    return gtid().map(Gtid::ofMariadb).filter(gtid -> gtid.isIn(domain)).map(Gtid::number);
   }
 }

@@ -8,6 +8,7 @@ import com.github.shyiko.mysql.binlog.event.UpdateRowsEventData;
 import com.github.shyiko.mysql.binlog.event.WriteRowsEventData;
 import io.ledgerwatch.mariadb.binlog.CommitReader.Change;
 import io.ledgerwatch.mariadb.server.Database;
+import io.ledgerwatch.sql.Connections;
 import io.ledgerwatch.sql.SqlTable;
 import java.io.Serializable;
 import java.util.Arrays;
@@ -18,11 +19,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers what the events of one commit do to the run's tables. */
-final class CommitEvents {
+public final class CommitEvents {
   private static final Pattern CONTROL = Pattern.compile("(SAVEPOINT|ROLLBACK TO|XA) ");
 
   private final Database database;
@@ -34,9 +36,21 @@ final class CommitEvents {
   private boolean hasStatements;
   private boolean undecoded;
 
-  CommitEvents(Database database, Function<TableMapEventData, List<String>> presentColumns) {
+  public CommitEvents(Database database, Function<TableMapEventData, List<String>> presentColumns) {
     this.database = database;
     this.presentColumns = presentColumns;
+  }
+
+  /** Gives one for each commit. They ask the server for a table's columns only once. */
+  public static Supplier<CommitEvents> forOneFeed(Database database, Connections connections) {
+    // A table gets a new id when it is altered.
+    Map<Long, List<String>> names = new HashMap<>();
+    Function<TableMapEventData, List<String>> present =
+        map ->
+            names.computeIfAbsent(
+                map.getTableId(),
+                id -> connections.call(on -> RowShape.present(on, database, map.getTable())));
+    return () -> new CommitEvents(database, present);
   }
 
   void accept(@Nullable EventData data) {
@@ -75,12 +89,12 @@ final class CommitEvents {
     return tables.containsKey(tableId);
   }
 
-  Writes writes() {
+  public Writes writes() {
     return writes;
   }
 
   /** Whether it has, or may have, changes to the run's tables that its events do not give. */
-  boolean lacksRows() {
+  public boolean lacksRows() {
     return lacksRows || (undecoded && !writes.reach().isEmpty());
   }
 
@@ -88,17 +102,17 @@ final class CommitEvents {
    * Whether only a view, trigger or function could have taken its statements to those tables, or
    * only what could not be decoded.
    */
-  boolean isOthersText() {
+  public boolean isOthersText() {
     return (hasStatements || undecoded) && writes.reach().isEmpty();
   }
 
   /** Whether it surely changes no balance and no receipt. */
-  boolean writesOnlyMarkers() {
+  public boolean writesOnlyMarkers() {
     return !hasStatements && !undecoded && Set.of(SqlTable.MARKER).containsAll(writes.reach());
   }
 
   /** None for a commit that has changed only columns of the user's own. */
-  List<Change> changes() {
+  public List<Change> changes() {
     boolean any =
         changes.values().stream().anyMatch(one -> !Arrays.equals(one.before(), one.after()));
     return any ? List.copyOf(changes.values()) : List.of();

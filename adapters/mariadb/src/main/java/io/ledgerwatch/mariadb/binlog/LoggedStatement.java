@@ -17,7 +17,7 @@ import java.util.stream.Stream;
  * @param written the run's table, if that is the statement's one target
  * @param mayWrite whether it has several targets, and names a table of the run's
  */
-record LoggedStatement(Set<SqlTable> written, boolean mayWrite) {
+public record LoggedStatement(Set<SqlTable> written, boolean mayWrite) {
   private static final String NAME = "`(?:[^`]|``)++`|\"[^\"]++\"|[\\p{L}\\p{N}_$]++";
   private static final String TABLE =
       "(?:(?<db>" + NAME + ")\\s*+\\.\\s*+)?+(?<table>" + NAME + ")";
@@ -35,7 +35,7 @@ record LoggedStatement(Set<SqlTable> written, boolean mayWrite) {
           .toList();
 
   /** {@code current} is the session's database, or empty. */
-  static LoggedStatement of(Database database, String current, String sql) {
+  public static LoggedStatement of(Database database, String current, String sql) {
     String bare = COMMENT.matcher(sql).replaceAll(" ");
     for (Pattern form : ONE_TARGET) {
       Matcher target = form.matcher(bare);
@@ -60,7 +60,7 @@ record LoggedStatement(Set<SqlTable> written, boolean mayWrite) {
         : Optional.empty();
   }
 
-  static String unquoted(String name) {
+  public static String unquoted(String name) {
     return name.startsWith("`") || name.startsWith("\"")
         ? name.substring(1, name.length() - 1).replace("``", "`")
         : name;

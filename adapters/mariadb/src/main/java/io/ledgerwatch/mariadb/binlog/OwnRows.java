@@ -30,6 +30,7 @@ record OwnRows(EventDataDeserializer<?> decoder, LongPredicate isWanted)
     events.setCompatibilityMode(EventDeserializer.CompatibilityMode.CHAR_AND_BINARY_AS_BYTE_ARRAY);
     // Nothing needs the list, and the library fails on a domain of 2^31 or more in it.
     events.setEventDataDeserializer(EventType.MARIADB_GTID_LIST, new NullEventDataDeserializer());
+    events.setEventDataDeserializer(EventType.PREVIOUS_GTIDS, new NullEventDataDeserializer());
     Stream.of(EventType.values())
         .filter(EventType::isRowMutation)
         .forEach(

@@ -5,34 +5,34 @@ import java.util.EnumSet;
 import java.util.Set;
 
 /** What one commit does to the run's tables, as far as its events show without their rows. */
-final class Writes {
+public final class Writes {
   private final Set<SqlTable> tables = EnumSet.noneOf(SqlTable.class);
   private boolean unlikeTheRuns;
   private boolean doubted;
 
-  void rows(SqlTable table) {
+  public void rows(SqlTable table) {
     tables.add(table);
   }
 
   /** A run deletes no row. */
-  void deletion() {
+  public void deletion() {
     unlikeTheRuns = true;
   }
 
   /** A run's commits are logged as rows. */
-  void statement(LoggedStatement statement) {
+  public void statement(LoggedStatement statement) {
     tables.addAll(statement.written());
     unlikeTheRuns |= !statement.written().isEmpty();
     doubted |= statement.mayWrite();
   }
 
   /** The tables that it has written, or may have. */
-  Set<SqlTable> reach() {
+  public Set<SqlTable> reach() {
     return doubted ? EnumSet.allOf(SqlTable.class) : tables;
   }
 
   /** Whether it surely writes to them, and as no commit of a run does. */
-  boolean isEdit() {
+  public boolean isEdit() {
     return !tables.isEmpty()
         && (unlikeTheRuns
             || (tables.contains(SqlTable.ACCOUNT) && !tables.contains(SqlTable.RECEIPT)));
@@ -44,11 +44,11 @@ final class Writes {
    *
    * @param inCluster whether the node has logged a commit in the cluster's domain since it started
    */
-  boolean isLocal(boolean inCluster) {
+  public boolean isLocal(boolean inCluster) {
     return isEdit() || (inCluster && !tables.isEmpty());
   }
 
-  boolean mayBeLocal(boolean inCluster) {
+  public boolean mayBeLocal(boolean inCluster) {
     return doubted || isLocal(inCluster);
   }
 }

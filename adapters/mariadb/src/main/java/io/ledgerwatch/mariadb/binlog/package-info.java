@@ -1,4 +1,4 @@
-/** A node's row history, read from its binlog. A commit's position is the last part of its GTID. */
+/** Reads commits from a binlog, however the cluster numbers them. */
 @NullMarked
 package io.ledgerwatch.mariadb.binlog;
 

@@ -7,7 +7,7 @@ import io.ledgerwatch.sql.SqlChecks;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
-import java.util.Locale;
+import java.time.Duration;
 
 /** Runs a check as a prepared statement of the server's, which cannot be more than one. */
 record MariaChecks(Database database) implements SqlChecks {
@@ -28,13 +28,21 @@ record MariaChecks(Database database) implements SqlChecks {
   @Override
   public CheckRows run(Connection snapshot, CheckQuery query) throws SQLException {
     load(snapshot, query);
-    String execute =
-        String.format(
-            Locale.ROOT,
-            "SET STATEMENT sql_select_limit = %d, max_statement_time = %.3f FOR EXECUTE ledgerwatch",
-            CheckRows.MAX_ROWS + 1,
-            query.limit().toMillis() / 1000.0);
-    return SqlChecks.firstRows(snapshot, execute, query.limit());
+    limit(snapshot, Integer.toString(CheckRows.MAX_ROWS + 1), query.limit());
+    try {
+      return SqlChecks.firstRows(snapshot, "EXECUTE ledgerwatch", query.limit());
+    } finally {
+      if (!snapshot.isClosed()) {
+        limit(snapshot, Long.toUnsignedString(-1), Duration.ZERO);
+      }
+    }
+  }
+
+  private void limit(Connection session, String rows, Duration time) throws SQLException {
+    String timeLimit =
+        database.product().either("max_statement_time = 0.001 * ", "max_execution_time = ")
+            + time.toMillis();
+    Sql.execute(session, "SET SESSION sql_select_limit = " + rows + ", " + timeLimit);
   }
 
   private void load(Connection connection, CheckQuery query) throws SQLException {

@@ -1,6 +1,7 @@
 package io.ledgerwatch.mariadb.server;
 
 import io.ledgerwatch.api.kit.Options;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 
@@ -46,10 +47,20 @@ public record MariaOptions(
             "in_flight",
             "atomic");
     all.writeEndpoint(); // It refuses a bad value.
-    boolean syncWait = all.choice("sync_wait", "true", "false").equals("true");
+    ReplicationMode replication = product.replication(all);
+    boolean galera = replication == ReplicationMode.GALERA;
+    for (String name : List.of("provider", "sync_wait")) {
+      if (!galera && all.text(name).isPresent()) {
+        throw new IllegalArgumentException("store.options." + name + " is only for Galera");
+      }
+    }
+    if (product == Product.MYSQL && all.flag("one_string")) {
+      throw new IllegalArgumentException("store.options.one_string is only for MariaDB");
+    }
+    boolean syncWait = galera && all.choice("sync_wait", "true", "false").equals("true");
     return new MariaOptions(
         product,
-        product.replication(all),
+        replication,
         all,
         values,
         all.choice("isolation", "read-committed", "repeatable-read", "serializable")

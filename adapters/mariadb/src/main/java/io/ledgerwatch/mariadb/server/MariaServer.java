@@ -11,12 +11,13 @@ import java.net.UnknownHostException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mariadb.jdbc.Configuration;
 import org.mariadb.jdbc.Driver;
@@ -36,13 +37,14 @@ public record MariaServer(
 
   /**
    * Undoes each default of a server's that would cut an answer short, refuse or end a statement or
-   * a session, or change what a statement means. What is in the comment runs only on a release that
+   * a session, or change what a statement means. What is in a comment runs only on a release that
    * is supported, so that another can be refused by its name.
    */
   public static final List<String> SESSION =
       List.of(
           """
-      SET SESSION sql_mode = 'STRICT_ALL_TABLES,NO_ENGINE_SUBSTITUTION', autocommit = ON,
+      SET SESSION sql_mode = 'STRICT_ALL_TABLES,NO_ENGINE_SUBSTITUTION,NO_AUTO_VALUE_ON_ZERO',
+        autocommit = ON,
         sql_select_limit = 18446744073709551615, max_join_size = 18446744073709551615,
         sql_big_selects = ON, sql_safe_updates = OFF, completion_type = NO_CHAIN,
         unique_checks = ON, foreign_key_checks = ON, group_concat_max_len = 1048576,
@@ -51,11 +53,13 @@ public record MariaServer(
         /*M!101100 , max_statement_time = 0, query_cache_type = OFF,
         idle_transaction_timeout = 0, idle_readonly_transaction_timeout = 0,
         idle_write_transaction_timeout = 0, max_session_mem_used = 9223372036854775807,
-        tmp_disk_table_size = 18446744073709551615, sql_buffer_result = OFF */""",
+        tmp_disk_table_size = 18446744073709551615, sql_buffer_result = OFF */
+        /*!80400 , max_execution_time = 0, sql_buffer_result = OFF */""",
           "SET SESSION TRANSACTION READ WRITE");
 
   /** It needs no table, so a node that is not ready answers too. */
-  private static final String WHO = "SELECT md5(concat_ws(' ', @@hostname, @@port, @@datadir))";
+  private static final String WHO =
+      "SELECT left(sha2(concat_ws(' ', @@hostname, @@port, @@datadir), 256), 32)";
 
   private static final int CONNECT_MILLIS = 2000;
 
@@ -93,11 +97,31 @@ public record MariaServer(
 
   /** Connections whose calls end within {@code limit}, and which begin with these statements. */
   public Connections connections(Duration limit, String... setUp) {
+    return connections(limit, List.of(setUp));
+  }
+
+  /**
+   * The same, and the server ends a transaction that has been idle for so long. MySQL can only end
+   * any idle session, so there a connection that nears that age is not used again.
+   */
+  public Connections forTransactions(Duration limit, Duration idle, List<String> setUp) {
+    List<String> all = new ArrayList<>(setUp);
+    if (product() == Product.MARIADB) {
+      all.add("SET SESSION idle_transaction_timeout = " + idle.toSeconds());
+      return connections(limit, all);
+    }
+    all.add("SET SESSION wait_timeout = " + (idle.toSeconds() + 1));
+    return connections(limit, all).keptFor(idle, System::nanoTime);
+  }
+
+  private Connections connections(Duration limit, List<String> setUp) {
+    List<String> statements = new ArrayList<>(SESSION);
+    statements.addAll(setUp);
     Connections.Opener opener =
         () -> {
           Connection connection = connect(limit);
           try {
-            for (String statement : Stream.concat(SESSION.stream(), Stream.of(setUp)).toList()) {
+            for (String statement : statements) {
               Sql.execute(connection, statement);
             }
             return connection;
@@ -148,7 +172,9 @@ public record MariaServer(
 
   private static Map<String, String> pairs(Connection connection, String sql) throws SQLException {
     return Sql.list(
-            connection, row -> Map.entry(row.getString(1), String.valueOf(row.getString(2))), sql)
+            connection,
+            row -> Map.entry(row.getString(1), Objects.toString(row.getString(2), "")),
+            sql)
         .stream()
         .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, (one, other) -> one));
   }

@@ -34,6 +34,10 @@ public enum Product {
     return this == MARIADB ? onMariadb : onMysql;
   }
 
+  public String statusTable() {
+    return either("information_schema", "performance_schema") + ".global_status";
+  }
+
   /** What a plan asks for. The first of a product's is its default. */
   ReplicationMode replication(Options options) {
     List<String> labels = replications.stream().map(ReplicationMode::label).toList();

@@ -1,9 +1,10 @@
-package io.ledgerwatch.mariadb.binlog;
+package io.ledgerwatch.mariadb.galera;
 
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.mariadb.binlog.CommitReader.Change;
 import io.ledgerwatch.mariadb.binlog.CommitReader.Commit;
-import io.ledgerwatch.mariadb.binlog.Omissions.Blank;
+import io.ledgerwatch.mariadb.binlog.Writes;
+import io.ledgerwatch.mariadb.galera.Omissions.Blank;
 import io.ledgerwatch.sql.SqlTable;
 import java.time.Duration;
 import java.util.List;

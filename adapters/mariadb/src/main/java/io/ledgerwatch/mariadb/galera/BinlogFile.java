@@ -1,5 +1,6 @@
-package io.ledgerwatch.mariadb.binlog;
+package io.ledgerwatch.mariadb.galera;
 
+import io.ledgerwatch.mariadb.binlog.BinlogEvent;
 import io.ledgerwatch.sql.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -70,14 +71,9 @@ record BinlogFile(String name, long first, long limit, Head head) {
 
   /** Whether one name is the next after another, such as {@code binlog.000008}. */
   static boolean follows(String next, String name) {
-    return number(next) == number(name) + 1;
+    return BinlogEvent.fileNumber(next) == BinlogEvent.fileNumber(name) + 1;
   }
 
-  private static long number(String name) {
-    return Long.parseLong(name.substring(name.lastIndexOf('.') + 1));
-  }
-
-  /** A file's first checkpoint names the file before it, unless the server is starting. */
   private static Head head(List<BinlogEvent> events, long domain, String name) {
     return new Head(
         events.stream()
@@ -87,10 +83,7 @@ record BinlogFile(String name, long first, long limit, Head head) {
             .mapToLong(gtid -> Long.parseLong(gtid.substring(gtid.lastIndexOf('-') + 1)))
             .max()
             .orElse(0),
-        events.stream()
-            .filter(event -> event.type().equals("Binlog_checkpoint"))
-            .limit(1)
-            .anyMatch(checkpoint -> number(checkpoint.info()) != number(name)),
+        BinlogEvent.showRotation(events, name),
         events.stream()
             .noneMatch(event -> Set.of("Gtid", "Rotate", "Stop").contains(event.type())));
   }

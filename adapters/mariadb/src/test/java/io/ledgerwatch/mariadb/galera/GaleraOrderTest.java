@@ -1,4 +1,4 @@
-package io.ledgerwatch.mariadb.binlog;
+package io.ledgerwatch.mariadb.galera;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,6 +15,8 @@ import com.github.shyiko.mysql.binlog.event.UpdateRowsEventData;
 import com.github.shyiko.mysql.binlog.event.XidEventData;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.mariadb.binlog.CommitEvents;
+import io.ledgerwatch.mariadb.binlog.CommitReader;
 import io.ledgerwatch.mariadb.server.Database;
 import io.ledgerwatch.mariadb.server.Product;
 import io.ledgerwatch.testing.KnownIssue;
@@ -29,7 +31,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The shapes that a binlog has after a crash. Each commit sets one row. */
-class CommitReaderTest {
+class GaleraOrderTest {
   private static final long NONE = BinlogFile.NONE;
 
   private final Landmarks landmarks = new Landmarks();
@@ -258,7 +260,8 @@ class CommitReaderTest {
     Supplier<CommitEvents> gatherers =
         () -> new CommitEvents(new Database(Product.MARIADB, "bank"), table -> List.of());
     reader =
-        new CommitReader(gatherers, domain, List.of(files), start, after, landmarks, omissions);
+        new CommitReader(
+            gatherers, new GaleraOrder(domain, List.of(files), start, after, landmarks, omissions));
     nextFile(start.file(), 0);
   }
 
@@ -312,7 +315,7 @@ class CommitReaderTest {
     header.setFlags(flags);
     reader
         .accept(new Event(header, data))
-        .ifPresent(
+        .forEach(
             commit ->
                 commit
                     .changes()

@@ -1,8 +1,9 @@
-package io.ledgerwatch.mariadb.binlog;
+package io.ledgerwatch.mariadb.galera;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.Mishaps;
+import io.ledgerwatch.mariadb.binlog.BinlogEvent;
 import io.ledgerwatch.mariadb.server.Database;
 import io.ledgerwatch.mariadb.server.Product;
 import java.util.ArrayList;

@@ -1,6 +1,9 @@
-package io.ledgerwatch.mariadb.binlog;
+package io.ledgerwatch.mariadb.galera;
 
 import io.ledgerwatch.api.Mishaps;
+import io.ledgerwatch.mariadb.binlog.BinlogEvent;
+import io.ledgerwatch.mariadb.binlog.LoggedStatement;
+import io.ledgerwatch.mariadb.binlog.Writes;
 import io.ledgerwatch.mariadb.server.Database;
 import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlTable;

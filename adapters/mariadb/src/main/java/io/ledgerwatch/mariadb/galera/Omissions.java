@@ -1,4 +1,4 @@
-package io.ledgerwatch.mariadb.binlog;
+package io.ledgerwatch.mariadb.galera;
 
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.KeyRange;

@@ -1,4 +1,4 @@
-package io.ledgerwatch.mariadb.binlog;
+package io.ledgerwatch.mariadb.galera;
 
 import io.ledgerwatch.mariadb.server.Database;
 import io.ledgerwatch.mariadb.server.MariaServer;

@@ -1,0 +1,204 @@
+package io.ledgerwatch.mariadb.replica;
+
+import io.ledgerwatch.api.Changes;
+import io.ledgerwatch.api.CopyState;
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.Mishaps;
+import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.api.kit.StreamedHistory;
+import io.ledgerwatch.mariadb.binlog.Binlog;
+import io.ledgerwatch.mariadb.binlog.BinlogFeed;
+import io.ledgerwatch.mariadb.binlog.CommitEvents;
+import io.ledgerwatch.mariadb.binlog.CommitOrder;
+import io.ledgerwatch.mariadb.binlog.CommitReader;
+import io.ledgerwatch.mariadb.server.Database;
+import io.ledgerwatch.mariadb.server.MariaServer;
+import io.ledgerwatch.mariadb.server.Product;
+import io.ledgerwatch.mariadb.server.ReplicationMode;
+import io.ledgerwatch.mariadb.server.ServerTokens;
+import io.ledgerwatch.sql.Connections;
+import io.ledgerwatch.sql.Sql;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One member's changes, from its own binlog. {@link Reign} says what a position is. */
+public final class GtidLog implements Binlog {
+  private final MariaServer server;
+  private final Connections connections;
+  private final Database database;
+  private final Reigns reigns;
+  private final StreamedHistory history;
+  private String life = "";
+  private GtidNotes notes;
+
+  public GtidLog(
+      String copy, MariaServer server, Connections connections, Database database, Reigns reigns) {
+    this.server = server;
+    this.connections = connections;
+    this.database = database;
+    this.reigns = reigns;
+    notes = new GtidNotes(this::startOf, reigns);
+    history = StreamedHistory.of(copy, this);
+  }
+
+  @Override
+  public long checkedNewest() {
+    return history.newest();
+  }
+
+  @Override
+  public long newest() {
+    return connections.call(
+        on -> {
+          Binlog.requireOneServer(server, connections);
+          return Reign.end(group(on).settled(GtidSet.executed(on, server.product())));
+        });
+  }
+
+  @Override
+  public void changes(KeyRange range, long after, long through, Consumer<Changes> pages)
+      throws InterruptedException {
+    history.changes(
+        range,
+        after,
+        through,
+        page -> {
+          requireRows(after, through);
+          pages.accept(page);
+        });
+    requireRows(after, through);
+  }
+
+  /**
+   * What MySQL has that no file ever listed came with a clone or a dump, so its history began
+   * there. MariaDB keeps no such record, but either of the two makes its tables anew.
+   */
+  @Override
+  public CopyState state() {
+    return connections.call(
+        on -> {
+          CopyState tokens = tokens(on);
+          String oldest = files(on).get(0);
+          GtidSet gone = GtidPlace.startOf(on, server.product(), oldest).before();
+          long start = group(on).filled(gone).size();
+          if (server.product() == Product.MARIADB) {
+            return tokens.startingAt(Reign.end(start));
+          }
+          long listed = GtidPlace.startOf(on, oldest, "").before().size();
+          long seeded = gone.size() - listed;
+          return new CopyState(
+              tokens.life(),
+              tokens.tail(),
+              "after " + seeded,
+              Reign.end(start),
+              tokens.mayGoBack(),
+              List.of(),
+              Reign.end(listed == 0 ? start : seeded));
+        });
+  }
+
+  @Override
+  public Mishaps.@Nullable LocalCommit localCommit(Connection connection, long after) {
+    return notes().firstWithoutRows(after, Long.MAX_VALUE).orElse(null);
+  }
+
+  @Override
+  public Optional<String> fileOf(long position) {
+    return fileAfter(Reign.countThrough(position - 1), connections.call(this::group))
+        .map(GtidPlace::file);
+  }
+
+  @Override
+  public BinlogFeed feed(long after) {
+    CopyState now = state();
+    GtidNotes known = notesOf(now.life() + " " + now.history());
+    GroupNumbers group = connections.call(this::group);
+    long count = Reign.countThrough(after);
+    GtidPlace start =
+        fileAfter(count, group)
+            .map(file -> known.nearest(file, count))
+            .orElseThrow(
+                () ->
+                    new StoreException(
+                        StoreException.Kind.COLLECTED,
+                        "the binlog of "
+                            + server.endpoint()
+                            + " begins after position "
+                            + (after + 1)));
+    CommitOrder order = new GtidOrder(start, after, group, known, System::nanoTime);
+    return new BinlogFeed(
+        server,
+        start.file(),
+        start.offset(),
+        new CommitReader(CommitEvents.forOneFeed(database, connections), order));
+  }
+
+  /** Reads its file up to where a position is, or would be, so that the reigns there are known. */
+  public void readUpTo(long position) throws InterruptedException {
+    long count = Reign.count(Math.min(position, newest()));
+    history.changes(KeyRange.ALL, Reign.end(Math.max(0, count - 1)), Reign.end(count), page -> {});
+  }
+
+  @Override
+  public void close() {
+    history.close();
+  }
+
+  private void requireRows(long after, long through) {
+    notes()
+        .firstWithoutRows(after, through)
+        .ifPresent(
+            commit -> {
+              throw new StoreException(
+                  StoreException.Kind.UNAVAILABLE,
+                  "its binlog does not give the rows of commit " + commit.label());
+            });
+  }
+
+  /** The start of the last file that has all commits above a count. */
+  private Optional<GtidPlace> fileAfter(long count, GroupNumbers group) {
+    List<String> names = new ArrayList<>(connections.call(GtidLog::files));
+    Collections.reverse(names);
+    return names.stream()
+        .map(this::startOf)
+        .filter(start -> group.filled(start.before()).size() <= count)
+        .findFirst();
+  }
+
+  private GtidPlace startOf(String file) {
+    return connections.call(on -> GtidPlace.startOf(on, server.product(), file));
+  }
+
+  private synchronized GtidNotes notes() {
+    return notes;
+  }
+
+  /** After a restart or a reset, a file may have an old name and other contents. */
+  private synchronized GtidNotes notesOf(String now) {
+    if (!now.equals(life)) {
+      life = now;
+      notes = new GtidNotes(this::startOf, reigns);
+    }
+    return notes;
+  }
+
+  private CopyState tokens(Connection connection) throws SQLException {
+    return ServerTokens.of(connection, connections, database, List.of());
+  }
+
+  private GroupNumbers group(Connection connection) throws SQLException {
+    return server.options().replication() == ReplicationMode.GROUP
+        ? GroupNumbers.of(connection)
+        : GroupNumbers.NO_GROUP;
+  }
+
+  private static List<String> files(Connection connection) throws SQLException {
+    return Sql.list(connection, row -> row.getString(1), "SHOW BINARY LOGS");
+  }
+}

@@ -1,0 +1,62 @@
+package io.ledgerwatch.mariadb.replica;
+
+import io.ledgerwatch.api.Mishaps;
+import io.ledgerwatch.mariadb.binlog.Gtid;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/** What feeds have learned of a binlog in one life of its server. Thread-safe. */
+final class GtidNotes implements GtidOrder.Notes {
+  private static final int MAX_PLACES = 1000;
+
+  private final Function<String, GtidPlace> heads;
+  private final Reigns reigns;
+
+  /** By the count before them. */
+  private final NavigableMap<Long, GtidPlace> places = new TreeMap<>();
+
+  private final NavigableMap<Long, Gtid> withoutRows = new TreeMap<>();
+
+  GtidNotes(Function<String, GtidPlace> heads, Reigns reigns) {
+    this.heads = heads;
+    this.reigns = reigns;
+  }
+
+  @Override
+  public GtidPlace startOf(String file) {
+    return heads.apply(file);
+  }
+
+  @Override
+  public synchronized void place(GtidPlace place) {
+    places.put(place.before().size(), place);
+    if (places.size() > MAX_PLACES) {
+      places.pollFirstEntry();
+    }
+  }
+
+  @Override
+  public void reign(Reign reign) {
+    reigns.note(reign);
+  }
+
+  @Override
+  public synchronized void lacksRows(long position, Gtid gtid) {
+    withoutRows.put(position, gtid);
+  }
+
+  /** The last known place in a file that has at most this many commits before it. */
+  synchronized GtidPlace nearest(GtidPlace start, long count) {
+    Map.Entry<Long, GtidPlace> near = places.floorEntry(count);
+    return near != null && near.getValue().file().equals(start.file()) ? near.getValue() : start;
+  }
+
+  synchronized Optional<Mishaps.LocalCommit> firstWithoutRows(long after, long through) {
+    return Optional.ofNullable(withoutRows.higherEntry(after))
+        .filter(commit -> commit.getKey() <= through)
+        .map(commit -> new Mishaps.LocalCommit(commit.getValue().toString(), commit.getKey() - 1));
+  }
+}

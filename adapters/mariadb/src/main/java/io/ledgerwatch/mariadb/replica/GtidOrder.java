@@ -1,0 +1,156 @@
+package io.ledgerwatch.mariadb.replica;
+
+import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.mariadb.binlog.CommitEvents;
+import io.ledgerwatch.mariadb.binlog.CommitOrder;
+import io.ledgerwatch.mariadb.binlog.CommitReader.Change;
+import io.ledgerwatch.mariadb.binlog.CommitReader.Commit;
+import io.ledgerwatch.mariadb.binlog.Gtid;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Counts a binlog's commits, in a group's order if it has one. */
+final class GtidOrder implements CommitOrder {
+  /** A place is kept for every this many commits. */
+  private static final int SPACING = 1000;
+
+  private final GroupNumbers group;
+  private final GroupSorter<Logged> sorter;
+  private final Notes notes;
+  private final long after;
+  private GtidSet counted;
+  private String file;
+  private boolean afterRestart;
+  private boolean passingOver;
+  private @Nullable Reign reign;
+
+  /** What it asks of its binlog, and what it learns for later feeds. */
+  interface Notes {
+    GtidPlace startOf(String file);
+
+    void place(GtidPlace place);
+
+    void reign(Reign reign);
+
+    /** A commit that may write to the run's tables, and whose rows the binlog does not give. */
+    void lacksRows(long position, Gtid gtid);
+  }
+
+  private record Logged(Gtid gtid, List<Change> changes, boolean lacksRows) {}
+
+  GtidOrder(GtidPlace start, long after, GroupNumbers group, Notes notes, LongSupplier nanoTime) {
+    this.after = after;
+    this.group = group;
+    this.notes = notes;
+    sorter = new GroupSorter<>(group, nanoTime);
+    counted = group.filled(start.before());
+    file = start.file();
+    afterRestart = start.afterRestart();
+  }
+
+  @Override
+  public long delivered() {
+    return after;
+  }
+
+  @Override
+  public long completeThrough(long position) {
+    return Reign.end(Reign.count(position));
+  }
+
+  /** Each file says what came before it, so a commit that the stream left out shows here. */
+  @Override
+  public void rotated(String next, boolean madeUp) {
+    if (next.equals(file)) {
+      return;
+    }
+    GtidPlace start = notes.startOf(next);
+    file = next;
+    afterRestart |= start.afterRestart();
+    if (start.before().size() > counted.size() + sorter.size()) {
+      counted = group.filled(start.before());
+      requireNotWanted();
+    }
+  }
+
+  @Override
+  public void lostTrack() {
+    if (!passingOver) {
+      throw new StoreException(
+          StoreException.Kind.UNAVAILABLE, file + " has a commit with no GTID that can be read");
+    }
+  }
+
+  @Override
+  public boolean begins(Gtid gtid, long offset) {
+    if (afterRestart && counted.isSkippedBy(gtid)) {
+      counted.add(gtid.previous());
+      requireNotWanted();
+    }
+    afterRestart = false;
+    if (counted.size() % SPACING == 0 && sorter.size() == 0) {
+      notes.place(new GtidPlace(file, offset, counted.copy(), false));
+    }
+    // A file's first commits may belong before the last of the file before it.
+    passingOver = isGroups(gtid) && counted.contains(gtid);
+    return !passingOver;
+  }
+
+  @Override
+  public List<Commit> ends(Gtid gtid, CommitEvents events) {
+    Logged commit =
+        new Logged(gtid, events.lacksRows() ? List.of() : events.changes(), events.lacksRows());
+    if (!isGroups(gtid)) {
+      return count(commit);
+    }
+    sorter.hold(gtid.number(), commit);
+    return idles();
+  }
+
+  @Override
+  public List<Commit> idles() {
+    List<Commit> ready = new ArrayList<>();
+    for (Optional<Logged> next = sorter.next(counted);
+        next.isPresent();
+        next = sorter.next(counted)) {
+      ready.addAll(count(next.get()));
+    }
+    return ready;
+  }
+
+  private List<Commit> count(Logged commit) {
+    if (counted.contains(commit.gtid)) {
+      // MariaDB can log a GTID twice. The second has no count, so it bars what follows.
+      if (commit.lacksRows || !commit.changes.isEmpty()) {
+        notes.lacksRows(Reign.end(counted.size()) + 1, commit.gtid);
+      }
+      return List.of();
+    }
+    counted.add(commit.gtid);
+    Reign its = Reign.of(commit.gtid, counted.size());
+    if (!its.equals(reign)) {
+      reign = its;
+      notes.reign(its);
+    }
+    long position = its.position(counted.size());
+    if (commit.lacksRows) {
+      notes.lacksRows(position, commit.gtid);
+    }
+    return completeThrough(position) <= after
+        ? List.of()
+        : List.of(new Commit(position, position > after ? commit.changes : List.of()));
+  }
+
+  private boolean isGroups(Gtid gtid) {
+    return gtid.origin().equals(group.origin());
+  }
+
+  private void requireNotWanted() {
+    if (Reign.end(counted.size()) > after) {
+      throw new StoreException(StoreException.Kind.COLLECTED, "commits are missing before " + file);
+    }
+  }
+}

@@ -1,0 +1,46 @@
+package io.ledgerwatch.mariadb.replica;
+
+import io.ledgerwatch.mariadb.binlog.BinlogEvent;
+import io.ledgerwatch.mariadb.server.Product;
+import io.ledgerwatch.sql.Sql;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * A place in a binlog from which a feed can begin.
+ *
+ * @param before the commits before it; never changed
+ * @param afterRestart whether MariaDB may have applied commits here that it did not log
+ */
+record GtidPlace(String file, long offset, GtidSet before, boolean afterRestart) {
+  private static final long FILE_START = 4;
+  private static final int HEAD_EVENTS = 4;
+
+  /** The start of a file. MySQL leaves out of its head the commits that came with a clone. */
+  static GtidPlace startOf(Connection connection, Product product, String file)
+      throws SQLException {
+    String purged =
+        product == Product.MYSQL
+            ? Sql.text(connection, "SELECT @@global.gtid_purged").orElse("")
+            : "";
+    return startOf(connection, file, purged);
+  }
+
+  /** The same, with these commits added to those that its head lists. */
+  static GtidPlace startOf(Connection connection, String file, String more) throws SQLException {
+    List<BinlogEvent> head = BinlogEvent.list(connection, file, FILE_START, HEAD_EVENTS);
+    String listed =
+        head.stream()
+            .filter(event -> Set.of("Previous_gtids", "Gtid_list").contains(event.type()))
+            .findFirst()
+            .orElseThrow(() -> new SQLException(file + " does not list the GTIDs before it"))
+            .info();
+    return new GtidPlace(
+        file,
+        FILE_START,
+        GtidSet.parse(listed + "," + more),
+        !BinlogEvent.showRotation(head, file));
+  }
+}
