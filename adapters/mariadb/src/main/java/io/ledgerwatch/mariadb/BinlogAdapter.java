@@ -73,7 +73,7 @@ abstract class BinlogAdapter implements StoreAdapter {
 
   @Override
   public void validate(StoreSettings settings, Needs needs) {
-    MariaOptions.of(product, settings.options());
+    Throwaway.validate(MariaOptions.of(product, settings.options()), settings);
     Database.of(product, settings).columns().requireFor(settings.style());
     MariaSetup.of(Database.of(product, settings));
     if (!settings.endpoints().isEmpty()) {
@@ -96,7 +96,7 @@ abstract class BinlogAdapter implements StoreAdapter {
 
   @Override
   public Optional<Electing> electing(StoreSettings settings) {
-    return Optional.of(Throwaway.electing(MariaOptions.of(product, settings.options())));
+    return Throwaway.electing(MariaOptions.of(product, settings.options()), settings);
   }
 
   @Override

@@ -110,8 +110,9 @@ public record ClusterKeys(Path folder) {
         Files.createDirectories(folder), PosixFilePermissions.fromString("rwx------"));
   }
 
+  /** A MySQL replica sends only 32 characters of its password. */
   private static String random() {
-    byte[] bytes = new byte[20];
+    byte[] bytes = new byte[16];
     new SecureRandom().nextBytes(bytes);
     return HexFormat.of().formatHex(bytes);
   }

@@ -4,6 +4,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -81,6 +82,20 @@ public final class Options {
     return Long.parseLong(value);
   }
 
+  /** A time such as {@code "20s"} or {@code "2m"}. The numbers here are seconds. */
+  public Duration seconds(String name, long fallback, long min, long max) {
+    String value = text(name).orElse(fallback + "s");
+    long seconds =
+        value.matches("[0-9]{1,6}[sm]")
+            ? Long.parseLong(value, 0, value.length() - 1, 10) * (value.endsWith("m") ? 60 : 1)
+            : -1;
+    if (seconds < min || seconds > max) {
+      throw bad(
+          name, "must be whole seconds or minutes from \"%ds\" to \"%ds\"".formatted(min, max));
+    }
+    return Duration.ofSeconds(seconds);
+  }
+
   /** The text of the file that an option names, without a byte order mark. */
   public Optional<String> file(String name) {
     return text(name)
@@ -142,31 +157,35 @@ public final class Options {
   /** The program that the option {@code binary} names, or else the one on the path. */
   public String binary(String program, String howToInstall) {
     return text("binary")
-        .map(path -> firstProgram(Stream.of(Path.of(path))))
+        .map(path -> programs(Stream.of(Path.of(path))).findFirst())
         .orElseGet(() -> onPath(program))
         .map(Path::toString)
-        .orElseThrow(
-            () ->
-                new IllegalArgumentException(
-                    "cannot find the program "
-                        + program
-                        + ": "
-                        + howToInstall
-                        + ", or give its path in store.options.binary, or give store.endpoints"));
+        .orElseThrow(() -> noProgram(program, howToInstall));
+  }
+
+  /** The refusal of a plan whose throwaway cluster has no server to run. */
+  public static IllegalArgumentException noProgram(String program, String howToInstall) {
+    return new IllegalArgumentException(
+        "cannot find the program %s: %s, or give its path in store.options.binary, or give store.endpoints"
+            .formatted(program, howToInstall));
   }
 
   /** The first program of that name on the path. */
   public static Optional<Path> onPath(String program) {
-    return firstProgram(
+    return allOnPath(program).findFirst();
+  }
+
+  /** Every program of that name on the path, in its order. */
+  public static Stream<Path> allOnPath(String program) {
+    return programs(
         Stream.of(System.getenv().getOrDefault("PATH", "").split(File.pathSeparator))
             .map(folder -> Path.of(folder, program)));
   }
 
-  private static Optional<Path> firstProgram(Stream<Path> candidates) {
+  private static Stream<Path> programs(Stream<Path> candidates) {
     return candidates
         .filter(path -> Files.isRegularFile(path) && Files.isExecutable(path))
-        .map(Path::toAbsolutePath)
-        .findFirst();
+        .map(Path::toAbsolutePath);
   }
 
   static IllegalArgumentException bad(String name, String why) {

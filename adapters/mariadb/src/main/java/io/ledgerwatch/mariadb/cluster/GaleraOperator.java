@@ -1,7 +1,6 @@
 package io.ledgerwatch.mariadb.cluster;
 
 import io.ledgerwatch.api.StoreException;
-import io.ledgerwatch.api.kit.Retry;
 import io.ledgerwatch.mariadb.server.MariaServer;
 import io.ledgerwatch.mariadb.server.VotedOut;
 import java.io.IOException;
@@ -23,12 +22,11 @@ import java.util.stream.Stream;
  * or to found it. A cluster is founded only once every node has shown its position, and on the most
  * advanced one, so that no commit on any disk is lost. The other half is in {@code member.sh}.
  */
-final class GaleraOperator {
+final class GaleraOperator implements ClusterOperator {
   /** In the server's data folder. It is relative because a socket's path must be short. */
   static final String SOCKET = "server.sock";
 
   private static final Duration QUICK = Duration.ofSeconds(1);
-  private static final Duration FORM_LIMIT = Duration.ofMinutes(2);
 
   /** Nodes that lost their quorum find each other again by themselves, given this long. */
   private static final Duration GRACE = Duration.ofSeconds(3);
@@ -36,9 +34,7 @@ final class GaleraOperator {
   /** How long a node may go on joining a cluster that is no longer there. */
   private static final Duration JOIN_LIMIT = Duration.ofSeconds(5);
 
-  /** A node that was voted out is evidence, and is left as it is for this long. */
-  private static final Duration INQUEST = Duration.ofSeconds(30);
-
+  private final List<MariaServer> servers;
   private final Map<Integer, Long> votedOutAt = new HashMap<>();
   private final List<Path> folders;
   private final Path tools;
@@ -68,7 +64,8 @@ final class GaleraOperator {
     static final State SILENT = new State(Phase.SILENT, -1, 0);
   }
 
-  GaleraOperator(List<Path> folders, Path tools) {
+  GaleraOperator(List<MariaServer> servers, List<Path> folders, Path tools) {
+    this.servers = servers;
     this.folders = List.copyOf(folders);
     this.tools = tools;
   }
@@ -93,30 +90,23 @@ final class GaleraOperator {
         && states.stream().anyMatch(s -> s.phase() == Phase.PRIMARY && s.seqno() != node.seqno());
   }
 
-  /** Brings the first cluster up. */
-  void form(List<MariaServer> servers) {
-    Retry.within(
-        FORM_LIMIT,
-        "the MariaDB nodes did not form a cluster; see the members' logs",
-        () -> {
-          for (Path folder : folders) {
-            read(folder.resolve("refused"))
-                .ifPresent(
-                    why -> {
-                      throw new IllegalArgumentException("MariaDB does not start: " + why);
-                    });
-          }
-          tend(servers);
-          for (MariaServer server : servers) {
-            if (!"Synced".equals(status(server).get("wsrep_local_state_comment"))) {
-              throw new StoreException(
-                  StoreException.Kind.NOT_YET, server.endpoint() + " has not caught up");
-            }
-          }
-        });
+  @Override
+  public Optional<String> unformed() {
+    for (Path folder : folders) {
+      read(folder.resolve("refused"))
+          .ifPresent(
+              why -> {
+                throw new IllegalArgumentException("MariaDB does not start: " + why);
+              });
+    }
+    return servers.stream()
+        .filter(server -> !"Synced".equals(status(server).get("wsrep_local_state_comment")))
+        .map(server -> server.endpoint() + " has not caught up")
+        .findFirst();
   }
 
-  synchronized void tend(List<MariaServer> servers) {
+  @Override
+  public synchronized void tend() {
     List<Optional<Path>> waiting = folders.stream().map(folder -> note(folder, "waiting")).toList();
     List<State> states =
         IntStream.range(0, servers.size())

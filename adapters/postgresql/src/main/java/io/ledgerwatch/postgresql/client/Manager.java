@@ -23,20 +23,9 @@ public record Manager(boolean synchronous, Duration ttl, String etcdApi) {
       return Optional.empty();
     }
     refuse(all, "promote", "cannot be set under Patroni, which chooses by itself");
-    String ttl = all.text("ttl").orElse("20s");
-    long seconds =
-        ttl.matches("[0-9]{1,6}[sm]")
-            ? Long.parseLong(ttl.substring(0, ttl.length() - 1)) * (ttl.endsWith("m") ? 60 : 1)
-            : 0;
-    if (seconds < SHORTEST_TTL || seconds > LONGEST_TTL) {
-      throw new IllegalArgumentException(
-          "store.options.ttl must be whole seconds or minutes from \"%ds\" to \"%ds\""
-              .formatted(SHORTEST_TTL, LONGEST_TTL));
-    }
+    Duration ttl = all.seconds("ttl", 20, SHORTEST_TTL, LONGEST_TTL);
     boolean synchronous = all.choice("synchronous_mode", "true", "false").equals("true");
-    return Optional.of(
-        new Manager(
-            synchronous, Duration.ofSeconds(seconds), all.choice("etcd_api", "auto", "v2", "v3")));
+    return Optional.of(new Manager(synchronous, ttl, all.choice("etcd_api", "auto", "v2", "v3")));
   }
 
   public long loopWaitSeconds() {

@@ -1,0 +1,63 @@
+package io.ledgerwatch.mariadb.cluster;
+
+import io.ledgerwatch.mariadb.server.Product;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The statements that make a server a source or a replica. */
+record Roles(Product product, boolean semiSync) {
+  /** After this it acknowledges nothing, and goes on applying what it has. */
+  static final List<String> STOP_RECEIVING = List.of("STOP REPLICA IO_THREAD");
+
+  /** This drops what it has received and not applied. */
+  static final List<String> DETACH = List.of("STOP REPLICA", "RESET REPLICA ALL");
+
+  static final List<String> TAKE_WRITES = List.of("SET GLOBAL read_only = OFF");
+
+  /** Lets the run's login in. */
+  static List<String> admit(Product product) {
+    return List.of(
+        product.either("SET GLOBAL max_user_connections = 0", "SET GLOBAL offline_mode = OFF"));
+  }
+
+  /** A replica must not have this on: its applier would wait for replicas of its own. */
+  List<String> lead() {
+    List<String> statements = new ArrayList<>(DETACH);
+    if (semiSync) {
+      statements.add(enable(product.either("master", "source")));
+    }
+    statements.addAll(admit(product));
+    return statements;
+  }
+
+  List<String> follow(TendedServer source) {
+    List<String> statements = new ArrayList<>();
+    if (semiSync) {
+      statements.add(enable(product.either("slave", "replica")));
+    }
+    if (product == Product.MARIADB) {
+      statements.add("SET GLOBAL gtid_slave_pos = @@gtid_binlog_pos");
+    }
+    String change =
+        product.either(
+            """
+            CHANGE MASTER TO MASTER_HOST = '127.0.0.1', MASTER_PORT = %d, MASTER_USER = '%s',
+              MASTER_PASSWORD = '%s', MASTER_USE_GTID = slave_pos, MASTER_CONNECT_RETRY = 1,
+              MASTER_HEARTBEAT_PERIOD = 0.5""",
+            """
+            CHANGE REPLICATION SOURCE TO SOURCE_HOST = '127.0.0.1', SOURCE_PORT = %d,
+              SOURCE_AUTO_POSITION = 1, SOURCE_CONNECT_RETRY = 1, SOURCE_RETRY_COUNT = 0,
+              SOURCE_HEARTBEAT_PERIOD = 0.5, GET_SOURCE_PUBLIC_KEY = 1""");
+    statements.add(change.formatted(source.front(), Logins.ADMIN, source.password()));
+    // Given here, the password stays off the disk.
+    statements.add(
+        "START REPLICA"
+            + product.either(
+                "", " USER = '%s' PASSWORD = '%s'".formatted(Logins.ADMIN, source.password())));
+    return statements;
+  }
+
+  private static String enable(String side) {
+    return "SET GLOBAL rpl_semi_sync_" + side + "_enabled = ON";
+  }
+}

@@ -1,0 +1,132 @@
+package io.ledgerwatch.mariadb.cluster;
+
+import static io.ledgerwatch.mariadb.cluster.TendedCluster.await;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.api.kit.Retry;
+import io.ledgerwatch.mariadb.server.MariaServer;
+import io.ledgerwatch.mariadb.server.Product;
+import io.ledgerwatch.sql.Sql;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The operators on real servers, with no harness. */
+class FailoverTest {
+  private static final Duration LIMIT = Duration.ofMinutes(1);
+
+  @TempDir Path dir;
+
+  @ParameterizedTest
+  @EnumSource
+  void aSourceIsReplacedWithNoLossAndItsOwnCommitsAreNeverSeen(Product product) throws IOException {
+    try (TendedCluster cluster = started(product, "semi-sync")) {
+      int old = cluster.leader();
+      execute(cluster.admin((old + 1) % 3), "STOP REPLICA IO_THREAD");
+      insert(cluster, 1);
+      execute(cluster.admin((old + 2) % 3), "STOP REPLICA IO_THREAD");
+      assertThatThrownBy(
+              () ->
+                  cluster
+                      .servers()
+                      .get(old)
+                      .once(Duration.ofSeconds(3), on -> Sql.update(on, insert(99))))
+          .isInstanceOf(StoreException.class);
+      cluster.kill(old);
+      await("a new source", () -> cluster.leader() != old);
+      assertThat(cluster.leader()).isEqualTo((old + 2) % 3);
+      insert(cluster, 2);
+
+      cluster.start(old);
+
+      assertThat(firstAnswer(cluster, old)).containsExactly(1, 2);
+      assertThat(cluster.folder(old).resolve("abandoned")).isNotEmptyDirectory();
+      survivesTheRest(cluster);
+    }
+  }
+
+  @Test
+  void aGroupGetsItsMembersBack() throws IOException {
+    try (TendedCluster cluster = started(Product.MYSQL, "group")) {
+      insert(cluster, 1);
+      int old = cluster.leader();
+      cluster.kill(old);
+      insert(cluster, 2);
+
+      cluster.start(old);
+
+      assertThat(firstAnswer(cluster, old)).containsExactly(1, 2);
+      survivesTheRest(cluster);
+    }
+  }
+
+  /** An ordered failover, the loss of the leader's disk, and a crash of all with one behind. */
+  private static void survivesTheRest(TendedCluster cluster) throws IOException {
+    cluster.awaitWell();
+    int before = cluster.leader();
+    cluster.local.failover(cluster.settings);
+    int next = cluster.leader();
+    assertThat(next).isNotEqualTo(before);
+    insert(cluster, 3);
+
+    cluster.awaitWell();
+    cluster.wipe(next);
+    cluster.start(next);
+    assertThat(firstAnswer(cluster, next)).containsExactly(1, 2, 3);
+
+    cluster.awaitWell();
+    int behind = (cluster.leader() + 1) % 3;
+    cluster.kill(behind);
+    insert(cluster, 4);
+    cluster.kill(0, 1, 2);
+    cluster.start(0, 1, 2);
+    for (int member = 0; member < 3; member++) {
+      assertThat(firstAnswer(cluster, member)).containsExactly(1, 2, 3, 4);
+    }
+  }
+
+  private TendedCluster started(Product product, String replication) throws IOException {
+    Map<String, String> options =
+        replication.equals("group")
+            ? Map.of("replication", replication)
+            : Map.of("replication", replication, "failover_after", "6s");
+    TendedCluster cluster = new TendedCluster(dir, product, options, Map.of());
+    try {
+      execute(cluster.admin(cluster.leader()), "CREATE DATABASE ledgerwatch");
+      execute(cluster.admin(cluster.leader()), "CREATE TABLE ledgerwatch.t (id INT PRIMARY KEY)");
+      return cluster;
+    } catch (RuntimeException e) {
+      cluster.close();
+      throw e;
+    }
+  }
+
+  private static List<Integer> firstAnswer(TendedCluster cluster, int member) {
+    String query = "SELECT id FROM ledgerwatch.t ORDER BY id";
+    MariaServer server = cluster.servers().get(member);
+    return Retry.until(
+        LIMIT,
+        "no answer",
+        () -> server.once(LIMIT, on -> Sql.list(on, row -> row.getInt(1), query)));
+  }
+
+  private static void insert(TendedCluster cluster, int id) {
+    execute(cluster.servers().get(cluster.leader()), insert(id));
+  }
+
+  private static String insert(int id) {
+    return "INSERT INTO ledgerwatch.t VALUES (" + id + ")";
+  }
+
+  private static void execute(MariaServer server, String statement) {
+    server.once(LIMIT, on -> Sql.update(on, statement));
+  }
+}
