@@ -28,6 +28,9 @@ Doing that at once would have renamed every skipped commit on etcd, which the wi
 - A member had to have shown a lost *transfer*. One that was restored before the audit had read any had shown only heartbeats. It then acknowledged a marker, and all copies were blamed for lacking that.
   To lose a heartbeat that it had shown is also more than to be deposed, so it now counts, unless the whole store has gone back.
 - Only the leader's memory of the heartbeats said which transfer came later, and a new leader has none. It then blamed the others too. Versions in replies now count, for transfers that most members hold.
+- What a member had shown beyond the verified heartbeat was in the leader's memory alone. One leader checked the member through version 63, while a slow copy kept the verified heartbeat at 16. The member went back to 42,
+  the next leader could read it only that far, and so took it to have left there: a `split-brain`, in 1 of 180 simulated runs. Each member's last agreed heartbeat is now one of the facts (`Shown`).
+  Handing it on with the leader's updates would have saved a write of the facts for each window, but would not outlast a restart of the whole harness.
 - Its window ends where the others have a heartbeat, so it can hold their later markers, which they then seemed to have skipped. Only a copy that shows the window's last heartbeat is now a witness of markers and fences.
 - The balances were read again at every look. Each reading counted as headway, so the close never ended. They are read twice at most.
 - The close waited 60 s for the count of the whole store, which a member on a heartbeat of its own keeps open. It ends once a minority's loss is counted.

@@ -25,6 +25,7 @@ import java.util.List;
   @JsonSubTypes.Type(value = FollowerMarks.class, name = "followers"),
   @JsonSubTypes.Type(value = RunEpochs.class, name = "epochs"),
   @JsonSubTypes.Type(value = Chain.class, name = "chain"),
+  @JsonSubTypes.Type(value = Shown.class, name = "shown"),
   @JsonSubTypes.Type(value = Unanswered.class, name = "unanswered"),
   @JsonSubTypes.Type(value = HistoryCoverage.class, name = "history"),
   @JsonSubTypes.Type(value = Stoppages.class, name = "stoppages"),

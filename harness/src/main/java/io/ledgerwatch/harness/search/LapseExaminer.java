@@ -21,11 +21,13 @@ import io.ledgerwatch.harness.check.Window;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.Progress;
+import io.ledgerwatch.harness.facts.Shown;
 import io.ledgerwatch.harness.search.LossCount.Found;
 import io.ledgerwatch.harness.search.SlotReader.Due;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -60,6 +62,7 @@ final class LapseExaminer {
   private final Map<String, Integer> weighings = new HashMap<>();
   private boolean inDoubt;
   private boolean complete;
+  private Shown noted = Shown.NONE;
 
   /** The losses and branches that were filed when the last look began. */
   private List<String> lookedAfter = List.of();
@@ -98,6 +101,31 @@ final class LapseExaminer {
 
   long headway() {
     return weigher.headway();
+  }
+
+  /** Tells later leaders what this one has read. */
+  void noteWhatIsShown() {
+    Map<String, Shown.Through> now = new TreeMap<>();
+    source.writers().forEach(copy -> now.put(copy, shownHere(copy)));
+    if (!now.equals(noted.members())) {
+      noted = new Shown(now);
+      keeper.learn(Facts.of(noted));
+    }
+  }
+
+  private Shown.Through shownHere(String copy) {
+    Window last = audit.windows().lastAgreed(copy);
+    return new Shown.Through(last.heartbeat(), audit.windows().position(last));
+  }
+
+  /** Where this leader has read the member, its own checks count: one may have failed since. */
+  private Shown.Through shownToAnyLeader(String copy) {
+    Shown.Through here = shownHere(copy);
+    Shown.Through any = keeper.facts().part(Shown.NONE).members().getOrDefault(copy, here);
+    boolean readHere =
+        audit.windows().unverified().stream()
+            .anyMatch(one -> one.heartbeat().equals(any.heartbeat()) && one.readOn().contains(copy));
+    return any.ordinal() > here.ordinal() && !readHere ? any : here;
   }
 
   CompletableFuture<Void> look(LossExaminer.Known known) {
@@ -142,14 +170,14 @@ final class LapseExaminer {
   /** What the audit knew before any member was read. */
   private final class Look {
     private final Progress verified = audit.progress();
-    private final Map<String, Window> shown = new TreeMap<>();
+    private final Map<String, Shown.Through> shown = new TreeMap<>();
     private final Map<String, Long> passedByUnkept = new HashMap<>();
     private final List<Exhibit.Branch> branches = source.filed(Exhibit.Branch.class).toList();
     private final Due due;
 
     Look(LossExaminer.Known known) {
       due = new Due(audit.ledger().decided(), audit.ledger().overdue(), known);
-      source.writers().forEach(copy -> shown.put(copy, audit.windows().lastAgreed(copy)));
+      source.writers().forEach(copy -> shown.put(copy, shownToAnyLeader(copy)));
     }
 
     /** After a fork it may show a later ordinal, of a heartbeat that was built on its old one. */
@@ -280,12 +308,12 @@ final class LapseExaminer {
               .orElse(found.first());
       TransferId first = TransferId.of(lacked);
       boolean wasVerified = isVerified(lacked, log);
-      Window had = had(copy);
+      Shown.Through had = had(copy);
       boolean wentBack = own.heartbeat().lacks(had.heartbeat());
       // A version alone does not show that it had the transfer: the others may have used it again.
       boolean wasShown =
           found.position() > 0
-              && found.position() <= audit.windows().position(had)
+              && found.position() <= had.position()
               && wentBack
               && !audit.ledger().cameAfter(first, had.ordinal());
       boolean seen = wasVerified || wasShown;
@@ -319,7 +347,7 @@ final class LapseExaminer {
           mostHold(lacked, all) && (later == null ? wentBackAlone : mostHold(later, all));
       long shownThrough =
           wasShown || (wasVerified && found.position() > 0)
-              ? audit.windows().position(had)
+              ? had.position()
               : verified.position();
       long lost = found.totals().transfers();
       return weight
@@ -385,8 +413,8 @@ final class LapseExaminer {
       return Math.max(Math.max(byRows, byBranch), numbered ? now.position() : 0);
     }
 
-    private Window had(String copy) {
-      return shown.getOrDefault(copy, audit.windows().verified());
+    private Shown.Through had(String copy) {
+      return Objects.requireNonNull(shown.get(copy), copy);
     }
   }
 }

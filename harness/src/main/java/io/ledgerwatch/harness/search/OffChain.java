@@ -121,6 +121,7 @@ final class OffChain {
    * @param unexplained whether a check has failed that a copy's history cannot explain
    */
   void advance(LossExaminer.Known known, Predicate<String> unexplained) {
+    lapses.noteWhatIsShown();
     if (maySplit()) {
       branchLooks.start(known.logClosed(), () -> branches.look(known));
     }

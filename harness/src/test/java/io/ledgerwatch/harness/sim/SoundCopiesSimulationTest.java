@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ledgerwatch.harness.sim.LapseSchedule.Sequel;
 import io.ledgerwatch.harness.sim.OmittedWriteSchedule.Mishap;
 import io.ledgerwatch.harness.sim.store.Mode;
-import io.ledgerwatch.testing.KnownIssue;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -41,10 +40,8 @@ class SoundCopiesSimulationTest {
     Schedules.requireStillHold(seed -> new LapseSchedule(seed, Sequel.DIVERGES), 52075);
   }
 
+  /** Only an earlier leader had read the lost transfers on it. */
   @Test
-  @KnownIssue(
-      value = "a restored member that answers clients is taken to have split off",
-      failsWith = "the first lost commit is.*split-brain-[0-9]+-replica-2")
   void itsLossIsNotCalledASplit() {
     Schedules.requireStillHold(seed -> new LapseSchedule(seed, Sequel.DIVERGES_AND_ANSWERS), 52052);
   }
