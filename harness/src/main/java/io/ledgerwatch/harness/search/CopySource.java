@@ -155,6 +155,14 @@ record CopySource(
         .thenApply(answer -> answer.flatMap(Function.identity()));
   }
 
+  /** Whether a loss is filed against every member but this one. */
+  boolean mayKeepALoss(String copy) {
+    return filed(Exhibit.class)
+        .filter(Exhibit::showsALoss)
+        .flatMap(one -> keeper.judge().anomalies(one).stream())
+        .anyMatch(loss -> loss.sparesOnly(copy));
+  }
+
   /** A history that is shared or borrowed does not tell what this copy did. */
   CompletableFuture<HistoryTail> tail(String copy, KeyRange range, long after) {
     if (store.kind(copy).history() != CopyKind.History.OWN) {

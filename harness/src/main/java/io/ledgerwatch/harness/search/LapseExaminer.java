@@ -2,9 +2,11 @@ package io.ledgerwatch.harness.search;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Heartbeat;
+import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.capture.Tallier;
@@ -13,6 +15,7 @@ import io.ledgerwatch.audit.judge.BookkeepingRule;
 import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.audit.judge.Grouping;
 import io.ledgerwatch.audit.judge.Text;
+import io.ledgerwatch.audit.offchain.HistoryTail;
 import io.ledgerwatch.audit.offchain.SurvivorSearch;
 import io.ledgerwatch.audit.offchain.Unverified;
 import io.ledgerwatch.harness.Futures;
@@ -24,6 +27,7 @@ import io.ledgerwatch.harness.facts.Progress;
 import io.ledgerwatch.harness.facts.Shown;
 import io.ledgerwatch.harness.search.LossCount.Found;
 import io.ledgerwatch.harness.search.SlotReader.Due;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +38,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Looks for a member that has lost commits which it had shown, and which another member keeps. No
@@ -50,6 +55,7 @@ final class LapseExaminer {
   private static final int MAX_WEIGHINGS = 2;
 
   private static final int MISSED_HEARTBEATS = 4;
+  private static final int MAX_PLACED = 16;
 
   /** Longer than the windows wait before they go on without a member's heartbeats. */
   private static final long STUCK_MILLIS = 5000;
@@ -124,7 +130,8 @@ final class LapseExaminer {
     Shown.Through any = keeper.facts().part(Shown.NONE).members().getOrDefault(copy, here);
     boolean readHere =
         audit.windows().unverified().stream()
-            .anyMatch(one -> one.heartbeat().equals(any.heartbeat()) && one.readOn().contains(copy));
+            .anyMatch(
+                one -> one.heartbeat().equals(any.heartbeat()) && one.readOn().contains(copy));
     return any.ordinal() > here.ordinal() && !readHere ? any : here;
   }
 
@@ -140,15 +147,18 @@ final class LapseExaminer {
                     .filter(
                         one ->
                             look.mayHaveGoneBack(one.getKey(), Heartbeat.read(one.getValue(), 0))
-                                || look.isOverlooked(one.getKey()))
+                                || look.isOverlooked(one.getKey())
+                                || look.isSpared(one.getKey()))
                     .map(Map.Entry::getKey)
                     .toList())
         .thenCompose(
             suspects -> suspects.isEmpty() ? completedFuture(List.of()) : look.at(suspects))
-        .thenAcceptAsync(found -> take(found, known.logClosed(), accusations), audit.scope());
+        .thenAcceptAsync(
+            found -> take(found, known.logClosed() && !look.missedAWitness, accusations),
+            audit.scope());
   }
 
-  private void take(List<Exhibit.Lapse> found, boolean logClosed, List<String> accusations) {
+  private void take(List<Exhibit.Lapse> found, boolean isFinal, List<String> accusations) {
     lookedAfter = accusations;
     List<Exhibit.Lapse> confirmed =
         found.stream().filter(one -> unconfirmed.contains(one.copy())).toList();
@@ -157,7 +167,7 @@ final class LapseExaminer {
     found.stream()
         .filter(Exhibit.Lapse::whole)
         .forEach(one -> weighings.put(one.copy(), MAX_WEIGHINGS));
-    complete = logClosed && unconfirmed.stream().noneMatch(this::isUnweighed);
+    complete = isFinal && unconfirmed.stream().noneMatch(this::isUnweighed);
     if (!confirmed.isEmpty()) {
       keeper.file(confirmed, Check.LEDGER, keeper.now(), STEPS);
     }
@@ -174,10 +184,18 @@ final class LapseExaminer {
     private final Map<String, Long> passedByUnkept = new HashMap<>();
     private final List<Exhibit.Branch> branches = source.filed(Exhibit.Branch.class).toList();
     private final Due due;
+    private final List<String> spared;
+
+    /** Whether a member that is blamed for a loss did not answer. */
+    private volatile boolean missedAWitness;
 
     Look(LossExaminer.Known known) {
       due = new Due(audit.ledger().decided(), audit.ledger().overdue(), known);
       source.writers().forEach(copy -> shown.put(copy, shownToAnyLeader(copy)));
+      spared =
+          shown.keySet().stream()
+              .filter(copy -> known.logClosed() && source.mayKeepALoss(copy))
+              .toList();
     }
 
     /** After a fork it may show a later ordinal, of a heartbeat that was built on its old one. */
@@ -216,6 +234,11 @@ final class LapseExaminer {
               : blamed.stream().anyMatch(one -> !one.equals(copy) && shown.containsKey(one)));
     }
 
+    /** Whether, at the close, all the others are said to have lost what this member keeps. */
+    boolean isSpared(String copy) {
+      return spared.contains(copy);
+    }
+
     CompletableFuture<List<Exhibit.Lapse>> at(List<String> suspects) {
       return source
           .unkept()
@@ -223,12 +246,15 @@ final class LapseExaminer {
           .orElse(completedFuture(null))
           .thenCompose(noted -> source.ofEachWriter(copy -> source.present(copy, false)))
           .thenCompose(
-              all ->
-                  Futures.all(
-                      suspects.stream()
-                          .filter(copy -> all.containsKey(copy) && isBehindAnother(copy, all))
-                          .map(copy -> at(copy, all))
-                          .toList()))
+              all -> {
+                missedAWitness =
+                    all.size() < shown.size() && suspects.stream().anyMatch(spared::contains);
+                return Futures.all(
+                    suspects.stream()
+                        .filter(copy -> all.containsKey(copy) && isBehindAnother(copy, all))
+                        .map(copy -> at(copy, all))
+                        .toList());
+              })
           .thenApply(found -> found.stream().flatMap(Optional::stream).toList());
     }
 
@@ -239,12 +265,16 @@ final class LapseExaminer {
           .thenAccept(
               rows ->
                   rows.forEach(
-                      (copy, row) ->
-                          passedByUnkept.put(
-                              copy,
-                              BookkeepingRule.shows(write.key(), write.written(), Text.of(row, 0))
-                                  ? write.after()
-                                  : 0)));
+                      (copy, row) -> {
+                        if (BookkeepingRule.shows(write.key(), write.written(), Text.of(row, 0))) {
+                          passedByUnkept.put(copy, write.after());
+                        }
+                      }));
+    }
+
+    /** Whether it has that write, which is as recent as the last heartbeat that it had shown. */
+    private boolean hasALateUnkept(String copy) {
+      return passedByUnkept.getOrDefault(copy, -1L) >= had(copy).heartbeat().floor();
     }
 
     /** What every member lacks is the {@link LossExaminer}'s to count. */
@@ -285,12 +315,52 @@ final class LapseExaminer {
           .first(List.of(), Optional.empty())
           .thenComposeAsync(
               found ->
+                  found.isPresent() && found.get().position() == 0
+                      ? placed(found.get(), all).thenApply(Optional::of)
+                      : completedFuture(found),
+              audit.scope())
+          .thenComposeAsync(
+              found ->
                   found.isEmpty()
                       ? completedFuture(Optional.empty())
                       : source
                           .log(verified)
                           .thenCompose(log -> judge(copy, own, all, found.get(), log, weight)),
               audit.scope());
+    }
+
+    /** Where replies have no positions, the history of a member that keeps it gives a bound. */
+    private CompletableFuture<Found> placed(Found found, Map<String, Present> all) {
+      List<Transfer> lost = found.totals().first().stream().limit(MAX_PLACED).toList();
+      List<Long> slots =
+          lost.stream()
+              .map(one -> Streams.slotKey(one.stream(), one.sequence(), source.slots()))
+              .distinct()
+              .toList();
+      Window from = audit.windows().verified();
+      Stream<CompletableFuture<Optional<HistoryTail>>> tails =
+          all.keySet().stream()
+              .filter(source.auditors().layout()::hasMembersPositions)
+              .filter(copy -> holds(all.get(copy), found.first()))
+              .limit(1)
+              .flatMap(
+                  copy ->
+                      slots.stream()
+                          .map(key -> source.history(copy, KeyRange.single(key), from.own(copy))));
+      return Futures.all(tails.toList())
+          .thenApply(
+              read -> {
+                Map<TransferId, Long> at =
+                    HistoryTail.merge(read.stream().flatMap(Optional::stream).toList()).receipts();
+                // One that is not listed was verified, and so came before all that are.
+                return lost.stream()
+                    .map(
+                        one -> new LastCommits.Placed(one, at.getOrDefault(TransferId.of(one), 0L)))
+                    .min(Comparator.comparingLong(LastCommits.Placed::position))
+                    .filter(first -> first.position() > 0)
+                    .map(first -> found.at(first, false))
+                    .orElse(found);
+              });
     }
 
     private CompletableFuture<Optional<Exhibit.Lapse>> judge(
@@ -319,10 +389,17 @@ final class LapseExaminer {
       boolean seen = wasVerified || wasShown;
       // It may have shown only heartbeats. To lose those is still more than to be deposed.
       boolean wentBackAlone = wentBack && due.known().fork() == null;
+      List<Transfer> itsOwn =
+          log.filter(any -> wentBackAlone || isSpared(copy)).stream()
+              .flatMap(one -> one.committedOn(own))
+              .filter(one -> !mostHold(one, all))
+              .toList();
+      // One that keeps what the others have lost took it before all that it lacks.
+      boolean lackedFirst = allFollow(itsOwn, found.totals().first());
       if (!seen
           && (found.position() == 0
               || !mostHold(lacked, all)
-              || !(wentBackAlone || isOverlooked(copy)))) {
+              || !(wentBackAlone || lackedFirst || isOverlooked(copy)))) {
         return completedFuture(Optional.empty());
       }
       Map<String, Long> reached = new TreeMap<>();
@@ -331,7 +408,10 @@ final class LapseExaminer {
       long before = seen ? had.ordinal() : windowOf(found.position());
       // A new leader does not know what came after a heartbeat, but replies order what most hold.
       boolean byReplies =
-          !seen && due.known().fork() == null && source.auditors().layout().repliesHavePositions();
+          !seen
+              && (due.known().fork() == null || lackedFirst)
+              && source.auditors().layout().repliesHavePositions();
+      boolean wentBackFromMost = wentBackAlone && mostHold(lacked, all);
       Transfer later =
           log.stream()
               .flatMap(one -> one.committedOn(own))
@@ -342,14 +422,16 @@ final class LapseExaminer {
                           || (byReplies && one.version() > found.position()))
               .filter(one -> seen || mostHold(one, all))
               .findFirst()
+              // Its backup was of their history, so it took what they lack after it went back.
+              .or(() -> itsOwn.stream().filter(any -> wentBackFromMost).findFirst())
               .orElse(null);
       boolean shared =
-          mostHold(lacked, all) && (later == null ? wentBackAlone : mostHold(later, all));
+          wentBackFromMost || (later != null && mostHold(lacked, all) && mostHold(later, all));
       long shownThrough =
-          wasShown || (wasVerified && found.position() > 0)
-              ? had.position()
-              : verified.position();
+          wasShown || (wasVerified && found.position() > 0) ? had.position() : verified.position();
       long lost = found.totals().transfers();
+      long passed =
+          Math.max(passed(copy, own), wentBackAlone && hasALateUnkept(copy) ? had.position() : 0);
       return weight
           .map(sum -> weigher.search(verified.join(), log, own, sum, lost))
           .orElse(completedFuture(Optional.empty()))
@@ -363,7 +445,7 @@ final class LapseExaminer {
                               found.position(),
                               found.startKnown(),
                               reached,
-                              passed(copy, own),
+                              passed,
                               later,
                               shared,
                               new Finding.Lost(
@@ -375,13 +457,25 @@ final class LapseExaminer {
               source.slowWork());
     }
 
+    /** Whether some share a stream with the earlier ones, and each of those comes later in it. */
+    private static boolean allFollow(List<Transfer> transfers, List<Transfer> earlier) {
+      Map<Long, Long> first =
+          earlier.stream()
+              .collect(Collectors.toMap(Transfer::stream, Transfer::sequence, Math::min));
+      return transfers.stream()
+          .filter(one -> first.containsKey(one.stream()))
+          .map(one -> one.sequence() > first.getOrDefault(one.stream(), 0L))
+          .reduce(Boolean::logicalAnd)
+          .orElse(false);
+    }
+
     private boolean mostHold(Transfer transfer, Map<String, Present> all) {
-      TransferId id = TransferId.of(transfer);
-      return 2
-              * all.values().stream()
-                  .filter(one -> one.reached(id, source.slots()) > id.sequence())
-                  .count()
-          > shown.size();
+      return 2 * all.values().stream().filter(one -> holds(one, transfer)).count() > shown.size();
+    }
+
+    private boolean holds(@Nullable Present member, Transfer transfer) {
+      return member != null
+          && member.reached(TransferId.of(transfer), source.slots()) > transfer.sequence();
     }
 
     /** The ordinal of the first heartbeat that is known to follow a position. */

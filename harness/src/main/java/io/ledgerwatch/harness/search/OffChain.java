@@ -182,16 +182,9 @@ final class OffChain {
     if (judgesRows()) {
       return watch.examiner.look(stalledAt, cause);
     }
-    return mayKeepALoss(copy)
+    return source.mayKeepALoss(copy)
         ? watch.examiner.askForALocalCommit()
         : CompletableFuture.completedFuture(null);
-  }
-
-  private boolean mayKeepALoss(String copy) {
-    return hasFiled(
-        one ->
-            one.showsALoss()
-                && keeper.judge().anomalies(one).stream().anyMatch(loss -> loss.sparesOnly(copy)));
   }
 
   /** After a loss, a copy may lack the verified snapshot itself. */

@@ -28,11 +28,21 @@ final class LapseSchedule extends RunSchedule {
   private final Outcast outcast = new Outcast(cluster, MEMBER);
   private long backup;
   private boolean unseen;
+  private boolean deposes;
   private List<Commit> lost = List.of();
 
   LapseSchedule(long seed, Sequel sequel) {
     super(seed, false);
     this.sequel = sequel;
+  }
+
+  /**
+   * A slow copy holds the verified heartbeat back, and the leader falls as the member goes back.
+   */
+  LapseSchedule underANewLeader() {
+    troubled = false;
+    deposes = true;
+    return this;
   }
 
   @Override
@@ -44,14 +54,20 @@ final class LapseSchedule extends RunSchedule {
   void plan() {
     underLoad(300, 1000, () -> backup = cluster.version());
     underLoad(2000, Specs.LOAD.toMillis() - 1500, this::restore);
+    if (deposes) {
+      underLoad(0, 200, () -> cluster.copy("follower").stall(Specs.LOAD.toNanos()));
+    }
   }
 
   private void restore() {
     faults.tell(MEMBER + " goes back to " + backup + " and " + sequel, 0);
     lost = cluster.transfersAfter(backup);
     // An audit that is in trouble may not have seen the member with those transfers.
-    unseen = troubled && !lost.stream().limit(1).allMatch(this::isVerified);
+    unseen = (troubled || deposes) && !lost.stream().limit(1).allMatch(this::isVerified);
     outcast.restore(backup);
+    if (deposes) {
+      leader().ifPresent(node -> faults.kill(node, 3000 * World.MILLISECOND));
+    }
     if (sequel == Sequel.CATCHES_UP) {
       world.after(world.nanosBetween(3000, 8000), outcast::rejoin);
       return;

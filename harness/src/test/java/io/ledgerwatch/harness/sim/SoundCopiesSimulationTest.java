@@ -44,6 +44,25 @@ class SoundCopiesSimulationTest {
   @Test
   void itsLossIsNotCalledASplit() {
     Schedules.requireStillHold(seed -> new LapseSchedule(seed, Sequel.DIVERGES_AND_ANSWERS), 52052);
+    assertThat(
+            Schedules.requireAllHold(
+                6, seed -> new LapseSchedule(seed, Sequel.DIVERGES_AND_ANSWERS).underANewLeader()))
+        .containsKey("lost after it was read");
+  }
+
+  /** It acknowledges a transfer in the first, and only a marker in the second. */
+  @Test
+  void norAreTheOthersBlamedWhereRepliesHaveNoPositions() {
+    Schedules.requireStillHold(seed -> new LapseSchedule(seed, Sequel.DIVERGES_AND_ANSWERS), 70080);
+    Schedules.requireStillHold(
+        Schedules.withModes(
+            seed -> new LapseSchedule(seed, Sequel.DIVERGES_AND_ANSWERS), Mode.OWN_POSITIONS),
+        590);
+  }
+
+  @Test
+  void norIfItWentBackUnseenAndStillTakesTheirHeartbeats() {
+    Schedules.requireStillHold(seed -> new LapseSchedule(seed, Sequel.DIVERGES_AND_ANSWERS), 70083);
   }
 
   @Test
