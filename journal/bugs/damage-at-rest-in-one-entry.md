@@ -14,7 +14,21 @@ A new test then found, in 4 of 150 seeds, that with no row history a well-formed
 **A table swap.** The first guess was that entries of nested copies only had to be merged. That mended the three known seeds, and left others. The cause is that a search keeps four rows of each copy, not the
 same ones, and a row that was not kept was read as a right one. A transfer that had read before the swap was even named as a proven cause. `DamageAtRest` now says that a copy with four such rows may have any other.
 The price: two such faults on different copies, or a wrong amount after one, are one entry.
-A store with no row history is not mended: 4 of 24 seeds give several entries, or leave a copy out.
+
+**The same with no row history.** 23 of 100 seeds gave several entries, left a copy out, or named a commit that came after the swap. Old reads show a damaged row from its last write on.
+So a copy whose window is read after the swap has wrong commits, and one that was read before it has damaged rows in the next window.
+
+| step | seeds that fail |
+|---|---|
+| wrong balances count towards the four rows; entries with one wrong value are one; a commit explains damage only on its own copies, and not a row that it met | 2 of 300 |
+| a commit that is wrong only because rows differed may be such a sight too | 1 of 800 |
+| its rows count too | 1 of 600: a transfer wrote just the value that the swap had left |
+| a row that a commit left as it was counts as met | 2 of 600: a later commit, or one of the same version, still went first |
+| damage goes before the first commit that met it, and before all later ones | 1 of 699 |
+
+In that one, only one copy was read while five of the rows were wrong. What was read is just what a second fault on that copy leaves, so it is a second entry.
+A swap on one copy and damage to another account on a second copy stay two entries in 199 of 199 seeds. Damage to the same account on both is still one entry, as on any store.
+Reading every copy's windows again after a failure would make them agree. It was not built: first answers are the evidence, and the old reads may be collected by then.
 
 **A refused transfer before a dropped one.** It was put behind every missing commit of its version. Now only a skip of the same copy goes first, and only if its rows did not differ already.
 

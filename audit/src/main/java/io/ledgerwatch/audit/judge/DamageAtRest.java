@@ -1,6 +1,7 @@
 package io.ledgerwatch.audit.judge;
 
 import io.ledgerwatch.audit.Kind;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -11,13 +12,16 @@ import java.util.stream.Stream;
  * Damage at rest can strike many rows at once, as when a table is swapped. A search keeps only a
  * few of them, which need not be the same on each copy, nor those that a transfer then wrote over.
  *
+ * <p>With no row history it also looks like wrong commits, as old reads show a damaged row from its
+ * last write on. Copies are read at different times, so each may show it at other commits.
+ *
  * @param cutShort the copies with so many wrong rows that they may have any other too
  */
 record DamageAtRest(Set<String> cutShort) {
   /** A borrower shows only the wrong rows that last until a snapshot, so its lender's count too. */
   static DamageAtRest in(Setting setting, Stream<Anomaly> anomalies) {
     Map<String, Set<Long>> rows = new HashMap<>();
-    for (Anomaly one : anomalies.filter(Anomaly::isDamageAtRest).toList()) {
+    for (Anomaly one : anomalies.filter(any -> mayBeShownBy(setting, any)).toList()) {
       for (String copy : one.copies()) {
         one.accounts()
             .forEach(row -> rows.computeIfAbsent(copy, none -> new HashSet<>()).add(row.account()));
@@ -31,6 +35,13 @@ record DamageAtRest(Set<String> cutShort) {
     return new DamageAtRest(copies);
   }
 
+  private static boolean mayBeShownBy(Setting setting, Anomaly anomaly) {
+    return anomaly.isDamageAtRest()
+        || (!setting.listsCommits()
+            && (anomaly.kind() == Kind.WRONG_BALANCE
+                || anomaly.blame() == Anomaly.Blame.INHERITED));
+  }
+
   /** Whether the copies of a second wrong row have the first too, or may have. */
   boolean mayShare(Anomaly one, Anomaly other) {
     return one.isDamageAtRest()
@@ -42,14 +53,29 @@ record DamageAtRest(Set<String> cutShort) {
   boolean takesIn(Group earlier, Group later) {
     Event cause = earlier.cause();
     Event next = later.cause();
-    if (!cause.isDamageAtRest()) {
+    if (!earlier.setting.listsCommits() && isReadAtOtherTimes(earlier, later)) {
+      return true;
+    } else if (!cause.isDamageAtRest()) {
       return false;
-    } else if (cutShort.containsAll(earlier.blamed()) && cutShort.containsAll(later.blamed())) {
+    } else if (areCutShort(earlier, later)) {
       return next.isDamageAtRest() || next.isWrittenByATransfer();
     } else if (next.is(cause.anomaly().kind())) {
       return earlier.blamed().equals(later.blamed());
     }
     return wentBackWith(earlier, later) || wentBackWith(later, earlier);
+  }
+
+  /** The two have one wrong value in common, or a copy while all their copies are cut short. */
+  private boolean isReadAtOtherTimes(Group earlier, Group later) {
+    return mayBeShownBy(earlier.setting, earlier.cause().anomaly())
+        && mayBeShownBy(later.setting, later.cause().anomaly())
+        && (earlier.any(one -> later.any(one::hasValueOf))
+            || (areCutShort(earlier, later)
+                && !Collections.disjoint(earlier.blamed(), later.blamed())));
+  }
+
+  private boolean areCutShort(Group one, Group other) {
+    return cutShort.containsAll(one.blamed()) && cutShort.containsAll(other.blamed());
   }
 
   /** Of the rows that went back on several copies, those of the first may show as undone. */

@@ -2,10 +2,23 @@ package io.ledgerwatch.audit.judge;
 
 import io.ledgerwatch.audit.Kind;
 import java.util.Collections;
+import java.util.List;
 
 /** Tells whether one event explains another that may sort before it, as its bounds are wider. */
 final class Effects {
   private Effects() {}
+
+  /** Takes all events, earliest first. A row was wrong before the first commit that met it. */
+  static boolean followAny(Setting setting, List<Event> causes, Event effect) {
+    return causes.stream()
+        .takeWhile(cause -> !met(setting, cause, effect))
+        .anyMatch(cause -> follow(setting, cause, effect));
+  }
+
+  /** Whether a commit that only reads show went on from a row that was damaged already. */
+  static boolean met(Setting setting, Event commit, Event damage) {
+    return !setting.listsCommits() && damage.exhibit() instanceof Exhibit.Row && commit.met(damage);
+  }
 
   static boolean follow(Setting setting, Event cause, Event effect) {
     if (cause.exhibit() instanceof Exhibit.Dropped || effect.exhibit() instanceof Exhibit.Dropped) {
@@ -30,7 +43,9 @@ final class Effects {
   static boolean ofOneUnlistedCopy(Setting setting, Event one, Event other) {
     return setting.listsCommits()
         ? one.copies().equals(other.copies()) && setting.borrowers().containsAll(one.copies())
-        : !Collections.disjoint(one.copies(), other.copies()) && one.blamesAlike(other);
+        : other.exhibit() instanceof Exhibit.Row
+            ? one.copies().containsAll(other.copies())
+            : !Collections.disjoint(one.copies(), other.copies()) && one.blamesAlike(other);
   }
 
   /**

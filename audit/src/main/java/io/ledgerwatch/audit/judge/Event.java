@@ -319,6 +319,19 @@ record Event(
         .anyMatch(account -> !Collections.disjoint(values(account), later.values(account)));
   }
 
+  /** Whether its step began with a row that is wrong in another event, or left it as it was. */
+  boolean met(Event other) {
+    return exhibit() instanceof Exhibit.Step step
+        && other.copies.contains(step.copy())
+        && other.wrongAccounts().stream()
+            .filter(step.keys()::contains)
+            .anyMatch(
+                key ->
+                    step.changes().stream()
+                        .filter(row -> row.key() == key)
+                        .allMatch(row -> other.values(key).contains(row.before())));
+  }
+
   /** Whether one of its wrong accounts has the balance that another event says it should. */
   boolean holdsWhatWasDueIn(Event other) {
     return wrongAccounts().stream()

@@ -47,11 +47,10 @@ public final class Grouping {
         events.stream()
             .sorted(
                 Comparator.comparingLong((Event event) -> event.anomaly().goodThrough())
-                    .thenComparingInt(event -> event.turn(diverged, events)))
-            .collect(
-                Collectors.partitioningBy(
-                    event ->
-                        events.stream().anyMatch(other -> Effects.follow(setting, other, event))));
+                    .thenComparingInt(event -> event.turn(diverged, events))
+                    .thenComparing(
+                        event -> events.stream().anyMatch(row -> Effects.met(setting, event, row))))
+            .collect(Collectors.partitioningBy(event -> Effects.followAny(setting, events, event)));
     List<Group> groups = new ArrayList<>();
     for (boolean waited : List.of(false, true)) {
       List<Relation> relations = waited ? List.of(Relation.UNSETTLED) : List.of(Relation.values());

@@ -371,6 +371,52 @@ class RelationTest {
   }
 
   @Test
+  void withNoRowHistoryOneWrongValueAtTwoCommitsIsOneEntry() {
+    Seen early = seen(Kind.WRONG_BALANCE, "b", 10);
+    assertThat(byReads(early, seen(Kind.WRONG_BALANCE, "c", 15)))
+        .containsExactly("wrong-balance b c");
+    assertThat(byReads(early, seen(Kind.WRONG_BALANCE, "c", 15).holding("105"))).hasSize(2);
+  }
+
+  @Test
+  void withNoRowHistoryAWrongCommitExplainsNoDamageOnAnotherCopy() {
+    Seen commit = seen(Kind.WRONG_BALANCE, "b", 10);
+    commit.examined = commit.copies;
+    assertThat(byReads(commit, seen(Kind.DAMAGED_ROW, "b", 20).since(5).in(8)))
+        .containsExactly("wrong-balance b");
+    assertThat(byReads(commit, seen(Kind.DAMAGED_ROW, "b c", 20).since(5).in(8)))
+        .containsExactly("damaged-row b c");
+  }
+
+  @Test
+  void withNoRowHistoryACommitThatMetADamagedRowIsNotItsCause() {
+    Seen damage = seen(Kind.DAMAGED_ROW, "b", 20).since(5);
+    assertThat(byReads(stepFrom("101"), damage)).containsExactly("damaged-row b");
+    assertThat(byReads(stepFrom(), damage)).containsExactly("damaged-row b");
+    assertThat(byReads(stepFrom("100"), damage)).containsExactly("wrong-balance b");
+    Seen later = seen(Kind.WRONG_BALANCE, "b", 12).in(8);
+    assertThat(byReads(stepFrom("101"), damage.since(9), later)).containsExactly("damaged-row b");
+  }
+
+  private static Seen stepFrom(String... before) {
+    Seen step = seen(Kind.WRONG_BALANCE, "b", 10).holding("90");
+    List<Exhibit.Change> changes =
+        Stream.of(before).map(value -> new Exhibit.Change(10, 7, value, "90")).toList();
+    step.exhibit =
+        new Exhibit.Step(
+            "b", Exhibit.Grain.READS, 10, 10, List.of(7L), changes, List.of(), List.of());
+    return step;
+  }
+
+  private static List<String> byReads(Seen... all) {
+    Setting unlisted = new Setting(SETTING.bank(), ALL, false, false, List.of());
+    return Grouping.entries(unlisted, Stream.of(all).map(Seen::event).toList(), COVERED).stream()
+        .map(Grouping.Entry::finding)
+        .map(one -> one.kind() + " " + String.join(" ", one.copies()))
+        .toList();
+  }
+
+  @Test
   void aSecondSightOfACarriedErrorBlamesNoMoreThanTheFirst() {
     Seen cause = seen(Kind.WRONG_BALANCE, "a", 10);
     Seen carried = seen(Kind.WRONG_BALANCE, "b c", 20);

@@ -2,10 +2,11 @@ package io.ledgerwatch.harness.sim;
 
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.RunState;
+import io.ledgerwatch.audit.judge.Exhibit;
+import io.ledgerwatch.audit.judge.Filing;
 import io.ledgerwatch.harness.sim.Broken.Invariant;
 import io.ledgerwatch.harness.sim.store.Cluster;
 import io.ledgerwatch.harness.sim.store.Mode;
-import io.ledgerwatch.testing.KnownIssue;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -31,14 +32,16 @@ class TableSwapSimulationTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "reads show the swap at another commit on each copy",
-      failsWith = "one swap is [2-9] entries|not damage on every copy")
   void soItIsWithNoRowHistory() {
-    Schedules.requireStillHold(Schedules.withModes(Swap::new, Mode.NO_HISTORY), 907, 913, 917, 921);
+    Schedules.requireAllHold(16, Schedules.withModes(Swap::new, Mode.NO_HISTORY));
   }
 
-  private static final class Swap extends RunSchedule {
+  @Test
+  void aSwapOnOneCopyAndDamageOnAnotherStayApart() {
+    Schedules.requireAllHold(6, Schedules.withModes(TwoFaults::new, Mode.NO_HISTORY));
+  }
+
+  private static class Swap extends RunSchedule {
     private long copiedAt;
     private long swappedAt;
 
@@ -63,12 +66,18 @@ class TableSwapSimulationTest {
           1000 * World.MILLISECOND,
           () -> {
             swappedAt = cluster.copy("primary").newest();
-            for (int account = 0; account < balances.size(); account++) {
-              for (String copy : Cluster.COPIES) {
-                cluster.copy(copy).rot(account, balances.get(account));
-              }
-            }
+            swap(balances);
           });
+    }
+
+    void swap(List<String> balances) {
+      Cluster.COPIES.forEach(copy -> swap(copy, balances));
+    }
+
+    final void swap(String copy, List<String> balances) {
+      for (int account = 0; account < balances.size(); account++) {
+        cluster.copy(copy).rot(account, balances.get(account));
+      }
     }
 
     @Override
@@ -91,6 +100,38 @@ class TableSwapSimulationTest {
           entry.goodThrough() <= swappedAt,
           Invariant.RIGHT_FINDING,
           "swapped at " + swappedAt,
+          report);
+    }
+  }
+
+  /** The other damage is to another account, which may be written over before any read. */
+  private static final class TwoFaults extends Swap {
+    TwoFaults(long seed) {
+      super(seed);
+    }
+
+    @Override
+    void swap(List<String> balances) {
+      swap("replica-1", balances.subList(0, balances.size() - 1));
+      cluster.copy("follower").rot(balances.size() - 1, "150");
+    }
+
+    @Override
+    void judge(RunState report) {
+      List<String> blamed =
+          report.findings().stream().map(one -> String.join(",", one.copies())).sorted().toList();
+      boolean read =
+          everSaved.stream()
+              .flatMap(saved -> saved.facts().filings().stream())
+              .map(Filing::exhibit)
+              .anyMatch(
+                  one ->
+                      (one instanceof Exhibit.Step step && step.copy().equals("follower"))
+                          || (one instanceof Exhibit.Row row && row.copy().equals("follower")));
+      require(
+          blamed.equals(read ? List.of("follower", "replica-1") : List.of("replica-1")),
+          Invariant.RIGHT_FINDING,
+          "not one entry for each",
           report);
     }
   }
