@@ -37,7 +37,9 @@ public record WrongReads(@Nullable String copy, long reads, long millis, List<Ro
     /** It is a list of changes that left one out, which the copy listed when it was asked again. */
     SECOND_LIST,
     /** The read before it differs, and the copy's verified history has no such change. */
-    NO_SUCH_CHANGE
+    NO_SUCH_CHANGE,
+    /** A later snapshot, less the transfers that the log has in between. */
+    LOG
   }
 
   /**
@@ -80,6 +82,8 @@ public record WrongReads(@Nullable String copy, long reads, long millis, List<Ro
                     + " does not change it back.";
             case NO_SUCH_CHANGE ->
                 "; the read before it gave %s, and the copy's history has no such change.";
+            case LOG ->
+                "; a later snapshot and the intent log give %s, and no transfer that was under way explains the difference.";
             case SECOND_LIST -> "; a second list has its change to %s.";
           };
       return read + rest.formatted(quote(right));

@@ -14,7 +14,7 @@ import io.ledgerwatch.harness.Roster;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.capture.CaptureServer;
-import io.ledgerwatch.harness.capture.ObjectingNetwork;
+import io.ledgerwatch.harness.capture.NotedTallies;
 import io.ledgerwatch.harness.capture.Released;
 import io.ledgerwatch.harness.capture.SpreadScans;
 import io.ledgerwatch.harness.check.WindowEnd;
@@ -23,6 +23,7 @@ import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.RunEpochs;
 import io.ledgerwatch.harness.facts.Witnesses;
 import io.ledgerwatch.harness.lead.Heartbeats;
+import io.ledgerwatch.harness.lead.LastCall;
 import io.ledgerwatch.harness.lead.Leader;
 import io.ledgerwatch.harness.log.LedgerKeeper;
 import io.ledgerwatch.harness.reads.Readers;
@@ -87,7 +88,7 @@ public final class AuditorNode {
 
   private final RunSpec spec;
   private final Network network;
-  private final ObjectingNetwork tallies;
+  private final NotedTallies tallies;
   private final Loop loop;
   private final Clock wallClock;
   private final Leader.Tools tools;
@@ -100,6 +101,10 @@ public final class AuditorNode {
   private final Pulse pulse;
   private final CheckIns checkIns;
   private final RunTime time;
+
+  /** What each node had when it last sent an update. */
+  private final Map<String, Facts.Digest> leaders = new HashMap<>();
+
   private @Nullable Term term;
   private @Nullable LeaderUpdate heard;
   private boolean leaderIsGone;
@@ -125,7 +130,7 @@ public final class AuditorNode {
             spec.slots(),
             plain.copies().stream().filter(copy -> plain.kind(copy).downstream()).toList());
     keeper = new FactKeeper(loop, setting, given.shelf(), given.wallClock());
-    tallies = new ObjectingNetwork(network, why -> loop.execute(() -> keeper.ruleOutPass(why)));
+    tallies = new NotedTallies(network, loop, this::notesFor, keeper::learn);
     reads = new ReadLink(loop, given.store(), keeper);
     LongFunction<CompletableFuture<Void>> timer =
         millis -> Futures.after(loop, Duration.ofMillis(millis));
@@ -135,7 +140,7 @@ public final class AuditorNode {
             given.ledger(),
             spec.bank(),
             spec.slots(),
-            new FactNotebook(loop, keeper, tallies::object),
+            new FactNotebook(loop, keeper),
             timer);
     time = new RunTime(loop::nanoTime);
     tools = new Leader.Tools(store, given.ledger(), given.slowWork(), this::patienceNanos, time);
@@ -157,6 +162,7 @@ public final class AuditorNode {
     serve(WorkerLink.CHECK_IN, (from, body) -> checkIn(from, body.json(WorkerLink.CheckIn.class)));
     serve(RunObserver.STATE, (from, body) -> answer(body.json(RunObserver.Question.class)));
     serve(RelayLink.METHOD, (from, body) -> relay(from, body.json(RelayLink.Question.class)));
+    network.serve(LeaderUpdate.LAST_CALL, (from, body) -> lastWord(body.json(Facts.Digest.class)));
     Standby.serve(network);
     if (rank >= 0) {
       loop.every(TICK, this::tick);
@@ -200,6 +206,7 @@ public final class AuditorNode {
   private LeaderUpdate.Reply hear(String from, LeaderUpdate beat) {
     boolean own = from.equals(network.self());
     keeper.learn(beat.facts(), beat.view());
+    leaders.put(from, beat.digest());
     // An update that waited while this node was busy may be from a rival that has given way since.
     long tickOverdue = loop.nanoTime() - tickedAt - 2 * TICK.toNanos();
     boolean reachesStore = heartbeats.reachesStore(Math.max(pulse.patienceNanos(), tickOverdue));
@@ -231,6 +238,17 @@ public final class AuditorNode {
     captures.release(beat.released());
   }
 
+  private Facts notesFor(String leader) {
+    return keeper.facts().notes(leaders.getOrDefault(leader, Facts.Digest.NONE));
+  }
+
+  private CompletableFuture<Out> lastWord(Facts.Digest theirs) {
+    return reads
+        .settled()
+        .thenApplyAsync(
+            done -> new Out().json(reply(theirs, LeaderUpdate.Cargo.BRIEF, gather())), loop);
+  }
+
   private CheckIns.Batch gather() {
     return checkIns.take(reads.takeChanges());
   }
@@ -239,7 +257,7 @@ public final class AuditorNode {
       Facts.Digest theirs, LeaderUpdate.Cargo cargo, CheckIns.Batch batch) {
     Facts mine = keeper.facts();
     return new LeaderUpdate.Reply(
-        cargo.from(mine, theirs),
+        cargo == LeaderUpdate.Cargo.NONE ? mine.notes(theirs) : cargo.from(mine, theirs),
         digest(),
         mine.ending() == null ? null : keeper.view(),
         keeper.savedWindow(),
@@ -397,10 +415,11 @@ public final class AuditorNode {
         heard == null
             ? List.of()
             : heard.marks().stream().map(mark -> mark.olderBy(gapMillis)).toList();
+    LastCall lastCall = new LastCall(scope, roster.all(), this::askLastWord, this::patienceNanos);
     Term begun =
         new Term(
             scope,
-            new Leader(scope, spec, tools, keeper, heartbeats, auditors, marks),
+            new Leader(scope, spec, tools, keeper, heartbeats, auditors, lastCall, marks),
             new HeardAuditors(scope, network, roster, pulse),
             auditors);
     term = begun;
@@ -431,11 +450,21 @@ public final class AuditorNode {
                 marks,
                 released,
                 pulse.patienceNanos()),
-        reply -> {
-          keeper.learn(reply.facts(), reply.lastView());
-          leader.judge(reply.changes());
-          leader.hear(reply.workers(), current.heard.savedTwice());
-        });
+        this::take);
+  }
+
+  private CompletableFuture<?> askLastWord(String auditor) {
+    CompletableFuture<In> word =
+        network.call(auditor, LeaderUpdate.LAST_CALL, new Out().json(digest()), KNOCK);
+    return word.thenAccept(in -> loop.execute(() -> take(in.json(LeaderUpdate.Reply.class))));
+  }
+
+  private void take(LeaderUpdate.Reply reply) {
+    keeper.learn(reply.facts(), reply.lastView());
+    if (term != null) {
+      term.leader.judge(reply.changes());
+      term.leader.hear(reply.workers(), term.heard.savedTwice());
+    }
   }
 
   private void stepDown(String why) {

@@ -16,7 +16,6 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 
 /** Keeps the marks of the followers' checks among a node's facts. */
 final class FactNotebook implements Notebook {
@@ -24,11 +23,10 @@ final class FactNotebook implements Notebook {
 
   private final Loop loop;
   private final FactKeeper keeper;
-  private final Consumer<Reason> object;
+
   private volatile Facts known;
 
-  FactNotebook(Loop loop, FactKeeper keeper, Consumer<Reason> object) {
-    this.object = object;
+  FactNotebook(Loop loop, FactKeeper keeper) {
     this.loop = loop;
     this.keeper = keeper;
     known = keeper.facts();
@@ -69,7 +67,7 @@ final class FactNotebook implements Notebook {
     String text =
         "%s has \"%s\" in the row %s, which no worker of this run wrote. It made that up, unless its pipeline still delivers the rows of a run with another seed. Let the pipeline drain between runs."
             .formatted(follower, receipt, Keys.name(slot));
-    object.accept(new Reason(ReasonCode.UNEXPLAINED, text));
+    object(ReasonCode.UNEXPLAINED, text);
   }
 
   @Override
@@ -80,7 +78,11 @@ final class FactNotebook implements Notebook {
     if (wasReplaced) {
       loop.execute(() -> keeper.skipped(replaced.formatted(follower)));
     } else {
-      object.accept(new Reason(ReasonCode.HISTORY_LOST, collected.formatted(follower)));
+      object(ReasonCode.HISTORY_LOST, collected.formatted(follower));
     }
+  }
+
+  private void object(ReasonCode code, String text) {
+    loop.execute(() -> keeper.ruleOutPass(new Reason(code, text)));
   }
 }

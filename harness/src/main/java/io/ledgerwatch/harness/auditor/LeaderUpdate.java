@@ -35,6 +35,12 @@ record LeaderUpdate(
     Map<String, Released> released,
     long patienceNanos) {
   static final Method METHOD = new Method("audit.beat");
+
+  /**
+   * Takes the leader's digest, and gives a {@link Reply} once the node's readers are in no doubt.
+   */
+  static final Method LAST_CALL = new Method("audit.last-call");
+
   static final Duration PERIOD = Duration.ofMillis(200);
 
   /** In a large run, one of so many answers has all the facts. */

@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -72,6 +73,12 @@ final class ReadLink implements Readers.Listener {
                 new Readers(spec, network, own, store, feeds::has, wallClock, () -> due, this));
   }
 
+  /** Completes when what the readers make of their reads so far has been handed to the loop. */
+  CompletableFuture<?> settled() {
+    Readers started = readers;
+    return started == null ? CompletableFuture.completedFuture(null) : started.settled();
+  }
+
   private boolean isDue() {
     return keeper.facts().progress() != null && keeper.facts().phase() != Phase.ENDED;
   }
@@ -101,6 +108,11 @@ final class ReadLink implements Readers.Listener {
     say(
         "Some commits on %s were not read back, as it or its reader fell behind, so one that was hidden only briefly may have been missed.",
         copy);
+  }
+
+  @Override
+  public void leftOpen(String copy) {
+    say("A read of %s looked wrong, and by the close the copy had not shown whether it was.", copy);
   }
 
   @Override

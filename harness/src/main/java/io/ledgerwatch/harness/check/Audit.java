@@ -54,6 +54,7 @@ public final class Audit {
   private final PathAudit paths;
   private final QueryAudit queries;
   private final PieceAudit pieces;
+  private final LoggedBalances balances;
   private final SlotAudit slots;
   private final Map<String, CopyAudit> copies = new LinkedHashMap<>();
   private final LedgerAudit ledger;
@@ -89,7 +90,11 @@ public final class Audit {
     doubts = new DoubtAudit(scope, auditors, windows, keeper);
     paths = new PathAudit(scope, store, keeper, windows::latestPosition);
     PartAudit parts = new PartAudit(windows, this::advance);
-    pieces = new PieceAudit(windows, parts, keeper, this::advance);
+    ledger =
+        new LedgerAudit(
+            scope, auditors, windows, keeper, from, spec.slots(), heartbeatsSent, this::advance);
+    balances = new LoggedBalances(scope, auditors, windows, keeper, log, ledger, heartbeatsSent);
+    pieces = new PieceAudit(windows, parts, balances, keeper, this::advance);
     checks = new Checks(spec.bank(), layout, windows, reads, parts, pieces, keeper, loop::nanoTime);
     for (String copy : layout.copies()) {
       CopyReader reader = new CopyReader(scope, auditors, keeper, copy, spec.auditors().size());
@@ -100,9 +105,7 @@ public final class Audit {
           new CopyAudit(
               scope, windows, checks, copy, oldReads, reader, this::advance, this::addSnapshot));
     }
-    ledger =
-        new LedgerAudit(
-            scope, auditors, windows, keeper, from, spec.slots(), heartbeatsSent, this::advance);
+
     queries =
         new QueryAudit(
             scope,
@@ -176,6 +179,10 @@ public final class Audit {
   /** Takes what readers have seen, to be held against the history once that is verified. */
   public void judge(List<BalanceChange> changes) {
     reads.add(changes);
+    if (keeper.facts().clean()
+        && changes.stream().anyMatch(change -> change.until().ordinal() <= progress.window())) {
+      judgeReads();
+    }
   }
 
   public void doubt(List<ReadDoubt> ofAWorker) {
@@ -214,6 +221,7 @@ public final class Audit {
         copies.values().stream().mapToLong(CopyAudit::historyThrough).min().orElseThrow();
     ledger.advance(readThrough);
     pieces.advance(readThrough);
+    balances.advance(checks::balances);
     // What a search may need stays pinned, and nothing past a violation is called verified.
     if (keeper.facts().suspicion() == null && keeper.facts().filings().isEmpty()) {
       verify();
@@ -284,6 +292,7 @@ public final class Audit {
     if (later) {
       delayed.add(window);
       doubts.marked(window);
+      balances.marked(window);
       reads.marked(window.ordinal(), progress.window());
       if (common) {
         paths.owe(window.ordinal());
@@ -359,11 +368,15 @@ public final class Audit {
               totals);
       windows.verify(end);
       keeper.learn(Facts.of(progress));
-      ReadAudit.Judged judged = reads.judge(end.ordinal(), progress.position());
-      keeper.file(judged.exhibits(), Check.PROBE, keeper.now(), List.of());
-      if (judged.changes() > 0) {
-        keeper.learn(Facts.of(keeper.facts().part(Reading.NONE).judging(judged.changes())));
-      }
+      judgeReads();
+    }
+  }
+
+  private void judgeReads() {
+    ReadAudit.Judged judged = reads.judge(progress.window(), progress.position());
+    keeper.file(judged.exhibits(), Check.PROBE, keeper.now(), List.of());
+    if (judged.changes() > 0) {
+      keeper.learn(Facts.of(keeper.facts().part(Reading.NONE).judging(judged.changes())));
     }
   }
 }

@@ -14,7 +14,7 @@ import java.util.Map;
  * Judges what a copy served of a snapshot that it then called collected. Such a piece must be the
  * same rows of its last snapshot, plus its history since. If those are gone too, it must be what
  * another copy has there, or what follows from the past of that. Until it is judged its window is
- * not sound. Where no copy has either, nothing says which transfers came before it.
+ * not sound. Where no copy has either, the intent log judges it.
  */
 final class PieceAudit {
   private record Served(String copy, Window window, TalliedRead piece) {
@@ -25,6 +25,7 @@ final class PieceAudit {
 
   private final Windows windows;
   private final PartAudit parts;
+  private final LoggedBalances logged;
   private final FactKeeper keeper;
   private final Runnable moved;
 
@@ -34,9 +35,11 @@ final class PieceAudit {
   /** Those that failed, until the history that a search needs has been read. */
   private final Map<Served, Window.Failure> wrong = new LinkedHashMap<>();
 
-  PieceAudit(Windows windows, PartAudit parts, FactKeeper keeper, Runnable moved) {
+  PieceAudit(
+      Windows windows, PartAudit parts, LoggedBalances logged, FactKeeper keeper, Runnable moved) {
     this.windows = windows;
     this.parts = parts;
+    this.logged = logged;
     this.keeper = keeper;
     this.moved = moved;
   }
@@ -96,10 +99,7 @@ final class PieceAudit {
 
   private void ask(Served served, List<String> peers) {
     if (peers.isEmpty()) {
-      keeper.skipped(
-          "Part of a snapshot of %s was read where every copy had lost its history, and no other copy had those rows. Only later snapshots check them."
-              .formatted(served.copy));
-      done(served);
+      logged.judge(served.copy, served.window, served.piece, () -> done(served));
       return;
     }
     String peer = peers.get(0);

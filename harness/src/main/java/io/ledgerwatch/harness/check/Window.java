@@ -29,6 +29,9 @@ public final class Window {
 
   boolean snapshot;
 
+  /** Of a snapshot: how far each stream was known to be decided before the heartbeat was sent. */
+  Map<Long, Long> decidedBefore = Map.of();
+
   /** Whether the ledger check keeps its state here, so that it can be given a snapshot later. */
   boolean spare;
 

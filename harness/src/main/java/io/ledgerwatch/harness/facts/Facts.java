@@ -295,6 +295,24 @@ public final class Facts {
         });
   }
 
+  /**
+   * What another node lacks of all that speaks against a pass or limits one. It is small, so it can
+   * go with every word that brings a pass nearer. One wrong read is enough for that.
+   */
+  public Facts notes(Digest theirs) {
+    return NONE.with(
+        notes -> {
+          notes.obstacles = obstacles;
+          notes.suspicion = suspicion;
+          notes.skipped = Encoded.beyond(skipped, theirs.hashes);
+          notes.filings =
+              Encoded.beyond(filings, theirs.hashes).stream()
+                  .filter(one -> one.value().exhibit() instanceof Exhibit.Reads)
+                  .limit(1)
+                  .toList();
+        });
+  }
+
   /** These facts, less the parts that can wait. An ending never travels without them. */
   public Facts brief() {
     return ending != null ? this : with(facts -> facts.parts = parts.urgent());

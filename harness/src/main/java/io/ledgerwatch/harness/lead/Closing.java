@@ -4,6 +4,7 @@ import io.ledgerwatch.api.CheckQuery;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState.Ending;
+import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.check.Audit;
 import io.ledgerwatch.harness.check.AuditStatus;
@@ -35,17 +36,25 @@ final class Closing {
   private final FactKeeper keeper;
   private final LogWatch log;
   private final RollCall witnesses;
+  private final LastCall auditors;
   private final Prover prover;
   private final LateFaults faults;
   private final long startedAt;
 
-  Closing(Loop loop, RunSpec spec, FactKeeper keeper, LogWatch log, HeardWorkers workers) {
+  Closing(
+      Loop loop,
+      RunSpec spec,
+      FactKeeper keeper,
+      LogWatch log,
+      HeardWorkers workers,
+      LastCall auditors) {
     this.loop = loop;
     this.spec = spec;
     this.keeper = keeper;
     this.log = log;
+    this.auditors = auditors;
     witnesses = new RollCall(loop, spec, keeper, log, workers);
-    prover = new Prover(loop, spec, keeper, log, witnesses);
+    prover = new Prover(loop, spec, keeper, log, witnesses, auditors);
     faults = new LateFaults(loop, keeper);
     startedAt = loop.nanoTime();
   }
@@ -93,6 +102,7 @@ final class Closing {
         + audit.standing().headway(prover.last())
         + searches.finished()
         + faults.pulse()
+        + auditors.headway()
         + keeper.facts().part(Reading.NONE).headway(keeper.facts());
   }
 
@@ -108,6 +118,9 @@ final class Closing {
             .or(() -> giveUp(audit, searches, forked));
     if (ending.isPresent()) {
       witnesses.notHeard().forEach(keeper::skipped);
+    }
+    if (ending.filter(one -> one.verdict() == Verdict.PASS).isPresent()) {
+      auditors.notHeard().ifPresent(keeper::skipped);
     }
     return ending;
   }

@@ -78,6 +78,7 @@ public final class Leader {
   private final FactKeeper keeper;
   private final Heartbeats heartbeats;
   private final Auditors auditors;
+  private final LastCall lastCall;
   private final List<WindowEnd> inherited;
   private final HeardWorkers workers;
   private final LogWatch log;
@@ -101,6 +102,7 @@ public final class Leader {
       FactKeeper keeper,
       Heartbeats heartbeats,
       Auditors auditors,
+      LastCall lastCall,
       List<WindowEnd> inherited) {
     this.scope = scope;
     this.spec = spec;
@@ -108,6 +110,7 @@ public final class Leader {
     this.keeper = keeper;
     this.heartbeats = heartbeats;
     this.auditors = auditors;
+    this.lastCall = lastCall;
     this.inherited = inherited;
     workers = new HeardWorkers(scope, tools.patienceNanos());
     log =
@@ -321,7 +324,7 @@ public final class Leader {
 
   private void close(Work current, long millis, long stalled) {
     if (closing == null) {
-      Closing begun = new Closing(scope, spec, keeper, log, workers);
+      Closing begun = new Closing(scope, spec, keeper, log, workers, lastCall);
       closing = begun;
       running = false;
       keeper.learn(Facts.of(Phase.CLOSING, RunClock.ZERO));

@@ -20,7 +20,8 @@ import java.util.Optional;
 
 /**
  * The proof without which no run passes: every stream is closed, every witness is heard, a last
- * heartbeat is committed after that, and every check has passed through it.
+ * heartbeat is committed after that, every check has passed through it, and then no auditor
+ * objects.
  */
 final class Prover {
   /** Stands for the number of transfers while a stream is open. */
@@ -31,6 +32,7 @@ final class Prover {
   private final FactKeeper keeper;
   private final LogWatch log;
   private final RollCall witnesses;
+  private final LastCall auditors;
   private final long startedAt;
 
   /** The window of the last heartbeat that has to be verified; 0 until there is one. */
@@ -43,12 +45,19 @@ final class Prover {
 
   private List<Reason> owed = List.of();
 
-  Prover(Loop loop, RunSpec spec, FactKeeper keeper, LogWatch log, RollCall witnesses) {
+  Prover(
+      Loop loop,
+      RunSpec spec,
+      FactKeeper keeper,
+      LogWatch log,
+      RollCall witnesses,
+      LastCall auditors) {
     this.loop = loop;
     this.spec = spec;
     this.keeper = keeper;
     this.log = log;
     this.witnesses = witnesses;
+    this.auditors = auditors;
     startedAt = loop.nanoTime();
   }
 
@@ -103,7 +112,7 @@ final class Prover {
         status.unheard().stream().flatMap(closure -> closure.unheard().stream()).toList();
     Facts proof = Facts.of(new Proof(progress.position(), status.ends(), unheard));
     owed = Verdicts.owed(keeper.judge().setting(), keeper.all().learn(proof).facts());
-    if (gaps.isEmpty() && !owed.isEmpty()) {
+    if (gaps.isEmpty() && !(owed.isEmpty() && auditors.isOver(last))) {
       return Optional.empty();
     }
     keeper.learn(proof);

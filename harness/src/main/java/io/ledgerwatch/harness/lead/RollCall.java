@@ -20,7 +20,7 @@ final class RollCall {
   /**
    * A node is gone if neither it nor its launcher speaks for so long. Its disk may still turn up.
    */
-  private static final long GONE_NANOS = Duration.ofSeconds(4).toNanos();
+  static final long GONE_NANOS = Duration.ofSeconds(4).toNanos();
 
   private final Loop loop;
   private final FactKeeper keeper;

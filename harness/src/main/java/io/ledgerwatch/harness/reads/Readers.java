@@ -6,6 +6,7 @@ import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.WrongReads;
 import io.ledgerwatch.audit.capture.Watched;
+import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.wire.Loop;
 import io.ledgerwatch.wire.Method;
@@ -47,6 +48,9 @@ public final class Readers {
 
     /** Some commits of this copy are not read back at all, as its reader fell too far behind. */
     default void passedOver(String copy) {}
+
+    /** The run is about to end, and this copy has not shown whether a read was wrong. */
+    default void leftOpen(String copy) {}
 
     /** A transfer that a copy had shown was later fenced as absent. */
     default void takenBack(TransferId transfer) {}
@@ -129,6 +133,13 @@ public final class Readers {
   /** What all nodes have read in this run, as far as this one has heard. Thread-safe. */
   public Reading reading() {
     return reading;
+  }
+
+  /**
+   * Completes when the listener knows what became of each read that looks wrong now. Thread-safe.
+   */
+  public CompletableFuture<?> settled() {
+    return loop.submit(() -> Futures.all(turns.values().stream().map(Turn::settled).toList()));
   }
 
   private void tick() {

@@ -4,12 +4,15 @@ import io.ledgerwatch.api.Values;
 import io.ledgerwatch.audit.WrongReads;
 import io.ledgerwatch.audit.WrongReads.Row;
 import io.ledgerwatch.audit.judge.Text;
+import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -31,6 +34,8 @@ final class Suspects {
   private static final long GIVE_UP_NANOS = TimeUnit.SECONDS.toNanos(60);
   private static final long SAME_EPISODE_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final Duration QUIET = Duration.ofMillis(250);
+
+  private static final long SETTLE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** Asks the store about one suspect row. A future that fails means "ask again". */
   interface Question {
@@ -80,6 +85,10 @@ final class Suspects {
   private final Consumer<WrongReads> sink;
   private final Runnable notJudged;
   private final Map<Long, Row> asked = new LinkedHashMap<>();
+
+  /** By its row, the next asking of each question that waits for it. */
+  private final Map<Long, Runnable> waiting = new HashMap<>();
+
   private @Nullable Episode latest;
 
   Suspects(@Nullable String copy, Loop loop, Consumer<WrongReads> sink, Runnable notJudged) {
@@ -109,6 +118,25 @@ final class Suspects {
     return List.copyOf(asked.values());
   }
 
+  /** Hurries the questions that are open now, and says within seconds whether all were answered. */
+  CompletableFuture<Boolean> settle() {
+    return settle(open(), loop.nanoTime());
+  }
+
+  private CompletableFuture<Boolean> settle(List<Row> rows, long since) {
+    List<Row> left = rows.stream().filter(asked::containsValue).toList();
+    if (left.isEmpty() || loop.nanoTime() - since > SETTLE_NANOS) {
+      return CompletableFuture.completedFuture(left.isEmpty());
+    }
+
+    left.stream()
+        .map(row -> waiting.get(row.key()))
+        .filter(Objects::nonNull)
+        .forEach(Runnable::run);
+    return Futures.after(loop, Duration.ofNanos(RETRY_NANOS))
+        .thenCompose(due -> settle(left, since));
+  }
+
   /** Takes an answer that has just come, and is contradicted already. */
   void contradicted(Row row) {
     confirm(episode(loop.nanoTime()), row);
@@ -135,10 +163,13 @@ final class Suspects {
           boolean open = failure != null || answer == Open.STILL_WRONG;
           if (open && askedAt - since < GIVE_UP_NANOS) {
             long wait = Math.max(RETRY_NANOS, (askedAt - since) / RETRY_SHARE);
-            loop.schedule(Duration.ofNanos(wait), () -> ask(episode, key, question, since));
+            CompletableFuture<Void> due = Futures.after(loop, Duration.ofNanos(wait));
+            waiting.put(key, () -> due.complete(null));
+            loop.when(due, (now, never) -> ask(episode, key, question, since));
             return;
           }
           asked.remove(key);
+          waiting.remove(key);
           if (answer instanceof Contradicted found) {
             confirm(episode, found.row());
           } else if (answer != Open.STORED) {

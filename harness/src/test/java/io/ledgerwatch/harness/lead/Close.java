@@ -71,6 +71,7 @@ final class Close implements LedgerKeeper, FactKeeper.Shelf {
   boolean beating = true;
   long verified = 100;
   long lagWindows;
+  CompletableFuture<?> lastWord = CompletableFuture.completedFuture(null);
   MissingReplies missing;
   RollCall witnesses;
   Prover prover;
@@ -115,12 +116,16 @@ final class Close implements LedgerKeeper, FactKeeper.Shelf {
 
   void startClosing() {
     witnesses = new RollCall(term, SPEC, keeper, log, workers);
-    prover = new Prover(term, SPEC, keeper, log, witnesses);
+    prover = new Prover(term, SPEC, keeper, log, witnesses, lastCall());
   }
 
   /** A whole closing, in place of the prover alone. */
   Closing closing() {
-    return new Closing(term, SPEC, keeper, log, workers);
+    return new Closing(term, SPEC, keeper, log, workers, lastCall());
+  }
+
+  private LastCall lastCall() {
+    return new LastCall(term, List.of("auditor-2"), auditor -> lastWord, () -> 0);
   }
 
   /** The loop of the present leader. */

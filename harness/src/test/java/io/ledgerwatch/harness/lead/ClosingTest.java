@@ -26,10 +26,12 @@ import io.ledgerwatch.harness.facts.Deeds;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.HistoryCoverage;
 import io.ledgerwatch.harness.search.Searches;
+import io.ledgerwatch.wire.CallException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Named;
@@ -324,5 +326,43 @@ class ClosingTest {
     hasSnapshots = false;
     assertGivesUp(LOST_CAUSE, ReasonCode.CLOSING_INCOMPLETE);
     assertThat(ending.reasons().get(0).text()).endsWith("waited for replica-2.");
+  }
+
+  @Test
+  void anAuditorThatStaysSilentIsWaitedForAndThenListed() {
+    close.lastWord = new CompletableFuture<>();
+    close.lagWindows = 1000;
+    run(1);
+    long headway = closing.headway(audit, searches);
+    close.lagWindows = 0;
+
+    assertThat(run(10)).isEqualTo(4);
+    assertThat(closing.headway(audit, searches)).isGreaterThan(headway);
+    assertThat(ending).isEqualTo(Close.PASS);
+    assertThat(close.keeper.facts().skipped())
+        .singleElement()
+        .asString()
+        .startsWith("auditor-2 did not answer");
+  }
+
+  @Test
+  void oneThatIsDownIsListedAtOnce() {
+    close.lastWord =
+        CompletableFuture.failedFuture(
+            new CallException(CallException.Kind.NOT_DELIVERED, 0, "down"));
+
+    run(1.5);
+    assertThat(ending).isEqualTo(Close.PASS);
+    assertThat(close.keeper.facts().skipped()).hasSize(1);
+  }
+
+  @Test
+  void aLastCallThatAnObjectionCutsShortListsNobody() {
+    close.lastWord = new CompletableFuture<>();
+    run(2);
+    ruleOut(ReasonCode.HISTORY_LOST);
+
+    assertGivesUp(AT_ONCE);
+    assertThat(close.keeper.facts().skipped()).isEmpty();
   }
 }

@@ -17,6 +17,7 @@ import io.ledgerwatch.harness.facts.Proof;
 import io.ledgerwatch.harness.facts.Witnesses;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Named;
@@ -160,5 +161,14 @@ class ProverTest {
     other.keeper.learn(Witnesses.told(List.of(), List.of(Close.told(100))));
     assertThat(other.finish(1)).isEqualTo(Optional.empty());
     assertThat(other.obstacles()).containsExactly(ReasonCode.RECORDS_LOST);
+  }
+
+  @Test
+  void aPassWaitsForEachAuditorsLastWord() {
+    close.lastWord = new CompletableFuture<>();
+    assertThat(close.finish(3)).isEmpty();
+
+    close.lastWord = CompletableFuture.completedFuture(null);
+    assertThat(close.finish(0.6)).contains(Close.PASS);
   }
 }

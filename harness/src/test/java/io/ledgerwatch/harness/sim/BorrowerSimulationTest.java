@@ -93,7 +93,7 @@ class BorrowerSimulationTest {
   }
 
   /** A follower in no known order gets a well-formed receipt that this seed does not draw. */
-  static final class Stranger extends RunSchedule {
+  static class Stranger extends RunSchedule {
     Stranger(long seed) {
       super(seed, false);
       troubled = false;

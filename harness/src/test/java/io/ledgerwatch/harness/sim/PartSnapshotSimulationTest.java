@@ -52,9 +52,16 @@ class PartSnapshotSimulationTest {
   }
 
   @Test
-  void oneThatNothingIsLeftToJudgeIsListedAsNotChecked() {
-    assertThat(Schedules.requireAllHold(4, seed -> new Stranded(seed, false, Cluster.COPIES)))
-        .containsKey("listed");
+  void oneWhosePastEveryCopyLostIsHeldAgainstTheLog() {
+    assertThat(Schedules.requireAllHold(8, seed -> new Stranded(seed, true, Cluster.COPIES)))
+        .containsKey("named by the log");
+  }
+
+  @Test
+  void aRightOneThenPassesWithNothingLeftUnchecked() {
+    assertThat(Schedules.requireAllHold(8, seed -> new Stranded(seed, false, Cluster.COPIES)))
+        .containsKey("served")
+        .doesNotContainKey("listed");
   }
 
   /** Only the replica serves any of that snapshot, and some copies then lose their history. */
@@ -80,6 +87,9 @@ class PartSnapshotSimulationTest {
     void judge(RunState report) {
       if (report.notChecked().stream().anyMatch(one -> one.startsWith("Part of a snapshot"))) {
         world.mark("listed");
+      }
+      if (report.findings().toString().contains("the intent log give")) {
+        world.mark("named by the log");
       }
       if (wrong
           && report.ending().reasons().stream()

@@ -1,0 +1,98 @@
+package io.ledgerwatch.harness.lead;
+
+import io.ledgerwatch.wire.CallException;
+import io.ledgerwatch.wire.Loop;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks every auditor for its last word, once a proof lacks nothing else. Auditors read and take
+ * workers' findings by themselves, so any of them may know what the leader does not.
+ */
+public final class LastCall {
+  private static final long AGAIN_NANOS = Duration.ofMillis(500).toNanos();
+  private static final int MAX_NAMED = 8;
+
+  /** One call to all. It lasts until each has answered or is down, or the time is up. */
+  private final class Round {
+    final long window;
+    final long begunAt = loop.nanoTime();
+    final Set<String> silent = new TreeSet<>(auditors);
+    final Set<String> down = new HashSet<>();
+    long askAt = begunAt;
+
+    Round(long window) {
+      this.window = window;
+    }
+
+    void call(String auditor) {
+      loop.when(
+          ask.apply(auditor),
+          (word, failure) -> {
+            if (failure == null) {
+              silent.remove(auditor);
+            } else if (CallException.of(failure).kind() == CallException.Kind.NOT_DELIVERED) {
+              down.add(auditor);
+            }
+          });
+    }
+  }
+
+  private final Loop loop;
+  private final List<String> auditors;
+  private final Function<String, CompletableFuture<?>> ask;
+  private final LongSupplier patienceNanos;
+  private @Nullable Round round;
+
+  /** {@code ask} completes once this node has learned all that an auditor knows. */
+  public LastCall(
+      Loop loop,
+      List<String> auditors,
+      Function<String, CompletableFuture<?>> ask,
+      LongSupplier patienceNanos) {
+    this.loop = loop;
+    this.auditors = auditors;
+    this.ask = ask;
+    this.patienceNanos = patienceNanos;
+  }
+
+  /** Goes on with the call for the proof that ends at a window, and says whether it is over. */
+  boolean isOver(long window) {
+    Round current = round != null && round.window == window ? round : new Round(window);
+    round = current;
+    long now = loop.nanoTime();
+    if (now - current.askAt >= 0) {
+      current.askAt = now + AGAIN_NANOS;
+      current.silent.forEach(current::call);
+    }
+    return current.down.containsAll(current.silent)
+        || now - current.begunAt > RollCall.GONE_NANOS + patienceNanos.getAsLong();
+  }
+
+  /** A number that changes when a call begins. */
+  long headway() {
+    return round == null ? 0 : round.window;
+  }
+
+  /** A sentence on those that have not answered. */
+  Optional<String> notHeard() {
+    if (round == null || round.silent.isEmpty()) {
+      return Optional.empty();
+    }
+
+    String named = round.silent.stream().limit(MAX_NAMED).collect(Collectors.joining(", "));
+    int more = round.silent.size() - MAX_NAMED;
+    return Optional.of(
+        "%s did not answer the leader's last call. A wrong read that no other node had heard of counts only if a launcher or `collect` finds it on the disk."
+            .formatted(more > 0 ? named + " and " + more + " more" : named));
+  }
+}
