@@ -7,12 +7,15 @@ import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Outcome;
+import io.ledgerwatch.audit.Reason;
+import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState.Ending;
 import io.ledgerwatch.audit.RunState.Phase;
 import io.ledgerwatch.audit.Tally;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.Verdict;
+import io.ledgerwatch.audit.WrongReads;
 import io.ledgerwatch.audit.join.Join;
 import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.audit.judge.Filing;
@@ -70,6 +73,24 @@ class FactsTest {
           assertThat(size(mine.beyond(had))).isLessThan(bytes);
           assertThat(merge(night, sent(mine.beyond(had)))).isEqualTo(mine).isNotEqualTo(night);
         });
+  }
+
+  @Test
+  void notesAreWhatBearsOnAPassAndIsSmall() {
+    WrongReads.Row row = new WrongReads.Row(WrongReads.How.HISTORY, 1, 5, "1", "2");
+    Reason why = new Reason(ReasonCode.UNEXPLAINED, "No.");
+    Facts notes =
+        Stream.of(
+                Facts.obstacle(why),
+                Facts.suspected(why),
+                Facts.skipping("Unheard."),
+                filed(new Exhibit.Reads(new WrongReads("primary", 1, 0, List.of(row)), 4, 5)))
+            .reduce(Facts.NONE, FactsTest::merge);
+    Facts mine = merge(merge(notes, wrong(2)), Facts.of(PROGRESS));
+
+    assertThat(mine.notes(Facts.Digest.NONE)).isEqualTo(notes);
+    assertThat(mine.notes(mine.digest()))
+        .isEqualTo(merge(Facts.obstacle(why), Facts.suspected(why)));
   }
 
   @Test
