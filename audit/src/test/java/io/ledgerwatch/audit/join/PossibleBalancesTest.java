@@ -12,12 +12,13 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class PossibleBalancesTest {
+  private PossibleBalances.Side next;
   private final PossibleBalances possible =
-      new PossibleBalances(
-          new KeyRange(0, 1), transfer -> PossibleBalances.Side.values()[(int) transfer.version()]);
+      new PossibleBalances(new KeyRange(0, 1), transfer -> next);
 
   private void credit(long amount, Outcome outcome, PossibleBalances.Side side) {
-    possible.add(new Transfer(1, 0, 1, 0, amount, outcome, side.ordinal(), false));
+    next = side;
+    possible.add(new Transfer(1, 0, 1, 0, amount, outcome, 0, false));
   }
 
   private static Rows rows(String... values) {
