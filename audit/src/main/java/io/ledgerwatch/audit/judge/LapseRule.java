@@ -7,6 +7,7 @@ import io.ledgerwatch.audit.Transfer;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -92,6 +93,14 @@ final class LapseRule {
   private static boolean comesOf(Set<String> lapsed, Anomaly anomaly, Exhibit exhibit) {
     if (exhibit instanceof Exhibit.Branch branch) {
       return lapsed.contains(branch.copy()) || !BranchRule.isOutvoted(branch);
+    }
+    // It has later transfers at versions that it used again, where the others seem to lack them.
+    if (exhibit instanceof Exhibit.Placement placement) {
+      return placement.copies().stream()
+          .filter(Predicate.not(shown -> shown.receipts().isEmpty()))
+          .map(Exhibit.Shown::copy)
+          .collect(Collectors.toSet())
+          .equals(lapsed);
     }
     // A transfer that those members lack too is one that the store has lost besides.
     return exhibit.showsALoss()

@@ -135,6 +135,35 @@ class LapseRuleTest {
         .containsExactly("lost-history-51-c");
   }
 
+  /** It was read through 90. A heartbeat had version 94, which it gave to a later transfer. */
+  @Test
+  void norDoTheyLackWhatItAloneShowsThatEarly() {
+    assertThat(findings(shownOnlyOn("c")))
+        .extracting(Finding::id)
+        .containsExactly("missing-commit-94-a-b");
+    assertThat(findings(shownOnlyOn("c"), lapse(95, 99, KEPT, true, true)))
+        .extracting(Finding::id)
+        .containsExactly("lost-history-95-c");
+    assertThat(findings(shownOnlyOn("bc"), lapse(95, 99, KEPT, true, true)))
+        .extracting(Finding::id)
+        .contains("missing-commit-94-a");
+  }
+
+  private static Exhibit shownOnlyOn(String copies) {
+    Transfer told = new Transfer(2, 0, 7, 8, 5, Outcome.COMMITTED, 94, false);
+    Exhibit.Change slot = new Exhibit.Change(94, Streams.slotKey(2, 0, 64), null, "0 7 8 5");
+    List<Exhibit.Write> receipt = List.of(new Exhibit.Write(94, 94, slot));
+    return new Exhibit.Placement(
+        TransferId.of(told),
+        told,
+        Stream.of("a", "b", "c")
+            .map(
+                copy ->
+                    new Exhibit.Shown(
+                        copy, true, 99, copies.contains(copy) ? receipt : List.of(), List.of()))
+            .toList());
+  }
+
   @Test
   void aLossOfMostMembersThatBeginsThereSaysItAll() {
     assertThat(findings(loss(51, "a"), lapse(51, 60, Map.of("a", 1L, "b", 0L, "c", 0L), true)))
@@ -150,6 +179,11 @@ class LapseRuleTest {
   }
 
   private static Exhibit lapse(long at, long passed, Map<String, Long> reached, boolean whole) {
+    return lapse(at, passed, reached, whole, false);
+  }
+
+  private static Exhibit lapse(
+      long at, long passed, Map<String, Long> reached, boolean whole, boolean shared) {
     return new Exhibit.Lapse(
         "c",
         90,
@@ -159,7 +193,7 @@ class LapseRuleTest {
         reached,
         passed,
         null,
-        false,
+        shared,
         new Finding.Lost(30, 150, true),
         whole);
   }
