@@ -18,12 +18,17 @@ import io.ledgerwatch.api.kit.Writer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** Sends writes and linearizable reads to one member, until it fails and another answers. */
+/**
+ * Sends writes and linearizable reads to one member, until it fails or falls silent, and another
+ * answers.
+ */
 final class EtcdWriter implements Writer {
   /** etcd allows 128 operations in a transaction by default, nested ones included. */
   static final int MAX_NAMES = 100;
@@ -31,11 +36,18 @@ final class EtcdWriter implements Writer {
   /** Waking a thread for each transaction took more CPU than sending it. */
   private static final int TOGETHER = 16;
 
+  /** The others elect a leader long before a call to a frozen one times out. */
+  private static final long SILENT_NANOS = Duration.ofMillis(300).toNanos();
+
   private final List<EtcdConnection> connections;
   private final KeySpace keys;
   private final Space space;
   private final Pool probes;
-  private final AtomicBoolean probing = new AtomicBoolean();
+  private final Set<EtcdConnection> probing = ConcurrentHashMap.newKeySet();
+
+  /** When the current member was first asked since its last answer. */
+  private final AtomicReference<@Nullable Long> unansweredSince = new AtomicReference<>();
+
   private volatile EtcdConnection current;
 
   EtcdWriter(List<EtcdConnection> connections, KeySpace keys, EtcdOptions options) {
@@ -173,10 +185,20 @@ final class EtcdWriter implements Writer {
       chosen = connections.stream().filter(member -> !member.isDown()).findFirst().orElse(chosen);
       current = chosen;
     }
+    long now = System.nanoTime();
+    Long since = unansweredSince.compareAndExchange(null, now);
+    if (since != null && now - since > SILENT_NANOS) {
+      findAnother();
+    }
     try {
-      return call.apply(chosen);
+      R answer = call.apply(chosen);
+      if (chosen.equals(current)) {
+        unansweredSince.set(null);
+      }
+      return answer;
     } catch (StoreException e) {
       if (chosen.equals(current)) {
+        unansweredSince.compareAndSet(null, now);
         findAnother();
       }
       throw e;
@@ -195,22 +217,19 @@ final class EtcdWriter implements Writer {
    * in turn would come back to the silent one whenever an election fails the others.
    */
   private void findAnother() {
-    if (probing.compareAndSet(false, true)) {
-      AtomicBoolean found = new AtomicBoolean();
-      RangeRequest probe = RangeRequest.newBuilder().setKey(keys.key("")).build();
-      CompletableFuture.allOf(
-              connections.stream()
-                  .map(
-                      member ->
-                          probes.run(
-                              () -> {
-                                member.call(KVGrpc.getRangeMethod(), probe, EtcdConnection.QUICK);
-                                if (!found.getAndSet(true)) {
-                                  current = member;
-                                }
-                              }))
-                  .toArray(CompletableFuture<?>[]::new))
-          .whenComplete((done, failure) -> probing.set(false));
+    RangeRequest probe = RangeRequest.newBuilder().setKey(keys.key("")).build();
+    for (EtcdConnection member : connections) {
+      if (probing.add(member)) {
+        probes
+            .run(
+                () -> {
+                  member.call(KVGrpc.getRangeMethod(), probe, EtcdConnection.QUICK);
+                  if (unansweredSince.getAndSet(null) != null) {
+                    current = member;
+                  }
+                })
+            .whenComplete((done, failure) -> probing.remove(member));
+      }
     }
   }
 }

@@ -157,10 +157,11 @@ final class Pacer {
   /**
    * Takes the result of a round.
    *
-   * @param committed with those in doubt, until {@link #abortedAfterAll} says otherwise
+   * @param inDoubt these count as committed, until {@link #abortedAfterAll} says otherwise
    * @param storeNanos the time from its read to its outcomes
    */
-  void finished(int size, int committed, long storeNanos, long now) {
+  void finished(int size, int won, int inDoubt, long storeNanos, long now) {
+    int committed = won + inDoubt;
     inFlight -= size;
     commits += committed;
     credit -= rate == 0 ? 0 : committed;
@@ -175,7 +176,7 @@ final class Pacer {
     if (chains && rate > 0) {
       // Each of the others needs a turn, after the round that it has in flight and will lose.
       long turns = otherNodes == 0 ? 0 : otherNodes + 1;
-      long yield = Math.min(MAX_YIELD_NANOS, storeNanos * turns) * committed / size;
+      long yield = Math.min(MAX_YIELD_NANOS, storeNanos * turns) * won / size;
       notBefore = now + Math.max(notBefore - now, yield);
     }
   }

@@ -42,7 +42,9 @@ final class Pipeline {
   /** The rounds of the trickle, of which the pacer knows nothing. */
   private final List<Round> trickling = new ArrayList<>();
 
-  /** Since when each round has been there. */
+  private final Trickle trickle;
+
+  /** Since when each round has been there, the oldest first. */
   private final Map<Round, Long> atTheStore = new LinkedHashMap<>();
 
   private boolean alarmSet;
@@ -67,6 +69,7 @@ final class Pipeline {
     this.slots = slots;
     this.reads = reads;
     this.health = health;
+    this.trickle = new Trickle(spec.workerNodes().size(), loop.nanoTime());
     this.unknowns = new UnknownOutcomes(loop, new Fencer(spec, store, loop), slots, pacer, health);
     this.intents = new Intents(spec.bank());
     this.acknowledgements = new Acknowledgements(loop);
@@ -94,9 +97,22 @@ final class Pipeline {
     startRounds();
   }
 
-  /** Starts one transfer of the trickle that began at that moment. */
-  void sendOne(long trickleFrom) {
-    if (trickling.size() + unknowns.since(trickleFrom) < MOST_TRICKLING) {
+  Trickle trickle() {
+    return trickle;
+  }
+
+  /** Starts one transfer of the trickle, if that is due. */
+  void keepTrying() {
+    long now = loop.nanoTime();
+    long waited =
+        now
+            - atTheStore.entrySet().stream()
+                .filter(one -> !trickling.contains(one.getKey()))
+                .map(Map.Entry::getValue)
+                .findFirst()
+                .orElse(now);
+    if (trickle.isDue(pacer.runs(now), waited, now)
+        && trickling.size() + unknowns.since(trickle.from()) < MOST_TRICKLING) {
       Round round = draw(1);
       if (round.size() > 0) {
         trickling.add(round);
@@ -196,7 +212,7 @@ final class Pipeline {
       return;
     }
     if (count == 0) {
-      finish(round, writeDown(round, new Commits(0)), readAt);
+      finish(round, writeDown(round, new Commits(0)), readAt, readAt);
       return;
     }
     long sentAt = loop.nanoTime();
@@ -214,10 +230,7 @@ final class Pipeline {
           health.answered(sentAt, count, answeredAt.join());
           round.note(answers.join(), sentAt, acknowledgements);
           reads.answered(batch, answers.join(), sentAt);
-          finish(round, replies, readAt);
-          if (round.committed() > 0) {
-            health.committed(sentAt, round.committed());
-          }
+          finish(round, replies, readAt, sentAt);
         });
   }
 
@@ -227,12 +240,21 @@ final class Pipeline {
     return replies;
   }
 
-  private void finish(Round round, List<StreamReplies> replies, long readAt) {
+  private void finish(Round round, List<StreamReplies> replies, long readAt, long sentAt) {
     logOutcomes(round, replies);
     acknowledged += round.committed();
     long now = loop.nanoTime();
-    if (!trickling.remove(round)) {
-      pacer.finished(round.size(), round.committed() + round.inDoubt(), now - readAt, now);
+    boolean ofTrickle = trickling.remove(round);
+    if (!ofTrickle) {
+      pacer.finished(round.size(), round.committed(), round.inDoubt(), now - readAt, now);
+    }
+    if (round.committed() > 0) {
+      trickle.committed(ofTrickle, readAt, now);
+      if (ofTrickle) {
+        health.trickled(sentAt, round.committed());
+      } else {
+        health.committed(sentAt, round.committed());
+      }
     }
     startRounds();
   }

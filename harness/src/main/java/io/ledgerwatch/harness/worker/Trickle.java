@@ -3,61 +3,72 @@ package io.ledgerwatch.harness.worker;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Decides when a node with no order sends a single transfer. A leader that does not reach the store
- * gives no orders, so without these an outage would be dated by the leader's return, and not by the
- * store's.
+ * Decides when a node sends single transfers beside its load: while a round hangs, and while no
+ * leader reaches the store to give orders. Without them an outage would end with the round's
+ * timeout or the leader's return, and not with the store's.
  */
 final class Trickle {
   /** A lease that runs out sooner after a commit was not lost for the store's sake. */
   private static final long BARREN_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** A round hangs after this long, if that is also some times as long as the last one took. */
+  private static final long HANGING_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  private static final int TIMES_THE_USUAL = 3;
 
   /** With more worker nodes than this, each tries less often than at every tick. */
   private static final int NODES_A_TICK = 8;
 
   private final int ticksATry;
   private boolean leased;
-  private boolean flows;
+  private boolean unled;
   private boolean served;
+  private boolean flows;
   private long from;
-  private long until;
+  private long servedAt;
   private long committedAt;
+  private long usualNanos = Load.LEASE.toNanos();
   private long ticks;
 
   Trickle(int workerNodes, long now) {
     ticksATry = 1 + (workerNodes - 1) / NODES_A_TICK;
-    from = now;
-    until = now;
     committedAt = now;
   }
 
-  /** Any order ends it: the leader is back, and has its own reasons for what it orders. */
-  void ordered(boolean toRun, long now) {
-    until = flows ? now : until;
-    flows = false;
+  /** The leader is back, and has its own reasons for what it orders. */
+  void ordered(boolean toRun) {
+    unled = false;
     leased = toRun;
   }
 
-  /** Whether to send one at this tick. It stops a lease after the first has committed. */
-  boolean isDue(boolean hasLease, long now) {
+  /**
+   * Whether to send one at this tick. With no leader it stops a lease after the first has
+   * committed.
+   *
+   * @param waitedNanos for how long the oldest round of the load has been at the store
+   */
+  boolean isDue(boolean hasLease, long waitedNanos, long now) {
     if (leased && !hasLease && now - committedAt > BARREN_NANOS) {
-      flows = true;
+      unled = true;
       served = false;
-      from = now;
     }
     leased = hasLease;
-    flows &= !served || now - until < 0;
+    unled &= !served || now - servedAt < Load.LEASE.toNanos();
+    long hanging = Math.max(HANGING_NANOS, TIMES_THE_USUAL * usualNanos);
+    from = flows ? from : now;
+    flows = unled || (hasLease && Math.min(waitedNanos, now - committedAt) > hanging);
     return flows && ticks++ % ticksATry == 0;
   }
 
-  /** Takes word of a commit, and says whether its transfer was one of these. */
-  boolean committed(long sentAt, long now) {
-    committedAt = sentAt - committedAt > 0 ? sentAt : committedAt;
-    boolean ours = sentAt - from >= 0 && (flows || sentAt - until < 0);
-    if (ours && flows && !served) {
+  /** Takes a round that had a commit, and that went to the store at that moment. */
+  void committed(boolean ofTrickle, long readAt, long now) {
+    if (!ofTrickle) {
+      committedAt = readAt - committedAt > 0 ? readAt : committedAt;
+      usualNanos = now - readAt;
+    } else if (!served) {
       served = true;
-      until = now + Load.LEASE.toNanos();
+      servedAt = now;
     }
-    return ours;
   }
 
   /** When it last began. */

@@ -21,7 +21,6 @@ final class WorkerHealth {
   private static final int SPANS_TOLD = 8;
 
   private final Loop loop;
-  private final Trickle trickle;
   private final RunTime time;
   private final Tenths tenths = new Tenths();
   private final Histogram waitMicros = new Histogram(SIGNIFICANT_DIGITS);
@@ -31,9 +30,8 @@ final class WorkerHealth {
   private long wokeAt;
   private Effort effort = Effort.NONE;
 
-  WorkerHealth(Loop loop, Trickle trickle) {
+  WorkerHealth(Loop loop) {
     this.loop = loop;
-    this.trickle = trickle;
     answeredAt = loop.nanoTime() - MAX_SILENCE_NANOS;
     awakeAt = loop.nanoTime();
     wokeAt = awakeAt;
@@ -76,10 +74,13 @@ final class WorkerHealth {
 
   /** Notes word of commits, whose transfers were not sent before that moment. */
   void committed(long sentAt, int transfers) {
+    note(Effort.committed(time.at(sentAt), time.now()));
+    trickled(sentAt, transfers);
+  }
+
+  /** The same, of transfers that are no load. */
+  void trickled(long sentAt, int transfers) {
     note(Effort.acknowledged(time.at(sentAt), time.now()));
-    if (!trickle.committed(sentAt, loop.nanoTime())) {
-      note(Effort.committed(time.at(sentAt), time.now()));
-    }
     tenths.committed(time.now(), transfers);
   }
 

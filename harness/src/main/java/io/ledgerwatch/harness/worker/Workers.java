@@ -28,7 +28,6 @@ public final class Workers implements Load {
   private final HandIns handIns;
   private final WorkerStreams streams;
   private final Pacer pacer;
-  private final Trickle trickle;
   private final WorkerHealth health;
   private final SlotWatch slots;
   private final WorkerReads reads;
@@ -47,12 +46,12 @@ public final class Workers implements Load {
     handIns = new HandIns(new Intents(spec.bank()), loop, log, book);
     streams = new WorkerStreams(spec, node, loop, log, book, handIns);
     pacer = new Pacer(spec, store.takesChains(), loop.nanoTime());
-    trickle = new Trickle(spec.workerNodes().size(), loop.nanoTime());
-    health = new WorkerHealth(loop, trickle);
+    health = new WorkerHealth(loop);
     slots = new SlotWatch(loop, store);
     reads = new WorkerReads(spec, loop, store);
     pipeline = new Pipeline(spec, loop, store, streams, pacer, book, slots, reads, health);
     loop.every(TICK, this::tick);
+    loop.every(TICK, pipeline::keepTrying);
     loop.every(TICK, slots::tick);
     loop.every(KEEP_ALIVE, streams::keepAlive);
     loop.every(PERIOD, health::endPeriod);
@@ -70,7 +69,7 @@ public final class Workers implements Load {
     } else {
       pacer.pause(now);
     }
-    trickle.ordered(pacer.runs(now), now);
+    pipeline.trickle().ordered(pacer.runs(now));
     if (order.heldBack()) {
       pacer.forgetStalls();
     }
@@ -131,9 +130,6 @@ public final class Workers implements Load {
       streams.retireAll();
     } else {
       probeStore();
-    }
-    if (trickle.isDue(pacer.runs(loop.nanoTime()), loop.nanoTime())) {
-      pipeline.sendOne(trickle.from());
     }
     pipeline.advance();
     streams.closeRetired();

@@ -8,7 +8,6 @@ import io.ledgerwatch.audit.Outage.Cause;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.harness.facts.Outages;
 import io.ledgerwatch.harness.sim.Broken.Invariant;
-import io.ledgerwatch.testing.KnownIssue;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -38,9 +37,6 @@ class OutageSimulationTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "an outage lasts until the calls that hang in it time out",
-      failsWith = "millis=[1-4]\\d{3}, cause=STORE")
   void roundsThatHangDoNotLengthenIt() {
     Schedules.requireAllHold(3, seed -> new Out(seed, Trouble.ROUNDS_HANG));
   }
