@@ -17,13 +17,12 @@ final class Causes {
 
   /** {@code withheld} if the leader gave a reason of the harness's own for ordering no load. */
   static List<Outage> of(Gap gap, Effort effort, long now, boolean withheld) {
-    long least = Math.min(UNTRIED_MILLIS, gap.millis() - EDGE_MILLIS);
     List<Outage> outages = new ArrayList<>();
     long from = gap.from();
     for (Gap untried : gap.parts(effort.tries().gapsUntil(now), 1)) {
       boolean isLast = gap.to() - untried.to() < EDGE_MILLIS;
       boolean atAnEdge = isLast || untried.from() - gap.from() < EDGE_MILLIS;
-      if (untried.millis() < (atAnEdge ? Math.min(least, EDGE_MILLIS) : least)) {
+      if (untried.millis() < (atAnEdge ? EDGE_MILLIS : UNTRIED_MILLIS)) {
         continue;
       }
       boolean ran = untried.parts(effort.offers().gapsUntil(now), UNTRIED_MILLIS).isEmpty();

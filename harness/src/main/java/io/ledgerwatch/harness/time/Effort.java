@@ -8,8 +8,7 @@ import java.util.List;
  * @param commits when transfers of the load committed
  * @param answers when the store acknowledged any, which ends an outage, but no pause
  * @param offers when some worker had an order to run, and could
- * @param tries when the store was being asked to commit, by a worker or by a leader that waited for
- *     it
+ * @param tries when the store kept a worker or a leader waiting for a commit
  */
 public record Effort(Spans commits, Spans answers, Spans offers, Spans tries) {
   public static final Effort NONE = new Effort(Spans.NONE, Spans.NONE, Spans.NONE, Spans.NONE);

@@ -48,6 +48,7 @@ final class Pipeline {
   private final Map<Round, Long> atTheStore = new LinkedHashMap<>();
 
   private boolean alarmSet;
+  private long tickedAt;
   private long acknowledged;
 
   Pipeline(
@@ -71,6 +72,7 @@ final class Pipeline {
     this.health = health;
     this.trickle = new Trickle(spec.workerNodes().size(), loop.nanoTime());
     this.unknowns = new UnknownOutcomes(loop, new Fencer(spec, store, loop), slots, pacer, health);
+    this.tickedAt = loop.nanoTime();
     this.intents = new Intents(spec.bank());
     this.acknowledgements = new Acknowledgements(loop);
   }
@@ -86,12 +88,6 @@ final class Pipeline {
 
   /** Moves on the rounds that wait for a stream that has stalled, and starts those that are due. */
   void advance() {
-    // A read that is answered at once asks for no commit: its transfers may all overdraw.
-    long tickAgo = loop.nanoTime() - Workers.TICK.toNanos();
-    if (atTheStore.values().stream().anyMatch(since -> since - tickAgo < 0)
-        || unknowns.isAsking()) {
-      health.trying();
-    }
     unknowns.markStuckStreams();
     List.copyOf(logging).forEach(this::readIfLogged);
     startRounds();
@@ -101,9 +97,14 @@ final class Pipeline {
     return trickle;
   }
 
-  /** Starts one transfer of the trickle, if that is due. */
+  /** Starts one transfer of the trickle, if that is due. Call it once a tick. */
   void keepTrying() {
     long now = loop.nanoTime();
+    // A read that is answered at once asks for no commit: its transfers may all overdraw.
+    health.tick(
+        atTheStore.values().stream().anyMatch(since -> since - tickedAt < 0)
+            || unknowns.isAsking());
+    tickedAt = now;
     long waited =
         now
             - atTheStore.entrySet().stream()
@@ -193,7 +194,7 @@ final class Pipeline {
             send(round, read, readAt);
             reads.saw(keys, read);
           } else {
-            health.trying();
+            health.refused();
             if (loop.nanoTime() - readAt > TIMED_OUT_NANOS) {
               health.answered(readAt, round.size(), loop.nanoTime());
             }
@@ -207,7 +208,7 @@ final class Pipeline {
     int count = batch.size();
     if (count == 0 && round.lackedRows()) {
       // A store that has lost its rows answers at once, and more attempts would only fill the log.
-      health.trying();
+      health.refused();
       abandon(round);
       return;
     }
@@ -216,7 +217,6 @@ final class Pipeline {
       return;
     }
     long sentAt = loop.nanoTime();
-    health.trying();
     health.sent(count);
     CompletableFuture<Commits> answers = round.send(store, batch);
     CompletableFuture<Long> answeredAt = answers.thenApply(given -> loop.nanoTime());
@@ -229,6 +229,9 @@ final class Pipeline {
           }
           health.answered(sentAt, count, answeredAt.join());
           round.note(answers.join(), sentAt, acknowledgements);
+          if (round.committed() == 0) {
+            health.askedInVain();
+          }
           reads.answered(batch, answers.join(), sentAt);
           finish(round, replies, readAt, sentAt);
         });

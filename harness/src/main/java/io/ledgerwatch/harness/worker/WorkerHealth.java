@@ -22,6 +22,7 @@ final class WorkerHealth {
 
   private final Loop loop;
   private final RunTime time;
+  private final StoreWait wait = new StoreWait();
   private final Tenths tenths = new Tenths();
   private final Histogram waitMicros = new Histogram(SIGNIFICANT_DIGITS);
   private RunState.Waits waits = RunState.Waits.NONE;
@@ -47,10 +48,19 @@ final class WorkerHealth {
     note(Effort.offered(time.now()));
   }
 
-  /** Notes that the store is being asked for something that a commit needs. */
-  void trying() {
-    long now = time.now();
-    note(Effort.tried(now, now));
+  /** Notes, at each tick, whether the store is being asked for something that a commit needs. */
+  void tick(boolean asking) {
+    if (wait.isTheStores(asking, loop.nanoTime())) {
+      note(Effort.tried(time.at(wait.since()), time.now()));
+    }
+  }
+
+  void askedInVain() {
+    wait.inVain();
+  }
+
+  void refused() {
+    wait.refused();
   }
 
   /** Notes that this process runs. Call it often. */
@@ -80,6 +90,7 @@ final class WorkerHealth {
 
   /** The same, of transfers that are no load. */
   void trickled(long sentAt, int transfers) {
+    wait.committed();
     note(Effort.acknowledged(time.at(sentAt), time.now()));
     tenths.committed(time.now(), transfers);
   }

@@ -41,7 +41,14 @@ class OutageSimulationTest {
     Schedules.requireAllHold(3, seed -> new Out(seed, Trouble.ROUNDS_HANG));
   }
 
+  @Test
+  void workersThatAreStarvedOfCpuDoNotBlameTheStore() {
+    Schedules.requireAllHold(3, seed -> new Out(seed, Trouble.WORKERS_STARVE));
+  }
+
   private enum Trouble {
+    /** The store is never out, but the workers run for only a moment in every 400 ms. */
+    WORKERS_STARVE,
     /** The store is back after 600 ms, but what was sent meanwhile fails only after 3 s. */
     ROUNDS_HANG,
     NONE,
@@ -68,6 +75,10 @@ class OutageSimulationTest {
           1000,
           1500,
           () -> {
+            if (trouble == Trouble.WORKERS_STARVE) {
+              spec.workerNodes().forEach(node -> starve(world.node(node)));
+              return;
+            }
             out = true;
             String leader = leader().orElseThrow();
             if (trouble != Trouble.ROUNDS_HANG) {
@@ -78,7 +89,18 @@ class OutageSimulationTest {
     }
 
     private long outMillis() {
-      return trouble == Trouble.ROUNDS_HANG ? 600 : OUT_MILLIS;
+      return switch (trouble) {
+        case WORKERS_STARVE -> 0;
+        case ROUNDS_HANG -> 600;
+        default -> OUT_MILLIS;
+      };
+    }
+
+    private void starve(SimNode node) {
+      for (long at = 0; at < 4000; at += 400) {
+        after(at, node::pause);
+        after(at + 397, node::resume);
+      }
     }
 
     private void strike(String leader) {
@@ -127,7 +149,8 @@ class OutageSimulationTest {
               .mapToLong(Outage::millis)
               .sum();
       long seen = outMillis() - (trouble == Trouble.ALL_FREEZE ? FROZEN_MILLIS : 0);
-      require(Math.abs(stores - seen) <= 500, Invariant.NO_FALSE_ALARM, "" + outages, report);
+      long tolerance = seen == 0 ? 0 : 500;
+      require(Math.abs(stores - seen) <= tolerance, Invariant.NO_FALSE_ALARM, "" + outages, report);
     }
   }
 }
