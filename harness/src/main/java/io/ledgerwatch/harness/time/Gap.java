@@ -45,6 +45,17 @@ record Gap(long from, long to, long waitMillis) {
     return apart;
   }
 
+  /** With those that touch as one. */
+  static List<Gap> joined(List<Gap> inOrder) {
+    List<Gap> joined = new ArrayList<>();
+    for (Gap gap : inOrder) {
+      boolean touches = !joined.isEmpty() && joined.get(joined.size() - 1).to == gap.from;
+      long from = touches ? joined.remove(joined.size() - 1).from : gap.from;
+      joined.add(new Gap(from, gap.to, gap.waitMillis));
+    }
+    return joined;
+  }
+
   private static void keep(Gap gap, List<Gap> kept) {
     if (gap.millis() >= Spans.LEAST_GAP_MILLIS) {
       kept.add(gap);

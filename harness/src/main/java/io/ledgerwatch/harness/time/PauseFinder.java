@@ -81,6 +81,7 @@ public final class PauseFinder {
     long through = settledThrough(recent, gaps, open);
     Stops settled = new Stops(new ArrayList<>(), new ArrayList<>());
     Stops later = new Stops(new ArrayList<>(), new ArrayList<>());
+    List<Gap> barren = new ArrayList<>();
     for (Gap gap : gaps) {
       boolean isOpen = gap.to() == now && gap.from() >= open.from();
       List<Pause> pauses = in(gap, idle, before, isOpen ? sight.hindrance : null, isOpen).toList();
@@ -88,13 +89,11 @@ public final class PauseFinder {
       into.pauses.addAll(pauses);
       boolean plain = !isOpen && gap.millis() >= Spans.LEAST_GAP_MILLIS + turnsMillis;
       if (plain || !pauses.isEmpty()) {
-        boolean withheld = pauses.stream().anyMatch(PauseFinder::wasOrdered);
-        for (Gap out :
-            Gap.apart(gap.parts(effort.answers().gapsUntil(now), Spans.LEAST_GAP_MILLIS))) {
-          into.outages.addAll(Causes.of(out, effort, now, withheld));
-        }
+        barren.add(gap);
       }
     }
+    addOutages(barren.stream().filter(gap -> gap.to() <= through).toList(), effort, now, settled);
+    addOutages(barren.stream().filter(gap -> gap.to() > through).toList(), effort, now, later);
     long told = Math.min(sight.millis, effort.end() + IDLE_MILLIS);
     long paused = recent.pausedMillis() + until(through, settled.pauses);
     return new Found(
@@ -102,6 +101,20 @@ public final class PauseFinder {
         settled,
         later,
         told - paused - until(told, later.pauses));
+  }
+
+  /** Two gaps touch where a slow commit may have been, and only its acknowledgement parts them. */
+  private static void addOutages(List<Gap> barren, Effort effort, long now, Stops into) {
+    for (Gap gap : Gap.joined(barren)) {
+      for (Gap out :
+          Gap.apart(gap.parts(effort.answers().gapsUntil(now), Spans.LEAST_GAP_MILLIS))) {
+        boolean withheld =
+            into.pauses.stream()
+                .filter(pause -> pause.atMillis() < out.to() && out.from() < end(pause))
+                .anyMatch(PauseFinder::wasOrdered);
+        into.outages.addAll(Causes.of(out, effort, now, withheld));
+      }
+    }
   }
 
   /** Whether a leader held the load back for a reason of the harness's own. */

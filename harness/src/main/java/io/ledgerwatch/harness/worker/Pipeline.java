@@ -253,10 +253,9 @@ final class Pipeline {
     }
     if (round.committed() > 0) {
       trickle.committed(ofTrickle, readAt, now);
-      if (ofTrickle) {
-        health.trickled(sentAt, round.committed());
-      } else {
-        health.committed(sentAt, round.committed());
+      health.acknowledged(sentAt, round.committed(), round.inDoubt() == 0);
+      if (!ofTrickle) {
+        health.committed(sentAt);
       }
     }
     startRounds();

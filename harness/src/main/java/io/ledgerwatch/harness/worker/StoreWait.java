@@ -16,6 +16,8 @@ final class StoreWait {
   private int ticksLeft = TICKS_AT_FIRST;
   private boolean inVain;
   private boolean waiting;
+  private boolean blamed;
+  private long blamedAt;
   private long since;
   private long tickedAt;
 
@@ -34,6 +36,7 @@ final class StoreWait {
     ticksLeft = TICKS;
     inVain = false;
     waiting = false;
+    blamed = false;
   }
 
   /**
@@ -50,7 +53,14 @@ final class StoreWait {
     waiting = true;
     tickedAt = now;
     ticksLeft = Math.max(0, ticksLeft - 1);
-    return ticksLeft == 0;
+    blamedAt = blamed ? blamedAt : now;
+    blamed = ticksLeft == 0;
+    return blamed;
+  }
+
+  /** Whether the store was to blame at that moment already, and has committed nothing since. */
+  boolean wasOutAt(long nanos) {
+    return blamed && nanos - blamedAt >= 0;
   }
 
   long since() {

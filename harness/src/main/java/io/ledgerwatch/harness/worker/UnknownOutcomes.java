@@ -125,7 +125,8 @@ final class UnknownOutcomes {
     if (settlement.outcome() == Outcome.ABORTED) {
       pacer.abortedAfterAll();
     } else {
-      health.committed(unknown.drawnAt(), 1);
+      health.committed(unknown.drawnAt());
+      health.acknowledged(unknown.drawnAt(), 1, false);
     }
   }
 }

@@ -82,16 +82,22 @@ final class WorkerHealth {
     }
   }
 
-  /** Notes word of commits, whose transfers were not sent before that moment. */
-  void committed(long sentAt, int transfers) {
+  /** Notes word of commits of the load, whose transfers were not sent before that moment. */
+  void committed(long sentAt) {
     note(Effort.committed(time.at(sentAt), time.now()));
-    trickled(sentAt, transfers);
   }
 
-  /** The same, of transfers that are no load. */
-  void trickled(long sentAt, int transfers) {
+  /**
+   * Notes word of any commits. Those that were sent into an outage have only now committed, however
+   * long they took.
+   *
+   * @param alone whether no transfer that was sent with them held up their word by timing out
+   */
+  void acknowledged(long sentAt, int transfers, boolean alone) {
+    awake();
+    boolean fresh = alone && wait.wasOutAt(sentAt) && sentAt - wokeAt >= 0;
+    note(Effort.acknowledged(fresh ? time.now() : time.at(sentAt), time.now()));
     wait.committed();
-    note(Effort.acknowledged(time.at(sentAt), time.now()));
     tenths.committed(time.now(), transfers);
   }
 

@@ -180,6 +180,22 @@ class PauseFinderTest {
   }
 
   @Test
+  void slowCommitsBetweenTwoOutagesPartThemWhereTheyWereAcknowledged() {
+    pass(6000, Workers.COMMIT);
+    told = Effort.acknowledged(now, now);
+    pass(11_500, Workers.TRY);
+    told = Effort.acknowledged(now, now);
+    look();
+    commit(13_500).pass(100, Workers.TRY).commit(16_400).pass(18_000, Workers.TRY);
+    told = Effort.acknowledged(now, now);
+    pass(20_000, Workers.COMMIT);
+    assertThat(outages)
+        .containsExactly(
+            new Outage(6000, 11_500, Outage.Cause.STORE),
+            new Outage(17_500, 18_100, Outage.Cause.STORE));
+  }
+
+  @Test
   void aNightOfPausesIsCountedWholeAndTakesNoRoom() {
     Random random = new Random(1);
     long paused = 0;
