@@ -14,6 +14,8 @@ An outage that grew from 22 s to 47 s passed twice, unremarked. To gate on outag
 | A trickle only after the lease | a frozen etcd leader: 2.2 s against the client's 1.0 s, as every call waited for its timeout. The reference store: 0.6 s against 1.3 s, as a worker rested after a round in doubt |
 | A trickle also beside a round that hangs, no rest after doubt, and etcd's writer leaves a silent member | etcd within 0.45 s in all five |
 | Count every read as a try | where nearly all transfers overdraw, 11 s were put on a store that was offered nothing. A read now counts only if it fails or hangs |
+| Count every sending as a try | workers that ran for 3 ms in every 400 put 0.8 s on a sound store, and so did a cold JVM's first calls. Now a wait counts after three of the node's own ticks, or fifteen before its first commit |
+| Give every late acknowledgement the whole time since its sending | transfers that waited for a MongoDB election cut an outage of 11.4 s into 7.4, 2.9 and a part of the next. What was sent into an outage now ends it when it is acknowledged |
 
 A trickle's commits end an outage but no pause. Otherwise seconds at ten transfers a second would count as load, and a sound run could miss `min_load`.
 Writes of markers were the other option. They cannot see a store that takes a marker but no transfer.
@@ -21,17 +23,20 @@ Writes of markers were the other option. They cannot see a store that takes a ma
 Workers that a fault cuts off cannot tell that from a dead store. The launcher can, so it makes that time the harness's.
 A real run then put 2.1 s after the cut on the store, while swallowed calls timed out. Such a rest is now `unknown`.
 
-One run of each store, on three busy cores, with the leader killed, frozen, and cut off while a third of the harness was dead. The report less the client, in seconds:
+The leader was killed, frozen and cut off, and then all three again with a third of the harness dead. One run of each store, on three busy cores. The report less the client, in seconds:
 
-| store | killed | frozen | cut off |
-|---|---|---|---|
-| reference | no outage | 0.0 | **-0.7** |
-| etcd | -0.4 | **+1.2** | 0.0 |
-| PostgreSQL | +0.4 | +0.1 | -0.1 |
-| Galera | +0.1 | +0.1 | +0.2 |
-| MongoDB | **+0.7** | 0.0 | -0.2 |
+| store | with a trickle only after the lease | now |
+|---|---|---|
+| reference | **-0.7** to 0.0 | 0.0 to +0.2 |
+| etcd | -0.4 to **+1.2** | -0.3 to +0.2 |
+| PostgreSQL | -0.1 to +0.4 | 0.0 to +0.3 |
+| Patroni, two kills | +0.5 and **+0.75**, through PgBouncer | 0.0 and +0.1, with no pooler |
+| Galera | +0.1 to +0.2 | 0.0 to +0.2 |
+| MongoDB | -0.2 to **+0.7** | 0.0 to +0.2, and once **+0.56** |
 
-Under Patroni, with the branch's code, two kills gave +0.75 and +0.5 s. There the transfers went through PgBouncer, and the client did not.
+The client was wrong twice. On the reference store it stayed with a leader that was cut off from all but itself, so it now has three connections that each leave one node out.
+In a second run on etcd it saw 2.8 s and the report 1.6 s; etcd's own log has the new leader after 1.5 s.
+MongoDB ran at 20 transfers a second. At 100 those cores took a second for each of the client's writes, and nothing could be compared.
 
 ## Keeping a night
 
