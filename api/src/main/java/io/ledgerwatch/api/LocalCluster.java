@@ -47,6 +47,11 @@ public interface LocalCluster {
     return Optional.empty();
   }
 
+  /** Which of the members as laid out are shards and config servers. The others are routers. */
+  default ShardLayout layout() {
+    return ShardLayout.NONE;
+  }
+
   /** Where the harness reaches a member with no relay between, if no fault has to cut that way. */
   default String directEndpoint(Member member) {
     return member.endpoint();

@@ -61,6 +61,11 @@ public interface StoreAdapter {
     return Optional.empty();
   }
 
+  /** Present if the endpoints may be the routers of a sharded cluster. */
+  default Optional<Sharding> sharding() {
+    return Optional.empty();
+  }
+
   /** A position on the members, as the store's own tools print it. */
   default String label(StoreSettings settings, long position) {
     return Long.toString(position);

@@ -13,6 +13,7 @@ import java.util.TreeMap;
  * @param owned whether Ledgerwatch started this cluster, and so may compact and reconfigure it
  * @param options the plan's {@code [store.options]}, for the adapter to read
  * @param settings the plan's {@code [store.settings]}: server settings of a throwaway cluster
+ * @param layout what is behind the endpoints, if they are routers
  */
 public record StoreSettings(
     List<String> endpoints,
@@ -20,11 +21,23 @@ public record StoreSettings(
     boolean owned,
     Map<String, String> options,
     Map<String, String> settings,
-    Style style) {
-  /** A saved run may lack the last two. */
+    Style style,
+    ShardLayout layout) {
+  /** A saved run may lack the last three. */
   public StoreSettings {
     settings = Objects.requireNonNullElse(settings, Map.of());
     style = Objects.requireNonNullElse(style, Style.CONDITIONAL);
+    layout = Objects.requireNonNullElse(layout, ShardLayout.NONE);
+  }
+
+  public StoreSettings(
+      List<String> endpoints,
+      String prefix,
+      boolean owned,
+      Map<String, String> options,
+      Map<String, String> settings,
+      Style style) {
+    this(endpoints, prefix, owned, options, settings, style, ShardLayout.NONE);
   }
 
   public StoreSettings(
@@ -36,6 +49,15 @@ public record StoreSettings(
   public StoreSettings withOptions(Map<String, String> more) {
     Map<String, String> all = new TreeMap<>(options);
     all.putAll(more);
-    return new StoreSettings(endpoints, prefix, owned, all, settings, style);
+    return new StoreSettings(endpoints, prefix, owned, all, settings, style, layout);
+  }
+
+  public StoreSettings with(ShardLayout behind) {
+    return new StoreSettings(endpoints, prefix, owned, options, settings, style, behind);
+  }
+
+  /** The same for some servers as a cluster of their own, such as one shard's members. */
+  public StoreSettings at(List<String> servers) {
+    return new StoreSettings(servers, prefix, owned, options, settings, style);
   }
 }

@@ -30,15 +30,21 @@ public final class Chronicle {
   private Map<String, Story.Bounds> earlierCommits = Map.of();
 
   /** Takes the store's answer, at that time, to the question of who leads. */
-  public synchronized void leader(@Nullable String node, Instant at) {
+  public synchronized void leader(String set, @Nullable String node, Instant at) {
     long from = at.toEpochMilli();
-    if (!leaders.isEmpty() && from < leaders.getLast().toMillis()) {
+    Story.Lead last =
+        leaders.stream()
+            .filter(lead -> lead.set().equals(set))
+            .reduce((earlier, later) -> later)
+            .orElse(null);
+    if (last != null && from < last.toMillis()) {
       return; // A later question was answered sooner.
     }
-    if (!leaders.isEmpty() && Objects.equals(leaders.getLast().node(), node)) {
-      from = leaders.removeLast().fromMillis();
+    if (last != null && Objects.equals(last.node(), node)) {
+      leaders.removeLastOccurrence(last);
+      from = last.fromMillis();
     }
-    leaders.addLast(new Story.Lead(node, from, at.toEpochMilli()));
+    leaders.addLast(new Story.Lead(node, from, at.toEpochMilli(), set));
     if (leaders.size() > Reporter.MAX_EVENTS) {
       leaders.removeFirst();
     }
@@ -58,9 +64,10 @@ public final class Chronicle {
             node, new Story.Bounds(after.toEpochMilli(), before.toEpochMilli())));
   }
 
-  /** The last member that the store had named as its leader by then. */
+  /** The last member that the store had named as its one leader by then. */
   synchronized @Nullable String leaderAt(Instant at) {
     return leaders.stream()
+        .filter(lead -> lead.set().isEmpty())
         .filter(lead -> lead.node() != null && lead.fromMillis() <= at.toEpochMilli())
         .reduce((earlier, later) -> later)
         .map(Story.Lead::node)
@@ -138,6 +145,7 @@ public final class Chronicle {
   }
 
   private static Story.Lead shifted(Story.Lead lead, long millis) {
-    return new Story.Lead(lead.node(), lead.fromMillis() + millis, lead.toMillis() + millis);
+    return new Story.Lead(
+        lead.node(), lead.fromMillis() + millis, lead.toMillis() + millis, lead.set());
   }
 }

@@ -1,7 +1,11 @@
 package io.ledgerwatch.report;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,8 +29,21 @@ public record Story(
    * A stretch in which the store gave one answer whenever it was asked who leads.
    *
    * @param node null if it named nobody
+   * @param set the shard, or {@code config}, that it led; empty if the store has one leader
    */
-  public record Lead(@Nullable String node, long fromMillis, long toMillis) {}
+  public record Lead(@Nullable String node, long fromMillis, long toMillis, String set) {
+    /** An older release stored no set. */
+    public Lead {
+      set = Objects.requireNonNullElse(set, "");
+    }
+  }
+
+  /** The leaders of each set, in order. */
+  public Collection<List<Lead>> leadersBySet() {
+    return leaders.stream()
+        .collect(Collectors.groupingBy(Lead::set, TreeMap::new, Collectors.toList()))
+        .values();
+  }
 
   /**
    * The store's reply that a transfer had committed.

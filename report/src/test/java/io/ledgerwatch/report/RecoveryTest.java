@@ -31,7 +31,7 @@ class RecoveryTest {
 
   @Test
   void aFaultHasTheOutageThatBeganInItAndTheTimeUntilTheRateWasBack() {
-    run.reporter.chronicle().leader("member-2", FakeRun.START);
+    run.reporter.chronicle().leader("", "member-2", FakeRun.START);
     run.serve(10_000, 10, 2000).stop(22_000, STORE).serve(3000, 5, 2000).serve(20_000, 10, 2000);
     fault("kill", List.of("member-2"), 10_150, 15_000L);
     fault("pause", List.of("member-3"), 20_000, 21_000L);

@@ -13,6 +13,7 @@ import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
 import com.mongodb.connection.ClusterConnectionMode;
+import com.mongodb.connection.ClusterDescription;
 import com.mongodb.connection.ServerDescription;
 import com.mongodb.event.CommandListener;
 import com.mongodb.event.CommandSucceededEvent;
@@ -23,6 +24,7 @@ import io.ledgerwatch.api.kit.Endpoint;
 import io.ledgerwatch.api.kit.NamedRow;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -38,7 +40,10 @@ import org.bson.BsonTimestamp;
 import org.bson.BsonValue;
 import org.jspecify.annotations.Nullable;
 
-/** A connection to one member, or to whichever is primary. It sends each command at most once. */
+/**
+ * A connection to one member, to whichever is primary, or to the routers. It sends each command at
+ * most once.
+ */
 final class Client implements AutoCloseable {
   static final String ADMIN = "admin";
   static final int UNAUTHORIZED = 13;
@@ -58,12 +63,18 @@ final class Client implements AutoCloseable {
   /** The driver tells a listener which server answered, on the thread that asked. */
   private static final ThreadLocal<ServerAddress> ANSWERED = new ThreadLocal<>();
 
+  /** It also picks a server on that thread. This is the lot of the session that asks. */
+  private static final ThreadLocal<Integer> LOT = ThreadLocal.withInitial(() -> 0);
+
   /**
    * The answer to a read.
    *
    * @param at the cluster time that it was read at, if it read a snapshot
    */
-  record Found(List<NamedRow> rows, OptionalLong at, ServerAddress server) {}
+  record Found(List<NamedRow> rows, OptionalLong at) {}
+
+  /** The same as it came, with the server's time when it first answered. */
+  record Batches(List<BsonDocument> documents, OptionalLong at, long answeredAt) {}
 
   private final MongoClient driver;
   private final String description;
@@ -79,7 +90,7 @@ final class Client implements AutoCloseable {
       ClusterConnectionMode mode,
       Duration limit,
       boolean logsIn) {
-    MongoOptions options = MongoOptions.of(settings.options());
+    MongoOptions options = MongoOptions.of(settings);
     rows = rows(settings);
     this.limit = limit;
     withPatience = () -> new Client(settings, endpoints, mode, PATIENT, logsIn);
@@ -87,13 +98,6 @@ final class Client implements AutoCloseable {
     MongoClientSettings.Builder builder =
         MongoClientSettings.builder()
             .applicationName(application())
-            .addCommandListener(
-                new CommandListener() {
-                  @Override
-                  public void commandSucceeded(CommandSucceededEvent event) {
-                    ANSWERED.set(event.getConnectionDescription().getServerAddress());
-                  }
-                })
             .retryReads(false)
             .retryWrites(false)
             .applyToClusterSettings(
@@ -104,6 +108,7 @@ final class Client implements AutoCloseable {
                                 .map(at -> new ServerAddress(at.host(), at.port()))
                                 .toList())
                         .mode(mode)
+                        .serverSelector(Client::oneRouter)
                         .serverSelectionTimeout(2, TimeUnit.SECONDS))
             .applyToServerSettings(server -> server.heartbeatFrequency(1, TimeUnit.SECONDS))
             .applyToSocketSettings(
@@ -123,6 +128,15 @@ final class Client implements AutoCloseable {
                 builder.credential(
                     MongoCredential.createCredential(
                         who.user(), options.authSource(), who.password().toCharArray())));
+    if (mode == ClusterConnectionMode.MULTIPLE) {
+      builder.addCommandListener(
+          new CommandListener() {
+            @Override
+            public void commandSucceeded(CommandSucceededEvent event) {
+              ANSWERED.set(event.getConnectionDescription().getServerAddress());
+            }
+          });
+    }
     if (!settings.owned()) {
       ClientTls.of(options.all())
           .ifPresent(
@@ -157,6 +171,18 @@ final class Client implements AutoCloseable {
         .toList();
   }
 
+  /** A transaction or a cursor lives on one router, so a session keeps to its own. */
+  private static List<ServerDescription> oneRouter(ClusterDescription cluster) {
+    List<ServerDescription> routers =
+        cluster.getServerDescriptions().stream()
+            .filter(ServerDescription::isShardRouter)
+            .sorted(Comparator.comparing(server -> server.getAddress().toString()))
+            .toList();
+    return routers.isEmpty()
+        ? cluster.getServerDescriptions()
+        : List.of(routers.get(Math.floorMod(LOT.get(), routers.size())));
+  }
+
   static MongoNamespace rows(StoreSettings settings) {
     if (settings.prefix().isEmpty()
         || settings.prefix().contains("$")
@@ -164,8 +190,7 @@ final class Client implements AutoCloseable {
       throw new IllegalArgumentException(
           "store.prefix must be fit to start the name of a MongoDB collection");
     }
-    return new MongoNamespace(
-        MongoOptions.of(settings.options()).database(), settings.prefix() + "rows");
+    return new MongoNamespace(MongoOptions.of(settings).database(), settings.prefix() + "rows");
   }
 
   /** The same server, for a scan or a feed: all their work is lost if one answer comes too late. */
@@ -186,7 +211,7 @@ final class Client implements AutoCloseable {
     return "ledgerwatch-" + Integer.toHexString(rows.getFullName().hashCode());
   }
 
-  /** The member that answered this thread's last command. */
+  /** The member that answered this thread's last command to the primary. */
   static ServerAddress lastToAnswer() {
     return Objects.requireNonNull(ANSWERED.get());
   }
@@ -218,6 +243,7 @@ final class Client implements AutoCloseable {
   }
 
   BsonDocument run(ClientSession session, String database, BsonDocument command) {
+    LOT.set(System.identityHashCode(session));
     BsonDocument reply;
     try {
       reply = driver.getDatabase(database).runCommand(session, command, BsonDocument.class);
@@ -246,31 +272,58 @@ final class Client implements AutoCloseable {
     return reply;
   }
 
-  /** The first rows that match, in name order. */
+  /**
+   * The named rows, or the first of a range in name order. They come in one batch of a plain find:
+   * neither an aggregation nor a later batch waits for a transaction that is prepared below its
+   * snapshot.
+   */
   Found find(BsonDocument filter, int limit, BsonDocument readConcern) {
-    List<NamedRow> found = new ArrayList<>();
+    BsonDocument find =
+        command("find").append("filter", filter).append("batchSize", new BsonInt32(limit + 1));
+    if (filter.get(Documents.ID) instanceof BsonDocument range && range.containsKey("$gte")) {
+      find.append("sort", new BsonDocument(Documents.ID, new BsonInt32(1)))
+          .append("limit", new BsonInt32(limit));
+    }
+    Batches found = read(rows.getDatabaseName(), find, readConcern);
+    if (found.at().isEmpty() && readConcern.getString("level").getValue().equals("snapshot")) {
+      found = read(rows.getDatabaseName(), findCommand(filter, limit, readConcern), readConcern);
+    }
+    if (readConcern.get("atClusterTime") instanceof BsonTimestamp asked
+        && !found.at().equals(OptionalLong.of(asked.getValue()))) {
+      throw new StoreException(
+          StoreException.Kind.UNAVAILABLE, description + " read at another cluster time");
+    }
+    return new Found(found.documents().stream().map(Documents::row).toList(), found.at());
+  }
+
+  /** All that match in one of the server's own collections. */
+  Batches findIn(
+      String database, String collection, BsonDocument filter, BsonDocument readConcern) {
+    return read(
+        database,
+        new BsonDocument("find", new BsonString(collection)).append("filter", filter),
+        readConcern);
+  }
+
+  private Batches read(String database, BsonDocument command, BsonDocument readConcern) {
+    command.append("readConcern", readConcern).append("maxTimeMS", new BsonInt64(limit.toMillis()));
     try (ClientSession session = session()) {
-      BsonDocument cursor =
-          run(session, rows.getDatabaseName(), findCommand(filter, limit, readConcern))
-              .getDocument("cursor");
-      BsonValue asked = readConcern.get("atClusterTime");
-      if (asked != null && !asked.equals(cursor.get("atClusterTime"))) {
-        throw new StoreException(
-            StoreException.Kind.UNAVAILABLE, description + " read at another cluster time");
-      }
+      BsonDocument reply = run(session, database, command);
+      BsonDocument cursor = reply.getDocument("cursor");
       OptionalLong at =
           cursor.get("atClusterTime") instanceof BsonTimestamp time
               ? OptionalLong.of(time.getValue())
               : OptionalLong.empty();
-      while (true) {
-        batch(cursor).forEach(document -> found.add(Documents.row(document)));
-        if (cursor.getInt64("id").getValue() == 0) {
-          return new Found(found, at, lastToAnswer());
-        }
-        cursor =
-            run(session, rows.getDatabaseName(), getMore(cursor.getInt64("id")))
-                .getDocument("cursor");
+      List<BsonDocument> documents = new ArrayList<>(batch(cursor));
+      while (cursor.getInt64("id").getValue() != 0) {
+        BsonDocument more =
+            new BsonDocument("getMore", cursor.getInt64("id"))
+                .append("collection", command.get(command.getFirstKey()));
+        cursor = run(session, database, more).getDocument("cursor");
+        documents.addAll(batch(cursor));
       }
+      return new Batches(
+          documents, at, reply.getTimestamp("operationTime", new BsonTimestamp()).getValue());
     }
   }
 
@@ -301,6 +354,12 @@ final class Client implements AutoCloseable {
 
   static BsonDocument readConcern(String level) {
     return new BsonDocument("level", new BsonString(level));
+  }
+
+  static BsonDocument snapshotAt(long version) {
+    // A time within second 0 would be refused as no time at all.
+    return Client.readConcern("snapshot")
+        .append("atClusterTime", new BsonTimestamp(Math.max(1L << 32, version)));
   }
 
   /** The server's error code behind a failure, or 0. */

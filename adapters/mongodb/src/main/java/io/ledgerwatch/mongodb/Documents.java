@@ -39,7 +39,11 @@ final class Documents {
     return new BsonDocument(ID, new BsonString(name));
   }
 
+  /** The server finds a single name without planning a query. */
   static BsonDocument anyOf(List<String> names) {
+    if (names.size() == 1) {
+      return named(names.get(0));
+    }
     return new BsonDocument(
         ID, new BsonDocument("$in", new BsonArray(names.stream().map(BsonString::new).toList())));
   }

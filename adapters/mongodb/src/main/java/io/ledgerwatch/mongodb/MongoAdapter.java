@@ -4,6 +4,7 @@ import io.ledgerwatch.api.Electing;
 import io.ledgerwatch.api.LocalCluster;
 import io.ledgerwatch.api.MemberInfo;
 import io.ledgerwatch.api.Promise;
+import io.ledgerwatch.api.Sharding;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreAdapter;
 import io.ledgerwatch.api.StoreSettings;
@@ -12,6 +13,7 @@ import io.ledgerwatch.api.kit.BlockingStore;
 import io.ledgerwatch.api.kit.ClientTls;
 import io.ledgerwatch.api.kit.Downstream;
 import io.ledgerwatch.api.kit.Endpoint;
+import io.ledgerwatch.api.kit.Pool;
 import io.ledgerwatch.api.kit.Prefix;
 import io.ledgerwatch.api.kit.Retry;
 import java.time.Duration;
@@ -25,7 +27,7 @@ import java.util.function.Consumer;
 /** The adapter for {@code store.kind = "mongodb"}. It has no pins: MongoDB keeps a fixed window. */
 public final class MongoAdapter implements StoreAdapter {
   private static final Duration PATIENCE = Duration.ofSeconds(5);
-  private static final String FAILURE = "cannot use MongoDB";
+  static final String FAILURE = "cannot use MongoDB";
 
   @Override
   public String name() {
@@ -39,10 +41,10 @@ public final class MongoAdapter implements StoreAdapter {
 
   @Override
   public void validate(StoreSettings settings, Needs needs) {
-    MongoOptions options = MongoOptions.of(settings.options());
+    MongoOptions options = MongoOptions.of(settings);
     Client.rows(settings);
     if (settings.owned()) {
-      LocalReplicaSet.validate(settings, needs);
+      LocalMongo.validate(settings, needs);
     } else {
       Endpoint.parse(settings.endpoints());
       options.all().login();
@@ -52,14 +54,27 @@ public final class MongoAdapter implements StoreAdapter {
 
   @Override
   public List<MemberInfo> members(StoreSettings settings) {
-    try (ReplicaSet set = ReplicaSet.of(settings, Client.QUICK)) {
-      return set.describe();
-    }
+    return Pool.askEach(
+            ShardedCluster.sets(settings),
+            one -> {
+              try (ReplicaSet set = ReplicaSet.of(one, Client.QUICK)) {
+                return set.describe(settings);
+              }
+            })
+        .values()
+        .stream()
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  @Override
+  public Optional<Sharding> sharding() {
+    return Optional.of(new ShardedCluster());
   }
 
   @Override
   public OptionalInt leader(StoreSettings settings) {
-    try (ReplicaSet set = new ReplicaSet(settings, Client.toMembersWithoutLogin(settings))) {
+    try (ReplicaSet set = ReplicaSet.withoutLogin(settings)) {
       return set.primary();
     }
   }
@@ -72,7 +87,7 @@ public final class MongoAdapter implements StoreAdapter {
 
   @Override
   public Optional<String> ailment(StoreSettings settings) {
-    try (ReplicaSet set = new ReplicaSet(settings, Client.toMembersWithoutLogin(settings))) {
+    try (ReplicaSet set = ReplicaSet.withoutLogin(settings)) {
       return set.ailment();
     }
   }
@@ -84,7 +99,11 @@ public final class MongoAdapter implements StoreAdapter {
 
   @Override
   public Store open(StoreSettings settings) {
-    MongoOptions options = MongoOptions.of(settings.options());
+    return settings.layout().sharded() ? ShardedCluster.open(settings) : openSet(settings);
+  }
+
+  private static Store openSet(StoreSettings settings) {
+    MongoOptions options = MongoOptions.of(settings);
     List<Client> members = Client.toMembers(settings, Client.QUICK);
     return new BlockingStore(
         members.stream().map(MongoMember::new).toList(),
@@ -108,16 +127,18 @@ public final class MongoAdapter implements StoreAdapter {
 
   @Override
   public Store openFollower(StoreSettings settings) {
-    return new Downstream(open(settings), MongoOptions.of(settings.options()).atomic());
+    return new Downstream(open(settings), MongoOptions.of(settings).atomic());
   }
 
   @Override
   public List<String> claim(StoreSettings settings, Needs needs) {
-    MongoOptions options = MongoOptions.of(settings.options());
+    MongoOptions options = MongoOptions.of(settings);
     Set<String> warnings = new LinkedHashSet<>();
-    try (ReplicaSet set = ReplicaSet.of(settings, Client.QUICK);
+    members(settings); // Refuses a server that cannot be tested.
+    List<String> holders =
+        ShardedCluster.sets(settings).stream().flatMap(one -> one.endpoints().stream()).toList();
+    try (ReplicaSet set = ReplicaSet.of(settings.at(holders), Client.QUICK);
         Client primary = Client.toPrimary(settings, Client.SLOW)) {
-      set.describe(); // Refuses a server that cannot be tested.
       Prefix prefix = new MongoPrefix(primary, settings);
       Retry.within(
           PATIENCE,
@@ -151,7 +172,7 @@ public final class MongoAdapter implements StoreAdapter {
 
   @Override
   public Optional<LocalCluster> localCluster() {
-    return Optional.of(new LocalReplicaSet());
+    return Optional.of(new LocalMongo());
   }
 
   @Override

@@ -28,7 +28,7 @@ final class MongoLookup {
   }
 
   static List<String> of(StoreSettings settings, String endpoint, long version, long key) {
-    MongoOptions options = MongoOptions.of(settings.options());
+    MongoOptions options = MongoOptions.of(settings);
     Options all = options.all();
     MongoNamespace rows = Client.rows(settings);
     String script =

@@ -12,11 +12,10 @@ import java.util.Map;
 import org.bson.BsonArray;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
-import org.bson.BsonTimestamp;
 import org.jspecify.annotations.Nullable;
 
 /** One member as a copy, read at a cluster time over a direct connection. */
-final class MongoMember implements Member {
+class MongoMember implements Member {
   private static final int NO_COLLECTION = 26;
   private static final BsonArray TABLE =
       BsonArray.parse(
@@ -39,11 +38,9 @@ final class MongoMember implements Member {
 
   @Override
   public long newest() {
-    // Given no time, the member picks its newest snapshot that a majority has, and says which.
     long newest;
     try {
-      newest =
-          client.find(Documents.named(""), 1, Client.readConcern("snapshot")).at().orElseThrow();
+      newest = askNewest();
     } catch (StoreException e) {
       reached = 0;
       // No version was asked for, so none can be gone.
@@ -54,11 +51,15 @@ final class MongoMember implements Member {
     return newest;
   }
 
+  /** Given no time, the member picks its newest snapshot that a majority has, and says which. */
+  long askNewest() {
+    return client.find(Documents.named(""), 1, Client.readConcern("snapshot")).at().orElseThrow();
+  }
+
   @Override
   public CopyState state() {
     BsonDocument hello = client.run(Client.ADMIN, new BsonDocument("hello", new BsonInt32(1)));
-    String life =
-        hello.getDocument("topologyVersion").getObjectId("processId").getValue().toHexString();
+    String life = ReplicaSet.life(hello);
     answerers.note(life);
     if (!hello.containsKey("lastWrite")) {
       throw new StoreException(StoreException.Kind.UNAVAILABLE, client + " is not in the set now");
@@ -136,16 +137,10 @@ final class MongoMember implements Member {
     if (version > reached) { // A member that is behind would wait, and then only time out.
       BlockingStore.requireReached(newest(), version);
     }
-    return from.find(filter, limit, snapshotAt(version)).rows();
+    return from.find(filter, limit, Client.snapshotAt(version)).rows();
   }
 
   private static boolean isSixZero(Client member) {
     return ReplicaSet.isSixZero(ReplicaSet.ask(member, "hello"));
-  }
-
-  private static BsonDocument snapshotAt(long version) {
-    // A time within second 0 would be refused as no time at all.
-    return Client.readConcern("snapshot")
-        .append("atClusterTime", new BsonTimestamp(Math.max(1L << 32, version)));
   }
 }

@@ -1,5 +1,6 @@
 package io.ledgerwatch.mongodb;
 
+import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.kit.Options;
 import java.util.Map;
 import java.util.Optional;
@@ -16,6 +17,8 @@ import org.bson.BsonString;
  * @param readConcern as the plan gives it
  * @param historySeconds how long a throwaway cluster keeps snapshots
  * @param atomic whether what feeds a follower applies each commit whole
+ * @param shards of a throwaway cluster; 0 for a plain replica set
+ * @param sharded whether the endpoints are routers
  */
 record MongoOptions(
     Options all,
@@ -25,11 +28,14 @@ record MongoOptions(
     Optional<Boolean> journal,
     Optional<String> readConcern,
     long historySeconds,
-    boolean atomic) {
-  static MongoOptions of(Map<String, String> values) {
+    boolean atomic,
+    int shards,
+    boolean sharded) {
+  static MongoOptions of(StoreSettings settings) {
     Options all =
         new Options(
-            values,
+            settings.options(),
+            "shards",
             "binary",
             "database",
             "auth_source",
@@ -51,7 +57,9 @@ record MongoOptions(
                 given ->
                     all.choice("read_concern", "snapshot", "majority", "linearizable", "local")),
         all.number("history_seconds", 300, 1, 86_400),
-        all.flag("atomic"));
+        all.flag("atomic"),
+        all.text("shards").isEmpty() ? 0 : (int) all.number("shards", 1, 1, 16),
+        settings.layout().sharded());
   }
 
   static BsonDocument onMajority() {
@@ -74,10 +82,11 @@ record MongoOptions(
 
   /**
    * For the reads before a transfer. A snapshot shows what a majority has, and also says at what
-   * time. With a weaker write concern it would often lack a worker's own last commit.
+   * time. With a weaker write concern it would often lack a worker's own last commit. Across shards
+   * it would wait for every transaction that is prepared on those rows.
    */
   String latestReads() {
-    return readConcern.orElse(majority() ? "snapshot" : "local");
+    return readConcern.orElse(!majority() ? "local" : sharded ? "majority" : "snapshot");
   }
 
   /** A transaction cannot read linearizably. Its strongest level is a snapshot. */
@@ -95,7 +104,10 @@ record MongoOptions(
     return Map.of("write concern", writeConcern().toJson(), "read concern", latestReads());
   }
 
+  /** A router has no database {@code local}. */
   String authSource() {
-    return all.text("auth_source").orElse(Client.ADMIN);
+    return all.text("auth_source")
+        .filter(source -> !(sharded && source.equals("local")))
+        .orElse(Client.ADMIN);
   }
 }

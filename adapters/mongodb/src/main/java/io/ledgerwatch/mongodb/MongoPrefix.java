@@ -18,11 +18,13 @@ final class MongoPrefix extends Prefix {
   private final Client primary;
   private final StoreSettings settings;
 
+  /** Whether this claim, which may be tried again, has begun to make the collection. */
+  private boolean sharding;
+
   MongoPrefix(Client primary, StoreSettings settings) {
     super(
         "the MongoDB collection \"" + primary.rows() + "\"",
-        new MongoWriter(
-            primary, List.of(), MongoOptions.of(settings.options()), Style.CONDITIONAL));
+        new MongoWriter(primary, List.of(), MongoOptions.of(settings), Style.CONDITIONAL));
     this.primary = primary;
     this.settings = settings;
   }
@@ -48,7 +50,10 @@ final class MongoPrefix extends Prefix {
     return false;
   }
 
-  /** The first row makes the collection, so that none is ever left without the owner's mark. */
+  /**
+   * The first row makes the collection, so that none is ever left without the owner's mark. But
+   * only an empty one is spread over the shards at once.
+   */
   @Override
   protected void create() {
     BsonDocument list =
@@ -56,11 +61,17 @@ final class MongoPrefix extends Prefix {
             .append(
                 "filter",
                 new BsonDocument("name", new BsonString(primary.rows().getCollectionName())));
-    if (!Client.batch(primary.run(list).getDocument("cursor")).isEmpty()) {
+    if (!sharding && !Client.batch(primary.run(list).getDocument("cursor")).isEmpty()) {
       throw new IllegalArgumentException(
           "someone else made the MongoDB collection \""
               + primary.rows()
               + "\"; choose another store.prefix");
+    }
+    sharding = settings.layout().sharded();
+    if (sharding) {
+      BsonString rows = new BsonString(primary.rows().getFullName());
+      primary.run(
+          Client.ADMIN, new BsonDocument("shardCollection", rows).append("key", ChunkMap.KEY));
     }
   }
 

@@ -21,6 +21,7 @@ import org.bson.BsonArray;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
+import org.bson.BsonObjectId;
 import org.bson.BsonValue;
 import org.jspecify.annotations.Nullable;
 
@@ -29,8 +30,8 @@ final class MongoWriter implements Writer {
   private static final int MAX_NAMES = 1000;
   private static final int DUPLICATE_KEY = 11000;
 
-  /** A condition that no value meets. */
-  private static final BsonDocument NOTHING = BsonDocument.parse("{$in: []}");
+  /** No row has this value. A condition that is plainly false would reach the wrong shard. */
+  private static final BsonValue NOTHING = new BsonObjectId();
 
   private final Client primary;
   private final List<Client> members;
@@ -56,7 +57,7 @@ final class MongoWriter implements Writer {
             Documents.anyOf(names), names.size(), Client.readConcern(options.latestReads()));
     Map<String, byte[]> values = new HashMap<>();
     found.rows().forEach(row -> values.put(row.name(), row.value()));
-    OptionalInt source = member(found.server());
+    OptionalInt source = member(Client.lastToAnswer());
     for (String name : names) {
       into.add(values.get(name), 0, 0);
       if (source.isPresent()) {
@@ -99,7 +100,9 @@ final class MongoWriter implements Writer {
         OptionalLong time = open.commit(options.writeConcern());
         into.set(
             transaction,
-            time.isPresent() ? Commits.Status.COMMITTED : Commits.Status.REFUSED,
+            time.isPresent()
+                ? (options.sharded() ? Commits.Status.COMMITTED_BY : Commits.Status.COMMITTED)
+                : Commits.Status.REFUSED,
             time.orElse(0));
         member(Client.lastToAnswer()).ifPresent(index -> into.sentTo(transaction, index));
       }

@@ -25,13 +25,17 @@ record ReplicaSet(StoreSettings settings, List<Client> members) implements AutoC
     return new ReplicaSet(settings, Client.toMembers(settings, limit));
   }
 
+  static ReplicaSet withoutLogin(StoreSettings settings) {
+    return new ReplicaSet(settings, Client.toMembersWithoutLogin(settings));
+  }
+
   static BsonDocument ask(Client member, String command) {
     return member.run(Client.ADMIN, new BsonDocument(command, new BsonInt32(1)));
   }
 
   /** Those that answer. Refuses a server that is too old, or no member that holds data. */
-  List<MemberInfo> describe() {
-    return List.copyOf(Pool.askEach(members, this::describe).values());
+  List<MemberInfo> describe(StoreSettings whole) {
+    return List.copyOf(Pool.askEach(members, member -> describe(member, whole)).values());
   }
 
   /** A deposed primary may not know it yet, so the latest election counts. */
@@ -58,6 +62,10 @@ record ReplicaSet(StoreSettings settings, List<Client> members) implements AutoC
   /** By the index of each member that answers. */
   Map<Integer, BsonDocument> hellos() {
     return Pool.askEach(members, member -> ask(member, "hello"));
+  }
+
+  static String life(BsonDocument hello) {
+    return hello.getDocument("topologyVersion").getObjectId("processId").getValue().toHexString();
   }
 
   static boolean isSixZero(BsonDocument hello) {
@@ -93,7 +101,8 @@ record ReplicaSet(StoreSettings settings, List<Client> members) implements AutoC
     BsonArray stages =
         new BsonArray(
             List.of(
-                BsonDocument.parse("{$currentOp: {idleSessions: true, idleCursors: true}}"),
+                BsonDocument.parse(
+                    "{$currentOp: {idleSessions: true, idleCursors: true, localOps: true}}"),
                 new BsonDocument("$match", new BsonDocument("$or", kinds)),
                 BsonDocument.parse("{$project: {id: '$lsid.id'}}")));
     BsonDocument list =
@@ -110,7 +119,7 @@ record ReplicaSet(StoreSettings settings, List<Client> members) implements AutoC
     return sessions.size();
   }
 
-  private MemberInfo describe(Client member) {
+  private MemberInfo describe(Client member, StoreSettings whole) {
     String version = ask(member, "buildInfo").getString("version").getValue();
     Release.in(version).ifPresent(release -> release.require(LOWEST, member.toString()));
     BsonDocument hello = ask(member, "hello");
@@ -128,15 +137,17 @@ record ReplicaSet(StoreSettings settings, List<Client> members) implements AutoC
         hello.getArray("hosts").stream().map(host -> host.asString().getValue()).sorted().toList();
     return new MemberInfo(
         settings.endpoints().get(members.indexOf(member)),
-        hello.getString("setName").getValue() + "/" + String.join(",", hosts),
+        whole.layout().sharded()
+            ? String.join(",", whole.layout().config())
+            : hello.getString("setName").getValue() + "/" + String.join(",", hosts),
         hello.getString("me").getValue(),
         "MongoDB " + version,
-        MongoOptions.of(settings.options()).concerns());
+        MongoOptions.of(whole).concerns());
   }
 
   private static Optional<String> objection(BsonDocument hello) {
-    if (new BsonString("isdbgrid").equals(hello.get("msg"))) {
-      return Optional.of("is a mongos, and sharded clusters are not supported");
+    if (ShardedCluster.isRouter(hello)) {
+      return Optional.of("is a mongos, which cannot be a follower");
     }
     if (!hello.containsKey("setName")) {
       return Optional.of("is no member of a replica set");

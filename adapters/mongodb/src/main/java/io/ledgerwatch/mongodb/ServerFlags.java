@@ -14,7 +14,7 @@ final class ServerFlags {
   /** The flags that say who a member is, where it listens, whom it admits and where it writes. */
   private static final String RESERVED =
       "replSet|port|bind_ip.*|config.*|fork|setParameter|.*[pP]ath|unixSocketPrefix|nounixsocket"
-          + "|keyFile|noauth|transitionToAuth|enableLocalhostAuthBypass";
+          + "|shardsvr|keyFile|noauth|transitionToAuth|enableLocalhostAuthBypass";
 
   private ServerFlags() {}
 
@@ -27,8 +27,13 @@ final class ServerFlags {
     values.put("diagnosticDataCollectionEnabled", "false");
     // A dead worker's open transactions keep their rows locked this long.
     values.put("transactionLifetimeLimitSeconds", "4");
-    values.put(
-        Retention.WINDOW, Long.toString(MongoOptions.of(settings.options()).historySeconds()));
+    values.put(Retention.WINDOW, Long.toString(MongoOptions.of(settings).historySeconds()));
+    if (MongoOptions.of(settings).shards() > 0) {
+      // So that a run sees the rows of a moved chunk both left behind and deleted.
+      values.put("orphanCleanupDelaySecs", "5");
+      // A move waits for the open transactions, and by default gives up after half a second.
+      values.put("migrationLockAcquisitionMaxWaitMS", "5000");
+    }
     settings
         .settings()
         .forEach(

@@ -46,7 +46,13 @@ final class Transaction implements AutoCloseable {
     if (statements.isEmpty()) {
       return true;
     }
-    BsonDocument reply = run(primary.command(verb).append(verb + "s", statements));
+    // A router sends ordered statements to one shard after another.
+    BsonDocument reply =
+        run(
+            primary
+                .command(verb)
+                .append(verb + "s", statements)
+                .append("ordered", BsonBoolean.FALSE));
     if (reply.containsKey("writeErrors")) {
       return false;
     }

@@ -2,13 +2,11 @@ package io.ledgerwatch.mongodb;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ledgerwatch.api.LocalCluster;
-import io.ledgerwatch.api.StoreSettings;
+import io.ledgerwatch.api.kit.ClusterKeys;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -17,7 +15,13 @@ class LocalReplicaSetTest {
 
   @Test
   void aWipeOfAllMembersIsNoticedThoughEachIsBackBeforeTheNextIsEmpty() throws IOException {
-    LocalReplicaSet set = new LocalReplicaSet();
+    LocalReplicaSet set =
+        new LocalReplicaSet(
+            "set",
+            "member",
+            List.of(),
+            new LocalServers(
+                dir, () -> 1, port -> port, "mongod", List.of(), ClusterKeys.under(dir)));
     List<Path> folders =
         List.of(dir.resolve("member-1"), dir.resolve("member-2"), dir.resolve("member-3"));
     for (Path folder : folders) {
@@ -27,9 +31,7 @@ class LocalReplicaSetTest {
     for (Path folder : folders) {
       assertThat(set.mayBeUnformed()).isFalse();
       Files.delete(folder.resolve("WiredTiger"));
-      set.rejoin(
-          new StoreSettings(List.of(), "", true, Map.of()),
-          new LocalCluster.Member("127.0.0.1:1", folder, List.of("mongod")));
+      set.starts(folder);
       Files.createFile(folder.resolve("WiredTiger"));
     }
 

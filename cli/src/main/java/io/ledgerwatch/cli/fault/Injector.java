@@ -6,6 +6,7 @@ import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.plan.Action;
 import io.ledgerwatch.cli.plan.Node;
 import io.ledgerwatch.cli.plan.Plan;
+import io.ledgerwatch.cli.plan.Servers;
 import io.ledgerwatch.cli.plan.Topology;
 import io.ledgerwatch.cli.process.NodeProcess;
 import io.ledgerwatch.cli.process.Supervisor;
@@ -66,6 +67,8 @@ public final class Injector implements AutoCloseable {
 
   /** By fault, the leader that the one before it found, and left standing. */
   private final Map<Integer, String> handedOn = new HashMap<>();
+
+  private final Map<Integer, String> struckShards = new HashMap<>();
 
   private String cuts = "";
   private long committedMillis;
@@ -418,11 +421,12 @@ public final class Injector implements AutoCloseable {
     List<String> nodes =
         switch (fault.target()) {
           case Plan.Fault.LEADER -> List.of(auditor);
-          case Plan.Fault.STORE_LEADER -> List.of(leader);
+          case Plan.Fault.STORE_LEADER, Plan.Fault.SHARD_LEADER -> List.of(leader);
           case Plan.Fault.STORE_STANDBY ->
               Schedule.draw(
                   topology.candidates(fault.target()).stream()
                       .filter(node -> !node.name().equals(leader))
+                      .filter(node -> Servers.setOf(node.name()).equals(Servers.setOf(leader)))
                       .toList(),
                   fault,
                   episode.seed());
@@ -451,11 +455,29 @@ public final class Injector implements AutoCloseable {
       leaders.forget(episode);
       return "";
     }
-    return leaders.askedFor(episode);
+    return leaders.askedFor(episode, setFor(episode));
+  }
+
+  /** Whose leader it is about. A fault that follows another keeps to the same shard. */
+  private String setFor(Episode episode) {
+    List<String> shards = topology.shards();
+    String known =
+        !episode.nodes().isEmpty()
+            ? Servers.setOf(episode.nodes().get(0))
+            : episode.fault().after() == Plan.After.PREVIOUS
+                ? struckShards.getOrDefault(episode.index() - 1, "")
+                : "";
+    return shards.isEmpty() || !known.isEmpty()
+        ? known
+        : shards.get(Math.floorMod(episode.seed(), shards.size()));
   }
 
   private void begin(Episode episode) {
     begun.add(episode.index());
+    episode.nodes().stream()
+        .map(Servers::setOf)
+        .filter(Servers::isShard)
+        .forEach(shard -> struckShards.put(episode.index(), shard));
     cues.struck(episode.index(), commands.nowMillis());
     if (operations.isOver(episode)) {
       return;

@@ -27,23 +27,23 @@ final class Leaders implements AutoCloseable {
   }
 
   /** Asks, and blocks. Any thread may call it. */
-  Optional<String> now() {
+  Optional<String> now(String set) {
     Instant asked = Instant.now();
-    Optional<String> leader = store.leader();
+    Optional<String> leader = store.leader(set);
     leader.ifPresent(node -> led.accept(node, asked));
     return leader;
   }
 
   /** The leader as of a moment after this episode first asked, or empty if none is known yet. */
-  String askedFor(Episode episode) {
+  String askedFor(Episode episode, String set) {
     CompletableFuture<String> question =
-        questions.computeIfAbsent(episode.number(), number -> ask(threads));
+        questions.computeIfAbsent(episode.number(), number -> ask(set, threads));
     if (!question.isDone()) {
       return "";
     }
     String leader = question.join();
     if (leader.isEmpty()) {
-      questions.put(episode.number(), ask(later));
+      questions.put(episode.number(), ask(set, later));
     } else {
       questions.remove(episode.number());
     }
@@ -60,8 +60,8 @@ final class Leaders implements AutoCloseable {
     threads.shutdownNow();
   }
 
-  private CompletableFuture<String> ask(Executor executor) {
-    return CompletableFuture.supplyAsync(() -> now().orElse(""), executor)
+  private CompletableFuture<String> ask(String set, Executor executor) {
+    return CompletableFuture.supplyAsync(() -> now(set).orElse(""), executor)
         .exceptionally(membersAreDown -> "");
   }
 }

@@ -158,6 +158,10 @@ final class Operations implements AutoCloseable {
                   && (copy == null || !copy.nodes().contains(node))) {
                 throw new IOException("there is no copy to go back to");
               }
+              if (episode.action() == Action.MOVE_CHUNK) {
+                book.note(Deeds.of(List.of(episode.deed(node, nowMillis.getAsLong()))));
+                return Optional.of(store.moveChunk(episode.seed()));
+              }
               if (victim instanceof ProcessVictim && episode.action() != Action.NAMED) {
                 book.note(Deeds.of(List.of(episode.deed(node, nowMillis.getAsLong()))));
                 if (episode.action() == Action.FAILOVER) {

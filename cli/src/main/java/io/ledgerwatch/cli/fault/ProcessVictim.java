@@ -95,7 +95,7 @@ final class ProcessVictim implements Victim {
       kill();
     } else if (episode.action() == Action.NAMED) {
       inForce.add(episode);
-    } else if (episode.action() != Action.FAILOVER) {
+    } else if (!episode.action().isOrder()) {
       var unused = apply(episode);
     }
   }

@@ -1,16 +1,18 @@
 package io.ledgerwatch.cli.fault;
 
 import io.ledgerwatch.cli.node.RunFolder;
+import io.ledgerwatch.cli.node.Wiring;
 import io.ledgerwatch.cli.plan.Action;
 import io.ledgerwatch.cli.plan.Effect;
-import io.ledgerwatch.cli.plan.Node;
 import io.ledgerwatch.cli.plan.Plan;
+import io.ledgerwatch.cli.plan.Servers;
 import io.ledgerwatch.cli.process.OwingRuns;
 import io.ledgerwatch.cli.process.Shell;
 import io.ledgerwatch.cli.process.ToolLogin;
 import io.ledgerwatch.cli.process.Underway;
 import io.ledgerwatch.harness.facts.Deed;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -58,11 +60,12 @@ final class StoreCommands {
   /** By name, the members of a user's own cluster. */
   Map<String, CommandVictim> members() {
     Map<String, CommandVictim> members = new LinkedHashMap<>();
-    List<String> endpoints = plan.store().endpoints();
-    for (int i = 0; i < endpoints.size(); i++) {
-      String name = Node.memberName(i);
-      List<String> arguments = List.of(endpoints.get(i), Integer.toString(i + 1));
-      Target target = new Target(name, arguments, Map::of, folder.log(name));
+    // Once the run has connected, it knows the servers behind routers too.
+    boolean connected = !plan.store().endpoints().isEmpty() && Files.exists(folder.wiring());
+    for (Servers.Server server :
+        Servers.of(connected ? Wiring.read(folder).settings() : plan.store().settings()).all()) {
+      String name = server.node().name();
+      Target target = new Target(name, server.arguments(), Map::of, folder.log(name));
       members.put(name, new CommandVictim(this, book, target));
     }
     return members;

@@ -8,6 +8,24 @@ public interface StoreControl {
   /** The name of the node that takes writes now, if one does. */
   Optional<String> leader();
 
+  /**
+   * The same within one of a sharded store's {@link io.ledgerwatch.cli.plan.Servers#setOf sets},
+   * unless that is empty.
+   */
+  default Optional<String> leader(String set) {
+    return leader();
+  }
+
+  /** Those that have a leader each. */
+  default List<String> sets() {
+    return List.of("");
+  }
+
+  /** See {@link io.ledgerwatch.api.Sharding#moveChunk}. */
+  default String moveChunk(long seed) {
+    throw new UnsupportedOperationException("this store has no chunks");
+  }
+
   /** Makes a node other than this one take the writes, and returns once it does. */
   void failover(String leader);
 

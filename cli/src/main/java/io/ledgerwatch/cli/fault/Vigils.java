@@ -2,6 +2,7 @@ package io.ledgerwatch.cli.fault;
 
 import io.ledgerwatch.cli.plan.Node;
 import io.ledgerwatch.cli.plan.Plan;
+import io.ledgerwatch.cli.plan.Servers;
 import io.ledgerwatch.cli.plan.Topology;
 import io.ledgerwatch.cli.process.Shell;
 import io.ledgerwatch.wire.Threads;
@@ -12,6 +13,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Starts the waits that faults have. */
 final class Vigils implements AutoCloseable {
@@ -32,7 +34,11 @@ final class Vigils implements AutoCloseable {
     this.store = store;
     this.leaders = leaders;
     this.command = command;
-    members = topology.candidates(Plan.Fault.STORE_LEADER).stream().map(Node::name).toList();
+    members =
+        Stream.of(Plan.Fault.STORE_LEADER, Servers.ROUTER, Servers.CONFIG)
+            .flatMap(target -> topology.candidates(target).stream())
+            .map(Node::name)
+            .toList();
     // Not every adapter can tell.
     asksForLeader = plan.faults().stream().anyMatch(Plan.Fault::needsStoreLeader);
   }
@@ -46,7 +52,7 @@ final class Vigils implements AutoCloseable {
     return new Vigil(
         () ->
             Optional.of("no other member took the writes")
-                .filter(lack -> leaders.now().orElse(leader).equals(leader)),
+                .filter(lack -> leaders.now(Servers.setOf(leader)).orElse(leader).equals(leader)),
         threads);
   }
 
@@ -75,7 +81,11 @@ final class Vigils implements AutoCloseable {
         .or(
             () ->
                 Optional.of("no member leads")
-                    .filter(lack -> asksForLeader && leaders.now().isEmpty()))
+                    .filter(
+                        lack ->
+                            asksForLeader
+                                && store.sets().stream()
+                                    .anyMatch(set -> leaders.now(set).isEmpty())))
         .or(() -> whole && ready.isEmpty() ? store.ailment() : Optional.empty());
   }
 }

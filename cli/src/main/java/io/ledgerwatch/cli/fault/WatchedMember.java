@@ -1,6 +1,7 @@
 package io.ledgerwatch.cli.fault;
 
 import io.ledgerwatch.cli.plan.Action;
+import io.ledgerwatch.cli.plan.Servers;
 import io.ledgerwatch.cli.process.Shell;
 import io.ledgerwatch.wire.Threads;
 import java.io.IOException;
@@ -117,10 +118,13 @@ final class WatchedMember implements Victim {
     order.give();
     BooleanSupplier moved =
         () -> {
-          if (order.isDueAgain() && store.leader().equals(Optional.of(name))) {
+          if (order.isDueAgain() && store.leader(Servers.setOf(name)).equals(Optional.of(name))) {
             order.give();
           }
-          return store.leader().filter(leader -> !leader.equals(name)).isPresent();
+          return store
+              .leader(Servers.setOf(name))
+              .filter(leader -> !leader.equals(name))
+              .isPresent();
         };
     // With no order taken, a change of leader has another cause.
     if (!within(moved) || !order.taken) {

@@ -11,6 +11,7 @@ import io.ledgerwatch.cli.plan.PlanFile;
 import io.ledgerwatch.cli.plan.Spelling;
 import io.ledgerwatch.cli.plan.Units;
 import io.ledgerwatch.cli.plan.UsageException;
+import io.ledgerwatch.cli.store.ExternalStore;
 import io.ledgerwatch.wire.Json;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -62,6 +63,10 @@ final class FaultDraw {
             move.steps().stream()
                 .map(Step::action)
                 .anyMatch(action -> Moves.ON_REQUEST.contains(action) && !also.contains(action)));
+    if (ExternalStore.isSharded(base)) {
+      wanted.addAll(Moves.ON_SHARDS);
+      wanted.addAll(Moves.OF_CHUNKS);
+    }
     base.campaign().actions().stream().map(Moves::own).forEach(wanted::add);
     for (Move move : wanted) {
       try {
@@ -95,6 +100,10 @@ final class FaultDraw {
     if (!inTurn.isEmpty()) {
       Move move = inTurn.get(Math.floorMod(seed, inTurn.size()));
       turn.add(draw(move, electing.orElse(Electing.after(UNKNOWN_LEASE)), random));
+    }
+    List<Move> ofChunks = moves.stream().filter(Moves.OF_CHUNKS::contains).toList();
+    if (!ofChunks.isEmpty()) {
+      turn.add(0, draw(ofChunks.get(random.nextInt(ofChunks.size())), Electing.NEVER, random));
     }
     List<Drawn> list = new ArrayList<>();
     long left = base.duration().toMillis() - turn.stream().mapToLong(Drawn::likelyMillis).sum();

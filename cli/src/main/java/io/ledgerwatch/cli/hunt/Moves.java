@@ -2,6 +2,7 @@ package io.ledgerwatch.cli.hunt;
 
 import io.ledgerwatch.cli.plan.Action;
 import io.ledgerwatch.cli.plan.Plan;
+import io.ledgerwatch.cli.plan.Servers;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -49,6 +50,8 @@ final class Moves {
   record Move(String name, int weight, boolean inTurn, List<Step> steps) {}
 
   private static final Map<String, String> ONE = Map.of("share", "1/100");
+
+  private static final Step CHUNK = new Step(0, Action.MOVE_CHUNK.verb(), Servers.FIRST_ROUTER, 0);
 
   static final List<Move> ALL =
       List.of(
@@ -109,6 +112,31 @@ final class Moves {
           move("a member is restored", 3, new Step(0, "restore", MEMBERS, 1000, ONE)),
           move("a member's file is damaged", 3, new Step(0, "corrupt", MEMBERS, 1000, ONE)),
           move("the leader's clock jumps", 3, new Step(0, "clock", LEADER, 4000)));
+
+  /** A sharded store gets these too. There, the leader and the standbys are those of one shard. */
+  static final List<Move> ON_SHARDS =
+      List.of(
+          move("a router is killed", 3, new Step(0, "kill", Servers.ROUTER, 2000, ONE)),
+          move("a router is paused", 2, new Step(0, "pause", Servers.ROUTER, 4000, ONE)),
+          move("every router is killed", 1, new Step(0, "kill", Servers.ROUTER, 1000)),
+          move("a config server is killed", 1, new Step(0, "kill", Servers.CONFIG, 2000, ONE)),
+          move(
+              "the config servers are cut off", 2, new Step(0, "partition", Servers.CONFIG, 3000)));
+
+  /** Each of its runs has one of these. */
+  static final List<Move> OF_CHUNKS =
+      List.of(
+          move("a chunk moves", 2, CHUNK),
+          move(
+              "a shard's leader dies while a chunk moves",
+              2,
+              CHUNK,
+              new Step(300, "kill", Plan.Fault.SHARD_LEADER, 2000)),
+          move(
+              "the config servers die while a chunk moves",
+              1,
+              CHUNK,
+              new Step(300, "kill", Servers.CONFIG, 1000)));
 
   private Moves() {}
 

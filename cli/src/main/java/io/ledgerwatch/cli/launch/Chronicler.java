@@ -5,6 +5,7 @@ import io.ledgerwatch.cli.fault.StoreControl;
 import io.ledgerwatch.cli.plan.Effect;
 import io.ledgerwatch.cli.plan.Node;
 import io.ledgerwatch.cli.plan.Plan;
+import io.ledgerwatch.cli.plan.Servers;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.worker.Acknowledgements;
 import io.ledgerwatch.report.Chronicle;
@@ -25,7 +26,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -66,17 +66,23 @@ final class Chronicler implements AutoCloseable {
     }
     Plan plan = deployment.plan();
     fetched =
-        IntStream.range(0, plan.store().endpoints().size())
+        servers().stream()
+            .filter(any -> !plan.store().throwaway())
             .filter(any -> deployment.site().first() && plan.question(Effect.LOGS).isPresent())
-            .mapToObj(
-                i -> new FetchedLog(plan, deployment.folder(), i, FetchedLog.LIMIT, reporter::warn))
+            .map(
+                one ->
+                    new FetchedLog(
+                        plan, deployment.folder(), one, FetchedLog.LIMIT, reporter::warn))
             .toList();
-    threads = Executors.newScheduledThreadPool(4 + fetched.size(), Threads.daemons("chronicle"));
+    threads =
+        Executors.newScheduledThreadPool(
+            4 + deployment.topology().shards().size() + fetched.size(),
+            Threads.daemons("chronicle"));
     fetched.forEach(log -> every(FETCH_MILLIS, log::fetch));
     every(LOG_MILLIS, this::readLogs);
     if (deployment.site().first()) {
       StoreControl store = deployment.control();
-      every(LEADER_MILLIS, () -> askLeader(store));
+      store.sets().forEach(set -> every(LEADER_MILLIS, () -> askLeader(store, set)));
       var unused =
           threads.scheduleWithFixedDelay(
               this::askMembers, MEMBERS_MILLIS, MEMBERS_MILLIS, TimeUnit.MILLISECONDS);
@@ -102,13 +108,13 @@ final class Chronicler implements AutoCloseable {
     var unused = threads.scheduleWithFixedDelay(task, 0, millis, TimeUnit.MILLISECONDS);
   }
 
-  private void askLeader(StoreControl store) {
+  private void askLeader(StoreControl store, String set) {
     // Members that are up answer at once. The rest of the wait is for those that are not.
     Instant asked = Instant.now();
     try {
-      chronicle.leader(store.leader().orElse(null), asked);
+      chronicle.leader(set, store.leader(set).orElse(null), asked);
     } catch (RuntimeException membersAreDown) {
-      chronicle.leader(null, asked);
+      chronicle.leader(set, null, asked);
     }
   }
 
@@ -141,10 +147,14 @@ final class Chronicler implements AutoCloseable {
     boolean named = heard.member() >= 0 && heard.member() < members;
     chronicle.acknowledged(
         id.toString(),
-        named ? Node.memberName(heard.member()) : null,
+        named ? servers().get(heard.member()).node().name() : null,
         now.minus(heard.sinceSent()),
         now.minus(heard.sinceAnswered()));
     answered.add(id);
+  }
+
+  private List<Servers.Server> servers() {
+    return Servers.of(deployment.store().settings()).all();
   }
 
   private synchronized void readLogs() {

@@ -3,6 +3,7 @@ package io.ledgerwatch.cli.launch;
 import io.ledgerwatch.api.MemberInfo;
 import io.ledgerwatch.cli.plan.Follower;
 import io.ledgerwatch.cli.plan.Node;
+import io.ledgerwatch.cli.plan.Servers;
 import io.ledgerwatch.cli.store.RunStore;
 import io.ledgerwatch.report.Coverage;
 import java.util.ArrayList;
@@ -19,15 +20,18 @@ final class Coverages {
     List<Coverage.Member> members = new ArrayList<>();
     List<Coverage.Follower> followers = new ArrayList<>();
     RunStore store = deployment.store();
-    List<String> endpoints = store.settings().endpoints();
-    for (int i = 0; i < Math.min(endpoints.size(), deployment.storeCopies()); i++) {
-      String endpoint = endpoints.get(i);
+    List<Node> holders = deployment.topology().target(Node.Role.MEMBER.label());
+    for (Servers.Server server : Servers.of(store.settings()).all()) {
+      if (!holders.contains(server.node()) || server.number() > deployment.storeCopies()) {
+        continue;
+      }
+      String endpoint = server.endpoint();
       Optional<MemberInfo> info =
           store.members().stream().filter(each -> each.endpoint().equals(endpoint)).findFirst();
       members.add(
           new Coverage.Member(
-              deployment.copies().get(i),
-              Node.memberName(i),
+              deployment.copies().get(server.number() - 1),
+              server.node().name(),
               endpoint,
               info.map(MemberInfo::identity).orElse(null),
               info.map(MemberInfo::release).orElse(null),

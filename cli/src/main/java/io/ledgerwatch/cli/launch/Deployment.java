@@ -22,6 +22,7 @@ import io.ledgerwatch.cli.plan.Follower;
 import io.ledgerwatch.cli.plan.Node;
 import io.ledgerwatch.cli.plan.Node.Role;
 import io.ledgerwatch.cli.plan.Plan;
+import io.ledgerwatch.cli.plan.Servers;
 import io.ledgerwatch.cli.plan.Topology;
 import io.ledgerwatch.cli.plan.UsageException;
 import io.ledgerwatch.cli.process.ClassArchive;
@@ -139,6 +140,9 @@ public final class Deployment implements AutoCloseable {
   void connect() throws IOException {
     Map<String, Address> addresses = new LinkedHashMap<>(site.addresses());
     RunStore.Started started = store.start(folder, equipment, supervisor);
+    if (store.settings().layout().sharded()) {
+      topology = Preflight.checkFaults(plan, store, false).topology();
+    }
     copies = new ArrayList<>(started.copies());
     storeCopies = copies.size();
     if (started.feedsFollower() && !topology.names(Role.FOLLOWER).isEmpty()) {
@@ -148,9 +152,13 @@ public final class Deployment implements AutoCloseable {
       Topology.of(plan).names(Role.FOLLOWER).forEach(addresses::remove);
     }
     for (int i = 0; i < plan.faults().size(); i++) {
-      if (topology.candidates(plan.faults().get(i).target()).isEmpty()) {
-        throw new UsageException(
-            "faults[" + i + "].target: the store has no change stream, so the run has no follower");
+      Plan.Fault fault = plan.faults().get(i);
+      if (topology.candidates(fault.target()).isEmpty()) {
+        String why =
+            Servers.needsShards(fault.target())
+                ? fault.lacksShards()
+                : "the store has no change stream, so the run has no follower";
+        throw new UsageException("faults[" + i + "].target: " + why);
       }
     }
     plan.followers().forEach(this::refuseIfStoreItself);

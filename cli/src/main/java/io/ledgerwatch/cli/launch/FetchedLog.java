@@ -2,8 +2,8 @@ package io.ledgerwatch.cli.launch;
 
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.plan.Effect;
-import io.ledgerwatch.cli.plan.Node;
 import io.ledgerwatch.cli.plan.Plan;
+import io.ledgerwatch.cli.plan.Servers;
 import io.ledgerwatch.cli.process.Shell;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -47,13 +47,14 @@ final class FetchedLog {
   private boolean warned;
   private boolean hung;
 
-  FetchedLog(Plan plan, RunFolder folder, int member, Duration limit, Consumer<String> warn) {
+  FetchedLog(
+      Plan plan, RunFolder folder, Servers.Server member, Duration limit, Consumer<String> warn) {
     this.folder = folder;
     this.limit = limit;
     this.warn = warn;
     script = plan.question(Effect.LOGS).orElseThrow();
-    node = Node.memberName(member);
-    arguments = List.of(plan.store().endpoints().get(member), Integer.toString(member + 1));
+    node = member.node().name();
+    arguments = member.arguments();
     since = Instant.now();
   }
 

@@ -13,6 +13,7 @@ import io.ledgerwatch.cli.fleet.Joining;
 import io.ledgerwatch.cli.node.Survivors;
 import io.ledgerwatch.cli.plan.Node;
 import io.ledgerwatch.cli.plan.Plan;
+import io.ledgerwatch.cli.plan.Servers;
 import io.ledgerwatch.cli.process.Meter;
 import io.ledgerwatch.cli.process.NodeProcess;
 import io.ledgerwatch.cli.process.Supervisor;
@@ -141,7 +142,7 @@ final class Watch {
             this::faultFailed,
             reporter::warn,
             this::cause,
-            reporter.chronicle()::leader);
+            (node, at) -> reporter.chronicle().leader(Servers.setOf(node), node, at));
     Injector injector =
         new Injector(
             plan,

@@ -2,6 +2,7 @@ package io.ledgerwatch.cli.node;
 
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.cli.plan.Node;
+import io.ledgerwatch.cli.plan.Servers;
 import io.ledgerwatch.cli.plan.UsageException;
 import io.ledgerwatch.harness.HarnessNode;
 import io.ledgerwatch.harness.time.TenthsFile;
@@ -17,7 +18,6 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -75,9 +75,7 @@ public final class NodeMain {
     Network network = connection.network();
     Path data = Files.createDirectories(folder.reach(folder.data(name)));
     List<String> members =
-        IntStream.range(0, wiring.settings().endpoints().size())
-            .mapToObj(Node::memberName)
-            .toList();
+        Servers.of(wiring.settings()).all().stream().map(server -> server.node().name()).toList();
     UnaryOperator<Store> partitioned =
         store -> CutOffStore.whenever(store, () -> cuts.hides(members));
     UnaryOperator<Store> leased =

@@ -18,6 +18,7 @@ public enum Action {
   SLOW("what", List.of(Effect.NETWORK, Effect.DISK), "delay", 100),
   CLOCK("", List.of(""), "by", 30_000),
   FAILOVER,
+  MOVE_CHUNK,
   /** Any other name in {@code [store.commands]}. */
   NAMED;
 
@@ -55,6 +56,11 @@ public enum Action {
 
   public String verb() {
     return Spelling.word(this);
+  }
+
+  /** Whether the store is told to do it, so that there is nothing to undo. */
+  public boolean isOrder() {
+    return this == FAILOVER || this == MOVE_CHUNK;
   }
 
   /** Whether it leaves the node dead. */

@@ -65,7 +65,7 @@ public record Effect(
       case KILL, WIPE, POWER_LOSS, RESTORE, CORRUPT -> RESTART;
       case PAUSE -> "resume";
       case PARTITION, ISOLATE -> HEAL;
-      case SLOW, CLOCK, FAILOVER, NAMED -> UNDO + command();
+      case SLOW, CLOCK, FAILOVER, MOVE_CHUNK, NAMED -> UNDO + command();
     };
   }
 
@@ -100,6 +100,7 @@ public record Effect(
 
   private static List<String> commands() {
     return Action.builtIn().stream()
+        .filter(action -> action != Action.MOVE_CHUNK)
         .flatMap(
             action ->
                 action.variants.stream()

@@ -155,7 +155,16 @@ final class FaultReader {
   }
 
   private static String target(PlanTable table, Action action) {
-    if (action != Action.FAILOVER) {
+    if (action == Action.MOVE_CHUNK) {
+      table.forbid("means nothing to the action \"move-chunk\"", "for", "until");
+      String router = table.name("target", Servers.FIRST_ROUTER);
+      if (!router.matches(Servers.ROUTER + "-\\d+")) {
+        throw table.expected("target", "the one router that is told, such as \"router-1\"");
+      }
+      return router;
+    }
+    if (action != Action.FAILOVER
+        || table.name("target", Fault.STORE_LEADER).equals(Fault.SHARD_LEADER)) {
       return table.require("target").name("target", "");
     }
     if (!List.of(Fault.STORE_LEADER, "store", "member", "commit")

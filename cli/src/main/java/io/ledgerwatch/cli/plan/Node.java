@@ -52,6 +52,7 @@ public record Node(String name, Role role, String label, String group) {
     return target.equals(name)
         || target.equals(label)
         || (role == Role.STORAGE && target.equals(role.label()))
+        || (role == Role.MEMBER && Servers.isShard(label) && target.equals(role.label()))
         || target.equals(side());
   }
 }

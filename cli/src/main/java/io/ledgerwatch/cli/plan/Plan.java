@@ -259,12 +259,21 @@ public record Plan(
     /** The target that stands for the member that takes writes at that moment. */
     public static final String STORE_LEADER = "store-leader";
 
+    /** The same, of one shard that is drawn. On a sharded store the other two also draw one. */
+    public static final String SHARD_LEADER = "shard-leader";
+
     /** The target that stands for the other members. */
     public static final String STORE_STANDBY = "store-standby";
 
     /** Whether its nodes depend on who leads the store. */
     public boolean followsStoreLeader() {
-      return target.equals(STORE_LEADER) || target.equals(STORE_STANDBY);
+      return List.of(STORE_LEADER, SHARD_LEADER, STORE_STANDBY).contains(target);
+    }
+
+    /** Why it cannot strike a store that is not sharded. */
+    public String lacksShards() {
+      return "\"%s\" is for a sharded store, and this is none"
+          .formatted(effect.action() == Action.MOVE_CHUNK ? effect.verb() : target);
     }
 
     /** Whether it cannot strike before the store's leader is known. */
@@ -279,7 +288,7 @@ public record Plan(
 
     /** How long until it is undone, at the most; null for never. */
     public @Nullable Duration length() {
-      if (effect.action() == Action.FAILOVER && until == null) {
+      if (effect.action().isOrder() && until == null) {
         return Duration.ZERO;
       }
       if (lasts == null && until != null) {

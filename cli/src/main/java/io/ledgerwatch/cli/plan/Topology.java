@@ -17,17 +17,12 @@ public record Topology(List<Node> nodes) {
   public static final String FOLLOWER = "follower-1";
 
   public static Topology of(Plan plan) {
-    return of(plan, plan.store().endpoints().size());
-  }
-
-  /** With this many members of a real store: {@code member-1} and so on, by endpoint. */
-  public static Topology of(Plan plan, int members) {
     List<Node> nodes = new ArrayList<>();
     Plan.Harness harness = plan.harness();
     nodes.addAll(numbered(Role.AUDITOR, harness.auditors(), i -> "auditor" + i / 3));
     nodes.addAll(numbered(Role.LOG, harness.logGroups() * 3, i -> "log" + i / 3));
     nodes.addAll(numbered(Role.WORKER, harness.workerNodes(), i -> "worker" + i / 3));
-    nodes.addAll(plan.store().traits().nodes(plan, members));
+    nodes.addAll(plan.store().traits().nodes(plan, plan.store().endpoints().size()));
     return new Topology(List.copyOf(nodes));
   }
 
@@ -73,6 +68,24 @@ public record Topology(List<Node> nodes) {
         Stream.concat(without(Role.FOLLOWER).nodes.stream(), Stream.of(follower)).toList());
   }
 
+  /** With these as the processes of its real store. */
+  public Topology with(Servers servers) {
+    return new Topology(
+        Stream.concat(
+                without(Role.MEMBER).nodes.stream(),
+                servers.all().stream().map(Servers.Server::node))
+            .toList());
+  }
+
+  /** The targets that stand for each shard of a real store. */
+  public List<String> shards() {
+    return target(Role.MEMBER.label()).stream()
+        .map(Node::label)
+        .filter(Servers::isShard)
+        .distinct()
+        .toList();
+  }
+
   public List<String> names(Role role) {
     return nodes.stream().filter(node -> node.role() == role).map(Node::name).toList();
   }
@@ -88,6 +101,7 @@ public record Topology(List<Node> nodes) {
       case Plan.Fault.LEADER -> target(Role.AUDITOR.label());
       case Plan.Fault.STORE_LEADER, Plan.Fault.STORE_STANDBY ->
           Stream.of(Role.COMMIT, Role.MEMBER).flatMap(r -> target(r.label()).stream()).toList();
+      case Plan.Fault.SHARD_LEADER -> shards().isEmpty() ? List.of() : target(Role.MEMBER.label());
       default -> target(target);
     };
   }
@@ -95,6 +109,15 @@ public record Topology(List<Node> nodes) {
   /** Why a fault cannot be applied to these nodes, if it cannot. */
   public Optional<String> objection(Plan.Fault fault, Plan plan) {
     List<Node> hit = candidates(fault.target());
+    if (Servers.needsShards(fault.target()) && shards().isEmpty()) {
+      // Only a connection shows what is behind the endpoints of a cluster that the user runs.
+      return plan.store().endpoints().isEmpty()
+          ? Optional.of(fault.lacksShards())
+          : missingCommand(fault, plan.store());
+    }
+    if (fault.effect().action() == Action.MOVE_CHUNK && shards().size() == 1) {
+      return Optional.of("a cluster of one shard has nowhere to move a chunk");
+    }
     if (hit.isEmpty()) {
       Set<String> valid =
           new LinkedHashSet<>(
@@ -123,7 +146,14 @@ public record Topology(List<Node> nodes) {
     if (store.endpoints().isEmpty() || hit.stream().noneMatch(node -> node.role() == Role.MEMBER)) {
       return Optional.empty();
     }
+    return missingCommand(fault, store);
+  }
+
+  private static Optional<String> missingCommand(Plan.Fault fault, Plan.Store store) {
     Effect effect = fault.effect();
+    if (effect.action() == Action.MOVE_CHUNK) {
+      return Optional.empty();
+    }
     // A kill that lasts until the cluster is ready leaves the restart to a supervisor.
     boolean held =
         fault.until() != null && !(fault.until() == Plan.Until.READY && effect.action().kills());

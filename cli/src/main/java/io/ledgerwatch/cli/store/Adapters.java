@@ -8,6 +8,7 @@ import io.ledgerwatch.cli.adapter.AdapterLoader;
 import io.ledgerwatch.cli.plan.Action;
 import io.ledgerwatch.cli.plan.Follower;
 import io.ledgerwatch.cli.plan.Plan;
+import io.ledgerwatch.cli.plan.Servers;
 import io.ledgerwatch.cli.plan.UsageException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -89,6 +90,9 @@ public final class Adapters {
   static void checkFaults(Plan plan, StoreAdapter adapter) {
     for (int i = 0; i < plan.faults().size(); i++) {
       Plan.Fault fault = plan.faults().get(i);
+      if (Servers.needsShards(fault.target()) && adapter.sharding().isEmpty()) {
+        throw new UsageException("faults[%d].target: %s".formatted(i, fault.lacksShards()));
+      }
       if (fault.needsStoreLeader() && inherits(adapter, StoreAdapter.class, "leader")) {
         throw new UsageException(
             "faults[%d].%s: needs an adapter that can tell who leads (StoreAdapter.leader)"

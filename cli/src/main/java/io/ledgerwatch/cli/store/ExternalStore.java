@@ -2,6 +2,7 @@ package io.ledgerwatch.cli.store;
 
 import io.ledgerwatch.api.CheckQuery;
 import io.ledgerwatch.api.MemberInfo;
+import io.ledgerwatch.api.ShardLayout;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreAdapter;
 import io.ledgerwatch.api.StoreException;
@@ -13,14 +14,18 @@ import io.ledgerwatch.cli.fault.MemberProbe;
 import io.ledgerwatch.cli.fault.StoreControl;
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.node.RunMark;
+import io.ledgerwatch.cli.node.Wiring;
 import io.ledgerwatch.cli.plan.Follower;
 import io.ledgerwatch.cli.plan.Node;
 import io.ledgerwatch.cli.plan.Plan;
+import io.ledgerwatch.cli.plan.Servers;
 import io.ledgerwatch.cli.plan.Topology;
 import io.ledgerwatch.cli.plan.UsageException;
 import io.ledgerwatch.cli.process.Supervisor;
 import io.ledgerwatch.wire.Network;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
@@ -30,6 +35,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,7 +53,7 @@ public final class ExternalStore implements RunStore, MemberProbe {
   private final Plan plan;
   private final StoreAdapter adapter;
   private final @Nullable ThrowawayCluster throwaway;
-  private final StoreSettings settings;
+  private volatile StoreSettings settings;
 
   private final MemberRecord roster = new MemberRecord();
 
@@ -69,6 +75,28 @@ public final class ExternalStore implements RunStore, MemberProbe {
       throw new UsageException(
           "followers: the throwaway cluster has a copy named \"follower\"; choose another name");
     }
+  }
+
+  /** Asks a cluster that the user runs, if its adapter knows of shards. */
+  public static boolean isSharded(Plan plan) {
+    if (!plan.store().traits().hasEndpoints() || Adapters.of(plan.store()).sharding().isEmpty()) {
+      return false;
+    }
+    try (Ports ports = new Ports();
+        ExternalStore store =
+            new ExternalStore(plan, new RunFolder(Path.of("runs", "check")), ports)) {
+      return store.layout().sharded();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private ShardLayout layout() {
+    return adapter
+        .sharding()
+        .filter(any -> throwaway == null)
+        .map(sharding -> Adapters.asking("store", () -> sharding.layout(settings)))
+        .orElse(settings.layout());
   }
 
   /** Removes a run's rows from a cluster that the user runs. */
@@ -100,7 +128,7 @@ public final class ExternalStore implements RunStore, MemberProbe {
 
   @Override
   public Topology topology() {
-    Topology topology = Topology.of(plan, settings.endpoints().size());
+    Topology topology = Topology.of(plan).with(Servers.of(settings));
     return follower().isEmpty() ? topology : topology.withStoresFollower();
   }
 
@@ -122,6 +150,15 @@ public final class ExternalStore implements RunStore, MemberProbe {
       throws IOException {
     if (throwaway != null) {
       throwaway.start(folder, equipment, supervisor);
+    } else {
+      // A host that rejoins goes by what it found before, as the routers may be down.
+      settings =
+          plan.store()
+              .settings()
+              .with(
+                  Files.exists(folder.wiring())
+                      ? Wiring.read(folder).settings().layout()
+                      : layout());
     }
     Optional<String> objection =
         (throwaway == null ? findBalancer() : Optional.<String>empty()).or(this::identify);
@@ -196,15 +233,44 @@ public final class ExternalStore implements RunStore, MemberProbe {
   }
 
   @Override
+  public Optional<String> leader(String set) {
+    return set.isEmpty()
+        ? leader()
+        : adapter.leader(settingsOf(set)).stream()
+            .mapToObj(index -> Servers.of(settings).in(set).get(index).node().name())
+            .findFirst();
+  }
+
+  @Override
+  public List<String> sets() {
+    return settings.layout().sharded()
+        ? Stream.concat(topology().shards().stream(), Stream.of(Servers.CONFIG)).toList()
+        : List.of("");
+  }
+
+  private StoreSettings settingsOf(String set) {
+    return set.isEmpty()
+        ? settings
+        : settings.at(Servers.of(settings).in(set).stream().map(Servers.Server::endpoint).toList());
+  }
+
+  @Override
+  public String moveChunk(long seed) {
+    return adapter.sharding().orElseThrow().moveChunk(settings, seed);
+  }
+
+  @Override
   public Optional<String> ailment() {
-    return adapter
-        .ailment(settings)
+    return sets().stream()
+        .flatMap(set -> adapter.ailment(settingsOf(set)).stream())
+        .findFirst()
         .or(() -> Optional.ofNullable(throwaway).flatMap(ThrowawayCluster::ailment));
   }
 
   @Override
   public void failover(String leader) {
-    Objects.requireNonNull(throwaway, "a user's cluster fails over by a command").failover();
+    Objects.requireNonNull(throwaway, "a user's cluster fails over by a command")
+        .failover(settingsOf(Servers.setOf(leader)));
   }
 
   /**
@@ -212,6 +278,12 @@ public final class ExternalStore implements RunStore, MemberProbe {
    */
   @Override
   public Optional<String> life(String member) {
+    if (settings.layout().sharded()) {
+      return adapter
+          .sharding()
+          .orElseThrow()
+          .life(settings, Servers.of(settings).named(member).endpoint());
+    }
     Store store = watched();
     String copy =
         IntStream.range(0, settings.endpoints().size())

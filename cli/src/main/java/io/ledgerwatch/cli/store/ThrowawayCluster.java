@@ -2,6 +2,7 @@ package io.ledgerwatch.cli.store;
 
 import io.ledgerwatch.api.LocalCluster;
 import io.ledgerwatch.api.LocalCluster.Member;
+import io.ledgerwatch.api.ShardLayout;
 import io.ledgerwatch.api.StoreAdapter;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.kit.Confinement;
@@ -14,6 +15,7 @@ import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.plan.Action;
 import io.ledgerwatch.cli.plan.Node;
 import io.ledgerwatch.cli.plan.Plan;
+import io.ledgerwatch.cli.plan.Servers;
 import io.ledgerwatch.cli.plan.Topology;
 import io.ledgerwatch.cli.plan.UsageException;
 import io.ledgerwatch.cli.process.Disks;
@@ -28,6 +30,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -67,18 +70,36 @@ final class ThrowawayCluster implements AutoCloseable {
                         "store.endpoints: is missing, and this adapter starts no cluster itself"));
     relays = needsRelays(plan) ? new Relays(folder, ports) : null;
     IntUnaryOperator front = relays == null ? port -> port : relays::front;
-    List<String> endpoints = new ArrayList<>();
+    Map<String, Member> byEndpoint = new LinkedHashMap<>();
+    List<Member> followers = new ArrayList<>();
     for (Member laid :
         Adapters.asking(
             "store", () -> cluster.members(folder.data(), ports, front, plan.store().settings()))) {
       String endpoint = sparesClients(plan) ? cluster.directEndpoint(laid) : laid.endpoint();
       Member member = new Member(endpoint, laid.dataDir(), laid.command(), laid.follower());
-      byNode.put(member.follower() ? Topology.FOLLOWER : Node.memberName(endpoints.size()), member);
-      if (!member.follower()) {
-        endpoints.add(member.endpoint());
+      if (member.follower()) {
+        followers.add(member);
+      } else {
+        byEndpoint.put(endpoint, member);
       }
     }
-    settings = plan.store().settingsAt(List.copyOf(endpoints)).withOptions(cluster.loginOptions());
+    ShardLayout layout = cluster.layout();
+    List<String> endpoints = new ArrayList<>(byEndpoint.keySet());
+    endpoints.removeAll(layout.config());
+    layout.shards().forEach(shard -> endpoints.removeAll(shard.members()));
+    settings =
+        plan.store()
+            .settingsAt(List.copyOf(endpoints))
+            .withOptions(cluster.loginOptions())
+            .with(layout);
+    Servers.of(settings)
+        .all()
+        .forEach(
+            server ->
+                byNode.put(
+                    server.node().name(),
+                    Objects.requireNonNull(byEndpoint.get(server.endpoint()))));
+    followers.forEach(member -> byNode.put(Topology.FOLLOWER, member));
     requirePossibleFaults();
   }
 
@@ -158,8 +179,8 @@ final class ThrowawayCluster implements AutoCloseable {
     return cluster.ailment();
   }
 
-  void failover() {
-    cluster.failover(settings);
+  void failover(StoreSettings members) {
+    cluster.failover(members);
   }
 
   void stopTending() {
@@ -225,6 +246,7 @@ final class ThrowawayCluster implements AutoCloseable {
 
   /** The members are not known yet, so this goes by the names of targets. */
   private static boolean mayStrikeMember(Plan.Fault fault) {
-    return fault.target().matches("store(-leader|-standby)?|(member|follower)(-\\d+)?");
+    return Servers.needsShards(fault.target())
+        || fault.target().matches("store(-leader|-standby)?|(member|follower)(-\\d+)?");
   }
 }

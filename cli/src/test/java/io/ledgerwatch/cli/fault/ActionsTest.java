@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.PlanFile;
+import io.ledgerwatch.cli.plan.Servers;
 import io.ledgerwatch.cli.plan.Topology;
 import io.ledgerwatch.cli.process.Clocks;
 import io.ledgerwatch.cli.process.Disks;
@@ -24,6 +25,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
@@ -49,7 +51,9 @@ class ActionsTest {
   private void start(String fault, String script) throws IOException {
     String toml = "store.kind = 'etcd'\nfaults = [{target='member', at='9s', for='1s', %s}]";
     Plan plan = PlanFile.of("plan", toml.formatted(fault)).plan();
-    Topology topology = Topology.of(plan, 1);
+    Topology topology =
+        Topology.of(plan)
+            .with(Servers.of(plan.store().settingsAt(Collections.nCopies(1, "host:1"))));
     folder = new RunFolder(dir);
     supervisor = new Supervisor(folder);
     data = folder.data("member-1");

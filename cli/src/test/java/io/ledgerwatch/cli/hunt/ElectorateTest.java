@@ -18,9 +18,9 @@ class ElectorateTest {
   void whereNobodyKnowsALongHoldDecides() {
     Electorate electorate = new Electorate(Optional.empty());
     electorate.learn(0, List.of(), List.of());
-    electorate.learn(0, IN_VAIN, List.of(new Story.Lead("a", 5000, 95_000)));
+    electorate.learn(0, IN_VAIN, List.of(new Story.Lead("a", 5000, 95_000, "")));
     assertThat(electorate.known()).as("after a supervisor restarted the leader").isEmpty();
-    electorate.learn(0, IN_VAIN, List.of(new Story.Lead(null, 2000, 92_000)));
+    electorate.learn(0, IN_VAIN, List.of(new Story.Lead(null, 2000, 92_000, "")));
     assertThat(electorate.known()).contains(Electing.NEVER);
     assertThat(electorate.leftOut()).isPresent();
     electorate.learn(1, List.of(), List.of());

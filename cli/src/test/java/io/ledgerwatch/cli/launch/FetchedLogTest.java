@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.PlanFile;
+import io.ledgerwatch.cli.plan.Servers;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,7 +33,12 @@ class FetchedLogTest {
     Files.createDirectories(folder.logs());
     Files.createDirectories(folder.state());
     Files.writeString(folder.secret(), "correct-horse-battery");
-    return new FetchedLog(plan, folder, 1, Duration.ofSeconds(seconds), warnings::add);
+    return new FetchedLog(
+        plan,
+        folder,
+        Servers.of(plan.store().settings()).all().get(1),
+        Duration.ofSeconds(seconds),
+        warnings::add);
   }
 
   private Path log() {

@@ -70,7 +70,7 @@ class NightOfOutagesTest {
           truth.isEmpty() ? 9000 : truth.size() % 10 == 0 ? 6000 : 100L * random.nextInt(4, 10);
       truth.add(new Outage(now, millis + 100, Outage.Cause.STORE));
       List<String> member = List.of("member-" + (1 + truth.size() % 3));
-      reporter.chronicle().leader(member.get(0), START.plusMillis(now));
+      reporter.chronicle().leader("", member.get(0), START.plusMillis(now));
       reporter.fault(new AppliedFault(truth.size(), "kill", member, now + 50, now + millis, ""));
       pass(millis, false);
       pass(1500, true);

@@ -9,9 +9,11 @@ import io.ledgerwatch.cli.node.Life;
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.plan.Node;
 import io.ledgerwatch.cli.plan.PlanFile;
+import io.ledgerwatch.cli.plan.Servers;
 import io.ledgerwatch.cli.plan.Topology;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -46,7 +48,14 @@ class TetherTest {
       Files.createDirectories(folder.pids());
       Files.createDirectories(folder.logs());
       Files.createFile(folder.running());
-      Topology topology = Topology.of(PlanFile.of("plan", "store.kind = 'etcd'").plan(), 1);
+      Topology topology =
+          Topology.of(PlanFile.of("plan", "store.kind = 'etcd'").plan())
+              .with(
+                  Servers.of(
+                      PlanFile.of("plan", "store.kind = 'etcd'")
+                          .plan()
+                          .store()
+                          .settingsAt(Collections.nCopies(1, "host:1"))));
       Node node = topology.target("member-1").get(0);
       NodeProcess.Program program =
           NodeProcess.Program.always(List.of("sh", "-c", "echo $$; exec sleep 600"))

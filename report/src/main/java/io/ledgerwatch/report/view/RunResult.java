@@ -61,7 +61,11 @@ public record RunResult(
         report.faults().stream()
             .collect(
                 Collectors.groupingBy(AppliedFault::action, TreeMap::new, Collectors.counting())),
-        mayElect ? Elections.in(report.story().leaders(), report.faults()) : 0,
+        mayElect
+            ? report.story().leadersBySet().stream()
+                .mapToLong(leads -> Elections.in(leads, report.faults()))
+                .sum()
+            : 0,
         report.transfers().verified(),
         atMillis,
         RunFigures.of(report));

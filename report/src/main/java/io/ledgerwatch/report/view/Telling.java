@@ -259,7 +259,12 @@ public record Telling(Report report, Violation violation) {
 
   /** Those seen in that time, and on either side of it where a change fell between two answers. */
   private List<Story.Lead> leads(long from, long to) {
-    List<Story.Lead> all = report.story().leaders();
+    return report.story().leadersBySet().stream()
+        .flatMap(all -> leads(all, from, to).stream())
+        .toList();
+  }
+
+  private static List<Story.Lead> leads(List<Story.Lead> all, long from, long to) {
     List<Story.Lead> found = new ArrayList<>();
     for (int i = 0; i < all.size(); i++) {
       long earliest = i == 0 ? all.get(i).fromMillis() : all.get(i - 1).toMillis();

@@ -47,7 +47,7 @@ class TellingTest {
       run.second(100);
       run.reporter
           .chronicle()
-          .leader(second < 10 ? "member-3" : "member-1", FakeRun.START.plusSeconds(second));
+          .leader("", second < 10 ? "member-3" : "member-1", FakeRun.START.plusSeconds(second));
     }
   }
 

@@ -1,0 +1,91 @@
+package io.ledgerwatch.mongodb;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.ledgerwatch.api.StoreException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.bson.BsonDocument;
+import org.bson.BsonNumber;
+import org.bson.BsonValue;
+
+/**
+ * The chunks of the run's collection, as the config servers had them at one cluster time.
+ *
+ * @param chunks by the lowest hash of each
+ */
+record ChunkMap(long at, NavigableMap<Long, Chunk> chunks) {
+  static final BsonDocument KEY = BsonDocument.parse("{_id: 'hashed'}");
+
+  /** The hashes from {@code min} to below {@code max}, and their shard from each version on. */
+  record Chunk(long min, long max, NavigableMap<Long, String> owners) {
+    static Chunk of(BsonDocument stored) {
+      NavigableMap<Long, String> owners = new TreeMap<>();
+      for (BsonValue move : stored.getArray("history")) {
+        owners.putIfAbsent(
+            move.asDocument().getTimestamp("validAfter").getValue(),
+            move.asDocument().getString("shard").getValue());
+      }
+      return new Chunk(
+          hashOr(stored.getDocument("min"), Long.MIN_VALUE),
+          hashOr(stored.getDocument("max"), Long.MAX_VALUE),
+          owners);
+    }
+
+    String owner(long version) {
+      return Objects.requireNonNullElse(owners.floorEntry(version), owners.firstEntry()).getValue();
+    }
+
+    private static long hashOr(BsonDocument bound, long end) {
+      return bound.get(Documents.ID) instanceof BsonNumber hash ? hash.longValue() : end;
+    }
+  }
+
+  /** With the read concern {@code snapshot}. It has no chunks if the collection is not sharded. */
+  static ChunkMap read(Client router, BsonDocument readConcern) {
+    BsonDocument ours = Documents.named(router.rows().getFullName());
+    Client.Batches collection = router.findIn("config", "collections", ours, readConcern);
+    long at = collection.at().orElseThrow();
+    NavigableMap<Long, Chunk> chunks = new TreeMap<>();
+    for (BsonDocument found : collection.documents()) {
+      if (!KEY.equals(found.get("key"))) {
+        throw new StoreException(
+            StoreException.Kind.UNAVAILABLE, router.rows() + " was given another shard key");
+      }
+      BsonDocument filter = new BsonDocument("uuid", found.get("uuid"));
+      router.findIn("config", "chunks", filter, Client.snapshotAt(at)).documents().stream()
+          .map(Chunk::of)
+          .forEach(chunk -> chunks.put(chunk.min, chunk));
+    }
+    return new ChunkMap(at, chunks);
+  }
+
+  /** All of a collection that is not sharded is on one shard. */
+  static ChunkMap whole(long at, String shard) {
+    Chunk all = new Chunk(Long.MIN_VALUE, Long.MAX_VALUE, new TreeMap<>(Map.of(0L, shard)));
+    return new ChunkMap(at, new TreeMap<>(Map.of(all.min, all)));
+  }
+
+  String owner(String name, long version) {
+    return Objects.requireNonNull(chunks.floorEntry(hash(name))).getValue().owner(version);
+  }
+
+  /** What a hashed index makes of a string: MD5 of a seed of 0, its type's rank and its BSON. */
+  static long hash(String name) {
+    byte[] text = name.getBytes(UTF_8);
+    ByteBuffer input = ByteBuffer.allocate(13 + text.length).order(ByteOrder.LITTLE_ENDIAN);
+    input.putInt(0).putInt(15).putInt(text.length + 1).put(text);
+    try {
+      byte[] digest = MessageDigest.getInstance("MD5").digest(input.array());
+      return ByteBuffer.wrap(digest).order(ByteOrder.LITTLE_ENDIAN).getLong();
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+}

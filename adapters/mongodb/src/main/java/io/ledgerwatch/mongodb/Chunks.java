@@ -1,0 +1,62 @@
+package io.ledgerwatch.mongodb;
+
+import io.ledgerwatch.api.ShardLayout;
+import io.ledgerwatch.api.kit.Ownership;
+import java.util.List;
+import java.util.function.ToIntFunction;
+import org.bson.BsonDocument;
+import org.bson.BsonTimestamp;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which shard owns a row. The map at a cluster time is exact up to that time: a shard writes or
+ * deletes moved rows only after it has heard of the move, and so at a later time.
+ */
+final class Chunks implements Ownership {
+  private final Client router;
+  private final List<String> shards;
+  private volatile @Nullable ChunkMap known;
+
+  Chunks(Client router, ShardLayout layout) {
+    this.router = router;
+    shards = layout.shards().stream().map(ShardLayout.Shard::name).toList();
+  }
+
+  @Override
+  public ToIntFunction<String> likely(long version) {
+    ChunkMap map = known;
+    return map == null ? certain(version) : owners(map, version);
+  }
+
+  @Override
+  public ToIntFunction<String> certain(long version) {
+    ChunkMap map = known;
+    if (map == null || map.at() < version) {
+      map = read(version);
+      known = map;
+    }
+    return owners(map, version);
+  }
+
+  private ChunkMap read(long version) {
+    // The newest map has the moves of the past too, and outlives a config server's snapshots.
+    BsonDocument since =
+        Client.readConcern("snapshot").append("afterClusterTime", new BsonTimestamp(version));
+    ChunkMap map = ChunkMap.read(router, since);
+    if (!map.chunks().isEmpty()) {
+      return map;
+    }
+    // It was dropped, and a write has made it again on its database's own shard.
+    BsonDocument database = Documents.named(router.rows().getDatabaseName());
+    return ChunkMap.whole(
+        map.at(),
+        router.findIn("config", "databases", database, since).documents().stream()
+            .map(found -> found.getString("primary").getValue())
+            .findFirst()
+            .orElse(shards.get(0)));
+  }
+
+  private ToIntFunction<String> owners(ChunkMap map, long version) {
+    return name -> shards.indexOf(map.owner(name, version));
+  }
+}

@@ -1,0 +1,48 @@
+package io.ledgerwatch.mongodb;
+
+import io.ledgerwatch.api.Changes;
+import io.ledgerwatch.api.kit.Feed;
+import io.ledgerwatch.api.kit.Pool;
+import java.time.Duration;
+import java.util.List;
+import org.bson.BsonDocument;
+
+/** The changes on one member of a shard, from as much of its oplog as a majority has. */
+final class ShardFeed implements Feed {
+  private static final int READ_THREADS = 8;
+  private static final Duration GATHER = Duration.ofMillis(10);
+
+  private final MongoMember member;
+  private final ShardOplog oplog;
+  private final Decisions decisions;
+  private final Pool reads = new Pool("images", READ_THREADS, Duration.ofMinutes(1));
+  private long scanned;
+
+  ShardFeed(MongoMember member, ShardOplog oplog, long after) {
+    this.member = member;
+    this.oplog = oplog;
+    decisions = new Decisions(after, entry -> oplog.writes(entry, member));
+    oplog.undecidedAt(after).forEach(decisions::add);
+    scanned = oplog.lastEntry(after);
+  }
+
+  @Override
+  public long next(Changes into) throws InterruptedException {
+    List<BsonDocument> entries = oplog.entries(scanned, member.newest());
+    if (entries.isEmpty()) {
+      Thread.sleep(GATHER.toMillis());
+    }
+    for (BsonDocument entry : entries) {
+      decisions.add(entry);
+      scanned = ShardOplog.time(entry);
+    }
+    long complete = decisions.completeThrough(scanned);
+    Images.add(member, reads, decisions.take(complete), true, into);
+    return complete;
+  }
+
+  @Override
+  public void close() {
+    reads.close();
+  }
+}

@@ -1,0 +1,74 @@
+package io.ledgerwatch.mongodb;
+
+import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.api.kit.Feed;
+import io.ledgerwatch.api.kit.NamedRow;
+import java.time.Duration;
+import java.util.List;
+import org.bson.BsonDocument;
+
+/**
+ * A member of a shard. Its history is its oplog: change streams sort by another time. Each question
+ * to a copy goes to every shard, so those that are asked all the time share their answers.
+ */
+final class ShardMember extends MongoMember {
+  private static final long NEWEST_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long KEPT_NANOS = Duration.ofMillis(500).toNanos();
+
+  private final Client client;
+  private Seen newest = Seen.NOTHING;
+  private volatile Seen kept = Seen.NOTHING;
+
+  private record Seen(long version, long at) {
+    static final Seen NOTHING = new Seen(0, System.nanoTime() - KEPT_NANOS);
+
+    boolean within(long nanos) {
+      return System.nanoTime() - at < nanos;
+    }
+  }
+
+  ShardMember(Client client) {
+    super(client);
+    this.client = client;
+  }
+
+  /** One question at a time, as an answer that was overtaken would seem to go back. */
+  @Override
+  synchronized long askNewest() {
+    if (!newest.within(NEWEST_NANOS)) {
+      long version = 0;
+      try {
+        BsonDocument hello = ReplicaSet.ask(client, "hello");
+        if ((ReplicaSet.says(hello, "isWritablePrimary") || ReplicaSet.says(hello, "secondary"))
+            && hello.getDocument("lastWrite").get("majorityOpTime") instanceof BsonDocument time) {
+          version = ShardOplog.time(time);
+        }
+      } finally {
+        newest = new Seen(version, System.nanoTime());
+      }
+    }
+    if (newest.version == 0) {
+      throw new StoreException(StoreException.Kind.UNAVAILABLE, client + " serves no reads now");
+    }
+    return newest.version;
+  }
+
+  @Override
+  public List<NamedRow> recall(long version, List<String> names) {
+    Seen last = kept;
+    if (names.isEmpty()
+        && last.within(KEPT_NANOS)
+        && last.version <= version
+        && version <= reached()) {
+      return List.of();
+    }
+    List<NamedRow> rows = get(version, names);
+    kept = names.isEmpty() ? new Seen(version, System.nanoTime()) : kept;
+    return rows;
+  }
+
+  @Override
+  public Feed feed(long after, Feed.Purpose purpose) {
+    return new ShardFeed(this, new ShardOplog(client), after);
+  }
+}

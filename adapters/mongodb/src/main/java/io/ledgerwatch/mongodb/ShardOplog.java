@@ -1,0 +1,165 @@
+package io.ledgerwatch.mongodb;
+
+import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.api.kit.Member;
+import io.ledgerwatch.api.kit.Names;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.Stream;
+import org.bson.BsonArray;
+import org.bson.BsonBoolean;
+import org.bson.BsonDocument;
+import org.bson.BsonInt32;
+import org.bson.BsonString;
+import org.bson.BsonTimestamp;
+
+/** The oplog of a shard's member. Each question is one command, and leaves no cursor open. */
+record ShardOplog(Client member) {
+  private static final int BATCH = 4096;
+  private static final String DECISIONS = "[{'o.commitTransaction': 1}, {'o.abortTransaction': 1}]";
+
+  static long time(BsonDocument entry) {
+    return entry.getTimestamp("ts").getValue();
+  }
+
+  /** The time of the entry before this one in its transaction. */
+  static long previous(BsonDocument entry) {
+    return time(entry.getDocument("prevOpTime"));
+  }
+
+  /** The time of the last entry at or below a version. */
+  long lastEntry(long version) {
+    BsonDocument last =
+        BsonDocument.parse("{find: 'oplog.rs', sort: {$natural: -1}, projection: {ts: 1}}");
+    return time(
+        first(last, times("$lte", version), 1).stream().findFirst().orElseThrow(this::gone));
+  }
+
+  /**
+   * The next entries that bear on the run, and the one at {@code through} if they reach that far.
+   *
+   * @param last the time of an entry. If that is gone, so may be others
+   */
+  List<BsonDocument> entries(long last, long through) {
+    if (through <= last) {
+      return List.of();
+    }
+    BsonString rows = new BsonString(member.rows().getFullName());
+    BsonArray wanted = BsonArray.parse(DECISIONS);
+    List.of("o.applyOps.ns", "ns", "o.renameCollection", "o.to")
+        .forEach(field -> wanted.add(new BsonDocument(field, rows)));
+    wanted.add(new BsonDocument("o.drop", new BsonString(member.rows().getCollectionName())));
+    wanted.add(BsonDocument.parse("{op: 'c', 'o.count': {$exists: true}}"));
+    wanted.add(times("$eq", last));
+    wanted.add(times("$eq", through));
+    BsonDocument filter = times("$gte", last).append("$or", wanted);
+    filter.getDocument("ts").append("$lte", new BsonTimestamp(through));
+    List<BsonDocument> found = first(BsonDocument.parse("{find: 'oplog.rs'}"), filter, BATCH);
+    if (found.isEmpty() || time(found.get(0)) != last) {
+      throw new StoreException(
+          StoreException.Kind.UNAVAILABLE, member + " went back to version " + lastEntry(last));
+    }
+    return found.subList(1, found.size());
+  }
+
+  /** The entries of the transactions that were prepared by then, and decided later or not yet. */
+  List<BsonDocument> undecidedAt(long version) {
+    BsonDocument local = Client.readConcern("local");
+    Client.Batches open =
+        member.findIn("config", "transactions", BsonDocument.parse("{state: 'prepared'}"), local);
+    // One that was decided just before that is in the oplog only once no hole is left below it.
+    BsonDocument since =
+        Client.readConcern("local")
+            .append("afterClusterTime", new BsonTimestamp(open.answeredAt()));
+    BsonDocument later =
+        times("$gt", version)
+            .append("prevOpTime.ts", new BsonDocument("$lte", new BsonTimestamp(version)))
+            .append("$or", BsonArray.parse(DECISIONS));
+    return Stream.concat(
+            open.documents().stream().map(session -> time(session.getDocument("lastWriteOpTime"))),
+            member.findIn("local", "oplog.rs", later, since).documents().stream()
+                .map(ShardOplog::previous))
+        .filter(prepared -> prepared <= version)
+        .distinct()
+        .map(this::entry)
+        .toList();
+  }
+
+  /** What an entry does to the run's rows. A chunk that comes or goes changes none. */
+  List<Images.Write> writes(BsonDocument entry, Member snapshots) {
+    BsonDocument body = entry.getDocument("o", new BsonDocument());
+    BsonString rows = new BsonString(member.rows().getFullName());
+    if (entry.getString("op").getValue().equals("c")) {
+      if (body.containsKey("partialTxn")) {
+        return List.of();
+      }
+      if (rows.equals(body.get("to"))
+          || rows.equals(body.get("renameCollection"))
+          || drops(entry)) {
+        return Images.differences(snapshots, time(entry)).stream()
+            .filter(write -> Names.inTable(write.name()))
+            .toList();
+      }
+    }
+    Deque<BsonDocument> parts = new ArrayDeque<>(List.of(entry));
+    // A transaction of over 16 MB takes several entries, and the last has their count.
+    while (body.containsKey("applyOps")
+        && body.containsKey("count")
+        && previous(parts.getFirst()) > 0) {
+      parts.addFirst(entry(previous(parts.getFirst())));
+    }
+    boolean transaction = entry.containsKey("txnNumber");
+    return parts.stream().flatMap(part -> writes(part, rows, transaction)).toList();
+  }
+
+  private static Stream<Images.Write> writes(
+      BsonDocument operation, BsonString rows, boolean transaction) {
+    String kind = operation.getString("op").getValue();
+    BsonDocument body = operation.getDocument("o", new BsonDocument());
+    if (ReplicaSet.says(operation, "fromMigrate")) {
+      return Stream.empty();
+    }
+    if (kind.equals("c") && body.get("applyOps") instanceof BsonArray nested) {
+      return nested.stream().flatMap(each -> writes(each.asDocument(), rows, transaction));
+    }
+    return Oplog.writes(0, operation, new BsonDocument("ns", rows))
+        .filter(write -> Names.inTable(write.name()))
+        .map(
+            write ->
+                new Images.Write(
+                    write.name(),
+                    kind.equals("d") ? null : Documents.value(body),
+                    write.isPatch() || (kind.equals("u") && !transaction)));
+  }
+
+  private boolean drops(BsonDocument command) {
+    return command.getString("ns").getValue().equals(member.rows().getDatabaseName() + ".$cmd")
+        && new BsonString(member.rows().getCollectionName())
+            .equals(command.getDocument("o").get("drop"));
+  }
+
+  private BsonDocument entry(long time) {
+    return first(BsonDocument.parse("{find: 'oplog.rs'}"), times("$eq", time), 1).stream()
+        .findFirst()
+        .orElseThrow(this::gone);
+  }
+
+  private List<BsonDocument> first(BsonDocument find, BsonDocument filter, int limit) {
+    find.append("filter", filter)
+        .append("limit", new BsonInt32(limit))
+        .append("batchSize", new BsonInt32(limit))
+        .append("singleBatch", BsonBoolean.TRUE)
+        .append("readConcern", Client.readConcern("local"));
+    return Client.batch(member.run("local", find).getDocument("cursor"));
+  }
+
+  private static BsonDocument times(String operator, long version) {
+    return new BsonDocument("ts", new BsonDocument(operator, new BsonTimestamp(version)));
+  }
+
+  private StoreException gone() {
+    return new StoreException(
+        StoreException.Kind.COLLECTED, "the oplog of " + member + " no longer reaches back so far");
+  }
+}

@@ -1,0 +1,171 @@
+package io.ledgerwatch.mongodb;
+
+import io.ledgerwatch.api.ShardLayout;
+import io.ledgerwatch.api.Sharding;
+import io.ledgerwatch.api.Store;
+import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.api.StoreSettings;
+import io.ledgerwatch.api.kit.Pool;
+import io.ledgerwatch.api.kit.Retry;
+import io.ledgerwatch.api.kit.ShardedStore;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.bson.BsonDocument;
+import org.bson.BsonInt64;
+import org.bson.BsonString;
+import org.bson.BsonValue;
+
+/** A cluster behind {@code mongos}. It is written through its routers, and read at its members. */
+final class ShardedCluster implements Sharding {
+  private static final int LOCK_FAILED = 107;
+  private static final Duration TO_ANSWER = Duration.ofSeconds(5);
+  private static final Duration TO_MOVE = Duration.ofMinutes(2);
+
+  /** A move takes this part of a chunk, so that the shards stay about even. */
+  private static final int SLICES = 8;
+
+  static boolean isRouter(BsonDocument hello) {
+    return new BsonString("isdbgrid").equals(hello.get("msg"));
+  }
+
+  /** The settings of each shard as a replica set, or those of the one set that has all rows. */
+  static List<StoreSettings> sets(StoreSettings settings) {
+    return settings.layout().sharded()
+        ? settings.layout().shards().stream().map(shard -> settings.at(shard.members())).toList()
+        : List.of(settings);
+  }
+
+  static Store open(StoreSettings settings) {
+    MongoOptions options = MongoOptions.of(settings);
+    Client routers = Client.toPrimary(settings, Client.QUICK);
+    List<List<Client>> copies =
+        IntStream.range(0, settings.layout().copies())
+            .mapToObj(i -> Client.toMembers(settings.at(settings.layout().copy(i)), Client.QUICK))
+            .toList();
+    return new ShardedStore(
+        copies.stream().map(copy -> copy.stream().map(ShardMember::new).toList()).toList(),
+        new Chunks(routers, settings.layout()),
+        new MongoWriter(routers, List.of(), options, settings.style()),
+        () -> tick(routers),
+        options.inFlight()) {
+      @Override
+      public void close() {
+        super.close();
+        copies.forEach(copy -> copy.forEach(Client::close));
+      }
+    };
+  }
+
+  /** Writes a note in every shard's oplog. A busy shard waits only a millisecond for its lock. */
+  static void tick(Client routers) {
+    BsonDocument note =
+        BsonDocument.parse("{appendOplogNote: 1, data: {msg: 'ledgerwatch heartbeat'}}")
+            .append("writeConcern", MongoOptions.onMajority());
+    long start = System.nanoTime();
+    while (true) {
+      try {
+        routers.run(Client.ADMIN, note);
+        return;
+      } catch (StoreException e) {
+        if (Client.code(e) != LOCK_FAILED || System.nanoTime() - start > Client.QUICK.toNanos()) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  @Override
+  public ShardLayout layout(StoreSettings settings) {
+    return Retry.until(TO_ANSWER, MongoAdapter.FAILURE, () -> ask(settings));
+  }
+
+  @Override
+  public Optional<String> life(StoreSettings settings, String endpoint) {
+    try (ReplicaSet one = ReplicaSet.withoutLogin(settings.at(List.of(endpoint)))) {
+      return one.hellos().values().stream().map(ReplicaSet::life).findFirst();
+    }
+  }
+
+  @Override
+  public String moveChunk(StoreSettings settings, long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    try (Client routers = Client.toPrimary(settings, Client.SLOW)) {
+      return Retry.until(
+          TO_MOVE, "MongoDB moved no chunk", () -> move(routers, settings.layout(), random));
+    }
+  }
+
+  /** The widest chunk is the least likely to have left rows on the shard that gets a part of it. */
+  private static String move(Client routers, ShardLayout layout, SplittableRandom random) {
+    ChunkMap.Chunk chunk =
+        ChunkMap.read(routers, Client.readConcern("snapshot")).chunks().values().stream()
+            .max(Comparator.comparingLong(ShardedCluster::slice))
+            .orElseThrow(() -> new IllegalArgumentException(routers.rows() + " is not sharded"));
+    String from = chunk.owner(Long.MAX_VALUE);
+    List<String> others =
+        layout.shards().stream()
+            .map(ShardLayout.Shard::name)
+            .filter(name -> !name.equals(from))
+            .toList();
+    String to = others.get(random.nextInt(others.size()));
+    long min = chunk.min() + slice(chunk) * random.nextInt(1, SLICES - 1);
+    routers.run(
+        Client.ADMIN,
+        new BsonDocument("moveRange", new BsonString(routers.rows().getFullName()))
+            .append("min", new BsonDocument(Documents.ID, new BsonInt64(min)))
+            .append("max", new BsonDocument(Documents.ID, new BsonInt64(min + slice(chunk))))
+            .append("toShard", new BsonString(to)));
+    return "from " + from + " to " + to;
+  }
+
+  private static long slice(ChunkMap.Chunk chunk) {
+    return Long.divideUnsigned(chunk.max() - chunk.min(), SLICES);
+  }
+
+  private static ShardLayout ask(StoreSettings settings) {
+    try (ReplicaSet endpoints = ReplicaSet.of(settings, Client.QUICK)) {
+      SortedMap<Integer, ShardLayout> answers =
+          Pool.askEach(endpoints.members(), ShardedCluster::behind);
+      if (answers.values().stream().distinct().count() > 1) {
+        throw new IllegalArgumentException(
+            "store.endpoints must be the routers of one cluster, or the members of one replica set");
+      }
+      // If none has answered, the first is asked for the reason.
+      return answers.isEmpty()
+          ? behind(endpoints.members().get(0))
+          : answers.values().iterator().next();
+    }
+  }
+
+  private static ShardLayout behind(Client endpoint) {
+    if (!isRouter(ReplicaSet.ask(endpoint, "hello"))) {
+      return ShardLayout.NONE;
+    }
+    List<ShardLayout.Shard> shards =
+        ReplicaSet.ask(endpoint, "listShards").getArray("shards").stream()
+            .map(BsonValue::asDocument)
+            .map(
+                shard ->
+                    new ShardLayout.Shard(
+                        shard.getString(Documents.ID).getValue(), hosts(shard.getString("host"))))
+            .sorted(Comparator.comparing(ShardLayout.Shard::name))
+            .toList();
+    if (shards.isEmpty()) {
+      throw new IllegalArgumentException(endpoint + " is a router that has no shard");
+    }
+    BsonDocument map = ReplicaSet.ask(endpoint, "getShardMap").getDocument("map");
+    return new ShardLayout(shards, hosts(map.getString("config")));
+  }
+
+  /** Those in {@code set/host:port,host:port}. */
+  private static List<String> hosts(BsonString address) {
+    String list = address.getValue().substring(address.getValue().indexOf('/') + 1);
+    return Stream.of(list.split(",")).sorted().toList();
+  }
+}

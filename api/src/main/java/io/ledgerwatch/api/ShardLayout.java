@@ -1,0 +1,31 @@
+package io.ledgerwatch.api;
+
+import java.util.List;
+
+/**
+ * The servers behind a sharded store's routers, each as {@code host:port}. Whoever asks the same
+ * cluster must get them in the same order.
+ *
+ * @param config the servers that record which shard has which rows
+ */
+public record ShardLayout(List<Shard> shards, List<String> config) {
+  /** That of a store whose endpoints are its members. */
+  public static final ShardLayout NONE = new ShardLayout(List.of(), List.of());
+
+  /** Members that replicate the same rows, under the name that the store has for them. */
+  public record Shard(String name, List<String> members) {}
+
+  public boolean sharded() {
+    return !shards.isEmpty();
+  }
+
+  /** A copy is one member of each shard, and every member is in a copy. */
+  public int copies() {
+    return shards.stream().mapToInt(shard -> shard.members.size()).max().orElse(0);
+  }
+
+  /** The members of a copy, by shard. Those of a small shard serve in several. */
+  public List<String> copy(int index) {
+    return shards.stream().map(shard -> shard.members.get(index % shard.members.size())).toList();
+  }
+}

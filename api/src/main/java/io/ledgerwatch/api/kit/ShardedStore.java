@@ -1,0 +1,68 @@
+package io.ledgerwatch.api.kit;
+
+import io.ledgerwatch.api.ChangeStream;
+import io.ledgerwatch.api.Commits;
+import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.api.Transactions;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** A store whose shards share one clock, made of blocking parts. */
+public class ShardedStore extends BlockingStore {
+  private static final int TICK_THREADS = 16;
+
+  private final Runnable tick;
+  private final Pool ticks = new Pool("tick", TICK_THREADS, Duration.ofSeconds(1));
+
+  /**
+   * Keeps at most {@code inFlight} transactions open at once.
+   *
+   * @param copies for each, one member of every shard
+   * @param tick makes a durable entry in every shard's log, above all that this process has heard
+   *     of. What the writer commits afterwards must be above those entries
+   */
+  public ShardedStore(
+      List<? extends List<? extends Member>> copies,
+      Ownership ownership,
+      Writer writer,
+      Runnable tick,
+      int inFlight) {
+    super(
+        copies.stream().map(shards -> new ShardedMember(shards, ownership)).toList(),
+        writer,
+        inFlight);
+    this.tick = tick;
+  }
+
+  /**
+   * A heartbeat writes to every shard, before and after its row. Otherwise it could sort below a
+   * commit that another router has acknowledged, and an idle shard would not get past it.
+   */
+  @Override
+  public CompletableFuture<Commits> commit(Transactions batch) {
+    if (IntStream.range(0, batch.keys().size())
+        .noneMatch(i -> Keys.table(batch.keys().get(i)) == Keys.MARKERS)) {
+      return super.commit(batch);
+    }
+    return ticks
+        .run(tick::run)
+        .thenCompose(before -> super.commit(batch))
+        .thenCompose(answers -> ticks.run(tick::run).thenApply(after -> answers))
+        .exceptionally(failure -> new Commits(batch.size()));
+  }
+
+  /** A follower would only be fed from the logs that the audit reads anyway. */
+  @Override
+  public Optional<ChangeStream> changeStream() {
+    return Optional.empty();
+  }
+
+  @Override
+  public void close() {
+    ticks.close();
+    super.close();
+  }
+}
