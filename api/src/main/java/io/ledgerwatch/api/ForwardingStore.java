@@ -100,6 +100,11 @@ public class ForwardingStore implements Store {
   }
 
   @Override
+  public Optional<ShardLogs> shards() {
+    return inner.shards();
+  }
+
+  @Override
   public Optional<Pins> pins() {
     return inner.pins();
   }

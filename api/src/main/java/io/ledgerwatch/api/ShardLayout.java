@@ -19,6 +19,10 @@ public record ShardLayout(List<Shard> shards, List<String> config) {
     return !shards.isEmpty();
   }
 
+  public List<String> names() {
+    return shards.stream().map(Shard::name).toList();
+  }
+
   /** A copy is one member of each shard, and every member is in a copy. */
   public int copies() {
     return shards.stream().mapToInt(shard -> shard.members.size()).max().orElse(0);

@@ -105,6 +105,11 @@ public interface Store extends AutoCloseable {
     return Optional.empty();
   }
 
+  /** The logs of a sharded store's shards. */
+  default Optional<ShardLogs> shards() {
+    return Optional.empty();
+  }
+
   /** A way to say which old versions are still needed. */
   default Optional<Pins> pins() {
     return Optional.empty();

@@ -19,7 +19,7 @@ final class Chunks implements Ownership {
 
   Chunks(Client router, ShardLayout layout) {
     this.router = router;
-    shards = layout.shards().stream().map(ShardLayout.Shard::name).toList();
+    shards = layout.names();
   }
 
   @Override

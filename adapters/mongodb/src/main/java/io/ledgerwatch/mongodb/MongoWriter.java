@@ -38,6 +38,7 @@ final class MongoWriter implements Writer {
   private final MongoOptions options;
   private final Style style;
 
+  /** {@code members} of the set or, behind routers, the shards that are asked for exact versions. */
   MongoWriter(Client primary, List<Client> members, MongoOptions options, Style style) {
     this.primary = primary;
     this.members = members;
@@ -101,7 +102,7 @@ final class MongoWriter implements Writer {
         into.set(
             transaction,
             time.isPresent()
-                ? (options.sharded() ? Commits.Status.COMMITTED_BY : Commits.Status.COMMITTED)
+                ? status(open, time.getAsLong())
                 : Commits.Status.REFUSED,
             time.orElse(0));
         member(Client.lastToAnswer()).ifPresent(index -> into.sentTo(transaction, index));
@@ -134,8 +135,18 @@ final class MongoWriter implements Writer {
     members.forEach(Client::close);
   }
 
+  /**
+   * A router's reply is later than a commit in two phases, and than one that it sent again. Only a
+   * commit on one shard can be lost under a weak write concern, and then only its reply can name it.
+   */
+  private Commits.Status status(Transaction committed, long time) {
+    return !options.sharded() || members.stream().anyMatch(shard -> committed.isLogged(shard, time))
+        ? Commits.Status.COMMITTED
+        : Commits.Status.COMMITTED_BY;
+  }
+
   private OptionalInt member(ServerAddress server) {
-    return IntStream.range(0, members.size())
+    return IntStream.range(0, options.sharded() ? 0 : members.size())
         .filter(i -> members.get(i).reaches(server))
         .findFirst();
   }

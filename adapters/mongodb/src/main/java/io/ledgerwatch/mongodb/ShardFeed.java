@@ -1,5 +1,6 @@
 package io.ledgerwatch.mongodb;
 
+import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.kit.Feed;
 import io.ledgerwatch.api.kit.Pool;
@@ -28,17 +29,35 @@ final class ShardFeed implements Feed {
 
   @Override
   public long next(Changes into) throws InterruptedException {
-    List<BsonDocument> entries = oplog.entries(scanned, member.newest());
-    if (entries.isEmpty()) {
+    if (!read(member.newest())) {
       Thread.sleep(GATHER.toMillis());
-    }
-    for (BsonDocument entry : entries) {
-      decisions.add(entry);
-      scanned = ShardOplog.time(entry);
     }
     long complete = decisions.completeThrough(scanned);
     Images.add(member, reads, decisions.take(complete), true, into);
     return complete;
+  }
+
+  /** The commits up to a version that the log has by now, whichever are still open. */
+  Changes decided(long through) {
+    long newest = member.newest();
+    boolean more = true;
+    while (more) {
+      more = read(newest);
+    }
+    Changes changes = new Changes(64);
+    for (Images.Commit commit : decisions.take(through)) {
+      commit.writes().forEach(write -> changes.add(commit.version(), Keys.parse(write.name()), null, write.after()));
+    }
+    return changes;
+  }
+
+  private boolean read(long through) {
+    List<BsonDocument> entries = oplog.entries(scanned, through);
+    for (BsonDocument entry : entries) {
+      decisions.add(entry);
+      scanned = ShardOplog.time(entry);
+    }
+    return !entries.isEmpty();
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.ledgerwatch.mongodb;
 
+import io.ledgerwatch.api.Changes;
+import io.ledgerwatch.api.kit.ShardReplica;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.kit.Feed;
 import io.ledgerwatch.api.kit.NamedRow;
@@ -11,11 +13,12 @@ import org.bson.BsonDocument;
  * A member of a shard. Its history is its oplog: change streams sort by another time. Each question
  * to a copy goes to every shard, so those that are asked all the time share their answers.
  */
-final class ShardMember extends MongoMember {
+final class ShardMember extends MongoMember implements ShardReplica {
   private static final long NEWEST_NANOS = Duration.ofMillis(100).toNanos();
   private static final long KEPT_NANOS = Duration.ofMillis(500).toNanos();
 
   private final Client client;
+  private final ShardOplog oplog;
   private Seen newest = Seen.NOTHING;
   private volatile Seen kept = Seen.NOTHING;
 
@@ -30,6 +33,7 @@ final class ShardMember extends MongoMember {
   ShardMember(Client client) {
     super(client);
     this.client = client;
+ oplog = new ShardOplog(client);
   }
 
   /** One question at a time, as an answer that was overtaken would seem to go back. */
@@ -69,6 +73,23 @@ final class ShardMember extends MongoMember {
 
   @Override
   public Feed feed(long after, Feed.Purpose purpose) {
-    return new ShardFeed(this, new ShardOplog(client), after);
+    return new ShardFeed(this, oplog, after);
+  }
+
+  @Override
+  public long lastEntry(long version) {
+    return oplog.lastEntry(version);
+  }
+
+  @Override
+  public long decidedAt(long version) {
+    return oplog.undecidedAt(version).stream().mapToLong(entry -> ShardOplog.time(entry) - 1).reduce(version, Math::min);
+  }
+
+  @Override
+  public Changes applied(long after, long through) {
+    try (ShardFeed feed = new ShardFeed(this, oplog, after)) {
+      return feed.decided(through);
+    }
   }
 }

@@ -139,7 +139,7 @@ record ShardOplog(Client member) {
             .equals(command.getDocument("o").get("drop"));
   }
 
-  private BsonDocument entry(long time) {
+  BsonDocument entry(long time) {
     return first(BsonDocument.parse("{find: 'oplog.rs'}"), times("$eq", time), 1).stream()
         .findFirst()
         .orElseThrow(this::gone);

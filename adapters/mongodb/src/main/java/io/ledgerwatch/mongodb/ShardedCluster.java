@@ -48,10 +48,12 @@ final class ShardedCluster implements Sharding {
         IntStream.range(0, settings.layout().copies())
             .mapToObj(i -> Client.toMembers(settings.at(settings.layout().copy(i)), Client.QUICK))
             .toList();
-    return new ShardedStore(
+    List<Client> primaries =
+        options.majority() ? List.of() : sets(settings).stream().map(shard -> Client.toPrimary(shard, Client.QUICK)).toList();
+    return new ShardedStore(settings.layout().names(),
         copies.stream().map(copy -> copy.stream().map(ShardMember::new).toList()).toList(),
         new Chunks(routers, settings.layout()),
-        new MongoWriter(routers, List.of(), options, settings.style()),
+        new MongoWriter(routers, primaries, options, settings.style()),
         () -> tick(routers),
         options.inFlight()) {
       @Override
@@ -109,8 +111,7 @@ final class ShardedCluster implements Sharding {
             .orElseThrow(() -> new IllegalArgumentException(routers.rows() + " is not sharded"));
     String from = chunk.owner(Long.MAX_VALUE);
     List<String> others =
-        layout.shards().stream()
-            .map(ShardLayout.Shard::name)
+        layout.names().stream()
             .filter(name -> !name.equals(from))
             .toList();
     String to = others.get(random.nextInt(others.size()));

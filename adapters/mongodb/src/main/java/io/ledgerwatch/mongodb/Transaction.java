@@ -1,5 +1,6 @@
 package io.ledgerwatch.mongodb;
 
+import java.util.Set;
 import com.mongodb.MongoException;
 import com.mongodb.client.ClientSession;
 import io.ledgerwatch.api.StoreException;
@@ -78,6 +79,18 @@ final class Transaction implements AutoCloseable {
         return OptionalLong.empty();
       }
       throw e;
+    }
+  }
+
+  /** Whether a shard has logged all of it as one commit at that time. */
+  boolean isLogged(Client shard, long time) {
+    try {
+      BsonDocument entry = new ShardOplog(shard).entry(time);
+      return number.equals(entry.get("txnNumber"))
+          && session.getServerSession().getIdentifier().getBinary("id").equals(entry.getDocument("lsid").get("id"))
+          && entry.getDocument("o").keySet().equals(Set.of("applyOps"));
+    } catch (StoreException notThere) {
+      return false;
     }
   }
 

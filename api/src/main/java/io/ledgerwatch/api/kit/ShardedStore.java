@@ -1,5 +1,7 @@
 package io.ledgerwatch.api.kit;
 
+import io.ledgerwatch.api.Changes;
+import io.ledgerwatch.api.ShardLogs;
 import io.ledgerwatch.api.ChangeStream;
 import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.Keys;
@@ -11,11 +13,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /** A store whose shards share one clock, made of blocking parts. */
-public class ShardedStore extends BlockingStore {
-  private static final int TICK_THREADS = 16;
+public class ShardedStore extends BlockingStore implements ShardLogs {
+  private static final int THREADS = 16;
 
+  private final List<String> names;
+  private final List<? extends List<? extends ShardReplica>> replicas;
+  private final Ownership ownership;
   private final Runnable tick;
-  private final Pool ticks = new Pool("tick", TICK_THREADS, Duration.ofSeconds(1));
+  private final Pool logs = new Pool("shard-log", THREADS, Duration.ofSeconds(2));
+  private final Pool ticks = new Pool("tick", THREADS, Duration.ofSeconds(1));
 
   /**
    * Keeps at most {@code inFlight} transactions open at once.
@@ -25,7 +31,8 @@ public class ShardedStore extends BlockingStore {
    *     of. What the writer commits afterwards must be above those entries
    */
   public ShardedStore(
-      List<? extends List<? extends Member>> copies,
+      List<String> names,
+ List<? extends List<? extends ShardReplica>> copies,
       Ownership ownership,
       Writer writer,
       Runnable tick,
@@ -34,6 +41,9 @@ public class ShardedStore extends BlockingStore {
         copies.stream().map(shards -> new ShardedMember(shards, ownership)).toList(),
         writer,
         inFlight);
+    this.names = names;
+    replicas = copies;
+    this.ownership = ownership;
     this.tick = tick;
   }
 
@@ -61,7 +71,44 @@ public class ShardedStore extends BlockingStore {
   }
 
   @Override
+  public Optional<ShardLogs> shards() {
+    return Optional.of(this);
+  }
+
+  @Override
+  public List<String> names() {
+    return names;
+  }
+
+  @Override
+  public CompletableFuture<Long> lastEntry(String copy, int shard, long version) {
+    return logs.call(() -> past(version, copy, shard).lastEntry(version));
+  }
+
+  @Override
+  public CompletableFuture<Long> decidedAt(String copy, int shard, long version) {
+    return logs.call(() -> past(version, copy, shard).decidedAt(version));
+  }
+
+  @Override
+  public CompletableFuture<Changes> applied(String copy, int shard, long after, long through) {
+    return logs.call(() -> past(through, copy, shard).applied(after, through));
+  }
+
+  @Override
+  public CompletableFuture<String> owner(long key, long version) {
+    return logs.call(() -> names.get(ownership.certain(version).applyAsInt(Keys.name(key))));
+  }
+
+  private ShardReplica past(long version, String copy, int shard) {
+    ShardReplica replica = replicas.get(copies().indexOf(copy)).get(shard);
+    requireReached(replica.newest(), version);
+    return replica;
+  }
+
+  @Override
   public void close() {
+    logs.close();
     ticks.close();
     super.close();
   }

@@ -106,6 +106,10 @@ public final class Layout {
     return store.promises().contains(Promise.POSITION_IN_REPLY);
   }
 
+  public boolean isSharded() {
+    return store.shards().isPresent();
+  }
+
   public int partitions() {
     return store.partitions().size();
   }

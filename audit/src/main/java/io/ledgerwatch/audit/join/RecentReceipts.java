@@ -1,5 +1,6 @@
 package io.ledgerwatch.audit.join;
 
+import java.util.stream.Stream;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.capture.Receipts;
 import java.util.ArrayDeque;
@@ -20,6 +21,7 @@ public final class RecentReceipts {
   private final long budget;
   private final Deque<Window> windows = new ArrayDeque<>();
   private long size;
+  private long through;
   private boolean fromTheStart;
   private boolean interrupted;
 
@@ -27,6 +29,10 @@ public final class RecentReceipts {
   private record Window(List<Receipts> receipts, boolean placed, boolean follows) {
     long size() {
       return receipts.stream().mapToLong(Receipts::size).sum();
+    }
+
+    Stream<Place> places() {
+      return receipts.stream().flatMap(some -> IntStream.range(0, some.size()).mapToObj(i -> new Place(some.id(i), some.positions().get(i))));
     }
   }
 
@@ -52,6 +58,11 @@ public final class RecentReceipts {
   public void add(List<Receipts> receipts, boolean placed) {
     windows.add(new Window(receipts, placed, !interrupted));
     interrupted = false;
+    for (Receipts some : placed ? receipts : List.<Receipts>of()) {
+      for (int i = 0; i < some.size(); i++) {
+        through = Math.max(through, some.positions().get(i));
+      }
+    }
     size += windows.getLast().size();
     while (size > budget) {
       size -= windows.remove().size();
@@ -71,13 +82,31 @@ public final class RecentReceipts {
       if (!window.follows || (!window.placed && window.size() > 0)) {
         places.clear();
       }
-      for (Receipts receipts : window.placed ? window.receipts : List.<Receipts>of()) {
-        for (int i = 0; i < receipts.size(); i++) {
-          places.add(new Place(receipts.id(i), receipts.positions().get(i)));
-        }
-      }
+      if (window.placed) {
+ window.places().forEach(places::add);
+}
     }
     places.sort(Comparator.comparingLong(Place::position).reversed());
+    return places;
+  }
+
+  /** The position of the last transfer that it has, or 0. */
+  public long through() {
+    return through;
+  }
+
+  /** The transfers above one position and up to another, as far as none is left out. */
+  public List<Place> between(long after, long last) {
+    List<Place> places = new ArrayList<>();
+    boolean unbroken = fromTheStart;
+    for (Window window : windows) {
+      unbroken &= window.follows && (window.placed || window.size() == 0);
+      List<Place> own = window.placed ? window.places().toList() : List.of();
+      unbroken |= own.stream().anyMatch(place -> place.position <= after);
+      if (unbroken) {
+        own.stream().filter(place -> place.position > after && place.position <= last).forEach(places::add);
+      }
+    }
     return places;
   }
 

@@ -1,5 +1,7 @@
 package io.ledgerwatch.audit.judge;
 
+import io.ledgerwatch.audit.Legs;
+import java.util.stream.Stream;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Kind;
 import io.ledgerwatch.audit.LostAmounts;
@@ -42,6 +44,16 @@ public record Anomaly(
     UNREAD,
     /** The copies differed already, so it has an earlier cause. */
     INHERITED
+  }
+
+  /** An account, at about the version at which it went wrong. */
+  public record AccountAt(long account, long version) {}
+
+  /** Its first wrong accounts, or else those of its transfers. */
+  public List<AccountAt> rows() {
+    Stream<Long> all =
+        accounts.isEmpty() ? transfers.stream().flatMap(one -> one.accounts().stream()) : accounts.stream().map(Finding.Account::account);
+    return all.limit(Legs.MOST).map(account -> new AccountAt(account, badAt == Finding.UNBOUNDED ? goodThrough : badAt)).toList();
   }
 
   /** Whether it does not blame this copy, and clears no other. */

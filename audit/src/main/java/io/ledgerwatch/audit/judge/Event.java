@@ -57,6 +57,7 @@ record Event(
                     other ->
                         ReadRule.takesBack(
                             other.exhibit(), entry.getValue().exhibit(), entry.getKey())));
+    ShardRule.apply(all);
     Lending.apply(judge.setting(), all);
     SlotEffects.apply(judge.setting(), all);
     LossRule.apply(all);

@@ -1,5 +1,6 @@
 package io.ledgerwatch.audit.judge;
 
+import io.ledgerwatch.audit.Streams;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.ledgerwatch.api.CheckRows;
@@ -39,6 +40,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Exhibit.Remains.class, name = "remains"),
   @JsonSubTypes.Type(value = Exhibit.Branch.class, name = "branch"),
   @JsonSubTypes.Type(value = Exhibit.Loss.class, name = "loss"),
+  @JsonSubTypes.Type(value = Exhibit.ShardLoss.class, name = "shards"),
   @JsonSubTypes.Type(value = Exhibit.Lapse.class, name = "lapse"),
   @JsonSubTypes.Type(value = Exhibit.Survivor.class, name = "survivor"),
   @JsonSubTypes.Type(value = Exhibit.Unkept.class, name = "bookkeeping"),
@@ -53,7 +55,7 @@ public sealed interface Exhibit {
 
   /** Whether it shows an acknowledged write to be gone. */
   default boolean showsALoss() {
-    return this instanceof Loss || this instanceof Unkept;
+    return this instanceof Loss || this instanceof ShardLoss || this instanceof Unkept;
   }
 
   /** A row just before one of the copy's own positions, and at it. */
@@ -314,6 +316,45 @@ public sealed interface Exhibit {
           + heldOn.size()
           + named.size()
           - (nextHeartbeat << 16);
+    }
+  }
+
+  /** A shard whose log now has no entry above {@code kept} and up to {@code had}, and had one. */
+  record Setback(String shard, long kept, long had) {}
+
+  /** The transfers that are known to have had a version, and the rows that still change there. */
+  record Remnant(long version, List<Transfer> transfers, List<Long> keys) {
+    /** Those that lack a leg or their receipt. */
+    public List<Transfer> damaged(int slots) {
+      return transfers.stream()
+          .filter(one -> !keys.containsAll(one.accounts()) || !keys.contains(Streams.slotKey(one.stream(), one.sequence(), slots)))
+          .toList();
+    }
+
+    public boolean isWhole(int slots) {
+      return damaged(slots).isEmpty()
+          && keys.stream().filter(Text::isAccount).allMatch(key -> transfers.stream().anyMatch(one -> one.accounts().contains(key)));
+    }
+  }
+
+  /**
+   * Shards that went back, and what is left of the first commit that is known to be damaged.
+   *
+   * @param seenThrough every transfer up to here is known, also one that has left no row
+   */
+  record ShardLoss(List<Setback> shards, Remnant first, long seenThrough, Finding.Lost lost) implements Exhibit {
+    public boolean knowsItsStart() {
+      return seenThrough >= first.version - 1;
+    }
+
+    @Override
+    public String subject() {
+      return "shards";
+    }
+
+    @Override
+    public long fullness() {
+      return seenThrough;
     }
   }
 

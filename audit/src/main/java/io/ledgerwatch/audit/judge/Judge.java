@@ -47,6 +47,8 @@ public final class Judge {
       return BranchRule.anomalies(branch);
     } else if (exhibit instanceof Exhibit.Unkept unkept) {
       return BookkeepingRule.anomalies(setting, unkept);
+    } else if (exhibit instanceof Exhibit.ShardLoss shards) {
+      return ShardRule.anomalies(setting, shards);
     } else if (exhibit instanceof Exhibit.Lapse lapse) {
       return LapseRule.anomalies(setting, lapse);
     } else if (exhibit instanceof Exhibit.Survivor survivor) {

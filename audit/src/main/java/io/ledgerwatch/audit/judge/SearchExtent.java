@@ -1,5 +1,8 @@
 package io.ledgerwatch.audit.judge;
 
+import java.util.Comparator;
+import java.util.Optional;
+import java.util.function.BinaryOperator;
 import io.ledgerwatch.audit.Kind;
 import java.util.Collection;
 import java.util.List;
@@ -23,24 +26,26 @@ import org.jspecify.annotations.Nullable;
  *     release stored it, whose conclusions stand
  * @param standIns upper bounds that were taken while no member was there to give positions. Each is
  *     only where the last one left off
+ * @param owners on a sharded store, the shard of each account that an anomaly names
  */
 public record SearchExtent(
     Map<String, Long> examined,
     List<String> readForWriting,
     Long accounted,
     @Nullable Map<String, Long> weighed,
-    List<Long> standIns) {
+    List<Long> standIns, Map<String, String> owners) {
   public static final SearchExtent NONE = new SearchExtent(Map.of(), List.of(), 0L);
 
   /** Older releases stored one extent for the copies and the log. */
   public SearchExtent {
     accounted = Objects.requireNonNullElse(accounted, Long.MAX_VALUE);
     standIns = Objects.requireNonNullElse(standIns, List.of());
+ owners = Objects.requireNonNullElse(owners, Map.of());
   }
 
   /** With no balances read after a loss. */
   public SearchExtent(Map<String, Long> examined, List<String> readForWriting, Long accounted) {
-    this(examined, readForWriting, accounted, Map.of(), List.of());
+    this(examined, readForWriting, accounted, Map.of(), List.of(), Map.of());
   }
 
   /** With nothing held against the log. */
@@ -55,12 +60,25 @@ public record SearchExtent(
 
   /** The balances that a loss of so many transfers left on these copies have been read. */
   public static SearchExtent weighing(Collection<String> copies, long lost) {
-    return new SearchExtent(Map.of(), List.of(), 0L, each(copies, lost), List.of());
+    return new SearchExtent(Map.of(), List.of(), 0L, each(copies, lost), List.of(), Map.of());
   }
 
   /** These upper bounds are none. */
   public static SearchExtent withStandIns(List<Long> positions) {
-    return new SearchExtent(Map.of(), List.of(), 0L, Map.of(), positions);
+    return new SearchExtent(Map.of(), List.of(), 0L, Map.of(), positions, Map.of());
+  }
+
+  /** This shard had an account then. */
+  public static SearchExtent placing(Anomaly.AccountAt row, String shard) {
+    return new SearchExtent(Map.of(), List.of(), 0L, Map.of(), List.of(), Map.of(name(row), shard));
+  }
+
+  public Optional<String> owner(Anomaly.AccountAt row) {
+    return Optional.ofNullable(owners.get(name(row)));
+  }
+
+  private static String name(Anomaly.AccountAt row) {
+    return row.account() + " at " + row.version();
   }
 
   private static Map<String, Long> each(Collection<String> copies, long extent) {
@@ -72,12 +90,14 @@ public record SearchExtent(
   public SearchExtent merge(SearchExtent other) {
     Set<String> sources = new TreeSet<>(readForWriting);
     sources.addAll(other.readForWriting);
+    Map<String, String> placed = new TreeMap<>(owners);
+    other.owners.forEach((row, shard) -> placed.merge(row, shard, BinaryOperator.minBy(Comparator.naturalOrder())));
     return new SearchExtent(
         further(examined, other.examined),
         List.copyOf(sources),
         Math.max(accounted, other.accounted),
         weighed == null || other.weighed == null ? null : further(weighed, other.weighed),
-        Stream.concat(standIns.stream(), other.standIns.stream()).distinct().sorted().toList());
+        Stream.concat(standIns.stream(), other.standIns.stream()).distinct().sorted().toList(), placed);
   }
 
   private static Map<String, Long> further(Map<String, Long> some, Map<String, Long> others) {

@@ -1,5 +1,7 @@
 package io.ledgerwatch.cli.node;
 
+import io.ledgerwatch.api.Changes;
+import io.ledgerwatch.api.ShardLogs;
 import io.ledgerwatch.api.ChangeStream;
 import io.ledgerwatch.api.CheckQuery;
 import io.ledgerwatch.api.CheckRows;
@@ -108,6 +110,11 @@ final class CutOffStore extends ForwardingStore {
   }
 
   @Override
+  public Optional<ShardLogs> shards() {
+    return super.shards().map(CutOffShards::new);
+  }
+
+  @Override
   public Optional<Pins> pins() {
     return super.pins().map(CutOffPins::new);
   }
@@ -211,6 +218,39 @@ final class CutOffStore extends ForwardingStore {
     @Override
     public CompletableFuture<Boolean> countsOnlyTheRun() {
       return call(inner::countsOnlyTheRun);
+    }
+  }
+
+  private final class CutOffShards implements ShardLogs {
+    private final ShardLogs inner;
+
+    CutOffShards(ShardLogs inner) {
+      this.inner = inner;
+    }
+
+    @Override
+    public List<String> names() {
+      return inner.names();
+    }
+
+    @Override
+    public CompletableFuture<Long> lastEntry(String copy, int shard, long version) {
+      return call(() -> inner.lastEntry(copy, shard, version));
+    }
+
+    @Override
+    public CompletableFuture<Long> decidedAt(String copy, int shard, long version) {
+      return call(() -> inner.decidedAt(copy, shard, version));
+    }
+
+    @Override
+    public CompletableFuture<Changes> applied(String copy, int shard, long after, long through) {
+      return call(() -> inner.applied(copy, shard, after, through));
+    }
+
+    @Override
+    public CompletableFuture<String> owner(long key, long version) {
+      return call(() -> inner.owner(key, version));
     }
   }
 

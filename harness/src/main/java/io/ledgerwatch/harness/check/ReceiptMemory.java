@@ -7,7 +7,7 @@ import io.ledgerwatch.wire.Loop;
 import java.util.List;
 
 /**
- * Keeps the latest receipts of a store whose replies carry no position. They stay with the leader,
+ * Keeps the latest receipts of a store whose replies carry no position, or that is sharded. They stay with the leader,
  * since the first lost transfer is the first of all cells.
  */
 final class ReceiptMemory {
@@ -25,7 +25,7 @@ final class ReceiptMemory {
     this.loop = loop;
     this.auditors = auditors;
     this.moved = moved;
-    needed = !auditors.layout().repliesHavePositions();
+    needed = !auditors.layout().repliesHavePositions() || auditors.layout().isSharded();
     cursor = new ReceiptCursor(loop, auditors.layout(), windows);
     kept = RecentReceipts.withinTheHeap(fromTheStart);
   }

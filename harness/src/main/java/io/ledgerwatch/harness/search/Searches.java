@@ -82,6 +82,7 @@ public final class Searches {
   private final MissedCommits missed;
   private final SecondAnswers secondAnswers;
   private final OffChain offChain;
+  private final Optional<ShardExaminer> shards;
   private final List<SpareReading> spares;
   private final Map<Subject, Done> done = new HashMap<>();
   private final Set<Subject> running = new HashSet<>();
@@ -122,6 +123,7 @@ public final class Searches {
     secondAnswers = new SecondAnswers(loop, auditors, keeper);
     CopySource source = new CopySource(store, auditors, ledger, audit, keeper, slots, slowWork);
     offChain = new OffChain(source);
+ shards = store.shards().map(logs -> new ShardExaminer(source, logs));
     spares = SpareReading.ofBorrowers(source);
   }
 
@@ -138,7 +140,7 @@ public final class Searches {
         && secondAnswers.idle()
         && !losses.isConfirming()
         && !mayShowDamagedSlots()
-        && offChain.idle()
+        && offChain.idle() && shards.stream().allMatch(ShardExaminer::idle)
         && (kept == null || losses.hasLooked())
         && owed().isEmpty();
   }
@@ -166,7 +168,7 @@ public final class Searches {
 
   /** Whether the slots have been held against a closed log. */
   public boolean knowsLosses() {
-    return (losses.isComplete() || offChain.hasCountedAMinority()) && offChain.knowsSides();
+    return (losses.isComplete() || offChain.hasCountedAMinority()) && offChain.knowsSides() && shards.stream().allMatch(ShardExaminer::idle);
   }
 
   /** Grows while the searches make headway. */
@@ -195,6 +197,7 @@ public final class Searches {
         new LossExaminer.Known(
             fork, disputes, keeper.facts().part(Witnesses.NONE).marks(), logClosed(), contradicted);
     spares.forEach(SpareReading::advance);
+ shards.ifPresent(ShardExaminer::advance);
     boolean unseen = audit.windows().failedUnseenByMembers();
     offChain.advance(known, copy -> unseen || unexplained(copy).isPresent());
     if (!contradicted && !hint && keeper.facts().clean()) {

@@ -1,0 +1,182 @@
+package io.ledgerwatch.harness.search;
+
+import io.ledgerwatch.audit.judge.Anomaly;
+import io.ledgerwatch.audit.Finding;
+import java.util.Comparator;
+import io.ledgerwatch.api.ShardLogs;
+import java.util.Collections;
+import io.ledgerwatch.harness.facts.Facts;
+import io.ledgerwatch.audit.search.ShardSearch;
+import io.ledgerwatch.audit.Heartbeat;
+import io.ledgerwatch.audit.LostAmounts;
+import java.util.function.IntFunction;
+import java.util.concurrent.CompletableFuture;
+import io.ledgerwatch.audit.judge.Exhibit;
+import io.ledgerwatch.wire.Loop;
+import io.ledgerwatch.audit.TransferId;
+import io.ledgerwatch.audit.Transfer;
+import java.time.Duration;
+import java.util.stream.IntStream;
+import io.ledgerwatch.audit.Check;
+import io.ledgerwatch.audit.join.RecentReceipts;
+import io.ledgerwatch.audit.judge.SearchExtent;
+import io.ledgerwatch.harness.facts.FactKeeper;
+import io.ledgerwatch.harness.facts.Chain;
+import java.util.Optional;
+import io.ledgerwatch.harness.Futures;
+import java.util.Objects;
+import java.util.List;
+import io.ledgerwatch.audit.Outcome;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+/**
+ * Sees that each shard keeps the last entry that its log had shown, and finds the first damaged
+ * commit if one does not. It needs no heartbeat and no snapshot: a shard that was restored may hold
+ * prepared transactions that nobody will decide, and that block both.
+ */
+final class ShardExaminer {
+  private static final Duration LIMIT = Duration.ofSeconds(10);
+  private static final int MAX_COUNTED = 20_000;
+  private static final List<String> STEPS =
+      List.of(
+          "A shard's log no longer had an entry that it had shown as durable.",
+          "Held what every shard has applied since against the transfers of that stretch, twice.");
+
+  private final CopySource source;
+  private final ShardLogs logs;
+  private final Loop loop;
+  private final FactKeeper keeper;
+  private final Looks looks;
+  private Sight sight;
+  private int turn;
+
+  /** The first damaged version that the last look found. A shard may yet decide that commit. */
+  private long suspected;
+
+  /** Whether a look that began after a check had failed has come to an end. */
+  private boolean looked;
+
+  /** A shard's log has an entry above one position, and at or below another. */
+  private record Entry(long after, long through) {}
+
+  /** An entry of each shard, and how far the audit had read when they still had the last ones. */
+  private record Sight(List<Entry> entries, long readThrough) {}
+
+  ShardExaminer(CopySource source, ShardLogs logs) {
+    this.source = source;
+    this.logs = logs;
+    loop = source.audit().scope();
+    keeper = source.keeper();
+    looks = new Looks(loop);
+    // A new leader has only the last heartbeat to go by.
+    Optional<Entry> heartbeat =
+        keeper.facts().part(Chain.NONE).terms().stream()
+            .filter(term -> term.position() != null)
+            .max(Comparator.comparingLong(term -> term.last().ordinal()))
+            .map(term -> new Entry(term.last().floor(), Objects.requireNonNull(term.position())));
+    sight = new Sight(heartbeat.map(one -> Collections.nCopies(logs.names().size(), one)).orElse(List.of()), 0);
+  }
+
+  boolean idle() {
+    return !looks.isOwed(() -> keeper.facts().clean() || (looked && unplaced().isEmpty()));
+  }
+
+  void advance() {
+    boolean failed = !keeper.facts().clean();
+    looks.start(
+        List.of(failed, suspected > 0),
+        () ->
+            source.auditors().patience().within(loop, LIMIT,
+                place().thenComposeAsync(placed -> look(), loop).thenApplyAsync(done -> looked |= failed && done, loop)));
+  }
+
+  /** Says whether it has left nothing for the next. */
+  private CompletableFuture<Boolean> look() {
+    if (source.filed(Exhibit.ShardLoss.class).findAny().isPresent()) {
+      return completedFuture(true);
+    }
+    List<String> copies = source.writers();
+    String copy = copies.get(turn++ % copies.size());
+    Sight old = sight;
+    long read = source.audit().ledger().past().through();
+    // The new entries are asked for first, so that no loss falls between the two questions.
+    return source.store().newest(copy)
+        .thenCompose(newest -> each(logs.names().size(), shard -> logs.lastEntry(copy, shard, newest)))
+        .thenApply(last -> new Sight(last.stream().map(at -> new Entry(at - 1, at)).toList(), read))
+        .thenCompose(
+            next ->
+                each(old.entries.size(), shard -> logs.lastEntry(copy, shard, old.entries.get(shard).through))
+                    .thenComposeAsync(kept -> judge(copy, old, kept, next), loop));
+  }
+
+  private CompletableFuture<Boolean> judge(String copy, Sight old, List<Long> kept, Sight next) {
+    List<Integer> back =
+        IntStream.range(0, kept.size()).filter(shard -> kept.get(shard) <= old.entries.get(shard).after).boxed().toList();
+    if (back.isEmpty()) {
+      sight = next;
+      return completedFuture(true);
+    }
+    List<Exhibit.Setback> setbacks =
+        back.stream().map(i -> new Exhibit.Setback(logs.names().get(i), kept.get(i), old.entries.get(i).through)).toList();
+    long through = next.entries.stream().mapToLong(Entry::through).min().orElseThrow();
+    return each(back.size(), i -> logs.decidedAt(copy, back.get(i), kept.get(back.get(i))))
+        .thenApply(Collections::min)
+        .thenCompose(
+            after ->
+                each(kept.size(), shard -> logs.applied(copy, shard, after, through))
+                    .thenComposeAsync(
+                        applied -> {
+                          List<RecentReceipts.Place> seen =
+                              source.audit().ledger().past().between(after, Math.min(through, old.readThrough));
+                          List<Exhibit.Remnant> damaged = new ShardSearch(source.bank(), source.slots(), applied, seen).damaged();
+                          if (damaged.isEmpty()) {
+                            // What is left of the stretch is whole. The ledger check finds the rest.
+                            sight = next;
+                            return completedFuture(true);
+                          }
+                          return file(setbacks, damaged, seen.stream().mapToLong(RecentReceipts.Place::position).reduce(after, Math::max));
+                        },
+                        loop));
+  }
+
+  private CompletableFuture<Boolean> file(List<Exhibit.Setback> setbacks, List<Exhibit.Remnant> damaged, long seenThrough) {
+    Exhibit.Remnant first = damaged.get(0);
+    keeper.suspect(Check.HEARTBEAT, first.version());
+    if (suspected != first.version()) {
+      suspected = first.version();
+      return completedFuture(false);
+    }
+    List<TransferId> ids =
+        damaged.stream().flatMap(commit -> commit.damaged(source.slots()).stream()).map(TransferId::of).limit(MAX_COUNTED).toList();
+    return source.ledger().transfers(TransferId.byStream(ids))
+        .thenApplyAsync(
+            records -> {
+              List<Transfer> told = records.stream().filter(one -> one.outcome() == Outcome.COMMITTED).toList();
+              Finding.Lost lost = new Finding.Lost(told.size(), LostAmounts.of(told.stream()), false);
+              keeper.file(List.of(new Exhibit.ShardLoss(setbacks, first, seenThrough, lost)), Check.HEARTBEAT, keeper.now(), STEPS);
+              return true;
+            },
+            loop);
+  }
+
+  /** Asks which shards have the accounts of the anomalies. */
+  private CompletableFuture<?> place() {
+    return source.auditors().patience()
+        .some(loop, LIMIT.dividedBy(4), unplaced(), row -> logs.owner(row.account(), row.version()))
+        .thenAccept(
+            owners -> owners.forEach((row, shard) -> keeper.learn(Facts.of(Heartbeat.NONE, SearchExtent.placing(row, shard)))));
+  }
+
+  private List<Anomaly.AccountAt> unplaced() {
+    return keeper.facts().filings().stream()
+        .flatMap(filing -> keeper.judge().anomalies(filing.exhibit()).stream())
+        .flatMap(anomaly -> anomaly.rows().stream())
+        .filter(row -> keeper.facts().coverage().owner(row).isEmpty())
+        .distinct()
+        .toList();
+  }
+
+  private static <T> CompletableFuture<List<T>> each(int count, IntFunction<CompletableFuture<T>> ask) {
+    return Futures.all(IntStream.range(0, count).mapToObj(ask).toList());
+  }
+}
