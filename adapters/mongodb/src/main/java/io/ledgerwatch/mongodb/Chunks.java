@@ -57,6 +57,12 @@ final class Chunks implements Ownership {
   }
 
   private ToIntFunction<String> owners(ChunkMap map, long version) {
-    return name -> shards.indexOf(map.owner(name, version));
+    return name -> {
+      String owner = map.owner(name, version);
+      if (!shards.contains(owner)) {
+        throw new StoreException(StoreException.Kind.UNAVAILABLE, "the shard " + owner + " was added during the run");
+      }
+      return shards.indexOf(owner);
+    };
   }
 }

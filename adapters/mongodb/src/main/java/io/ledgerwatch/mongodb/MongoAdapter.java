@@ -139,6 +139,9 @@ public final class MongoAdapter implements StoreAdapter {
         ShardedCluster.sets(settings).stream().flatMap(one -> one.endpoints().stream()).toList();
     try (ReplicaSet set = ReplicaSet.of(settings.at(holders), Client.QUICK);
         Client primary = Client.toPrimary(settings, Client.SLOW)) {
+      if (settings.layout().sharded()) {
+        ShardedCluster.requireAccess(primary, settings.layout(), set.members());
+      }
       Prefix prefix = new MongoPrefix(primary, settings);
       Retry.within(
           PATIENCE,
@@ -178,8 +181,13 @@ public final class MongoAdapter implements StoreAdapter {
   @Override
   public Optional<List<String>> lookup(
       StoreSettings settings, String copy, long version, long key) {
-    return BlockingStore.endpointOf(copy, settings.endpoints())
-        .map(endpoint -> MongoLookup.of(settings, endpoint, version, key));
+    ShardLayout layout = settings.layout();
+    return IntStream.range(0, layout.copies())
+        .filter(i -> BlockingStore.copyName(i).equals(copy))
+        .mapToObj(layout::copy)
+        .findFirst()
+        .or(() -> BlockingStore.endpointOf(copy, settings.endpoints()).map(List::of))
+        .map(members -> MongoLookup.of(settings, members, version, key));
   }
 
   private static void onPrefix(StoreSettings settings, Consumer<Prefix> step) {

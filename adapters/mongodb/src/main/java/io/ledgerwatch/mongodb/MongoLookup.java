@@ -10,7 +10,7 @@ import java.util.List;
 import org.bson.BsonDocument;
 import org.bson.BsonString;
 
-/** The {@code mongosh} command that shows a row of one member. */
+/** The {@code mongosh} command that shows a row of one member, or of one on each shard. */
 final class MongoLookup {
   private static final String USER = "LOGIN_USER";
   private static final String PASSWORD = "LOGIN_PASSWORD";
@@ -27,7 +27,7 @@ final class MongoLookup {
     return "Timestamp({ t: " + (version >>> 32) + ", i: " + (version & 0xffffffffL) + " })";
   }
 
-  static List<String> of(StoreSettings settings, String endpoint, long version, long key) {
+  static List<String> of(StoreSettings settings, List<String> members, long version, long key) {
     MongoOptions options = MongoOptions.of(settings);
     Options all = options.all();
     MongoNamespace rows = Client.rows(settings);
@@ -38,10 +38,16 @@ final class MongoLookup {
                 quoted(rows.getCollectionName()),
                 quoted(Keys.name(key)),
                 label(version));
+    script = members.size() > 1 ? "print(at, " + script + ".cursor.firstBatch)" : script;
     if (all.hasLogin()) { // From the environment, where other users cannot see it.
       script =
           "db.getSiblingDB(%s).auth(process.env.%s, process.env.%s); %s"
               .formatted(quoted(options.authSource()), USER, PASSWORD, script);
+    }
+    if (members.size() > 1) {
+      script =
+          "for (const at of [%s]) { db = connect(at); %s }"
+              .formatted(members.stream().map(one -> quoted(address(one))).collect(Collectors.joining(", ")), script);
     }
     List<String> words = new ArrayList<>();
     if (all.text("key_file").isPresent()) {
@@ -57,7 +63,7 @@ final class MongoLookup {
     words.addAll(
         List.of(
             "mongosh",
-            "mongodb://" + endpoint + "/?directConnection=true&readPreference=nearest",
+            address(members.get(0)),
             "--eval",
             script));
     if (ClientTls.asked(all)) {
@@ -69,6 +75,10 @@ final class MongoLookup {
           .ifPresent(file -> words.addAll(List.of("--tlsCertificateKeyFile", file)));
     }
     return all.withLogin(USER, PASSWORD, words);
+  }
+
+  private static String address(String endpoint) {
+    return "mongodb://" + endpoint + "/?directConnection=true&readPreference=nearest";
   }
 
   private static String quoted(String text) {

@@ -54,7 +54,7 @@ final class ShardedCluster implements Sharding {
         copies.stream().map(copy -> copy.stream().map(ShardMember::new).toList()).toList(),
         new Chunks(routers, settings.layout()),
         new MongoWriter(routers, primaries, options, settings.style()),
-        () -> tick(routers),
+        () -> tick(routers, settings.layout()),
         options.inFlight()) {
       @Override
       public void close() {
@@ -64,15 +64,37 @@ final class ShardedCluster implements Sharding {
     };
   }
 
+  /** Tries all that a run does beyond its own collection, to refuse a user who may not. */
+  static void requireAccess(Client routers, ShardLayout layout, List<Client> members) {
+    Retry.within(
+        TO_ANSWER,
+        MongoAdapter.FAILURE + " at the members of its shards, where this user needs an account on each shard (see docs/shards.md)",
+        () -> {
+          for (Client client : members) {
+            ShardMember member = new ShardMember(client);
+            member.get(member.decidedAt(member.newest()), List.of());
+          }
+        });
+    Retry.within(
+        TO_ANSWER,
+        MongoAdapter.FAILURE + " at its routers, where this user needs the role clusterManager",
+        () -> {
+          ChunkMap.read(routers, Client.readConcern("snapshot"));
+          tick(routers, layout);
+        });
+  }
+
   /** Writes a note in every shard's oplog. A busy shard waits only a millisecond for its lock. */
-  static void tick(Client routers) {
+  private static void tick(Client routers, ShardLayout layout) {
     BsonDocument note =
         BsonDocument.parse("{appendOplogNote: 1, data: {msg: 'ledgerwatch heartbeat'}}")
             .append("writeConcern", MongoOptions.onMajority());
     long start = System.nanoTime();
     while (true) {
       try {
-        routers.run(Client.ADMIN, note);
+        if (routers.run(Client.ADMIN, note).getDocument("raw").size() != layout.shards().size()) {
+          throw new StoreException(StoreException.Kind.UNAVAILABLE, "a shard was added or removed during the run");
+        }
         return;
       } catch (StoreException e) {
         if (Client.code(e) != LOCK_FAILED || System.nanoTime() - start > Client.QUICK.toNanos()) {
@@ -84,7 +106,11 @@ final class ShardedCluster implements Sharding {
 
   @Override
   public ShardLayout layout(StoreSettings settings) {
-    return Retry.until(TO_ANSWER, MongoAdapter.FAILURE, () -> ask(settings));
+    ShardLayout layout = Retry.until(TO_ANSWER, MongoAdapter.FAILURE, () -> ask(settings));
+    if (MongoOptions.of(settings).shards() > 0 && !layout.sharded()) {
+      throw new IllegalArgumentException("store.options.shards is set, and store.endpoints are no routers");
+    }
+    return layout;
   }
 
   @Override
