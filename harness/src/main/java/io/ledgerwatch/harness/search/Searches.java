@@ -157,18 +157,22 @@ public final class Searches {
    * survived and on to the next heartbeats.
    */
   public boolean needsResuming() {
-    return kept != null && knowsLosses() && kept.needsResuming();
+    return kept != null && !hasLostAShard() && knowsLosses() && kept.needsResuming();
   }
 
   /** Whether the store has gone back, and no later heartbeat is of use to the search. */
   public boolean endAtAFork() {
-    return kept != null
-        && (kept.isExamined() || (!resumed && !kept.needsResuming() && kept.isRead() && idle()));
+    return hasLostAShard() || (kept != null
+        && (kept.isExamined() || (!resumed && !kept.needsResuming() && kept.isRead() && idle())));
   }
 
   /** Whether the slots have been held against a closed log. */
   public boolean knowsLosses() {
-    return (losses.isComplete() || offChain.hasCountedAMinority()) && offChain.knowsSides() && shards.stream().allMatch(ShardExaminer::idle);
+    return hasLostAShard() || ((losses.isComplete() || offChain.hasCountedAMinority()) && offChain.knowsSides() && shards.stream().allMatch(ShardExaminer::idle));
+  }
+
+  private boolean hasLostAShard() {
+    return shards.filter(ShardExaminer::hasFoundALoss).isPresent();
   }
 
   /** Grows while the searches make headway. */

@@ -81,6 +81,11 @@ final class ShardExaminer {
     return !looks.isOwed(() -> keeper.facts().clean() || (looked && unplaced().isEmpty()));
   }
 
+  /** Whether a loss is known in full. What came after it may never be readable, or settled. */
+  boolean hasFoundALoss() {
+    return source.filed(Exhibit.ShardLoss.class).findAny().isPresent() && idle();
+  }
+
   void advance() {
     boolean failed = !keeper.facts().clean();
     looks.start(
