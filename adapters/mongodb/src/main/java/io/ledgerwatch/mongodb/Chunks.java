@@ -1,5 +1,6 @@
 package io.ledgerwatch.mongodb;
 
+import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.ShardLayout;
 import io.ledgerwatch.api.kit.Ownership;
 import java.util.List;

@@ -1,5 +1,7 @@
 package io.ledgerwatch.mongodb;
 
+import java.util.stream.IntStream;
+import io.ledgerwatch.api.ShardLayout;
 import io.ledgerwatch.api.Electing;
 import io.ledgerwatch.api.LocalCluster;
 import io.ledgerwatch.api.MemberInfo;

@@ -1,5 +1,6 @@
 package io.ledgerwatch.mongodb;
 
+import java.util.stream.Collectors;
 import com.mongodb.MongoNamespace;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.StoreSettings;
