@@ -19,7 +19,7 @@ import org.bson.BsonString;
  */
 final class LocalShards {
   private static final int ROUTERS = 2;
-  private static final Duration TO_FORM = Duration.ofSeconds(60);
+  static final Duration TO_FORM = Duration.ofSeconds(60);
 
   private final List<LocalReplicaSet> shards = new ArrayList<>();
   private final LocalReplicaSet config;

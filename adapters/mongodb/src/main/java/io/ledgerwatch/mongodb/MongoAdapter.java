@@ -141,12 +141,12 @@ public final class MongoAdapter implements StoreAdapter {
         ShardedCluster.sets(settings).stream().flatMap(one -> one.endpoints().stream()).toList();
     try (ReplicaSet set = ReplicaSet.of(settings.at(holders), Client.QUICK);
         Client primary = Client.toPrimary(settings, Client.SLOW)) {
-      if (settings.layout().sharded()) {
+      if (settings.layout().sharded() && !settings.owned()) {
         ShardedCluster.requireAccess(primary, settings.layout(), set.members());
       }
       Prefix prefix = new MongoPrefix(primary, settings);
       Retry.within(
-          PATIENCE,
+          settings.owned() ? LocalShards.TO_FORM : PATIENCE,
           FAILURE,
           () -> {
             set.members()
@@ -189,7 +189,7 @@ public final class MongoAdapter implements StoreAdapter {
         .mapToObj(layout::copy)
         .findFirst()
         .or(() -> BlockingStore.endpointOf(copy, settings.endpoints()).map(List::of))
-        .map(members -> MongoLookup.of(settings, members, version, key));
+        .map(members -> MongoLookup.of(settings.at(members), version, key));
   }
 
   private static void onPrefix(StoreSettings settings, Consumer<Prefix> step) {

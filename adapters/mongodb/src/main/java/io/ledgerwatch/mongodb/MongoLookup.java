@@ -28,7 +28,8 @@ final class MongoLookup {
     return "Timestamp({ t: " + (version >>> 32) + ", i: " + (version & 0xffffffffL) + " })";
   }
 
-  static List<String> of(StoreSettings settings, List<String> members, long version, long key) {
+  static List<String> of(StoreSettings settings, long version, long key) {
+ List<String> members = settings.endpoints();
     MongoOptions options = MongoOptions.of(settings);
     Options all = options.all();
     MongoNamespace rows = Client.rows(settings);
