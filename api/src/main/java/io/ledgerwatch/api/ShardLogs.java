@@ -1,7 +1,8 @@
 package io.ledgerwatch.api;
 
-import java.util.concurrent.CompletableFuture;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
 /**
  * Each shard's own log, on its member in a copy. A shard that goes back alone leaves commits torn
  * and others undecided for good, so these calls wait for no other shard and no transaction. They

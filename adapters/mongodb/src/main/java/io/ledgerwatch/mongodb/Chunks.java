@@ -1,7 +1,7 @@
 package io.ledgerwatch.mongodb;
 
-import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.ShardLayout;
+import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.kit.Ownership;
 import java.util.List;
 import java.util.function.ToIntFunction;
@@ -61,7 +61,8 @@ final class Chunks implements Ownership {
     return name -> {
       String owner = map.owner(name, version);
       if (!shards.contains(owner)) {
-        throw new StoreException(StoreException.Kind.UNAVAILABLE, "the shard " + owner + " was added during the run");
+        throw new StoreException(
+            StoreException.Kind.UNAVAILABLE, "the shard " + owner + " was added during the run");
       }
       return shards.indexOf(owner);
     };

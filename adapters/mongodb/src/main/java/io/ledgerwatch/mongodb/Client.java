@@ -111,7 +111,10 @@ final class Client implements AutoCloseable {
                         .serverSelector(Client::oneRouter)
                         .serverSelectionTimeout(2, TimeUnit.SECONDS))
             // With one server there is no choice to keep up to date.
-.applyToServerSettings(server -> server.heartbeatFrequency(mode == ClusterConnectionMode.SINGLE ? 10 : 1, TimeUnit.SECONDS))
+            .applyToServerSettings(
+                server ->
+                    server.heartbeatFrequency(
+                        mode == ClusterConnectionMode.SINGLE ? 10 : 1, TimeUnit.SECONDS))
             .applyToSocketSettings(
                 socket ->
                     socket

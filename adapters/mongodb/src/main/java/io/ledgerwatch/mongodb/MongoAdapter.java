@@ -1,11 +1,10 @@
 package io.ledgerwatch.mongodb;
 
-import java.util.stream.IntStream;
-import io.ledgerwatch.api.ShardLayout;
 import io.ledgerwatch.api.Electing;
 import io.ledgerwatch.api.LocalCluster;
 import io.ledgerwatch.api.MemberInfo;
 import io.ledgerwatch.api.Promise;
+import io.ledgerwatch.api.ShardLayout;
 import io.ledgerwatch.api.Sharding;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreAdapter;
@@ -25,6 +24,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** The adapter for {@code store.kind = "mongodb"}. It has no pins: MongoDB keeps a fixed window. */
 public final class MongoAdapter implements StoreAdapter {

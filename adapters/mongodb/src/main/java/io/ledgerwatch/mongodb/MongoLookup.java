@@ -1,6 +1,5 @@
 package io.ledgerwatch.mongodb;
 
-import java.util.stream.Collectors;
 import com.mongodb.MongoNamespace;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.StoreSettings;
@@ -8,6 +7,7 @@ import io.ledgerwatch.api.kit.ClientTls;
 import io.ledgerwatch.api.kit.Options;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.bson.BsonDocument;
 import org.bson.BsonString;
 
@@ -29,7 +29,7 @@ final class MongoLookup {
   }
 
   static List<String> of(StoreSettings settings, long version, long key) {
- List<String> members = settings.endpoints();
+    List<String> members = settings.endpoints();
     MongoOptions options = MongoOptions.of(settings);
     Options all = options.all();
     MongoNamespace rows = Client.rows(settings);
@@ -49,7 +49,11 @@ final class MongoLookup {
     if (members.size() > 1) {
       script =
           "for (const at of [%s]) { db = connect(at); %s }"
-              .formatted(members.stream().map(one -> quoted(address(one))).collect(Collectors.joining(", ")), script);
+              .formatted(
+                  members.stream()
+                      .map(one -> quoted(address(one)))
+                      .collect(Collectors.joining(", ")),
+                  script);
     }
     List<String> words = new ArrayList<>();
     if (all.text("key_file").isPresent()) {
@@ -62,12 +66,7 @@ final class MongoLookup {
               all.text("cert_file").orElse(""),
               all.text("key_file").get()));
     }
-    words.addAll(
-        List.of(
-            "mongosh",
-            address(members.get(0)),
-            "--eval",
-            script));
+    words.addAll(List.of("mongosh", address(members.get(0)), "--eval", script));
     if (ClientTls.asked(all)) {
       words.add("--tls");
     }

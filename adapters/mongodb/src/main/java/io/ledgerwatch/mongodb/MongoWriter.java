@@ -38,7 +38,9 @@ final class MongoWriter implements Writer {
   private final MongoOptions options;
   private final Style style;
 
-  /** {@code members} of the set or, behind routers, the shards that are asked for exact versions. */
+  /**
+   * {@code members} of the set or, behind routers, the shards that are asked for exact versions.
+   */
   MongoWriter(Client primary, List<Client> members, MongoOptions options, Style style) {
     this.primary = primary;
     this.members = members;
@@ -101,9 +103,7 @@ final class MongoWriter implements Writer {
         OptionalLong time = open.commit(options.writeConcern());
         into.set(
             transaction,
-            time.isPresent()
-                ? status(open, time.getAsLong())
-                : Commits.Status.REFUSED,
+            time.isPresent() ? status(open, time.getAsLong()) : Commits.Status.REFUSED,
             time.orElse(0));
         member(Client.lastToAnswer()).ifPresent(index -> into.sentTo(transaction, index));
       }
@@ -137,7 +137,8 @@ final class MongoWriter implements Writer {
 
   /**
    * A router's reply is later than a commit in two phases, and than one that it sent again. Only a
-   * commit on one shard can be lost under a weak write concern, and then only its reply can name it.
+   * commit on one shard can be lost under a weak write concern, and then only its reply can name
+   * it.
    */
   private Commits.Status status(Transaction committed, long time) {
     return !options.sharded() || members.stream().anyMatch(shard -> committed.isLogged(shard, time))

@@ -1,7 +1,7 @@
 package io.ledgerwatch.mongodb;
 
-import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Changes;
+import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.kit.Feed;
 import io.ledgerwatch.api.kit.Pool;
 import java.time.Duration;
@@ -46,7 +46,11 @@ final class ShardFeed implements Feed {
     }
     Changes changes = new Changes(64);
     for (Images.Commit commit : decisions.take(through)) {
-      commit.writes().forEach(write -> changes.add(commit.version(), Keys.parse(write.name()), null, write.after()));
+      commit
+          .writes()
+          .forEach(
+              write ->
+                  changes.add(commit.version(), Keys.parse(write.name()), null, write.after()));
     }
     return changes;
   }

@@ -1,10 +1,10 @@
 package io.ledgerwatch.mongodb;
 
 import io.ledgerwatch.api.Changes;
-import io.ledgerwatch.api.kit.ShardReplica;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.kit.Feed;
 import io.ledgerwatch.api.kit.NamedRow;
+import io.ledgerwatch.api.kit.ShardReplica;
 import java.time.Duration;
 import java.util.List;
 import org.bson.BsonDocument;
@@ -33,7 +33,7 @@ final class ShardMember extends MongoMember implements ShardReplica {
   ShardMember(Client client) {
     super(client);
     this.client = client;
- oplog = new ShardOplog(client);
+    oplog = new ShardOplog(client);
   }
 
   /** One question at a time, as an answer that was overtaken would seem to go back. */
@@ -83,7 +83,9 @@ final class ShardMember extends MongoMember implements ShardReplica {
 
   @Override
   public long decidedAt(long version) {
-    return oplog.undecidedAt(version).stream().mapToLong(entry -> ShardOplog.time(entry) - 1).reduce(version, Math::min);
+    return oplog.undecidedAt(version).stream()
+        .mapToLong(entry -> ShardOplog.time(entry) - 1)
+        .reduce(version, Math::min);
   }
 
   @Override

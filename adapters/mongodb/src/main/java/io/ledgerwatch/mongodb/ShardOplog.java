@@ -94,8 +94,10 @@ record ShardOplog(Client member) {
       if (body.containsKey("partialTxn")) {
         return List.of();
       }
-      if (rows.equals(body.get("to")) && body.getString("renameCollection").getValue().contains(".system.resharding.")) {
-        throw new StoreException(StoreException.Kind.UNAVAILABLE, member.rows() + " was resharded during the run");
+      if (rows.equals(body.get("to"))
+          && body.getString("renameCollection").getValue().contains(".system.resharding.")) {
+        throw new StoreException(
+            StoreException.Kind.UNAVAILABLE, member.rows() + " was resharded during the run");
       }
       if (rows.equals(body.get("to"))
           || rows.equals(body.get("renameCollection"))

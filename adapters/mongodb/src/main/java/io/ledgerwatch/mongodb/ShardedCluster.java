@@ -49,8 +49,11 @@ final class ShardedCluster implements Sharding {
             .mapToObj(i -> Client.toMembers(settings.at(settings.layout().copy(i)), Client.QUICK))
             .toList();
     List<Client> primaries =
-        options.majority() ? List.of() : sets(settings).stream().map(shard -> Client.toPrimary(shard, Client.QUICK)).toList();
-    return new ShardedStore(settings.layout().names(),
+        options.majority()
+            ? List.of()
+            : sets(settings).stream().map(shard -> Client.toPrimary(shard, Client.QUICK)).toList();
+    return new ShardedStore(
+        settings.layout().names(),
         copies.stream().map(copy -> copy.stream().map(ShardMember::new).toList()).toList(),
         new Chunks(routers, settings.layout()),
         new MongoWriter(routers, primaries, options, settings.style()),
@@ -68,7 +71,8 @@ final class ShardedCluster implements Sharding {
   static void requireAccess(Client routers, ShardLayout layout, List<Client> members) {
     Retry.within(
         TO_ANSWER,
-        MongoAdapter.FAILURE + " at the members of its shards, where this user needs an account on each shard (see docs/shards.md)",
+        MongoAdapter.FAILURE
+            + " at the members of its shards, where this user needs an account on each shard (see docs/shards.md)",
         () -> {
           for (Client client : members) {
             ShardMember member = new ShardMember(client);
@@ -93,7 +97,8 @@ final class ShardedCluster implements Sharding {
     while (true) {
       try {
         if (routers.run(Client.ADMIN, note).getDocument("raw").size() != layout.shards().size()) {
-          throw new StoreException(StoreException.Kind.UNAVAILABLE, "a shard was added or removed during the run");
+          throw new StoreException(
+              StoreException.Kind.UNAVAILABLE, "a shard was added or removed during the run");
         }
         return;
       } catch (StoreException e) {
@@ -108,7 +113,8 @@ final class ShardedCluster implements Sharding {
   public ShardLayout layout(StoreSettings settings) {
     ShardLayout layout = Retry.until(TO_ANSWER, MongoAdapter.FAILURE, () -> ask(settings));
     if (MongoOptions.of(settings).shards() > 0 && !layout.sharded()) {
-      throw new IllegalArgumentException("store.options.shards is set, and store.endpoints are no routers");
+      throw new IllegalArgumentException(
+          "store.options.shards is set, and store.endpoints are no routers");
     }
     return layout;
   }
@@ -136,10 +142,7 @@ final class ShardedCluster implements Sharding {
             .max(Comparator.comparingLong(ShardedCluster::slice))
             .orElseThrow(() -> new IllegalArgumentException(routers.rows() + " is not sharded"));
     String from = chunk.owner(Long.MAX_VALUE);
-    List<String> others =
-        layout.names().stream()
-            .filter(name -> !name.equals(from))
-            .toList();
+    List<String> others = layout.names().stream().filter(name -> !name.equals(from)).toList();
     String to = others.get(random.nextInt(others.size()));
     long min = chunk.min() + slice(chunk) * random.nextInt(1, SLICES - 1);
     routers.run(

@@ -1,6 +1,5 @@
 package io.ledgerwatch.mongodb;
 
-import java.util.Set;
 import com.mongodb.MongoException;
 import com.mongodb.client.ClientSession;
 import io.ledgerwatch.api.StoreException;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import org.bson.BsonArray;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
@@ -87,7 +87,11 @@ final class Transaction implements AutoCloseable {
     try {
       BsonDocument entry = new ShardOplog(shard).entry(time);
       return number.equals(entry.get("txnNumber"))
-          && session.getServerSession().getIdentifier().getBinary("id").equals(entry.getDocument("lsid").get("id"))
+          && session
+              .getServerSession()
+              .getIdentifier()
+              .getBinary("id")
+              .equals(entry.getDocument("lsid").get("id"))
           && entry.getDocument("o").keySet().equals(Set.of("applyOps"));
     } catch (StoreException notThere) {
       return false;

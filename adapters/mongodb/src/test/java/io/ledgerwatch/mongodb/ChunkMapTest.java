@@ -1,11 +1,12 @@
 package io.ledgerwatch.mongodb;
 
-import org.junit.jupiter.api.Test;
-import org.bson.BsonDocument;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.bson.BsonDocument;
+import org.junit.jupiter.api.Test;
 
 class ChunkMapTest {
   private static final String ROW = "account/0000000042";
@@ -28,6 +29,7 @@ class ChunkMapTest {
                   {validAfter: Timestamp(0, 10), shard: 'old'}]}
                 """));
     ChunkMap map = new ChunkMap(30, new TreeMap<>(Map.of(chunk.min(), chunk)));
-    assertThat(LongStream.of(5, 19, 20).mapToObj(version -> map.owner(ROW, version))).containsExactly("old", "old", "new");
+    assertThat(LongStream.of(5, 19, 20).mapToObj(version -> map.owner(ROW, version)))
+        .containsExactly("old", "old", "new");
   }
 }

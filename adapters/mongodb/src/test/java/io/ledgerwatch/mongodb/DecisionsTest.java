@@ -1,14 +1,20 @@
 package io.ledgerwatch.mongodb;
 
-import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import org.bson.BsonDocument;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Test;
 
 /** An entry here writes the one row that it names. The feed starts above version 10. */
 class DecisionsTest {
   private final Decisions log =
-      new Decisions(10, entry -> entry.containsKey("row") ? List.of(new Images.Write(entry.getString("row").getValue(), null, false)) : List.of());
+      new Decisions(
+          10,
+          entry ->
+              entry.containsKey("row")
+                  ? List.of(new Images.Write(entry.getString("row").getValue(), null, false))
+                  : List.of());
 
   @Test
   void aPreparedTransactionHoldsBackWhatWasLoggedAfterItAndThenSortsByItsVersion() {
@@ -44,7 +50,10 @@ class DecisionsTest {
   }
 
   private void commit(long time, long prepared, long version) {
-    add(time, "{commitTransaction: 1, commitTimestamp: Timestamp(0, %d)}, prevOpTime: {ts: Timestamp(0, %d)}".formatted(version, prepared));
+    add(
+        time,
+        "{commitTransaction: 1, commitTimestamp: Timestamp(0, %d)}, prevOpTime: {ts: Timestamp(0, %d)}"
+            .formatted(version, prepared));
   }
 
   private void add(long time, String rest) {
@@ -52,6 +61,9 @@ class DecisionsTest {
   }
 
   private List<String> take(long through) {
-    return log.take(through).stream().flatMap(commit -> commit.writes().stream().map(write -> commit.version() + " " + write.name())).toList();
+    return log.take(through).stream()
+        .flatMap(
+            commit -> commit.writes().stream().map(write -> commit.version() + " " + write.name()))
+        .toList();
   }
 }

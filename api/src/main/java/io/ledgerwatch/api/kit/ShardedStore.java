@@ -1,10 +1,10 @@
 package io.ledgerwatch.api.kit;
 
-import io.ledgerwatch.api.Changes;
-import io.ledgerwatch.api.ShardLogs;
 import io.ledgerwatch.api.ChangeStream;
+import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.api.ShardLogs;
 import io.ledgerwatch.api.Transactions;
 import java.time.Duration;
 import java.util.List;
@@ -32,7 +32,7 @@ public class ShardedStore extends BlockingStore implements ShardLogs {
    */
   public ShardedStore(
       List<String> names,
- List<? extends List<? extends ShardReplica>> copies,
+      List<? extends List<? extends ShardReplica>> copies,
       Ownership ownership,
       Writer writer,
       Runnable tick,

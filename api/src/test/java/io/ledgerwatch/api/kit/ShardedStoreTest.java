@@ -1,24 +1,25 @@
 package io.ledgerwatch.api.kit;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ledgerwatch.api.Changes;
+import io.ledgerwatch.api.Commits;
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.api.LatestRows;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.Transactions;
-import org.junit.jupiter.api.AfterEach;
-import io.ledgerwatch.api.Commits;
-import io.ledgerwatch.api.Keys;
-import java.util.Iterator;
-import io.ledgerwatch.api.KeyRange;
-import java.util.List;
-import io.ledgerwatch.api.LatestRows;
-import io.ledgerwatch.api.Changes;
-import org.junit.jupiter.api.Test;
-import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
-import java.util.ArrayList;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 
 /** Two shards. Each row's value is the number of the shard that holds it. */
 class ShardedStoreTest {
@@ -44,7 +45,9 @@ class ShardedStoreTest {
           return name -> version >= MOVED_AT && Keys.parse(name) % 3 == 0 ? 1 : 0;
         }
       };
-  private final ShardedStore store = new ShardedStore(List.of("a", "b"), List.of(List.of(first, second)), moved, new Router(), this::tick, 1);
+  private final ShardedStore store =
+      new ShardedStore(
+          List.of("a", "b"), List.of(List.of(first, second)), moved, new Router(), this::tick, 1);
 
   @AfterEach
   void close() {
@@ -55,14 +58,25 @@ class ShardedStoreTest {
   void aRowIsReadFromItsOwnerAtThatVersionThoughTheMoveWasNotHeardOf() {
     for (long version : List.of(MOVED_AT - 1, MOVED_AT)) {
       List<String> read = new ArrayList<>();
-      store.scan("primary", version, KeyRange.table(Keys.ACCOUNTS), page -> {
-        for (int i = 0; i < page.size(); i++) {
-          read.add(page.keys().get(i) + Arrays.toString(page.values().get(i)));
-        }
-      }).join();
+      store
+          .scan(
+              "primary",
+              version,
+              KeyRange.table(Keys.ACCOUNTS),
+              page -> {
+                for (int i = 0; i < page.size(); i++) {
+                  read.add(page.keys().get(i) + Arrays.toString(page.values().get(i)));
+                }
+              })
+          .join();
       int owner = version == MOVED_AT ? 1 : 0;
-      assertThat(read).isEqualTo(IntStream.range(0, ROWS).mapToObj(key -> key + "[" + (key % 3 == 0 ? owner : 0) + "]").toList());
-      assertThat(store.read("primary", version, new long[] {3}).join().values().get(0)).containsExactly(owner);
+      assertThat(read)
+          .isEqualTo(
+              IntStream.range(0, ROWS)
+                  .mapToObj(key -> key + "[" + (key % 3 == 0 ? owner : 0) + "]")
+                  .toList());
+      assertThat(store.read("primary", version, new long[] {3}).join().values().get(0))
+          .containsExactly(owner);
     }
     assertThat(store.owner(3, MOVED_AT).join()).isEqualTo("b");
   }
@@ -142,11 +156,17 @@ class ShardedStoreTest {
 
     @Override
     public List<NamedRow> page(long version, String from, @Nullable String to, int limit) {
-      return rows().filter(row -> row.name().compareTo(from) >= 0 && (to == null || row.name().compareTo(to) < 0)).limit(limit).toList();
+      return rows()
+          .filter(
+              row ->
+                  row.name().compareTo(from) >= 0 && (to == null || row.name().compareTo(to) < 0))
+          .limit(limit)
+          .toList();
     }
 
     private Stream<NamedRow> rows() {
-      return IntStream.range(0, ROWS / step).mapToObj(i -> new NamedRow(Keys.name((long) i * step), new byte[] {(byte) number}));
+      return IntStream.range(0, ROWS / step)
+          .mapToObj(i -> new NamedRow(Keys.name((long) i * step), new byte[] {(byte) number}));
     }
 
     @Override

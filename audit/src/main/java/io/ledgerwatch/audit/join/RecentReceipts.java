@@ -1,6 +1,5 @@
 package io.ledgerwatch.audit.join;
 
-import java.util.stream.Stream;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.capture.Receipts;
 import java.util.ArrayDeque;
@@ -12,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The receipts of the latest windows. Where replies carry no position, only these can say where a
@@ -32,7 +32,11 @@ public final class RecentReceipts {
     }
 
     Stream<Place> places() {
-      return receipts.stream().flatMap(some -> IntStream.range(0, some.size()).mapToObj(i -> new Place(some.id(i), some.positions().get(i))));
+      return receipts.stream()
+          .flatMap(
+              some ->
+                  IntStream.range(0, some.size())
+                      .mapToObj(i -> new Place(some.id(i), some.positions().get(i))));
     }
   }
 
@@ -83,8 +87,8 @@ public final class RecentReceipts {
         places.clear();
       }
       if (window.placed) {
- window.places().forEach(places::add);
-}
+        window.places().forEach(places::add);
+      }
     }
     places.sort(Comparator.comparingLong(Place::position).reversed());
     return places;
@@ -104,7 +108,9 @@ public final class RecentReceipts {
       List<Place> own = window.placed ? window.places().toList() : List.of();
       unbroken |= own.stream().anyMatch(place -> place.position <= after);
       if (unbroken) {
-        own.stream().filter(place -> place.position > after && place.position <= last).forEach(places::add);
+        own.stream()
+            .filter(place -> place.position > after && place.position <= last)
+            .forEach(places::add);
       }
     }
     return places;

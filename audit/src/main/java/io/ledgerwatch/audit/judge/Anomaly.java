@@ -1,12 +1,12 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.Legs;
-import java.util.stream.Stream;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Kind;
+import io.ledgerwatch.audit.Legs;
 import io.ledgerwatch.audit.LostAmounts;
 import io.ledgerwatch.audit.Transfer;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,8 +52,12 @@ public record Anomaly(
   /** Its first wrong accounts, or else those of its transfers. */
   public List<AccountAt> rows() {
     Stream<Long> all =
-        accounts.isEmpty() ? transfers.stream().flatMap(one -> one.accounts().stream()) : accounts.stream().map(Finding.Account::account);
-    return all.limit(Legs.MOST).map(account -> new AccountAt(account, badAt == Finding.UNBOUNDED ? goodThrough : badAt)).toList();
+        accounts.isEmpty()
+            ? transfers.stream().flatMap(one -> one.accounts().stream())
+            : accounts.stream().map(Finding.Account::account);
+    return all.limit(Legs.MOST)
+        .map(account -> new AccountAt(account, badAt == Finding.UNBOUNDED ? goodThrough : badAt))
+        .toList();
   }
 
   /** Whether it does not blame this copy, and clears no other. */

@@ -1,6 +1,5 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.Streams;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.ledgerwatch.api.CheckRows;
@@ -10,6 +9,7 @@ import io.ledgerwatch.audit.Dispute;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Outcome;
+import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.WrongReads;
@@ -327,13 +327,18 @@ public sealed interface Exhibit {
     /** Those that lack a leg or their receipt. */
     public List<Transfer> damaged(int slots) {
       return transfers.stream()
-          .filter(one -> !keys.containsAll(one.accounts()) || !keys.contains(Streams.slotKey(one.stream(), one.sequence(), slots)))
+          .filter(
+              one ->
+                  !keys.containsAll(one.accounts())
+                      || !keys.contains(Streams.slotKey(one.stream(), one.sequence(), slots)))
           .toList();
     }
 
     public boolean isWhole(int slots) {
       return damaged(slots).isEmpty()
-          && keys.stream().filter(Text::isAccount).allMatch(key -> transfers.stream().anyMatch(one -> one.accounts().contains(key)));
+          && keys.stream()
+              .filter(Text::isAccount)
+              .allMatch(key -> transfers.stream().anyMatch(one -> one.accounts().contains(key)));
     }
   }
 
@@ -342,7 +347,8 @@ public sealed interface Exhibit {
    *
    * @param seenThrough every transfer up to here is known, also one that has left no row
    */
-  record ShardLoss(List<Setback> shards, Remnant first, long seenThrough, Finding.Lost lost) implements Exhibit {
+  record ShardLoss(List<Setback> shards, Remnant first, long seenThrough, Finding.Lost lost)
+      implements Exhibit {
     public boolean knowsItsStart() {
       return seenThrough >= first.version - 1;
     }

@@ -1,16 +1,17 @@
 package io.ledgerwatch.audit.judge;
 
-import java.util.Comparator;
-import java.util.Optional;
-import java.util.function.BinaryOperator;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.ledgerwatch.audit.Kind;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,14 +34,15 @@ public record SearchExtent(
     List<String> readForWriting,
     Long accounted,
     @Nullable Map<String, Long> weighed,
-    List<Long> standIns, Map<String, String> owners) {
+    List<Long> standIns,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> owners) {
   public static final SearchExtent NONE = new SearchExtent(Map.of(), List.of(), 0L);
 
   /** Older releases stored one extent for the copies and the log. */
   public SearchExtent {
     accounted = Objects.requireNonNullElse(accounted, Long.MAX_VALUE);
     standIns = Objects.requireNonNullElse(standIns, List.of());
- owners = Objects.requireNonNullElse(owners, Map.of());
+    owners = Objects.requireNonNullElse(owners, Map.of());
   }
 
   /** With no balances read after a loss. */
@@ -91,13 +93,15 @@ public record SearchExtent(
     Set<String> sources = new TreeSet<>(readForWriting);
     sources.addAll(other.readForWriting);
     Map<String, String> placed = new TreeMap<>(owners);
-    other.owners.forEach((row, shard) -> placed.merge(row, shard, BinaryOperator.minBy(Comparator.naturalOrder())));
+    other.owners.forEach(
+        (row, shard) -> placed.merge(row, shard, BinaryOperator.minBy(Comparator.naturalOrder())));
     return new SearchExtent(
         further(examined, other.examined),
         List.copyOf(sources),
         Math.max(accounted, other.accounted),
         weighed == null || other.weighed == null ? null : further(weighed, other.weighed),
-        Stream.concat(standIns.stream(), other.standIns.stream()).distinct().sorted().toList(), placed);
+        Stream.concat(standIns.stream(), other.standIns.stream()).distinct().sorted().toList(),
+        placed);
   }
 
   private static Map<String, Long> further(Map<String, Long> some, Map<String, Long> others) {

@@ -1,10 +1,11 @@
 package io.ledgerwatch.audit.judge;
 
+import io.ledgerwatch.audit.Explanation;
+import io.ledgerwatch.audit.Kind;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import java.util.List;
-import io.ledgerwatch.audit.Kind;
-import io.ledgerwatch.audit.Explanation;
+
 /** A shard that goes back alone loses its part of every later commit. */
 final class ShardRule {
   private ShardRule() {}
@@ -16,9 +17,13 @@ final class ShardRule {
     }
     String wentBack =
         loss.shards().stream()
-            .map(one -> "The shard %s went back to version %d. ".formatted(Explanation.printable(one.shard()), one.kept()))
+            .map(
+                one ->
+                    "The shard %s went back to version %d. "
+                        .formatted(Explanation.printable(one.shard()), one.kept()))
             .collect(Collectors.joining());
-    String fate = first.keys().isEmpty() ? "is gone" : "is torn: other shards keep their part of it";
+    String fate =
+        first.keys().isEmpty() ? "is gone" : "is torn: other shards keep their part of it";
     return List.of(
         new Anomaly(
             Kind.LOST_HISTORY,
@@ -47,8 +52,12 @@ final class ShardRule {
   /** A sentence that names the shards of an anomaly's accounts, if those are known. */
   static String whereabouts(Anomaly anomaly, SearchExtent extent) {
     List<String> shards =
-        anomaly.rows().stream().flatMap(row -> extent.owner(row).stream())
-            .map(Explanation::printable).distinct().sorted().toList();
+        anomaly.rows().stream()
+            .flatMap(row -> extent.owner(row).stream())
+            .map(Explanation::printable)
+            .distinct()
+            .sorted()
+            .toList();
     return shards.isEmpty() ? "" : "It has accounts on %s.".formatted(Explanation.names(shards));
   }
 }

@@ -88,7 +88,15 @@ final class Writeup {
             .replaceAll("[^A-Za-z0-9-]", "-"),
         anomaly.kind().label(),
         filing.check(),
-        summary(setting, anomaly, copies, mayBeTorn, ((remark + " " + ShardRule.whereabouts(cause.anomaly(), coverage)).strip() + " " + presumed(entry)).strip()),
+        summary(
+            setting,
+            anomaly,
+            copies,
+            mayBeTorn,
+            ((remark + " " + ShardRule.whereabouts(cause.anomaly(), coverage)).strip()
+                    + " "
+                    + presumed(entry))
+                .strip()),
         copies,
         commit,
         commit != null

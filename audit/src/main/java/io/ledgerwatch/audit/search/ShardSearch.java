@@ -1,20 +1,21 @@
 package io.ledgerwatch.audit.search;
 
 import io.ledgerwatch.api.Changes;
-import java.util.TreeMap;
-import java.util.List;
-import io.ledgerwatch.audit.Receipt;
-import java.util.NavigableMap;
-import io.ledgerwatch.audit.join.RecentReceipts;
-import io.ledgerwatch.audit.judge.Text;
 import io.ledgerwatch.audit.Bank;
-import io.ledgerwatch.audit.judge.Exhibit;
-import java.util.ArrayList;
-import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Intents;
-import io.ledgerwatch.audit.TransferId;
-import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.Outcome;
+import io.ledgerwatch.audit.Receipt;
+import io.ledgerwatch.audit.Streams;
+import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.TransferId;
+import io.ledgerwatch.audit.join.RecentReceipts;
+import io.ledgerwatch.audit.judge.Exhibit;
+import io.ledgerwatch.audit.judge.Text;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
 /**
  * Finds the commits that lack a row, once shards have gone back. One that kept a row shows on the
  * other shards. One that was wholly on those shards shows only in what the audit had read.
@@ -57,6 +58,7 @@ public final class ShardSearch {
   }
 
   private Exhibit.Remnant at(long version) {
-    return commits.computeIfAbsent(version, any -> new Exhibit.Remnant(version, new ArrayList<>(), new ArrayList<>()));
+    return commits.computeIfAbsent(
+        version, any -> new Exhibit.Remnant(version, new ArrayList<>(), new ArrayList<>()));
   }
 }

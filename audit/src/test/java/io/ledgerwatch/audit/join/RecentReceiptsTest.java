@@ -54,10 +54,14 @@ class RecentReceiptsTest {
     add(5, true);
     add(6, false);
     add(7, true);
-    assertThat(past.between(0, 99)).extracting(RecentReceipts.Place::position).containsExactly(10L, 20L);
+    assertThat(past.between(0, 99))
+        .extracting(RecentReceipts.Place::position)
+        .containsExactly(10L, 20L);
     assertThat(past.between(0, 19)).hasSize(1);
     assertThat(past.between(25, 99)).isEmpty();
-    assertThat(past.between(40, 99)).extracting(RecentReceipts.Place::position).containsExactly(50L);
+    assertThat(past.between(40, 99))
+        .extracting(RecentReceipts.Place::position)
+        .containsExactly(50L);
     assertThat(past.through()).isEqualTo(70);
   }
 

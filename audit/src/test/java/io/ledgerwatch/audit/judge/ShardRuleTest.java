@@ -1,24 +1,25 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.Transfer;
-import io.ledgerwatch.audit.join.RecentReceipts;
-import io.ledgerwatch.audit.Finding;
-import io.ledgerwatch.audit.Bank;
-import io.ledgerwatch.audit.TransferId;
-import java.util.List;
-import io.ledgerwatch.audit.Outcome;
-import io.ledgerwatch.api.Changes;
-import io.ledgerwatch.audit.Receipt;
-import java.time.Instant;
-import org.junit.jupiter.api.Test;
-import java.util.stream.LongStream;
-import io.ledgerwatch.audit.Streams;
-import io.ledgerwatch.audit.search.ShardSearch;
-import java.util.stream.Stream;
-import io.ledgerwatch.audit.Check;
-import io.ledgerwatch.audit.Intents;
-import java.nio.charset.StandardCharsets;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ledgerwatch.api.Changes;
+import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.Check;
+import io.ledgerwatch.audit.Finding;
+import io.ledgerwatch.audit.Intents;
+import io.ledgerwatch.audit.Outcome;
+import io.ledgerwatch.audit.Receipt;
+import io.ledgerwatch.audit.Streams;
+import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.TransferId;
+import io.ledgerwatch.audit.join.RecentReceipts;
+import io.ledgerwatch.audit.search.ShardSearch;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 
 /** Transfer n has version 100 + n. The shard "east" has gone back. */
 class ShardRuleTest {
@@ -36,7 +37,13 @@ class ShardRuleTest {
     left.add(102, slot(2), null, Receipt.fence(2, null).text().getBytes(StandardCharsets.UTF_8));
     assertThat(damaged(1)).isEmpty();
     Transfer whole = transfer(1);
-    assertThat(JUDGE.anomalies(loss(new Exhibit.Remnant(101, List.of(whole), List.of(whole.from(), whole.to(), slot(1))), 101))).isEmpty();
+    assertThat(
+            JUDGE.anomalies(
+                loss(
+                    new Exhibit.Remnant(
+                        101, List.of(whole), List.of(whole.from(), whole.to(), slot(1))),
+                    101)))
+        .isEmpty();
   }
 
   @Test
@@ -45,14 +52,18 @@ class ShardRuleTest {
     keep(2, "debit", "receipt");
     keep(3, "debit", "credit");
     assertThat(damaged()).extracting(Exhibit.Remnant::version).containsExactly(101L, 102L, 103L);
-    assertThat(damaged(1, 2, 3)).extracting(Exhibit.Remnant::version).containsExactly(101L, 102L, 103L);
+    assertThat(damaged(1, 2, 3))
+        .extracting(Exhibit.Remnant::version)
+        .containsExactly(101L, 102L, 103L);
     Finding torn = findings(SearchExtent.NONE, loss(damaged().get(0), 100)).get(0);
     assertThat(torn.kind()).isEqualTo("lost-history");
     assertThat(torn.firstBadCommit()).isEqualTo(101);
     assertThat(torn.goodThrough()).isEqualTo(100);
     assertThat(torn.transfers()).containsExactly(transfer(1));
     assertThat(torn.lost()).isEqualTo(LOST);
-    assertThat(torn.summary()).contains("The shard east went back to version 99").endsWith("is torn: other shards keep their part of it.");
+    assertThat(torn.summary())
+        .contains("The shard east went back to version 99")
+        .endsWith("is torn: other shards keep their part of it.");
   }
 
   @Test
@@ -75,17 +86,29 @@ class ShardRuleTest {
   @Test
   void whatCameLaterIsItsEffectAndWhatCameEarlierIsNot() {
     keep(1, "debit", "receipt");
-    Exhibit slots = new Exhibit.Loss(null, transfer(7), 0, 0, 190, LOST, ALL.stream().map(copy -> new Exhibit.Slot(copy, true, null)).toList());
+    Exhibit slots =
+        new Exhibit.Loss(
+            null,
+            transfer(7),
+            0,
+            0,
+            190,
+            LOST,
+            ALL.stream().map(copy -> new Exhibit.Slot(copy, true, null)).toList());
     Exhibit earlier = new Exhibit.Dropped("b", 0, 1, 40, 50);
-    assertThat(findings(SearchExtent.NONE, slots, loss(damaged().get(0), 101), earlier)).extracting(Finding::badAt).containsExactly(50L, 101L);
+    assertThat(findings(SearchExtent.NONE, slots, loss(damaged().get(0), 101), earlier))
+        .extracting(Finding::badAt)
+        .containsExactly(50L, 101L);
   }
 
   @Test
   void aFindingNamesTheShardsOfItsAccounts() {
     keep(1, "debit", "receipt");
     SearchExtent owners =
-        SearchExtent.placing(new Anomaly.AccountAt(transfer(1).from(), 101), "west").merge(SearchExtent.placing(new Anomaly.AccountAt(transfer(1).to(), 101), "east"));
-    assertThat(findings(owners, loss(damaged().get(0), 101)).get(0).summary()).endsWith("It has accounts on east and west.");
+        SearchExtent.placing(new Anomaly.AccountAt(transfer(1).from(), 101), "west")
+            .merge(SearchExtent.placing(new Anomaly.AccountAt(transfer(1).to(), 101), "east"));
+    assertThat(findings(owners, loss(damaged().get(0), 101)).get(0).summary())
+        .endsWith("It has accounts on east and west.");
   }
 
   private void keep(long sequence, String... rows) {
@@ -97,7 +120,10 @@ class ShardRuleTest {
   }
 
   private List<Exhibit.Remnant> damaged(long... seen) {
-    List<RecentReceipts.Place> places = LongStream.of(seen).mapToObj(n -> new RecentReceipts.Place(new TransferId(STREAM, n), 100 + n)).toList();
+    List<RecentReceipts.Place> places =
+        LongStream.of(seen)
+            .mapToObj(n -> new RecentReceipts.Place(new TransferId(STREAM, n), 100 + n))
+            .toList();
     return new ShardSearch(SETTING.bank(), SETTING.slots(), List.of(left), places).damaged();
   }
 
@@ -106,15 +132,26 @@ class ShardRuleTest {
   }
 
   private static Transfer transfer(long sequence) {
-    return Transfer.of(STREAM, new Intents(SETTING.bank()).draw(STREAM, sequence), Outcome.COMMITTED, 100 + sequence, false);
+    return Transfer.of(
+        STREAM,
+        new Intents(SETTING.bank()).draw(STREAM, sequence),
+        Outcome.COMMITTED,
+        100 + sequence,
+        false);
   }
 
   private static Exhibit loss(Exhibit.Remnant first, long seenThrough) {
-    return new Exhibit.ShardLoss(List.of(new Exhibit.Setback("east", 99, 180)), first, seenThrough, LOST);
+    return new Exhibit.ShardLoss(
+        List.of(new Exhibit.Setback("east", 99, 180)), first, seenThrough, LOST);
   }
 
   private static List<Finding> findings(SearchExtent more, Exhibit... exhibits) {
-    List<Filing> filings = Stream.of(exhibits).map(one -> new Filing(one, Check.HEARTBEAT, Instant.EPOCH, Instant.EPOCH, List.of())).toList();
-    return Grouping.entries(JUDGE, filings, SearchExtent.through(ALL, 200).merge(more)).stream().map(Grouping.Entry::finding).toList();
+    List<Filing> filings =
+        Stream.of(exhibits)
+            .map(one -> new Filing(one, Check.HEARTBEAT, Instant.EPOCH, Instant.EPOCH, List.of()))
+            .toList();
+    return Grouping.entries(JUDGE, filings, SearchExtent.through(ALL, 200).merge(more)).stream()
+        .map(Grouping.Entry::finding)
+        .toList();
   }
 }

@@ -1,8 +1,7 @@
 package io.ledgerwatch.cli.node;
 
-import io.ledgerwatch.api.Changes;
-import io.ledgerwatch.api.ShardLogs;
 import io.ledgerwatch.api.ChangeStream;
+import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.CheckQuery;
 import io.ledgerwatch.api.CheckRows;
 import io.ledgerwatch.api.Commits;
@@ -16,6 +15,7 @@ import io.ledgerwatch.api.Mishaps;
 import io.ledgerwatch.api.Pins;
 import io.ledgerwatch.api.RowHistory;
 import io.ledgerwatch.api.Rows;
+import io.ledgerwatch.api.ShardLogs;
 import io.ledgerwatch.api.Snapshots;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreException;

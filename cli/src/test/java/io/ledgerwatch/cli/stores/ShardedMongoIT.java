@@ -1,23 +1,23 @@
 package io.ledgerwatch.cli.stores;
 
-import com.mongodb.client.MongoClient;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.mongodb.CursorType;
 import com.mongodb.MongoException;
-import org.bson.BsonDocument;
-import java.util.Map;
-import java.util.List;
-import org.junit.jupiter.api.io.TempDir;
-import java.util.stream.IntStream;
-import tools.jackson.databind.JsonNode;
-import org.junit.jupiter.api.BeforeAll;
-import java.util.Collections;
+import com.mongodb.client.MongoClient;
+import com.mongodb.client.MongoClients;
 import java.nio.file.Files;
-import org.junit.jupiter.api.Test;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import com.mongodb.client.MongoClients;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.bson.BsonDocument;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /** Two real shards. Each finding is held against their oplogs. */
 class ShardedMongoIT {
@@ -33,27 +33,49 @@ class ShardedMongoIT {
   @Test
   void passesThroughFaultsAndThenServesAsAUsersOwnCluster() throws Exception {
     try (Run run =
-        Run.light(dir, "mongodb-sharded.toml", "--keep-store", "store.options.shards=2", LIGHT, "duration=10s", "pass.min_load=0.05")) {
+        Run.light(
+            dir,
+            "mongodb-sharded.toml",
+            "--keep-store",
+            "store.options.shards=2",
+            LIGHT,
+            "duration=10s",
+            "pass.min_load=0.05")) {
       run.awaitKeptStore();
-      assertThat(run.report().get("verdict").asString()).as(run.report().get("reasons").toString()).isEqualTo("pass");
+      assertThat(run.report().get("verdict").asString())
+          .as(run.report().get("reasons").toString())
+          .isEqualTo("pass");
       assertThat(run.report().get("faults").findValues("nodes").toString())
           .matches(".*router-1.*shard-\\d-\\d.*router-\\d.*config-\\d.*");
 
       String router = run.node("router-1").get("address").asString();
       String plan =
-          Files.writeString(dir.resolve("own.toml"), "load.rate = 50\nbank.accounts = 1000\nstore.kind = 'mongodb'\nstore.prefix = 'own/'\nstore.endpoints = ['" + router + "']").toString();
-      Map<String, String> login = Map.of("LEDGERWATCH_STORE_USER", "ann", "LEDGERWATCH_STORE_PASSWORD", "her-password");
-      try (MongoClient cluster = MongoClients.create(run.mongoUrl(router).replace("=local", "=admin"))) {
+          Files.writeString(
+                  dir.resolve("own.toml"),
+                  "load.rate = 50\nbank.accounts = 1000\nstore.kind = 'mongodb'\nstore.prefix = 'own/'\nstore.endpoints = ['"
+                      + router
+                      + "']")
+              .toString();
+      Map<String, String> login =
+          Map.of("LEDGERWATCH_STORE_USER", "ann", "LEDGERWATCH_STORE_PASSWORD", "her-password");
+      try (MongoClient cluster =
+          MongoClients.create(run.mongoUrl(router).replace("=local", "=admin"))) {
         addUser(cluster, "'clusterManager', {role: 'dbOwner', db: 'ledgerwatch'}");
-        assertThat(Program.ledgerwatch(dir, login, "doctor", plan).expect(2)).contains("an account on each shard");
-        assertThat(cluster.getDatabase("ledgerwatch").listCollectionNames()).containsExactly("ledgerwatch/rows");
+        assertThat(Program.ledgerwatch(dir, login, "doctor", plan).expect(2))
+            .contains("an account on each shard");
+        assertThat(cluster.getDatabase("ledgerwatch").listCollectionNames())
+            .containsExactly("ledgerwatch/rows");
         for (int shard = 1; shard <= 2; shard++) {
-          try (MongoClient members = MongoClients.create(run.mongoUrl(String.join(",", members(run, shard))))) {
-            addUser(members, "'directShardOperations', {role: 'read', db: 'ledgerwatch'}, {role: 'read', db: 'local'}, {role: 'read', db: 'config'}");
+          try (MongoClient members =
+              MongoClients.create(run.mongoUrl(String.join(",", members(run, shard))))) {
+            addUser(
+                members,
+                "'directShardOperations', {role: 'read', db: 'ledgerwatch'}, {role: 'read', db: 'local'}, {role: 'read', db: 'config'}");
           }
         }
         Program.ledgerwatch(dir, login, "doctor", plan).expect(0);
-        Program.ledgerwatch(dir, login, "clean", plan, "--set", "store.prefix=ledgerwatch/").expect(0);
+        Program.ledgerwatch(dir, login, "clean", plan, "--set", "store.prefix=ledgerwatch/")
+            .expect(0);
         assertThat(cluster.getDatabase("ledgerwatch").listCollectionNames()).isEmpty();
       }
     }
@@ -61,34 +83,59 @@ class ShardedMongoIT {
 
   @Test
   void namesARestoredShardAndTheFirstCommitThatItLacks() throws Exception {
-    try (Run run = Run.light(dir, "mongodb-shard-restored.toml", "--keep-store", LIGHT, "faults.0.at=20s", "faults.0.back=15s")) {
+    try (Run run =
+        Run.light(
+            dir,
+            "mongodb-shard-restored.toml",
+            "--keep-store",
+            LIGHT,
+            "faults.0.at=20s",
+            "faults.0.back=15s")) {
       run.awaitLoad();
       List<String> members = members(run, 2);
-      List<Long> gone = commits(run.mongoUrl(members.get(0)) + "&directConnection=true", CursorType.TailableAwait);
+      List<Long> gone =
+          commits(
+              run.mongoUrl(members.get(0)) + "&directConnection=true", CursorType.TailableAwait);
       JsonNode violation = run.awaitOnlyViolation();
-      commits(run.mongoUrl(String.join(",", members)), CursorType.NonTailable).forEach(gone::remove);
+      commits(run.mongoUrl(String.join(",", members)), CursorType.NonTailable)
+          .forEach(gone::remove);
       assertThat(violation.get("kind").asString()).isEqualTo("lost-history");
-      assertThat(violation.get("first_bad_commit").asString()).isEqualTo(Collections.min(gone).toString());
+      assertThat(violation.get("first_bad_commit").asString())
+          .isEqualTo(Collections.min(gone).toString());
       assertThat(violation.get("summary").asString()).contains("The shard shard-2 went back");
     }
   }
 
   private static List<String> members(Run run, int shard) {
-    return IntStream.rangeClosed(1, 3).mapToObj(i -> run.node("shard-" + shard + "-" + i).get("address").asString()).toList();
+    return IntStream.rangeClosed(1, 3)
+        .mapToObj(i -> run.node("shard-" + shard + "-" + i).get("address").asString())
+        .toList();
   }
 
   private static void addUser(MongoClient on, String roles) {
-    on.getDatabase("admin").runCommand(BsonDocument.parse("{createUser: 'ann', pwd: 'her-password', roles: [" + roles + "]}"));
+    on.getDatabase("admin")
+        .runCommand(
+            BsonDocument.parse("{createUser: 'ann', pwd: 'her-password', roles: [" + roles + "]}"));
   }
 
   /** The version of each commit in an oplog. A tailing read ends when the member dies. */
   private static List<Long> commits(String url, CursorType type) {
     List<Long> versions = new ArrayList<>();
     try (MongoClient client = MongoClients.create(url + "&retryReads=false")) {
-      client.getDatabase("local").getCollection("oplog.rs", BsonDocument.class)
-          .find(BsonDocument.parse("{$or: [{'o.commitTransaction': 1}, {'o.applyOps.o2._id': /^account/, 'o.prepare': null}]}"))
+      client
+          .getDatabase("local")
+          .getCollection("oplog.rs", BsonDocument.class)
+          .find(
+              BsonDocument.parse(
+                  "{$or: [{'o.commitTransaction': 1}, {'o.applyOps.o2._id': /^account/, 'o.prepare': null}]}"))
           .cursorType(type)
-          .forEach(entry -> versions.add(entry.getDocument("o").getTimestamp("commitTimestamp", entry.getTimestamp("ts")).getValue()));
+          .forEach(
+              entry ->
+                  versions.add(
+                      entry
+                          .getDocument("o")
+                          .getTimestamp("commitTimestamp", entry.getTimestamp("ts"))
+                          .getValue()));
     } catch (MongoException e) {
       assertThat(type).as(e.toString()).isEqualTo(CursorType.TailableAwait);
     }

@@ -7,8 +7,8 @@ import io.ledgerwatch.wire.Loop;
 import java.util.List;
 
 /**
- * Keeps the latest receipts of a store whose replies carry no position, or that is sharded. They stay with the leader,
- * since the first lost transfer is the first of all cells.
+ * Keeps the latest receipts of a store whose replies carry no position, or that is sharded. They
+ * stay with the leader, since the first lost transfer is the first of all cells.
  */
 final class ReceiptMemory {
 

@@ -123,7 +123,7 @@ public final class Searches {
     secondAnswers = new SecondAnswers(loop, auditors, keeper);
     CopySource source = new CopySource(store, auditors, ledger, audit, keeper, slots, slowWork);
     offChain = new OffChain(source);
- shards = store.shards().map(logs -> new ShardExaminer(source, logs));
+    shards = store.shards().map(logs -> new ShardExaminer(source, logs));
     spares = SpareReading.ofBorrowers(source);
   }
 
@@ -140,7 +140,8 @@ public final class Searches {
         && secondAnswers.idle()
         && !losses.isConfirming()
         && !mayShowDamagedSlots()
-        && offChain.idle() && shards.stream().allMatch(ShardExaminer::idle)
+        && offChain.idle()
+        && shards.stream().allMatch(ShardExaminer::idle)
         && (kept == null || losses.hasLooked())
         && owed().isEmpty();
   }
@@ -162,13 +163,18 @@ public final class Searches {
 
   /** Whether the store has gone back, and no later heartbeat is of use to the search. */
   public boolean endAtAFork() {
-    return hasLostAShard() || (kept != null
-        && (kept.isExamined() || (!resumed && !kept.needsResuming() && kept.isRead() && idle())));
+    return hasLostAShard()
+        || (kept != null
+            && (kept.isExamined()
+                || (!resumed && !kept.needsResuming() && kept.isRead() && idle())));
   }
 
   /** Whether the slots have been held against a closed log. */
   public boolean knowsLosses() {
-    return hasLostAShard() || ((losses.isComplete() || offChain.hasCountedAMinority()) && offChain.knowsSides() && shards.stream().allMatch(ShardExaminer::idle));
+    return hasLostAShard()
+        || ((losses.isComplete() || offChain.hasCountedAMinority())
+            && offChain.knowsSides()
+            && shards.stream().allMatch(ShardExaminer::idle));
   }
 
   private boolean hasLostAShard() {
@@ -201,7 +207,7 @@ public final class Searches {
         new LossExaminer.Known(
             fork, disputes, keeper.facts().part(Witnesses.NONE).marks(), logClosed(), contradicted);
     spares.forEach(SpareReading::advance);
- shards.ifPresent(ShardExaminer::advance);
+    shards.ifPresent(ShardExaminer::advance);
     boolean unseen = audit.windows().failedUnseenByMembers();
     offChain.advance(known, copy -> unseen || unexplained(copy).isPresent());
     if (!contradicted && !hint && keeper.facts().clean()) {

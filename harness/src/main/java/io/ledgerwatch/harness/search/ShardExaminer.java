@@ -1,33 +1,34 @@
 package io.ledgerwatch.harness.search;
 
-import io.ledgerwatch.audit.judge.Anomaly;
-import io.ledgerwatch.audit.Finding;
-import java.util.Comparator;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.ledgerwatch.api.ShardLogs;
-import java.util.Collections;
-import io.ledgerwatch.harness.facts.Facts;
-import io.ledgerwatch.audit.search.ShardSearch;
+import io.ledgerwatch.audit.Check;
+import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.LostAmounts;
-import java.util.function.IntFunction;
-import java.util.concurrent.CompletableFuture;
-import io.ledgerwatch.audit.judge.Exhibit;
-import io.ledgerwatch.wire.Loop;
-import io.ledgerwatch.audit.TransferId;
-import io.ledgerwatch.audit.Transfer;
-import java.time.Duration;
-import java.util.stream.IntStream;
-import io.ledgerwatch.audit.Check;
-import io.ledgerwatch.audit.join.RecentReceipts;
-import io.ledgerwatch.audit.judge.SearchExtent;
-import io.ledgerwatch.harness.facts.FactKeeper;
-import io.ledgerwatch.harness.facts.Chain;
-import java.util.Optional;
-import io.ledgerwatch.harness.Futures;
-import java.util.Objects;
-import java.util.List;
 import io.ledgerwatch.audit.Outcome;
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.TransferId;
+import io.ledgerwatch.audit.join.RecentReceipts;
+import io.ledgerwatch.audit.judge.Anomaly;
+import io.ledgerwatch.audit.judge.Exhibit;
+import io.ledgerwatch.audit.judge.SearchExtent;
+import io.ledgerwatch.audit.search.ShardSearch;
+import io.ledgerwatch.harness.Futures;
+import io.ledgerwatch.harness.facts.Chain;
+import io.ledgerwatch.harness.facts.FactKeeper;
+import io.ledgerwatch.harness.facts.Facts;
+import io.ledgerwatch.wire.Loop;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /**
  * Sees that each shard keeps the last entry that its log had shown, and finds the first damaged
@@ -74,7 +75,10 @@ final class ShardExaminer {
             .filter(term -> term.position() != null)
             .max(Comparator.comparingLong(term -> term.last().ordinal()))
             .map(term -> new Entry(term.last().floor(), Objects.requireNonNull(term.position())));
-    sight = new Sight(heartbeat.map(one -> Collections.nCopies(logs.names().size(), one)).orElse(List.of()), 0);
+    sight =
+        new Sight(
+            heartbeat.map(one -> Collections.nCopies(logs.names().size(), one)).orElse(List.of()),
+            0);
   }
 
   boolean idle() {
@@ -91,8 +95,15 @@ final class ShardExaminer {
     looks.start(
         List.of(failed, suspected > 0),
         () ->
-            source.auditors().patience().within(loop, LIMIT,
-                place().thenComposeAsync(placed -> look(), loop).thenApplyAsync(done -> looked |= failed && done, loop)));
+            source
+                .auditors()
+                .patience()
+                .within(
+                    loop,
+                    LIMIT,
+                    place()
+                        .thenComposeAsync(placed -> look(), loop)
+                        .thenApplyAsync(done -> looked |= failed && done, loop)));
   }
 
   /** Says whether it has left nothing for the next. */
@@ -105,24 +116,37 @@ final class ShardExaminer {
     Sight old = sight;
     long read = source.audit().ledger().past().through();
     // The new entries are asked for first, so that no loss falls between the two questions.
-    return source.store().newest(copy)
-        .thenCompose(newest -> each(logs.names().size(), shard -> logs.lastEntry(copy, shard, newest)))
+    return source
+        .store()
+        .newest(copy)
+        .thenCompose(
+            newest -> each(logs.names().size(), shard -> logs.lastEntry(copy, shard, newest)))
         .thenApply(last -> new Sight(last.stream().map(at -> new Entry(at - 1, at)).toList(), read))
         .thenCompose(
             next ->
-                each(old.entries.size(), shard -> logs.lastEntry(copy, shard, old.entries.get(shard).through))
+                each(
+                        old.entries.size(),
+                        shard -> logs.lastEntry(copy, shard, old.entries.get(shard).through))
                     .thenComposeAsync(kept -> judge(copy, old, kept, next), loop));
   }
 
   private CompletableFuture<Boolean> judge(String copy, Sight old, List<Long> kept, Sight next) {
     List<Integer> back =
-        IntStream.range(0, kept.size()).filter(shard -> kept.get(shard) <= old.entries.get(shard).after).boxed().toList();
+        IntStream.range(0, kept.size())
+            .filter(shard -> kept.get(shard) <= old.entries.get(shard).after)
+            .boxed()
+            .toList();
     if (back.isEmpty()) {
       sight = next;
       return completedFuture(true);
     }
     List<Exhibit.Setback> setbacks =
-        back.stream().map(i -> new Exhibit.Setback(logs.names().get(i), kept.get(i), old.entries.get(i).through)).toList();
+        back.stream()
+            .map(
+                i ->
+                    new Exhibit.Setback(
+                        logs.names().get(i), kept.get(i), old.entries.get(i).through))
+            .toList();
     long through = next.entries.stream().mapToLong(Entry::through).min().orElseThrow();
     return each(back.size(), i -> logs.decidedAt(copy, back.get(i), kept.get(back.get(i))))
         .thenApply(Collections::min)
@@ -132,19 +156,32 @@ final class ShardExaminer {
                     .thenComposeAsync(
                         applied -> {
                           List<RecentReceipts.Place> seen =
-                              source.audit().ledger().past().between(after, Math.min(through, old.readThrough));
-                          List<Exhibit.Remnant> damaged = new ShardSearch(source.bank(), source.slots(), applied, seen).damaged();
+                              source
+                                  .audit()
+                                  .ledger()
+                                  .past()
+                                  .between(after, Math.min(through, old.readThrough));
+                          List<Exhibit.Remnant> damaged =
+                              new ShardSearch(source.bank(), source.slots(), applied, seen)
+                                  .damaged();
                           if (damaged.isEmpty()) {
-                            // What is left of the stretch is whole. The ledger check finds the rest.
+                            // What is left of the stretch is whole. The ledger check finds the
+                            // rest.
                             sight = next;
                             return completedFuture(true);
                           }
-                          return file(setbacks, damaged, seen.stream().mapToLong(RecentReceipts.Place::position).reduce(after, Math::max));
+                          return file(
+                              setbacks,
+                              damaged,
+                              seen.stream()
+                                  .mapToLong(RecentReceipts.Place::position)
+                                  .reduce(after, Math::max));
                         },
                         loop));
   }
 
-  private CompletableFuture<Boolean> file(List<Exhibit.Setback> setbacks, List<Exhibit.Remnant> damaged, long seenThrough) {
+  private CompletableFuture<Boolean> file(
+      List<Exhibit.Setback> setbacks, List<Exhibit.Remnant> damaged, long seenThrough) {
     Exhibit.Remnant first = damaged.get(0);
     keeper.suspect(Check.HEARTBEAT, first.version());
     if (suspected != first.version()) {
@@ -152,13 +189,25 @@ final class ShardExaminer {
       return completedFuture(false);
     }
     List<TransferId> ids =
-        damaged.stream().flatMap(commit -> commit.damaged(source.slots()).stream()).map(TransferId::of).limit(MAX_COUNTED).toList();
-    return source.ledger().transfers(TransferId.byStream(ids))
+        damaged.stream()
+            .flatMap(commit -> commit.damaged(source.slots()).stream())
+            .map(TransferId::of)
+            .limit(MAX_COUNTED)
+            .toList();
+    return source
+        .ledger()
+        .transfers(TransferId.byStream(ids))
         .thenApplyAsync(
             records -> {
-              List<Transfer> told = records.stream().filter(one -> one.outcome() == Outcome.COMMITTED).toList();
-              Finding.Lost lost = new Finding.Lost(told.size(), LostAmounts.of(told.stream()), false);
-              keeper.file(List.of(new Exhibit.ShardLoss(setbacks, first, seenThrough, lost)), Check.HEARTBEAT, keeper.now(), STEPS);
+              List<Transfer> told =
+                  records.stream().filter(one -> one.outcome() == Outcome.COMMITTED).toList();
+              Finding.Lost lost =
+                  new Finding.Lost(told.size(), LostAmounts.of(told.stream()), false);
+              keeper.file(
+                  List.of(new Exhibit.ShardLoss(setbacks, first, seenThrough, lost)),
+                  Check.HEARTBEAT,
+                  keeper.now(),
+                  STEPS);
               return true;
             },
             loop);
@@ -166,10 +215,15 @@ final class ShardExaminer {
 
   /** Asks which shards have the accounts of the anomalies. */
   private CompletableFuture<?> place() {
-    return source.auditors().patience()
+    return source
+        .auditors()
+        .patience()
         .some(loop, LIMIT.dividedBy(4), unplaced(), row -> logs.owner(row.account(), row.version()))
         .thenAccept(
-            owners -> owners.forEach((row, shard) -> keeper.learn(Facts.of(Heartbeat.NONE, SearchExtent.placing(row, shard)))));
+            owners ->
+                owners.forEach(
+                    (row, shard) ->
+                        keeper.learn(Facts.of(Heartbeat.NONE, SearchExtent.placing(row, shard)))));
   }
 
   private List<Anomaly.AccountAt> unplaced() {
@@ -181,7 +235,8 @@ final class ShardExaminer {
         .toList();
   }
 
-  private static <T> CompletableFuture<List<T>> each(int count, IntFunction<CompletableFuture<T>> ask) {
+  private static <T> CompletableFuture<List<T>> each(
+      int count, IntFunction<CompletableFuture<T>> ask) {
     return Futures.all(IntStream.range(0, count).mapToObj(ask).toList());
   }
 }
