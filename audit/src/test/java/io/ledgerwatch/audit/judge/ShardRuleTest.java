@@ -24,7 +24,8 @@ import org.junit.jupiter.api.Test;
 /** Transfer n has version 100 + n. The shard "east" has gone back. */
 class ShardRuleTest {
   private static final List<String> ALL = List.of("a", "b");
-  private static final Setting SETTING = new Setting(new Bank(1, 99, 9900, 0, 5), ALL, false, true);
+  private static final Setting SETTING =
+      new Setting(new Bank(1, 99, 9900, 0, 5), ALL, false, true, List.of(), 64, List.of());
   private static final Judge JUDGE = new Judge(SETTING);
   private static final long STREAM = Streams.id(1, 1);
   private static final Finding.Lost LOST = new Finding.Lost(9, 45, false);
