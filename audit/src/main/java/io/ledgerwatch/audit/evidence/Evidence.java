@@ -119,6 +119,7 @@ public record Evidence(
   /** Older releases did not tell a position that stands in for another from one that is known. */
   private static void addWhatMarksAGuess(JsonNode tree) {
     addIfAbsent(tree.path("coverage"), "standIns");
+    addIfAbsent(tree.path("coverage"), "owners");
     for (JsonNode filing : tree.path("filings")) {
       JsonNode exhibit = filing.path("exhibit");
       if (exhibit.path("about").asString("").equals("loss")) {
