@@ -209,7 +209,7 @@ final class GroupOperator implements ClusterOperator {
                 new State(
                     row.getLong(1),
                     row.getString(2),
-                    LastGtids.ofMysql(row.getString(3)),
+                    LastGtids.of(row.getString(3)),
                     row.getBoolean(4),
                     row.getString(5),
                     row.getInt(6),

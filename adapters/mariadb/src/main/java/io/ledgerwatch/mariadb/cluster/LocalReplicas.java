@@ -22,7 +22,7 @@ final class LocalReplicas implements Formation {
   private static final String ENDLESS_MILLIS = "4294967295";
 
   /** A replica hears its source twice a second, and dials again after this long. */
-  private static final String SILENCE_SECONDS = "2";
+  private static final String SILENCE_SECONDS = "3";
 
   private final ClusterSite site;
   private final Product product;
@@ -109,6 +109,7 @@ final class LocalReplicas implements Formation {
       return all;
     }
     all.put("innodb_redo_log_capacity", "64M");
+    all.put("innodb_log_writer_threads", "OFF"); // They spin, on cores that the harness shares.
     all.put("character_set_server", "utf8mb4");
     all.put("collation_server", "utf8mb4_0900_ai_ci");
     all.put("replica_parallel_workers", "16");

@@ -1,9 +1,9 @@
 package io.ledgerwatch.mariadb.cluster;
 
 import io.ledgerwatch.mariadb.server.Product;
+import io.ledgerwatch.mariadb.server.ReplicaChannel;
 import io.ledgerwatch.sql.Sql;
 import java.sql.Connection;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.Set;
 
@@ -33,25 +33,23 @@ record ReplicaStatus(long life, LastGtids executed, Link link) {
    * @param halted whether the applier has stopped at a commit that it cannot apply
    */
   record Link(Receiver receiver, LastGtids received, boolean applies, boolean halted) {
-    static final Link NONE = new Link(Receiver.STOPPED, LastGtids.NONE, false, false);
+    static final Link NONE = new Link(Receiver.STOPPED, LastGtids.of(""), false, false);
   }
 
   static ReplicaStatus ask(Product product, Connection connection) throws SQLException {
     Link link =
-        Sql.list(connection, row -> link(product, row), "SHOW REPLICA STATUS").stream()
+        ReplicaChannel.all(connection, product).stream()
+            .map(channel -> link(product, channel))
             .findFirst()
             .orElse(Link.NONE);
     return Sql.list(
             connection,
             row ->
                 new ReplicaStatus(
-                    row.getLong(1),
-                    product == Product.MYSQL
-                        ? LastGtids.ofMysql(row.getString(2))
-                        : LastGtids.ofMariadb(row.getString(2), row.getString(3)),
-                    link),
+                    row.getLong(1), LastGtids.of(row.getString(2), row.getString(3)), link),
             "SELECT @@server_id, "
-                + product.either("@@gtid_binlog_pos, @@gtid_binlog_state", "@@gtid_executed"))
+                + product.either(
+                    "@@gtid_binlog_pos, @@gtid_binlog_state", "@@gtid_executed, @@gtid_executed"))
         .get(0);
   }
 
@@ -64,11 +62,10 @@ record ReplicaStatus(long life, LastGtids executed, Link link) {
     return !link.applies || executed.covers(link.received);
   }
 
-  private static Link link(Product product, ResultSet row) throws SQLException {
-    String word = product.either("Slave", "Replica");
-    int error = row.getInt("Last_IO_Errno");
+  private static Link link(Product product, ReplicaChannel channel) {
+    int error = Integer.parseInt(channel.get("last_io_errno"));
     Receiver receiver =
-        switch (row.getString(word + "_IO_Running")) {
+        switch (channel.get("replica_io_running")) {
           case "Yes" -> Receiver.STREAMING;
           case "No" ->
               CANNOT_SERVE.contains(error)
@@ -76,13 +73,7 @@ record ReplicaStatus(long life, LastGtids executed, Link link) {
                   : error == 0 ? Receiver.STOPPED : Receiver.FAILED;
           default -> Receiver.DIALLING;
         };
-    boolean applies = row.getString(word + "_SQL_Running").equals("Yes");
-    return new Link(
-        receiver,
-        product == Product.MYSQL
-            ? LastGtids.ofMysql(row.getString("Retrieved_Gtid_Set"))
-            : LastGtids.ofMariadb(row.getString("Gtid_IO_Pos"), ""),
-        applies,
-        !applies && row.getInt("Last_SQL_Errno") != 0);
+    String received = channel.get(product.either("gtid_io_pos", "retrieved_gtid_set"));
+    return new Link(receiver, LastGtids.of(received), channel.applies(), channel.haltedBy() != 0);
   }
 }

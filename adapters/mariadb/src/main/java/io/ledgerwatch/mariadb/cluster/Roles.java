@@ -3,6 +3,7 @@ package io.ledgerwatch.mariadb.cluster;
 import io.ledgerwatch.mariadb.server.Product;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The statements that make a server a source or a replica. */
 record Roles(Product product, boolean semiSync) {
@@ -12,29 +13,22 @@ record Roles(Product product, boolean semiSync) {
   /** This drops what it has received and not applied. */
   static final List<String> DETACH = List.of("STOP REPLICA", "RESET REPLICA ALL");
 
-  static final List<String> TAKE_WRITES = List.of("SET GLOBAL read_only = OFF");
-
   /** Lets the run's login in. */
   static List<String> admit(Product product) {
     return List.of(
         product.either("SET GLOBAL max_user_connections = 0", "SET GLOBAL offline_mode = OFF"));
   }
 
-  /** A replica must not have this on: its applier would wait for replicas of its own. */
+  List<String> takeWrites() {
+    return Stream.concat(Stream.of("SET GLOBAL read_only = OFF"), admit(product).stream()).toList();
+  }
+
   List<String> lead() {
-    List<String> statements = new ArrayList<>(DETACH);
-    if (semiSync) {
-      statements.add(enable(product.either("master", "source")));
-    }
-    statements.addAll(admit(product));
-    return statements;
+    return Stream.concat(DETACH.stream(), waitForReplicas(true).stream()).toList();
   }
 
   List<String> follow(TendedServer source) {
-    List<String> statements = new ArrayList<>();
-    if (semiSync) {
-      statements.add(enable(product.either("slave", "replica")));
-    }
+    List<String> statements = new ArrayList<>(waitForReplicas(false));
     if (product == Product.MARIADB) {
       statements.add("SET GLOBAL gtid_slave_pos = @@gtid_binlog_pos");
     }
@@ -57,7 +51,15 @@ record Roles(Product product, boolean semiSync) {
     return statements;
   }
 
-  private static String enable(String side) {
-    return "SET GLOBAL rpl_semi_sync_" + side + "_enabled = ON";
+  /** A replica must not wait: its applier would, for replicas of its own. */
+  private List<String> waitForReplicas(boolean waits) {
+    String statement =
+        "SET GLOBAL rpl_semi_sync_%s_enabled = %s, GLOBAL rpl_semi_sync_%s_enabled = %s"
+            .formatted(
+                product.either("master", "source"),
+                waits,
+                product.either("slave", "replica"),
+                !waits);
+    return semiSync ? List.of(statement) : List.of();
   }
 }

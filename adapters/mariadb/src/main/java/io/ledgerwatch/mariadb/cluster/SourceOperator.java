@@ -95,8 +95,9 @@ final class SourceOperator implements ClusterOperator {
           Collections.max(
               votes.entrySet(),
               Comparator.comparingLong(vote -> vote.getValue().executed().commits()));
+      Term before = term;
       term = new Term(members, winner.getKey(), winner.getValue(), roles, policy);
-      term.begin();
+      term.begin(before);
       term.tend(votes);
     }
   }

@@ -27,6 +27,10 @@ final class Term {
   private final Map<TendedServer, Following> following = new HashMap<>();
   private final Spell alone = new Spell();
   private LastGtids reached;
+
+  /** Until it takes writes, every acknowledged commit is among these. */
+  private LastGtids needed;
+
   private boolean takesWrites;
   private boolean over;
   private boolean deposed;
@@ -58,9 +62,14 @@ final class Term {
     this.policy = policy;
     life = state.life();
     reached = state.executed();
+    needed = reached;
   }
 
-  void begin() {
+  /** {@code before} is the term that this one follows. */
+  void begin(@Nullable Term before) {
+    if (before != null && !before.takesWrites) {
+      needed = before.needed;
+    }
     source.recast(life, STEP_LIMIT, roles.lead());
   }
 
@@ -94,7 +103,9 @@ final class Term {
   void depose(String why) {
     over = true;
     deposed = true;
-    source.restart(life, why);
+    if (takesWrites) {
+      source.restart(life, why);
+    }
   }
 
   void tend(Map<TendedServer, ReplicaStatus> states) {
@@ -104,7 +115,7 @@ final class Term {
     }
     reached = own.executed();
     if (!takesWrites && (!roles.semiSync() || replicas.stream().anyMatch(m -> isWell(m, states)))) {
-      source.recast(life, STEP_LIMIT, Roles.TAKE_WRITES);
+      source.recast(life, STEP_LIMIT, roles.takeWrites());
       takesWrites = true;
     }
     for (TendedServer replica : replicas) {
@@ -130,9 +141,10 @@ final class Term {
 
   /** A member in the election that follows this term. */
   SourceElection.Voter<TendedServer> voter(TendedServer member, ReplicaStatus state) {
-    if (member.equals(source)) {
+    if (member.equals(source) || !takesWrites) {
+      boolean hasAll = state.executed().covers(takesWrites ? reached : needed);
       return new SourceElection.Voter<>(
-          member, state.executed().covers(reached) ? Holds.EVERYTHING : Holds.UNKNOWN, deposed);
+          member, hasAll ? Holds.EVERYTHING : Holds.UNKNOWN, deposed && member.equals(source));
     }
     boolean whole =
         state.link().applies() && known(member, state).filter(it -> it.caughtUp).isPresent();
