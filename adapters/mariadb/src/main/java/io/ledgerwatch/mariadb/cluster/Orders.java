@@ -35,8 +35,13 @@ record Orders(Path folder) {
     write("stop." + life, why);
   }
 
-  boolean awaitsRestart(long life) {
-    return Files.exists(folder.resolve("stop." + life));
+  /** Whether no later life has begun. */
+  boolean isLatest(long life) {
+    try {
+      return Files.readString(folder.resolve("life")).strip().equals(Long.toString(life));
+    } catch (IOException noneYet) {
+      return false;
+    }
   }
 
   void create() {

@@ -40,7 +40,7 @@ final class TendedServer {
       List<TendedServer> members, Connections.Work<A> question) {
     List<TendedServer> asked =
         members.stream()
-            .filter(each -> each.hasData() && !each.orders.awaitsRestart(each.doomedLife))
+            .filter(each -> each.hasData() && !each.orders.isLatest(each.doomedLife))
             .toList();
     Map<TendedServer, A> answers = new LinkedHashMap<>();
     Pool.askEach(asked, each -> each.questions.call(question))

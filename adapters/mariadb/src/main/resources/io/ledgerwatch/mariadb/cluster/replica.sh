@@ -18,8 +18,8 @@ set -- --defaults-file="$dir/my.cnf" --user="$(id -un)" --datadir="$dir/data" --
 # A replica drops the events that bear its own server id, also those that it has lost. So no two
 # lives have the same.
 start() {
-  echo >>"$orders/lives"
-  life=$(($(wc -l <"$orders/lives") * 10 + number))
+  life=$(($(cat "$orders/life" 2>/dev/null || echo "$number") + 10))
+  echo "$life" >"$orders/next" && mv "$orders/next" "$orders/life"
   rm -f "$orders"/stop.* data/server.sock data/server.sock.lock
   setpriv --pdeathsig KILL "$program" "$@" --server-id="$life" &
   server=$!
