@@ -31,8 +31,9 @@ Doing that at once would have renamed every skipped commit on etcd, which the wi
 - What a member had shown beyond the verified heartbeat was in the leader's memory alone. One leader checked the member through version 63, while a slow copy kept the verified heartbeat at 16. The member went back to 42,
   the next leader could read it only that far, and so took it to have left there: a `split-brain`, in 1 of 180 simulated runs, and in 15 of 20 that aim at it (now 0 of 30). Each member's last agreed heartbeat is now one of the facts (`Shown`).
   Handing it on with the leader's updates would have saved a write of the facts for each window, but would not outlast a restart of the whole harness.
-- 1,100 runs of fresh seeds then blamed the sound members seven times, always for a write that the restored one alone had:
-  - Where replies have no positions, a lost transfer that was not yet verified had none either, and was passed over. Its slot's history on a member that keeps it now gives a bound.
+- 1,400 runs of fresh seeds then blamed the sound members nine times, always for a write that the restored one alone had:
+  - Where replies have no positions, a lost transfer that was not yet verified had none either, and was passed over. Its slot's history on a member that keeps it now gives a bound,
+    and says which of the transfers that it holds came later.
     And a member that has lost a heartbeat has gone on if it holds a transfer that most lack, or an unkept marker as recent as that heartbeat.
   - A member that went back unseen, to just after a heartbeat, still took the later heartbeats, so it looked like one that keeps what the others lost. But such a keeper took its own transfers
     before those that it lacks, and this one took them later in the same streams. That is evidence, not proof: a stream's transfers can overtake each other while in flight.

@@ -177,6 +177,9 @@ final class LapseExaminer {
     return weighings.getOrDefault(copy, 0) < MAX_WEIGHINGS;
   }
 
+  /** What a member lacks, and where another's history lists some transfers. */
+  private record Order(Found found, Map<TransferId, Long> listed) {}
+
   /** What the audit knew before any member was read. */
   private final class Look {
     private final Progress verified = audit.progress();
@@ -315,51 +318,64 @@ final class LapseExaminer {
           .first(List.of(), Optional.empty())
           .thenComposeAsync(
               found ->
-                  found.isPresent() && found.get().position() == 0
-                      ? placed(found.get(), all).thenApply(Optional::of)
-                      : completedFuture(found),
-              audit.scope())
-          .thenComposeAsync(
-              found ->
                   found.isEmpty()
                       ? completedFuture(Optional.empty())
                       : source
                           .log(verified)
-                          .thenCompose(log -> judge(copy, own, all, found.get(), log, weight)),
+                          .thenComposeAsync(
+                              log ->
+                                  order(found.get(), own, all, log)
+                                      .thenComposeAsync(
+                                          order -> judge(copy, own, all, order, log, weight),
+                                          audit.scope()),
+                              audit.scope()),
               audit.scope());
     }
 
-    /** Where replies have no positions, the history of a member that keeps it gives a bound. */
-    private CompletableFuture<Found> placed(Found found, Map<String, Present> all) {
-      List<Transfer> lost = found.totals().first().stream().limit(MAX_PLACED).toList();
-      List<Long> slots =
-          lost.stream()
-              .map(one -> Streams.slotKey(one.stream(), one.sequence(), source.slots()))
-              .distinct()
-              .toList();
-      Window from = audit.windows().verified();
-      Stream<CompletableFuture<Optional<HistoryTail>>> tails =
+    /**
+     * Where replies have no positions, a member that keeps the lost transfers has some for the
+     * first of them, and for the latest that this one shares with it.
+     */
+    private CompletableFuture<Order> order(
+        Found found, Present own, Map<String, Present> all, Optional<Unverified> log) {
+      Optional<String> witness =
           all.keySet().stream()
               .filter(source.auditors().layout()::hasMembersPositions)
               .filter(copy -> holds(all.get(copy), found.first()))
-              .limit(1)
-              .flatMap(
-                  copy ->
-                      slots.stream()
-                          .map(key -> source.history(copy, KeyRange.single(key), from.own(copy))));
-      return Futures.all(tails.toList())
+              .findFirst();
+      if (found.first().version() > 0 || witness.isEmpty()) {
+        return completedFuture(new Order(found, Map.of()));
+      }
+      List<Transfer> lost = found.totals().first().stream().limit(MAX_PLACED).toList();
+      Stream<Transfer> latest =
+          log.stream()
+              .flatMap(one -> one.committedOn(own))
+              .filter(one -> mostHold(one, all))
+              .sorted(Comparator.comparingLong(Transfer::sequence).reversed())
+              .limit(MAX_PLACED);
+      long after = audit.windows().verified().own(witness.get());
+      return Futures.all(
+              Stream.concat(lost.stream(), latest)
+                  .map(one -> Streams.slotKey(one.stream(), one.sequence(), source.slots()))
+                  .distinct()
+                  .map(key -> source.history(witness.get(), KeyRange.single(key), after))
+                  .toList())
           .thenApply(
               read -> {
                 Map<TransferId, Long> at =
                     HistoryTail.merge(read.stream().flatMap(Optional::stream).toList()).receipts();
                 // One that is not listed was verified, and so came before all that are.
-                return lost.stream()
-                    .map(
-                        one -> new LastCommits.Placed(one, at.getOrDefault(TransferId.of(one), 0L)))
-                    .min(Comparator.comparingLong(LastCommits.Placed::position))
-                    .filter(first -> first.position() > 0)
-                    .map(first -> found.at(first, false))
-                    .orElse(found);
+                return new Order(
+                    lost.stream()
+                        .map(
+                            one ->
+                                new LastCommits.Placed(
+                                    one, at.getOrDefault(TransferId.of(one), 0L)))
+                        .min(Comparator.comparingLong(LastCommits.Placed::position))
+                        .filter(first -> first.position() > 0 && found.position() == 0)
+                        .map(first -> found.at(first, false))
+                        .orElse(found),
+                    at);
               });
     }
 
@@ -367,9 +383,10 @@ final class LapseExaminer {
         String copy,
         Present own,
         Map<String, Present> all,
-        Found found,
+        Order order,
         Optional<Unverified> log,
         Optional<Long> weight) {
+      Found found = order.found();
       // With no positions to order them by, only a verified one is known to have been shown.
       Transfer lacked =
           found.totals().first().stream()
@@ -406,11 +423,8 @@ final class LapseExaminer {
       all.forEach((member, slots) -> reached.put(member, slots.reached(first, source.slots())));
       reached.put(copy, own.reached(first, source.slots()));
       long before = seen ? had.ordinal() : windowOf(found.position());
-      // A new leader does not know what came after a heartbeat, but replies order what most hold.
-      boolean byReplies =
-          !seen
-              && (due.known().fork() == null || lackedFirst)
-              && source.auditors().layout().repliesHavePositions();
+      // A new leader does not know what came after a heartbeat, but positions order what most hold.
+      boolean byPositions = !seen && (due.known().fork() == null || lackedFirst);
       boolean wentBackFromMost = wentBackAlone && mostHold(lacked, all);
       Transfer later =
           log.stream()
@@ -419,7 +433,7 @@ final class LapseExaminer {
                   one ->
                       wasVerified
                           || audit.ledger().cameAfter(TransferId.of(one), before)
-                          || (byReplies && one.version() > found.position()))
+                          || (byPositions && position(one, order) > found.position()))
               .filter(one -> seen || mostHold(one, all))
               .findFirst()
               // Its backup was of their history, so it took what they lack after it went back.
@@ -455,6 +469,11 @@ final class LapseExaminer {
                               search.filter(SurvivorSearch::isWhole).isPresent()))
                       .filter(lapse -> !keeper.judge().anomalies(lapse).isEmpty()),
               source.slowWork());
+    }
+
+    private long position(Transfer transfer, Order order) {
+      long told = source.auditors().layout().repliesHavePositions() ? transfer.version() : 0;
+      return order.listed().getOrDefault(TransferId.of(transfer), told);
     }
 
     /** Whether some share a stream with the earlier ones, and each of those comes later in it. */

@@ -43,7 +43,8 @@ class SoundCopiesSimulationTest {
   /** Only an earlier leader had read the lost transfers on it. */
   @Test
   void itsLossIsNotCalledASplit() {
-    Schedules.requireStillHold(seed -> new LapseSchedule(seed, Sequel.DIVERGES_AND_ANSWERS), 52052);
+    Schedules.requireStillHold(
+        seed -> new LapseSchedule(seed, Sequel.DIVERGES_AND_ANSWERS), 52052, 52105);
     assertThat(
             Schedules.requireAllHold(
                 6, seed -> new LapseSchedule(seed, Sequel.DIVERGES_AND_ANSWERS).underANewLeader()))
@@ -53,7 +54,8 @@ class SoundCopiesSimulationTest {
   /** It acknowledges a transfer in the first, and only a marker in the second. */
   @Test
   void norAreTheOthersBlamedWhereRepliesHaveNoPositions() {
-    Schedules.requireStillHold(seed -> new LapseSchedule(seed, Sequel.DIVERGES_AND_ANSWERS), 70080);
+    Schedules.requireStillHold(
+        seed -> new LapseSchedule(seed, Sequel.DIVERGES_AND_ANSWERS), 52570, 70080);
     Schedules.requireStillHold(
         Schedules.withModes(
             seed -> new LapseSchedule(seed, Sequel.DIVERGES_AND_ANSWERS), Mode.OWN_POSITIONS),
