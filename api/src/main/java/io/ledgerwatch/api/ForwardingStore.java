@@ -105,6 +105,11 @@ public class ForwardingStore implements Store {
   }
 
   @Override
+  public List<OwnTotal> ownTotals() {
+    return inner.ownTotals();
+  }
+
+  @Override
   public Optional<Pins> pins() {
     return inner.pins();
   }

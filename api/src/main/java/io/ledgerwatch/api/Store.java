@@ -110,6 +110,11 @@ public interface Store extends AutoCloseable {
     return Optional.empty();
   }
 
+  /** The sums that the store can make by itself: at most one for each copy, and one for none. */
+  default List<OwnTotal> ownTotals() {
+    return List.of();
+  }
+
   /** A way to say which old versions are still needed. */
   default Optional<Pins> pins() {
     return Optional.empty();

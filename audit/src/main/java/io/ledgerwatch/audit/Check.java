@@ -10,5 +10,7 @@ public enum Check {
   PROBE,
   HEARTBEAT,
   /** The plan's own. */
-  QUERY
+  QUERY,
+  /** The store's own total. */
+  SUM
 }

@@ -21,7 +21,10 @@ public record Heartbeat(long ordinal, long nonce, long floor) {
 
   public static Heartbeat read(Values values, int i) {
     byte[] bytes = values.get(i);
-    String text = bytes == null ? "" : new String(bytes, StandardCharsets.ISO_8859_1);
+    return parse(bytes == null ? "" : new String(bytes, StandardCharsets.ISO_8859_1));
+  }
+
+  public static Heartbeat parse(String text) {
     long[] fields = Arrays.stream(text.split(" ", -1)).mapToLong(Decimal::read).toArray();
     return fields.length == 3 && (fields[0] | fields[1] | fields[2]) >= 0
         ? new Heartbeat(fields[0], fields[1], fields[2])

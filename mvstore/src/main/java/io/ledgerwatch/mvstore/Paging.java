@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
- * One scan, or one listing of changes, at a position. It asks for each page before it hands on the
+ * One scan, sum or listing of changes, at a position. It asks for each page before it hands on the
  * one before, so that node and caller overlap.
  */
 final class Paging {
@@ -33,6 +33,19 @@ final class Paging {
   CompletableFuture<Void> changes(Routes.Part part, long after, Consumer<Changes> pages) {
     return askChanges(part, request(part.range()).flag(true).unsigned(after))
         .thenCompose(reply -> takeChanges(part, reply, pages));
+  }
+
+  CompletableFuture<RowSum> sum(String node, KeyRange range) {
+    return branch
+        .call(network, node, TableCalls.SUM, request(range))
+        .thenCompose(
+            reply -> {
+              long nextKey = reply.unsigned();
+              RowSum page = new RowSum(reply.unsigned(), reply.signed());
+              return nextKey < range.to()
+                  ? sum(node, new KeyRange(nextKey, range.to())).thenApply(page::plus)
+                  : CompletableFuture.completedFuture(page);
+            });
   }
 
   private Out request(KeyRange range) {

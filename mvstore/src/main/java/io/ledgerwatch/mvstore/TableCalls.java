@@ -19,6 +19,7 @@ final class TableCalls {
   static final Method LATEST = new Method("table.latest");
   static final Method READ = new Method("table.read");
   static final Method SCAN = new Method("table.scan");
+  static final Method SUM = new Method("table.sum");
   static final Method CHANGES = new Method("table.changes");
   static final Method IMAGE = new Method("table.image");
   static final Method PIN = new Method("table.pin");

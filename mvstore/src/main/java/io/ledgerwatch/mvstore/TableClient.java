@@ -184,6 +184,18 @@ public final class TableClient implements RowHistory, AutoCloseable {
                 .thenAccept(listed -> {}));
   }
 
+  /** Each node sums its own rows. */
+  public CompletableFuture<RowSum> sum(String copy, long version, KeyRange range, Branch branch) {
+    Paging paging = new Paging(network, branch, version);
+    return with(
+        copy,
+        route ->
+            all(route.parts(range).stream()
+                    .map(part -> paging.sum(part.node(), part.range()))
+                    .toList())
+                .thenApply(parts -> parts.stream().reduce(RowSum.ZERO, RowSum::plus)));
+  }
+
   @Override
   public void close() {
     pins.close();

@@ -56,6 +56,10 @@ public final class TableHost implements AutoCloseable {
       return rows;
     }
 
+    default RowSum sum(Rows rows) {
+      return RowSum.of(rows.values());
+    }
+
     /** The version whose rows a writer is given, which a bug may make an old one. */
     default long latestVersion(long applied) {
       return applied;

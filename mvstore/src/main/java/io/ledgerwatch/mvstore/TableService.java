@@ -66,6 +66,7 @@ final class TableService {
     serve(TableCalls.LATEST, (version, request) -> latest(version, Packed.keys(request)));
     serve(TableCalls.READ, this::versionAt, this::read);
     serve(TableCalls.SCAN, this::versionAt, this::scan);
+    serve(TableCalls.SUM, this::versionAt, this::sum);
     serve(TableCalls.CHANGES, this::versionAt, this::changes);
   }
 
@@ -208,6 +209,12 @@ final class TableService {
     Out out = reply(shown.values().byteCount() + 2 * shown.size() + 128).unsigned(page.nextKey());
     Columns.write(out, new Rows(position, shown.keys(), shown.values()));
     return out;
+  }
+
+  private Out sum(long position, In request) {
+    Table.Scanned page = table.scan(readable(position), TableCalls.range(request));
+    RowSum sum = owner.sum(page.rows());
+    return reply(32).unsigned(page.nextKey()).unsigned(sum.rows()).signed(sum.sum());
   }
 
   /** The first page is asked for by position, and each later one by the mark that came before. */

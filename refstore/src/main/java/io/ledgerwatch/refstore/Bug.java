@@ -52,6 +52,11 @@ public enum Bug {
       Site.PRIMARY,
       "for 1 s, one shard gives stale rows though fresh ones are promised"),
 
+  TORN_TOTAL(
+      Kind.FAILURE,
+      Site.ANY_COPY,
+      "for 10 s, a copy's own sum lacks one leg, though its rows are right"),
+
   MISSING_ROW(Kind.BAD_ROW, Site.COMMIT, "a commit deletes a row instead of writing it"),
   EXTRA_ROW(Kind.BAD_ROW, Site.COMMIT, "a commit also creates a row that nobody wrote"),
   NEGATIVE_ROW(Kind.BAD_ROW, Site.COMMIT, "a commit stores a negative number in a row"),
@@ -148,6 +153,7 @@ public enum Bug {
     return this == PREMATURE_SNAPSHOT
         || this == COLLECTED_SNAPSHOT
         || this == HIDDEN_COMMIT
+        || this == TORN_TOTAL
         || strikesOneShard();
   }
 
@@ -170,7 +176,11 @@ public enum Bug {
 
   /** Whether one order can strike more than once. */
   public boolean repeats() {
-    return !goesBack() && !strikesOneShard() && this != HIDDEN_COMMIT && this != SLIPPED_NUMBERS;
+    return !goesBack()
+        && !strikesOneShard()
+        && this != HIDDEN_COMMIT
+        && this != TORN_TOTAL
+        && this != SLIPPED_NUMBERS;
   }
 
   /** How long a strike lasts, or how much history is lost; zero if it does not go by the clock. */
@@ -178,6 +188,7 @@ public enum Bug {
     return switch (this) {
       case PREMATURE_SNAPSHOT,
           COLLECTED_SNAPSHOT,
+          TORN_TOTAL,
           REDELIVERY,
           REPLICA_BEHIND,
           LOST_REPLIES,

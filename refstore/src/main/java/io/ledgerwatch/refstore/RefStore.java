@@ -5,6 +5,7 @@ import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.LatestRows;
+import io.ledgerwatch.api.OwnTotal;
 import io.ledgerwatch.api.Pins;
 import io.ledgerwatch.api.Promise;
 import io.ledgerwatch.api.RowHistory;
@@ -152,6 +153,11 @@ public final class RefStore implements Store {
   @Override
   public Optional<Snapshots> snapshots() {
     return layout.mode().oldReads() ? Optional.empty() : Optional.of(present);
+  }
+
+  @Override
+  public List<OwnTotal> ownTotals() {
+    return ShardTotals.of(tables, layout.mode());
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.LatestRows;
 import io.ledgerwatch.api.Mishaps;
+import io.ledgerwatch.api.OwnTotal;
 import io.ledgerwatch.api.Promise;
 import io.ledgerwatch.api.RowHistory;
 import io.ledgerwatch.api.Rows;
@@ -25,6 +26,7 @@ import io.ledgerwatch.mariadb.server.VotedOut;
 import io.ledgerwatch.sql.Connections;
 import io.ledgerwatch.sql.Reads;
 import io.ledgerwatch.sql.SqlSnapshot;
+import io.ledgerwatch.sql.SqlTotals;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -180,6 +182,11 @@ final class MariaStore implements Store {
           return copy.history.run(() -> copy.binlog.changes(range, after, through, pages));
         };
     return kind.history() == CopyKind.History.NONE ? Optional.empty() : Optional.of(binlogs);
+  }
+
+  @Override
+  public List<OwnTotal> ownTotals() {
+    return SqlTotals.of(this, name -> reads.dialect());
   }
 
   @Override

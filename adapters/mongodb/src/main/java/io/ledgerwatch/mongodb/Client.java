@@ -12,6 +12,7 @@ import com.mongodb.ServerAddress;
 import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
+import com.mongodb.client.MongoCollection;
 import com.mongodb.connection.ClusterConnectionMode;
 import com.mongodb.connection.ClusterDescription;
 import com.mongodb.connection.ServerDescription;
@@ -233,7 +234,11 @@ final class Client implements AutoCloseable {
   }
 
   ClientSession session() {
-    return driver.startSession(ClientSessionOptions.builder().causallyConsistent(false).build());
+    return session(ClientSessionOptions.builder());
+  }
+
+  ClientSession session(ClientSessionOptions.Builder options) {
+    return driver.startSession(options.causallyConsistent(false).build());
   }
 
   BsonDocument run(BsonDocument command) {
@@ -251,29 +256,43 @@ final class Client implements AutoCloseable {
     BsonDocument reply;
     try {
       reply = driver.getDatabase(database).runCommand(session, command, BsonDocument.class);
-    } catch (MongoSecurityException e) {
-      // Its message names the user.
-      throw new StoreException(StoreException.Kind.UNAVAILABLE, description + " refused the login");
     } catch (MongoIncompatibleDriverException e) {
       throw new IllegalArgumentException(
           description + " is too old: Ledgerwatch needs release 6.0 or later", e);
     } catch (MongoException e) {
-      String why =
-          e instanceof MongoCommandException refusal
-              ? refusal.getErrorCodeName() + ", " + refusal.getErrorMessage()
-              : e.getMessage();
-      throw new StoreException(
-          COLLECTED.contains(e.getCode())
-              ? StoreException.Kind.COLLECTED
-              : StoreException.Kind.UNAVAILABLE,
-          description + ": " + why,
-          e);
+      throw failure(e);
     }
     if (reply.containsKey("writeConcernError")) {
       throw new StoreException(
           StoreException.Kind.UNAVAILABLE, description + ": " + reply.get("writeConcernError"));
     }
     return reply;
+  }
+
+  StoreException failure(MongoException e) {
+    if (e instanceof MongoSecurityException) {
+      // Its message names the user.
+      return new StoreException(
+          StoreException.Kind.UNAVAILABLE, description + " refused the login");
+    }
+
+    String why =
+        e instanceof MongoCommandException refusal
+            ? refusal.getErrorCodeName() + ", " + refusal.getErrorMessage()
+            : e.getMessage();
+    return new StoreException(
+        COLLECTED.contains(e.getCode())
+            ? StoreException.Kind.COLLECTED
+            : StoreException.Kind.UNAVAILABLE,
+        description + ": " + why,
+        e);
+  }
+
+  /** For the driver's own calls, whose errors go through {@link #failure}. */
+  MongoCollection<BsonDocument> collection() {
+    return driver
+        .getDatabase(rows.getDatabaseName())
+        .getCollection(rows.getCollectionName(), BsonDocument.class);
   }
 
   /**

@@ -101,7 +101,8 @@ public final class MongoAdapter implements StoreAdapter {
 
   @Override
   public Store open(StoreSettings settings) {
-    return settings.layout().sharded() ? ShardedCluster.open(settings) : openSet(settings);
+    return new WithTotal(
+        settings.layout().sharded() ? ShardedCluster.open(settings) : openSet(settings), settings);
   }
 
   private static Store openSet(StoreSettings settings) {

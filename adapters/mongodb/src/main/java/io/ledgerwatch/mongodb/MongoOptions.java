@@ -28,6 +28,7 @@ record MongoOptions(
     Optional<Boolean> journal,
     Optional<String> readConcern,
     long historySeconds,
+    boolean totalInTransaction,
     boolean atomic,
     int shards,
     boolean sharded) {
@@ -44,6 +45,7 @@ record MongoOptions(
             "read_concern",
             "journal",
             "history_seconds",
+            "total_in",
             "atomic");
     String members = all.choice("write_concern", "majority", "1", "2", "3", "4", "5", "6", "7");
     return new MongoOptions(
@@ -57,6 +59,7 @@ record MongoOptions(
                 given ->
                     all.choice("read_concern", "snapshot", "majority", "linearizable", "local")),
         all.number("history_seconds", 300, 1, 86_400),
+        all.choice("total_in", "transaction", "snapshot").equals("transaction"),
         all.flag("atomic"),
         all.text("shards").isEmpty() ? 0 : (int) all.number("shards", 1, 1, 16),
         settings.layout().sharded());

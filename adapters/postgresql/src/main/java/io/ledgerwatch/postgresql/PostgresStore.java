@@ -7,6 +7,7 @@ import io.ledgerwatch.api.Drops;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.LatestRows;
 import io.ledgerwatch.api.Mishaps;
+import io.ledgerwatch.api.OwnTotal;
 import io.ledgerwatch.api.Pins;
 import io.ledgerwatch.api.Promise;
 import io.ledgerwatch.api.RowHistory;
@@ -29,6 +30,7 @@ import io.ledgerwatch.postgresql.history.SlotPins;
 import io.ledgerwatch.postgresql.history.WalHistory;
 import io.ledgerwatch.sql.Reads;
 import io.ledgerwatch.sql.SqlSnapshot;
+import io.ledgerwatch.sql.SqlTotals;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -167,6 +169,11 @@ final class PostgresStore implements Store {
   }
 
   /** A standby and a subscriber apply one commit at a time. A primary shows them in any order. */
+  @Override
+  public List<OwnTotal> ownTotals() {
+    return SqlTotals.of(this, name -> copy(name).server.layout());
+  }
+
   @Override
   public Optional<Snapshots> snapshots() {
     return Optional.of(

@@ -32,6 +32,11 @@ record Calls(AdapterClient link, Message store) {
   }
 
   /** A call whose reply is empty. */
+  <T> CompletableFuture<T> call(
+      String name, Message request, Duration limit, Function<Message, T> reader) {
+    return link.call(name, request.with("store", store), limit, reader);
+  }
+
   CompletableFuture<Void> tell(String name, Message request, Duration limit) {
     return link.call(name, request.with("store", store), limit, reply -> null);
   }

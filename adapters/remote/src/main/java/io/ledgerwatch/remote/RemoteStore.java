@@ -9,6 +9,7 @@ import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.LatestRows;
 import io.ledgerwatch.api.Mishaps;
+import io.ledgerwatch.api.OwnTotal;
 import io.ledgerwatch.api.Pins;
 import io.ledgerwatch.api.Promise;
 import io.ledgerwatch.api.RowHistory;
@@ -21,6 +22,7 @@ import io.ledgerwatch.remote.protocol.Batches;
 import io.ledgerwatch.remote.protocol.Description;
 import io.ledgerwatch.remote.protocol.Message;
 import io.ledgerwatch.remote.protocol.States;
+import io.ledgerwatch.remote.protocol.TotalMessages;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -155,6 +157,22 @@ final class RemoteStore implements Store, Pins {
   @Override
   public Optional<Snapshots> snapshots() {
     return offered(anyCopy(kind -> !kind.oldReads()), copy -> RemoteSnapshot.open(calls, copy));
+  }
+
+  @Override
+  public List<OwnTotal> ownTotals() {
+    return description.totals().stream()
+        .map(
+            name ->
+                new OwnTotal(
+                    name.isEmpty() ? null : name,
+                    unwanted ->
+                        calls.call(
+                            "total",
+                            new Message().with("copy", name),
+                            OwnTotal.LIMIT,
+                            TotalMessages::read)))
+        .toList();
   }
 
   @Override

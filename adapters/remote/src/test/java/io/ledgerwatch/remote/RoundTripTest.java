@@ -11,6 +11,7 @@ import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.MemberInfo;
 import io.ledgerwatch.api.Mishaps;
+import io.ledgerwatch.api.OwnTotal;
 import io.ledgerwatch.api.Pins;
 import io.ledgerwatch.api.Promise;
 import io.ledgerwatch.api.Rows;
@@ -21,6 +22,7 @@ import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.remote.serve.Serve;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,6 +40,11 @@ import org.junit.jupiter.api.Test;
 
 /** What a Java adapter offers beyond reads and writes comes through the protocol unchanged. */
 class RoundTripTest {
+  private static final OwnTotal.Answer SUM =
+      new OwnTotal.Answer(
+          "sum", Long.MAX_VALUE, 3, new BigDecimal("-99999999999999999999.5"), "1 2 3");
+  private static final OwnTotal.Answer NO_SUM =
+      new OwnTotal.Answer("", 0, 0, BigDecimal.ZERO, null);
   private static final CopyKind KIND =
       new CopyKind(CopyKind.History.NONE, false, false, true, false);
   private static final CopyState STATE = new CopyState("l", "", "h", 7, true, List.of(9L), 5);
@@ -73,6 +80,16 @@ class RoundTripTest {
       assertThat(store.state("primary").join()).isEqualTo(STATE);
       assertThat(store.mishaps("primary", 0).join()).isEqualTo(Mishaps.NONE);
       assertThat(store.mishaps("primary", 3).join()).isEqualTo(MISHAPS);
+    }
+  }
+
+  @Test
+  void totalsKeepTheirCopyAndEveryDigit() {
+    try (Store store = adapter.openFollower(settings)) {
+      assertThat(store.ownTotals()).extracting(OwnTotal::copy).containsExactly("primary", null);
+      assertThat(store.ownTotals())
+          .extracting(one -> one.query().ask(new CompletableFuture<>()).join())
+          .containsExactly(SUM, NO_SUM);
     }
   }
 
@@ -157,6 +174,13 @@ class RoundTripTest {
   private final class OneRow extends ForwardingStore implements Pins {
     OneRow() {
       super(null);
+    }
+
+    @Override
+    public List<OwnTotal> ownTotals() {
+      return List.of(
+          new OwnTotal("primary", unwanted -> CompletableFuture.completedFuture(SUM)),
+          new OwnTotal(null, unwanted -> CompletableFuture.completedFuture(NO_SUM)));
     }
 
     @Override

@@ -5,6 +5,7 @@ import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.ForwardingStore;
 import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.OwnTotal;
 import io.ledgerwatch.api.Pins;
 import io.ledgerwatch.api.Promise;
 import io.ledgerwatch.api.Store;
@@ -57,6 +58,11 @@ public final class Downstream extends ForwardingStore {
   public CompletableFuture<Void> fill(KeyRange range, byte[] value) {
     return CompletableFuture.failedFuture(
         new StoreException(StoreException.Kind.UNAVAILABLE, "a follower is only read"));
+  }
+
+  @Override
+  public List<OwnTotal> ownTotals() {
+    return super.ownTotals().stream().filter(one -> copies().get(0).equals(one.copy())).toList();
   }
 
   @Override

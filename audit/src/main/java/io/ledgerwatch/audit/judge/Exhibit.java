@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.ledgerwatch.api.CheckRows;
 import io.ledgerwatch.api.Mishaps;
 import io.ledgerwatch.api.Snapshots;
+import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Dispute;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Heartbeat;
@@ -37,6 +38,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Exhibit.Listing.class, name = "listing"),
   @JsonSubTypes.Type(value = Exhibit.Numbering.class, name = "numbering"),
   @JsonSubTypes.Type(value = Exhibit.Reads.class, name = "reads"),
+  @JsonSubTypes.Type(value = Exhibit.Sum.class, name = "sum"),
   @JsonSubTypes.Type(value = Exhibit.Remains.class, name = "remains"),
   @JsonSubTypes.Type(value = Exhibit.Branch.class, name = "branch"),
   @JsonSubTypes.Type(value = Exhibit.Loss.class, name = "loss"),
@@ -485,6 +487,43 @@ public sealed interface Exhibit {
     @Override
     public long fullness() {
       return reads.reads() + (missed == null ? 0 : Integer.MAX_VALUE);
+    }
+  }
+
+  /**
+   * The store's own total, from a snapshot in which the bank was open.
+   *
+   * @param copy null if the store chose one
+   * @param version the copy's own, as the store gave it; 0 if it gave none
+   * @param sum in plain decimal, with no zeros at the end of a fraction
+   * @param after a position before that snapshot's heartbeat
+   * @param through a later position, through which every other check has passed
+   */
+  record Sum(
+      @Nullable String copy,
+      String query,
+      long version,
+      long accounts,
+      String sum,
+      long after,
+      long through)
+      implements Exhibit {
+    public Sum through(long position) {
+      return new Sum(copy, query, version, accounts, sum, after, position);
+    }
+
+    public boolean isOf(Bank bank) {
+      return accounts == bank.accounts() && sum.equals(Long.toString(bank.total()));
+    }
+
+    @Override
+    public String subject() {
+      return "sum of " + copy;
+    }
+
+    @Override
+    public long fullness() {
+      return -through;
     }
   }
 

@@ -36,7 +36,13 @@ public final class Grouping {
 
   public static List<Entry> entries(Judge judge, List<Filing> filings, SearchExtent coverage) {
     return FailedChecks.entries(
-        judge, filings, others -> entries(judge.setting(), Event.of(judge, others), coverage));
+        judge,
+        filings,
+        others ->
+            SumRule.entries(
+                judge.setting(),
+                others,
+                rest -> entries(judge.setting(), Event.of(judge, rest), coverage)));
   }
 
   static List<Entry> entries(Setting setting, List<Event> events, SearchExtent coverage) {

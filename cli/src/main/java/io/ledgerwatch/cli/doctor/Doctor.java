@@ -3,6 +3,7 @@ package io.ledgerwatch.cli.doctor;
 import io.ledgerwatch.api.CheckQuery;
 import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.CopyState;
+import io.ledgerwatch.api.OwnTotal;
 import io.ledgerwatch.api.Pins;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreException;
@@ -75,6 +76,10 @@ public final class Doctor {
     boolean differences = bank.style().writesDifferences();
     return !List.of(
             check("fill and scan", reads::fillAndScan),
+            checkIfOffered(
+                "own total",
+                Optional.of(OwnTotal.promisedBy(store)).filter(all -> !all.isEmpty()),
+                reads::totals),
             !terms.custom() || check("transfer", () -> own.transfer(terms)),
             queries.isEmpty() || check("checks", () -> own.queries(queries)),
             checkOn("exact versions", CheckedCopy::numbered, versions::exact),

@@ -8,11 +8,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.LatestRows;
+import io.ledgerwatch.api.OwnTotal;
 import io.ledgerwatch.api.Promise;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.Transactions;
+import io.ledgerwatch.audit.Heartbeat;
+import java.math.BigDecimal;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -82,6 +86,30 @@ final class ReadChecks {
       }
     }
     return ACCOUNTS + " rows on every copy; a second fill changes none";
+  }
+
+  /** For the bank that {@link #fillAndScan} has left. */
+  String totals(List<OwnTotal> totals) {
+    Commit marked = patient.write(Heartbeat.KEY);
+    BigDecimal right = BigDecimal.valueOf(100L * HALF + 200L * (ACCOUNTS - HALF));
+    for (OwnTotal total : totals) {
+      patient.eventually(
+          () -> {
+            OwnTotal.Answer answer =
+                patient.ask(() -> total.query().ask(new CompletableFuture<>()));
+            require(
+                answer.accounts() == ACCOUNTS
+                    && answer.sum().compareTo(right) == 0
+                    && answer.marker() != null,
+                "%s gave %s, where %d accounts hold %s after %s",
+                Objects.requireNonNullElse(total.copy(), "the store"),
+                answer,
+                ACCOUNTS,
+                right,
+                marked);
+          });
+    }
+    return "each counts and sums every account";
   }
 
   String snapshots(List<CheckedCopy> copies) {

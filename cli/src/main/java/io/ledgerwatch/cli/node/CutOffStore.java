@@ -12,6 +12,7 @@ import io.ledgerwatch.api.ForwardingStore;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.LatestRows;
 import io.ledgerwatch.api.Mishaps;
+import io.ledgerwatch.api.OwnTotal;
 import io.ledgerwatch.api.Pins;
 import io.ledgerwatch.api.RowHistory;
 import io.ledgerwatch.api.Rows;
@@ -112,6 +113,13 @@ final class CutOffStore extends ForwardingStore {
   @Override
   public Optional<ShardLogs> shards() {
     return super.shards().map(CutOffShards::new);
+  }
+
+  @Override
+  public List<OwnTotal> ownTotals() {
+    return super.ownTotals().stream()
+        .map(one -> new OwnTotal(one.copy(), unwanted -> call(() -> one.query().ask(unwanted))))
+        .toList();
   }
 
   @Override

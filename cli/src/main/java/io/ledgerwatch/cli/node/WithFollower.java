@@ -10,6 +10,7 @@ import io.ledgerwatch.api.Drops;
 import io.ledgerwatch.api.ForwardingStore;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Mishaps;
+import io.ledgerwatch.api.OwnTotal;
 import io.ledgerwatch.api.Pins;
 import io.ledgerwatch.api.RowHistory;
 import io.ledgerwatch.api.Rows;
@@ -109,6 +110,15 @@ final class WithFollower extends ForwardingStore {
   public Optional<Snapshots> snapshots() {
     Snapshots either = copy -> holder(copy).snapshots().orElseThrow().open(nameThere(copy));
     return store.snapshots().or(follower::snapshots).map(any -> either);
+  }
+
+  @Override
+  public List<OwnTotal> ownTotals() {
+    Stream<OwnTotal> its =
+        follower.ownTotals().stream()
+            .filter(one -> own.equals(one.copy()))
+            .map(one -> new OwnTotal(name, one.query()));
+    return Stream.concat(store.ownTotals().stream(), its).toList();
   }
 
   @Override

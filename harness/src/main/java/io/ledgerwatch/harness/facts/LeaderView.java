@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** What one leader sees beside the facts. The next leader works it out again. */
@@ -52,6 +53,11 @@ public record LeaderView(
                           "The history of %s between versions %d and %d was gone before it was read."
                               .formatted(copy, gap.after().version(), gap.through().version())));
             });
+    Map<Check, Long> checked = new TreeMap<>(checkedThrough);
+    facts
+        .part(OwnSums.NONE)
+        .checkedThrough()
+        .ifPresent(position -> checked.put(Check.SUM, position));
     return new RunState(
         leader,
         reachesStore,
@@ -64,7 +70,7 @@ public record LeaderView(
         counts,
         unanswered,
         unbroken,
-        checkedThrough,
+        checked,
         verifiedTransfers,
         loadStartedAt == null ? reads : reads.plus(facts.part(Reading.NONE).counts(loadStartedAt)),
         findings,

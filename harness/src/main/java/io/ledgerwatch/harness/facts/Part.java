@@ -21,6 +21,7 @@ import java.util.List;
   @JsonSubTypes.Type(value = Tails.class, name = "tails"),
   @JsonSubTypes.Type(value = HeldChecks.class, name = "checks"),
   @JsonSubTypes.Type(value = DropCounts.class, name = "drops"),
+  @JsonSubTypes.Type(value = OwnSums.class, name = "sums"),
   @JsonSubTypes.Type(value = Witnesses.class, name = "witnesses"),
   @JsonSubTypes.Type(value = FollowerMarks.class, name = "followers"),
   @JsonSubTypes.Type(value = RunEpochs.class, name = "epochs"),

@@ -82,6 +82,7 @@ public final class Leader {
   private final List<WindowEnd> inherited;
   private final HeardWorkers workers;
   private final LogWatch log;
+  private final List<TotalWatch> totals;
   private final Pin pin;
   private final Pacing pacing;
   private final Viewer viewer;
@@ -136,6 +137,7 @@ public final class Leader {
                   new DropWatch(scope, keeper, copy, drops, () -> DropWatch.newest(scope, auditors))
                       .start());
     }
+    totals = TotalWatch.start(scope, keeper, auditors.layout());
     pin = new Pin(scope, tools.store().pins(), keeper);
     pacing = new Pacing(scope, spec, heartbeats, pin, workers, keeper.view().gauges().pace());
     timer =
@@ -167,6 +169,7 @@ public final class Leader {
 
   /** Ends the scans that this leader has under way. Nobody else would use their answers. */
   public void stop() {
+    totals.forEach(TotalWatch::stop);
     if (work != null) {
       work.close();
     }

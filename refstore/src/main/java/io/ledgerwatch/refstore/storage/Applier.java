@@ -71,6 +71,10 @@ final class Applier implements ArmedBug.Shard {
     return shown;
   }
 
+  long leftOutOfSum(Rows page) {
+    return active.stream().mapToLong(fault -> fault.leftOutOfSum(page)).sum();
+  }
+
   long latestVersion(long applied) {
     long version = applied;
     for (ArmedBug fault : active) {

@@ -21,6 +21,11 @@ interface ArmedBug {
     return rows;
   }
 
+  /** By how much the sum of these rows falls short. */
+  default long leftOutOfSum(Rows page) {
+    return 0;
+  }
+
   /** The version at which a read for writing is answered. */
   default long latestVersion(long applied) {
     return applied;

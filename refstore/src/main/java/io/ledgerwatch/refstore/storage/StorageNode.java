@@ -3,6 +3,7 @@ package io.ledgerwatch.refstore.storage;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.mvstore.Numbering;
+import io.ledgerwatch.mvstore.RowSum;
 import io.ledgerwatch.mvstore.TableClient;
 import io.ledgerwatch.mvstore.TableHost;
 import io.ledgerwatch.refstore.Arming;
@@ -149,6 +150,11 @@ public final class StorageNode implements AutoCloseable {
           applier.add(new ShardReadBug(arming, version, applier, loop));
         }
       }
+      case TORN_TOTAL -> {
+        if (caughtUp && shard == 1) {
+          applier.add(new TornTotal(arming, applier, loop));
+        }
+      }
       case HIDDEN_COMMIT -> {
         if (caughtUp) {
           applier.add(new HiddenCommit(arming, applier, loop, layout.mode()));
@@ -263,6 +269,11 @@ public final class StorageNode implements AutoCloseable {
     @Override
     public Rows show(Rows rows) {
       return applier.show(rows);
+    }
+
+    @Override
+    public RowSum sum(Rows rows) {
+      return RowSum.of(rows.values()).plus(new RowSum(0, -applier.leftOutOfSum(rows)));
     }
 
     @Override

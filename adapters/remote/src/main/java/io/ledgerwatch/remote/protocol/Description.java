@@ -20,7 +20,8 @@ public record Description(
     boolean pins,
     boolean stream,
     boolean state,
-    boolean mishaps) {
+    boolean mishaps,
+    List<String> totals) {
 
   public static Description of(Store store) {
     Map<String, CopyKind> copies = new LinkedHashMap<>();
@@ -33,7 +34,8 @@ public record Description(
         store.pins().isPresent(),
         store.changeStream().isPresent(),
         true,
-        true);
+        true,
+        store.ownTotals().stream().map(TotalMessages::name).toList());
   }
 
   public static Description read(Message message) {
@@ -55,6 +57,12 @@ public record Description(
     if (copies.keySet().stream().limit(1).noneMatch("primary"::equals)) {
       throw Message.garbled("the first copy must be named primary");
     }
+    List<String> totals =
+        message.has("totals") ? message.texts("totals").stream().distinct().toList() : List.of();
+    if (!totals.stream().allMatch(name -> name.isEmpty() || copies.containsKey(name))) {
+      throw Message.garbled("totals must list names of copies, or the empty name");
+    }
+
     Set<Promise> promises = EnumSet.noneOf(Promise.class);
     message.texts("promises").forEach(word -> promises.add(Message.constant(Promise.class, word)));
     return new Description(
@@ -67,7 +75,8 @@ public record Description(
         message.flag("pins", false),
         message.flag("stream", false),
         message.flag("state", false),
-        message.flag("mishaps", false));
+        message.flag("mishaps", false),
+        totals);
   }
 
   public Message message() {
@@ -90,6 +99,7 @@ public record Description(
         .with("pins", pins)
         .with("stream", stream)
         .with("state", state)
-        .with("mishaps", mishaps);
+        .with("mishaps", mishaps)
+        .with("totals", totals);
   }
 }

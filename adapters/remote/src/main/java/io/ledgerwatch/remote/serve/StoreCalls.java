@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Longs;
+import io.ledgerwatch.api.OwnTotal;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Snapshots;
 import io.ledgerwatch.api.Store;
@@ -13,11 +14,13 @@ import io.ledgerwatch.remote.protocol.Batches;
 import io.ledgerwatch.remote.protocol.Description;
 import io.ledgerwatch.remote.protocol.Message;
 import io.ledgerwatch.remote.protocol.States;
+import io.ledgerwatch.remote.protocol.TotalMessages;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** Answers the calls to one open store. */
@@ -48,6 +51,7 @@ final class StoreCalls implements AutoCloseable {
       case "read" -> reply = read(request);
       case "scan" -> reply = scan(request);
       case "changes" -> reply = changes(request);
+      case "total" -> reply = total(request.text("copy"));
       case "snapshot" -> {
         Snapshots.Snapshot snapshot = offered(store.snapshots()).open(request.text("copy")).join();
         snapshots.put(request.text("snapshot"), snapshot);
@@ -123,6 +127,15 @@ final class StoreCalls implements AutoCloseable {
         return Batches.of(all, through);
       }
     }
+  }
+
+  private Message total(String copy) {
+    OwnTotal total =
+        offered(
+            store.ownTotals().stream()
+                .filter(one -> TotalMessages.name(one).equals(copy))
+                .findFirst());
+    return TotalMessages.of(total.query().ask(new CompletableFuture<>()).join());
   }
 
   private double pin(Message request) {

@@ -4,6 +4,7 @@ import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.LatestRows;
+import io.ledgerwatch.api.OwnTotal;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.Transactions;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
@@ -60,6 +62,9 @@ public final class Cluster {
 
   /** The commits whose clients are told that the outcome is unknown. */
   public Predicate<Commit> unanswered = commit -> false;
+
+  /** What becomes of each copy's own total; null if the store offers none. */
+  public BiFunction<String, OwnTotal.Answer, OwnTotal.Answer> summing;
 
   /** Whether a read says when each row was written. */
   public boolean datesRows = true;

@@ -9,6 +9,7 @@ import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.LatestRows;
+import io.ledgerwatch.api.OwnTotal;
 import io.ledgerwatch.api.Pins;
 import io.ledgerwatch.api.Promise;
 import io.ledgerwatch.api.RowHistory;
@@ -17,9 +18,12 @@ import io.ledgerwatch.api.Snapshots;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.Transactions;
+import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.judge.Text;
 import io.ledgerwatch.harness.sim.SimNode;
+import java.math.BigDecimal;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -136,6 +140,28 @@ final class Connection implements Store, Pins {
     return has(Mode.NO_OLD_READS) || has(Mode.BORROWED) || cluster.bank.terms().custom()
         ? Optional.of(snapshots)
         : Optional.empty();
+  }
+
+  @Override
+  public List<OwnTotal> ownTotals() {
+    return copies().stream()
+        .filter(copy -> cluster.summing != null)
+        .map(
+            copy ->
+                new OwnTotal(
+                    copy,
+                    unwanted ->
+                        call(
+                            () -> cluster.summing.apply(copy, sum(held(copy, Long.MAX_VALUE, 0))))))
+        .toList();
+  }
+
+  private static OwnTotal.Answer sum(SimCopy copy) {
+    long at = copy.newest();
+    long[] keys = copy.keys(at, KeyRange.table(Keys.ACCOUNTS));
+    long sum = Arrays.stream(keys).map(key -> Text.balance(copy.value(key, at))).sum();
+    return new OwnTotal.Answer(
+        "sum", at, keys.length, BigDecimal.valueOf(sum).setScale(2), copy.value(Heartbeat.KEY, at));
   }
 
   @Override

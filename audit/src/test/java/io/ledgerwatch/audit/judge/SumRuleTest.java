@@ -1,0 +1,79 @@
+package io.ledgerwatch.audit.judge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ledgerwatch.api.Snapshots;
+import io.ledgerwatch.audit.Check;
+import io.ledgerwatch.audit.Finding;
+import io.ledgerwatch.audit.Kind;
+import io.ledgerwatch.audit.evidence.Evidence;
+import io.ledgerwatch.audit.evidence.Replay;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class SumRuleTest {
+  private static Exhibit sum(String copy, long accounts, String sum, long after, long through) {
+    return new Exhibit.Sum(copy, "select\033", 0, accounts, sum, after, through);
+  }
+
+  /** Each must replay from its own evidence. */
+  private static List<Finding> findings(Exhibit... exhibits) throws Exception {
+    SearchExtent extent = SearchExtent.through(Set.copyOf(Court.COPIES), 1000);
+    List<Finding> found = new ArrayList<>();
+    for (Grouping.Entry entry :
+        Grouping.entries(
+            new Judge(Court.PLAIN),
+            Stream.of(exhibits)
+                .map(one -> new Filing(one, Check.SUM, Instant.EPOCH, Instant.EPOCH, List.of()))
+                .toList(),
+            extent)) {
+      Evidence saved = Evidence.parse(Evidence.of(Court.PLAIN, extent, entry).toJson());
+      assertThat(Replay.of(saved).findings()).containsExactly(entry.finding());
+      found.add(entry.finding());
+    }
+    return found;
+  }
+
+  @Test
+  void theSumAndTheCountMustBothBeTheBanks() throws Exception {
+    assertThat(Court.ruling(sum("a", 100, "10000", 4, 5))).isEmpty();
+    assertThat(findings(sum("a", 100, "10000", 4, 5))).isEmpty();
+    assertThat(Court.only(sum("a", 101, "10000", 4, 5)).kind()).isEqualTo(Kind.WRONG_READ);
+    assertThat(Court.only(sum("a", 100, "10000.5", 4, 5)).copies()).containsExactly("a");
+  }
+
+  @Test
+  void allWrongSumsAreOneEntryWithBounds() throws Exception {
+    List<Finding> all = findings(sum("a", 100, "9999", 30, 70), sum("c", 100, "10007", 40, 60));
+
+    assertThat(all).hasSize(1);
+    Finding found = all.get(0);
+    assertThat(found.copies()).containsExactly("a", "c");
+    assertThat(found.firstBadCommit()).isNull();
+    assertThat(List.of(found.goodThrough(), found.badAt(), found.count()))
+        .containsExactly(30L, 60L, 2L);
+    assertThat(found.summary()).contains("c gave 10007 in 100 accounts").endsWith("select?");
+  }
+
+  @Test
+  void aSumThroughARouterBlamesNoCopy() throws Exception {
+    Finding found = findings(sum(null, 100, "9999", 4, 5)).get(0);
+
+    assertThat(found.copies()).isEmpty();
+    assertThat(found.summary()).contains("the store gave 9999");
+  }
+
+  @Test
+  void aSumLeavesAnEarlierFaultsEntryAsItWas() throws Exception {
+    Exhibit damage = new Exhibit.Paths("b", 40, 50, List.of(new Snapshots.Mismatch(1, "5", "6")));
+
+    assertThat(findings(damage, sum("a", 100, "1", 30, 41))).isEqualTo(findings(damage));
+    assertThat(findings(damage, sum("a", 100, "1", 30, 40)))
+        .hasSize(2)
+        .containsAll(findings(damage));
+  }
+}

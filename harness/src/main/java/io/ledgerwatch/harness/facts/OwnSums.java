@@ -1,0 +1,84 @@
+package io.ledgerwatch.harness.facts;
+
+import io.ledgerwatch.audit.Reason;
+import io.ledgerwatch.audit.ReasonCode;
+import io.ledgerwatch.audit.judge.Exhibit;
+import io.ledgerwatch.audit.judge.Setting;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+
+/**
+ * What the store's own totals have shown, by the name of the copy that made them.
+ *
+ * @param through a position before the last snapshot whose sum was judged; 0 if there is none yet
+ * @param wrong the last sum that was not the bank's. It bars a pass until it is filed or excused
+ */
+public record OwnSums(Map<String, Long> through, Map<String, Wrong> wrong)
+    implements Part<OwnSums> {
+  public static final OwnSums NONE = new OwnSums(Map.of(), Map.of());
+
+  /**
+   * A wrong sum, which waits for the audit to show whether the stored rows were right.
+   *
+   * @param window one whose heartbeat was sent after the answer had come
+   * @param tokens the copy's life and history when its sum was last right
+   */
+  public record Wrong(Exhibit.Sum sum, long window, String tokens, boolean excused) {
+    private static final Comparator<Wrong> LATER =
+        Comparator.comparingLong(Wrong::window)
+            .thenComparing(one -> one.sum.toString())
+            .thenComparing(Wrong::excused);
+
+    public Wrong excuse() {
+      return new Wrong(sum, window, tokens, true);
+    }
+  }
+
+  public static Facts judged(String name, long position) {
+    return Facts.of(new OwnSums(Map.of(name, position), Map.of()));
+  }
+
+  public static Facts of(String name, Wrong sum) {
+    return Facts.of(new OwnSums(Map.of(), Map.of(name, sum)));
+  }
+
+  public Optional<Wrong> open(String name) {
+    return Optional.ofNullable(wrong.get(name)).filter(one -> !one.excused);
+  }
+
+  @Override
+  public OwnSums merge(OwnSums other) {
+    Map<String, Long> positions = new TreeMap<>(through);
+    other.through.forEach((name, position) -> positions.merge(name, position, Math::max));
+    Map<String, Wrong> sums = new TreeMap<>(wrong);
+    other.wrong.forEach((name, sum) -> sums.merge(name, sum, BinaryOperator.maxBy(Wrong.LATER)));
+    return new OwnSums(positions, sums);
+  }
+
+  @Override
+  public List<Reason> doubts(Setting setting, Facts facts) {
+    return wrong.entrySet().stream()
+        .filter(one -> !one.getValue().excused && facts.filings().isEmpty())
+        .limit(1)
+        .map(
+            one ->
+                new Reason(
+                    ReasonCode.UNEXPLAINED,
+                    "Asked for its own total, %s gave %s, and the audit has not shown why."
+                        .formatted(one.getKey(), one.getValue().sum.sum())))
+        .toList();
+  }
+
+  /** How far the check got on every copy that it could be made on. */
+  OptionalLong checkedThrough() {
+    return through.values().stream()
+        .mapToLong(position -> position)
+        .filter(position -> position > 0)
+        .min();
+  }
+}

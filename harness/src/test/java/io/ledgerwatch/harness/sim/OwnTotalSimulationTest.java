@@ -1,0 +1,186 @@
+package io.ledgerwatch.harness.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ledgerwatch.api.ForwardingStore;
+import io.ledgerwatch.api.OwnTotal;
+import io.ledgerwatch.api.Store;
+import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.audit.Check;
+import io.ledgerwatch.audit.Finding;
+import io.ledgerwatch.audit.RunState;
+import io.ledgerwatch.harness.Futures;
+import io.ledgerwatch.harness.sim.store.Mode;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletionStage;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Whole runs on a store that sums its accounts by itself. */
+class OwnTotalSimulationTest {
+  private static RunSchedule summing(RunSchedule schedule) {
+    schedule.cluster.summing =
+        (copy, answer) -> {
+          boolean right = answer.sum().longValue() == schedule.spec.bank().total();
+          schedule.world.mark(right ? "right sum" : "wrong sum");
+          return answer;
+        };
+    return schedule;
+  }
+
+  private static long eitherSign(long seed) {
+    return seed % 3 == 0 ? -seed : seed;
+  }
+
+  @Test
+  void aSoundStorePasses() {
+    assertThat(Schedules.requireAllHold(8, seed -> summing(new SoundSchedule(eitherSign(seed)))))
+        .containsKey("right sum");
+  }
+
+  @Test
+  void aBugThatChangesTheTotalIsStillOneExactEntry() {
+    assertThat(Schedules.requireAllHold(12, seed -> summing(new BugSchedule(eitherSign(seed)))))
+        .containsKey("wrong sum");
+  }
+
+  @ParameterizedTest
+  @EnumSource(Strike.class)
+  void oneOddSumIsJudgedByItsCause(Strike strike) {
+    assertThat(Schedules.requireAllHold(2, seed -> new Odd(seed, strike))).containsKey("struck");
+  }
+
+  @Test
+  void aSlowSumTakesATwentiethOfTheTimeAndEndsWithTheLoad() {
+    Schedules.requireAllHold(1, Slow::new);
+  }
+
+  enum Strike {
+    TORN(true),
+    TORN_AND_ITS_LEADER_DIES(true),
+    TORN_AS_LOAD_ENDS(true),
+    ROWS_LEFT_OUT(true),
+    NOT_OPEN_YET(false),
+    MEMBER_REPLACED(false),
+    FOLLOWER_RELOADED(false),
+    FOLLOWER_NOT_ATOMIC(false),
+    REFUSED(false);
+
+    final boolean fails;
+
+    Strike(boolean fails) {
+      this.fails = fails;
+    }
+  }
+
+  private static final class Odd extends RunSchedule {
+    private final Strike strike;
+    private final String victim;
+    private boolean armed;
+    private long position;
+
+    Odd(long seed, Strike strike) {
+      super(strike == Strike.FOLLOWER_NOT_ATOMIC ? -seed : seed, false);
+      this.strike = strike;
+      troubled = false;
+      victim = strike.name().startsWith("FOLLOWER") ? "follower" : "replica-1";
+      modes.add(Mode.DOWNSTREAM);
+      if (strike == Strike.FOLLOWER_NOT_ATOMIC) {
+        modes.add(Mode.ROW_BY_ROW);
+        world.mark("struck");
+      }
+    }
+
+    @Override
+    void plan() {
+      long at = strike == Strike.TORN_AS_LOAD_ENDS ? Specs.LOAD.toMillis() - 600 : 2000;
+      underLoad(at, at + 100, () -> armed = true);
+      armed = strike == Strike.REFUSED;
+      cluster.summing = (copy, right) -> armed && copy.equals(victim) ? odd(right) : right;
+    }
+
+    private OwnTotal.Answer odd(OwnTotal.Answer right) {
+      world.mark("struck");
+      if (strike == Strike.REFUSED) {
+        throw new StoreException(StoreException.Kind.UNAVAILABLE, "permission denied");
+      } else if (strike == Strike.MEMBER_REPLACED) {
+        cluster.copy(victim).reseed(500 * World.MILLISECOND);
+      } else if (strike == Strike.TORN_AND_ITS_LEADER_DIES) {
+        world.after(300 * World.MILLISECOND, world.node(leader().orElseThrow())::kill);
+      }
+
+      armed = false;
+      position = cluster.copy("primary").positionOf(cluster.copy(victim).version());
+      boolean torn = strike.name().startsWith("TORN") || strike == Strike.FOLLOWER_NOT_ATOMIC;
+      return new OwnTotal.Answer(
+          right.query(),
+          right.version(),
+          right.accounts() - (torn ? 0 : 1),
+          right.sum().subtract(BigDecimal.ONE),
+          strike == Strike.NOT_OPEN_YET ? null : right.marker());
+    }
+
+    @Override
+    void judge(RunState report) {
+      if (!strike.fails) {
+        requirePass(report);
+        assertThat(report.checkedThrough()).containsKey(Check.SUM);
+        assertThat(report.notChecked())
+            .filteredOn(line -> line.contains("total that replica-1"))
+            .hasSize(strike == Strike.REFUSED || strike == Strike.MEMBER_REPLACED ? 1 : 0);
+        return;
+      }
+
+      assertThat(report.findings()).hasSize(1);
+      Finding found = report.findings().get(0);
+      assertThat(found.kind()).isEqualTo("wrong-read");
+      assertThat(found.copies()).containsExactly(victim);
+      assertThat(position).isGreaterThan(found.goodThrough()).isLessThanOrEqualTo(found.badAt());
+    }
+  }
+
+  /** Each sum of the primary takes 2 s, so the third is under way when the load ends. */
+  private static final class Slow extends RunSchedule {
+    private final List<CompletionStage<?>> asked = new ArrayList<>();
+
+    Slow(long seed) {
+      super(seed, false, spec -> Specs.lasting(spec, Duration.ofMillis(45_500)));
+      troubled = false;
+      reading = false;
+    }
+
+    @Override
+    void plan() {}
+
+    @Override
+    Store connect(SimNode node) {
+      OwnTotal.Answer right =
+          new OwnTotal.Answer(
+              "sum", 0, spec.bank().accounts(), BigDecimal.valueOf(spec.bank().total()), "1 1 1");
+      return new ForwardingStore(super.connect(node)) {
+        @Override
+        public List<OwnTotal> ownTotals() {
+          return List.of(
+              new OwnTotal(
+                  "primary",
+                  unwanted -> {
+                    asked.add(unwanted);
+                    return Futures.after(node, Duration.ofSeconds(2)).thenApply(due -> right);
+                  }));
+        }
+      };
+    }
+
+    @Override
+    void judge(RunState report) {
+      requirePass(report);
+      assertThat(asked)
+          .extracting(one -> one.toCompletableFuture().isDone())
+          .containsExactly(false, false, true);
+    }
+  }
+}
