@@ -23,9 +23,9 @@ final class MariaLookup {
       StoreSettings settings, Arrangement cluster, MariaServer server, long position, long key) {
     try (Connections connections = server.connections(Arrangement.QUICK);
         Binlog binlog = cluster.binlog("lookup", server, connections)) {
+      Optional<Gtid> gtid = cluster.gtid(position);
       Optional<String> file = binlog.fileOf(position);
-      Optional<Gtid> gtid = file.flatMap(any -> cluster.gtid(position));
-      if (gtid.isPresent()) {
+      if (gtid.isPresent() && file.isPresent()) {
         List<String> arguments = new ArrayList<>(List.of("--read-from-remote-server"));
         arguments.addAll(
             server
@@ -36,7 +36,7 @@ final class MariaLookup {
                         "--stop-position=" + gtid.get(),
                         "--skip-gtid-strict-mode"),
                     List.of("--include-gtids=" + gtid.get())));
-        arguments.addAll(List.of("--base64-output=decode-rows", "--verbose", file.orElseThrow()));
+        arguments.addAll(List.of("--base64-output=decode-rows", "--verbose", file.get()));
         return client(
             server,
             server.product().either("mariadb-binlog", "mysqlbinlog"),

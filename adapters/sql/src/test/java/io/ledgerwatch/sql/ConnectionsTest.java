@@ -6,6 +6,7 @@ import java.lang.reflect.Proxy;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -43,6 +44,20 @@ class ConnectionsTest {
         .as("kept, as any new one could be either")
         .map(Object::toString)
         .containsExactly("b", "a");
+  }
+
+  @Test
+  void aConnectionThatTheServerIsAboutToEndIsNotUsedAgain() {
+    long[] nanos = {0};
+    servers.addAll(List.of("a", "a"));
+    Connection first = connections.keptFor(Duration.ofNanos(10), () -> nanos[0]).call(on -> on);
+    for (int use = 0; use < 3; use++) {
+      nanos[0] += 9;
+      assertThat(connections.<Connection>call(on -> on)).isSameAs(first);
+    }
+
+    nanos[0] += 10;
+    assertThat(connections.take()).isNotSameAs(first);
   }
 
   /** A connection that answers any query with one row: its server's name. */

@@ -2,6 +2,7 @@ package io.ledgerwatch.mariadb.cluster;
 
 import io.ledgerwatch.api.Electing;
 import io.ledgerwatch.api.LocalCluster;
+import io.ledgerwatch.api.LocalCluster.Member;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.kit.ClusterKeys;
 import io.ledgerwatch.mariadb.server.Database;

@@ -38,6 +38,11 @@ final class GroupSorter<T> {
     held.put(number, commit);
   }
 
+  void clear() {
+    held.clear();
+    last = -1;
+  }
+
   int size() {
     return held.size();
   }

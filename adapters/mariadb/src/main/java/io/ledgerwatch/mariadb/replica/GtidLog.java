@@ -20,6 +20,7 @@ import io.ledgerwatch.sql.Connections;
 import io.ledgerwatch.sql.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -29,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One member's changes, from its own binlog. {@link Reign} says what a position is. */
 public final class GtidLog implements Binlog {
+  private static final Duration LONGEST_SEARCH = Duration.ofSeconds(30);
+
   private final MariaServer server;
   private final Connections connections;
   private final Database database;
@@ -108,9 +111,12 @@ public final class GtidLog implements Binlog {
     return notes().firstWithoutRows(after, Long.MAX_VALUE).orElse(null);
   }
 
+  /** Empty, too, if the member has another commit in that one's place. */
   @Override
   public Optional<String> fileOf(long position) {
+    GtidSet executed = connections.call(on -> GtidSet.executed(on, server.product()));
     return fileAfter(Reign.countThrough(position - 1), connections.call(this::group))
+        .filter(any -> reigns.at(position).filter(executed::contains).isPresent())
         .map(GtidPlace::file);
   }
 
@@ -142,7 +148,14 @@ public final class GtidLog implements Binlog {
   /** Reads its file up to where a position is, or would be, so that the reigns there are known. */
   public void readUpTo(long position) throws InterruptedException {
     long count = Reign.count(Math.min(position, newest()));
-    history.changes(KeyRange.ALL, Reign.end(Math.max(0, count - 1)), Reign.end(count), page -> {});
+    long deadline = System.nanoTime() + LONGEST_SEARCH.toNanos();
+    try (BinlogFeed feed = feed(Reign.end(Math.max(0, count - 1)))) {
+      while (feed.next(new Changes(0)) < Reign.end(count)) {
+        if (System.nanoTime() - deadline > 0) {
+          throw new StoreException(StoreException.Kind.UNAVAILABLE, "its binlog takes too long");
+        }
+      }
+    }
   }
 
   @Override

@@ -61,7 +61,10 @@ final class GtidOrder implements CommitOrder {
     return Reign.end(Reign.count(position));
   }
 
-  /** Each file says what came before it, so a commit that the stream left out shows here. */
+  /**
+   * Each file says what came before it, so a commit that the stream left out, or a crash cut short,
+   * shows here.
+   */
   @Override
   public void rotated(String next, boolean madeUp) {
     if (next.equals(file)) {
@@ -70,8 +73,12 @@ final class GtidOrder implements CommitOrder {
     GtidPlace start = notes.startOf(next);
     file = next;
     afterRestart |= start.afterRestart();
-    if (start.before().size() > counted.size() + sorter.size()) {
+    if (start.before().size() != counted.size() + sorter.size()) {
+      if (start.before().size() < counted.size() && Reign.end(counted.size()) > after) {
+        throw new StoreException(StoreException.Kind.UNAVAILABLE, file + " goes back");
+      }
       counted = group.filled(start.before());
+      sorter.clear();
       requireNotWanted();
     }
   }
@@ -93,6 +100,11 @@ final class GtidOrder implements CommitOrder {
     afterRestart = false;
     if (counted.size() % SPACING == 0 && sorter.size() == 0) {
       notes.place(new GtidPlace(file, offset, counted.copy(), false));
+    }
+    if (!isGroups(gtid) && Reign.end(counted.sizeWith(gtid)) < after) {
+      var unused = count(new Logged(gtid, List.of(), false));
+      passingOver = true;
+      return false;
     }
     // A file's first commits may belong before the last of the file before it.
     passingOver = isGroups(gtid) && counted.contains(gtid);

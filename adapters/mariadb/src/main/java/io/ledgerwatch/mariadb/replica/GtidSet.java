@@ -57,6 +57,11 @@ public final class GtidSet {
     return size;
   }
 
+  long sizeWith(Gtid next) {
+    long lacking = firstLacking(next.hasDomain() ? new Gtid(next.origin(), 1) : next);
+    return size + Math.max(0, next.number() - lacking + 1);
+  }
+
   /** MariaDB keeps only each origin's last number, so there all below it count too. */
   void add(Gtid gtid) {
     add(gtid.origin(), gtid.hasDomain() ? 1 : gtid.number(), gtid.number());

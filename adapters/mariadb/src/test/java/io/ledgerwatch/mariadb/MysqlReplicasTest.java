@@ -1,0 +1,62 @@
+package io.ledgerwatch.mariadb;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.ledgerwatch.mariadb.server.Product;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MysqlReplicasTest extends ReplicatedServers {
+  MysqlReplicasTest() {
+    super(Product.MYSQL, new MysqlAdapter());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "binlog_transaction_compression = ON",
+        "gtid_next = 'AUTOMATIC:mend'",
+        "binlog_rows_query_log_events = ON"
+      })
+  void aSessionsOwnWayOfLoggingIsRead(String setting) {
+    long before = newest(0);
+    sql(
+        0,
+        "SET SESSION " + setting,
+        "CREATE TABLE IF NOT EXISTS mysql.others (id serial PRIMARY KEY, doc json)",
+        "INSERT INTO mysql.others (doc) VALUES ('[1]')");
+    String gtid = sql(0, "SET SESSION " + setting, EDIT);
+
+    assertThat(history(0, before)).containsExactly(gtid + " 100 101");
+    assertThat(history(1, before)).containsExactly(gtid + " 100 101");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "SET GLOBAL replica_preserve_commit_order = OFF|SET GLOBAL replica_preserve_commit_order = ON|needs replica_preserve_commit_order = ON",
+        "CHANGE REPLICATION FILTER REPLICATE_IGNORE_DB = (ledgerwatch)|CHANGE REPLICATION FILTER REPLICATE_IGNORE_DB = ()|by its replicate_ignore_db"
+      })
+  void aReplicaThatCannotBeAuditedIsRefused(String change, String undo, String words) {
+    sql(2, "STOP REPLICA SQL_THREAD", change);
+    try {
+      assertThatThrownBy(() -> adapter.claim(settings, NEEDS)).hasMessageContaining(words);
+    } finally {
+      sql(2, "STOP REPLICA SQL_THREAD", undo, "START REPLICA");
+    }
+  }
+
+  @Test
+  void aPlanForAnotherKindOfClusterIsRefusedWithTheKeyToChange() {
+    assertThatThrownBy(() -> new MariaAdapter().claim(settings, NEEDS))
+        .hasMessageContaining("set store.kind = \"mysql\"");
+    assertThatThrownBy(
+            () -> adapter.claim(settings.withOptions(Map.of("replication", "group")), NEEDS))
+        .hasMessageContaining("is in no group");
+  }
+}

@@ -1,0 +1,214 @@
+package io.ledgerwatch.mariadb;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.ledgerwatch.api.CopyState;
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.api.Store;
+import io.ledgerwatch.api.StoreAdapter;
+import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.api.StoreSettings;
+import io.ledgerwatch.api.kit.BlockingStore;
+import io.ledgerwatch.mariadb.binlog.BinlogEvent;
+import io.ledgerwatch.mariadb.cluster.TendedCluster;
+import io.ledgerwatch.mariadb.replica.GtidSet;
+import io.ledgerwatch.mariadb.server.Product;
+import io.ledgerwatch.sql.Sql;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What holds for the adapter on a real source with two replicas, of either product. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+abstract class ReplicatedServers {
+  static final long ACCOUNT = Keys.of(Keys.ACCOUNTS, 3);
+  static final String EDIT = "UPDATE ledgerwatch.account SET balance = balance + 1 WHERE id = 3";
+
+  static final Duration LIMIT = Duration.ofMinutes(1);
+  static final StoreAdapter.Needs NEEDS = new StoreAdapter.Needs(4, 1, LIMIT, LIMIT);
+
+  static TendedCluster cluster;
+
+  final Product product;
+  final StoreAdapter adapter;
+  StoreSettings settings;
+  Store store;
+
+  ReplicatedServers(Product product, StoreAdapter adapter) {
+    this.product = product;
+    this.adapter = adapter;
+  }
+
+  @BeforeAll
+  void start(@TempDir Path dir) throws IOException {
+    cluster = new TendedCluster(dir, product, Map.of("replication", "semi-sync"), Map.of());
+    settings = cluster.settings;
+  }
+
+  @AfterAll
+  void stop() {
+    if (cluster != null) {
+      cluster.close();
+    }
+  }
+
+  @BeforeEach
+  void claim() {
+    cluster.awaitWell();
+    assertThat(adapter.claim(settings, NEEDS)).isEmpty();
+    store = adapter.open(settings);
+    store.fill(new KeyRange(ACCOUNT - 3, ACCOUNT + 1), "100".getBytes(UTF_8)).join();
+  }
+
+  @AfterEach
+  void release() {
+    store.close();
+    adapter.release(settings);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "binlog_format, STATEMENT, ROW",
+    "binlog_row_image, MINIMAL, FULL",
+    "read_only, OFF, ON"
+  })
+  void aSettingThatCannotBeAuditedIsRefusedByName(String name, String wrong, String right) {
+    sql(2, "STOP REPLICA", "SET GLOBAL " + name + " = " + wrong);
+    try {
+      assertThatThrownBy(() -> adapter.claim(settings, NEEDS))
+          .hasMessageContaining("needs " + name + " = " + right);
+    } finally {
+      sql(2, "SET GLOBAL " + name + " = " + right, "START REPLICA");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"binlog_format = STATEMENT", "binlog_row_image = MINIMAL"})
+  void aCommitWithoutItsRowsIsNamedAndNeverServedAsEmpty(String setting) {
+    long before = newest(0);
+    String gtid = sql(0, "SET SESSION " + setting, EDIT);
+
+    assertThatThrownBy(() -> history(0, before)).hasMessageContaining(gtid);
+    assertThat(store.mishaps("primary", before).join().local().label()).isEqualTo(gtid);
+  }
+
+  @Test
+  void aPurgeIsALossAndACloneIsANewHistory() throws IOException {
+    long before = newest(1);
+    CopyState whole = store.state("replica-1").join();
+    sql(0, EDIT);
+    long purged = newest(1);
+    sql(1, "FLUSH LOCAL BINARY LOGS");
+    TendedCluster.await(
+        "the purge",
+        () -> {
+          sql(1, "PURGE BINARY LOGS BEFORE now() + INTERVAL 1 DAY");
+          return store.state("replica-1").join().historyStart() == purged;
+        });
+
+    assertThat(store.state("replica-1").join().history()).isEqualTo(whole.history());
+    assertThatThrownBy(() -> history(1, before))
+        .matches(e -> StoreException.of(e).kind() == StoreException.Kind.COLLECTED);
+
+    sql(0, EDIT);
+    cluster.wipe(1);
+    cluster.start(1);
+    cluster.awaitWell();
+    store.close();
+    store = adapter.open(settings);
+    String gtid = sql(0, EDIT);
+    CopyState cloned = store.state("replica-1").join();
+
+    assertThat(cloned.history()).isNotEqualTo(whole.history());
+    assertThat(history(1, cloned.historyStart())).containsExactly(gtid + " 102 103");
+  }
+
+  @Test
+  void cleanDropsTheDatabaseOnlyIfARunMadeIt(@TempDir Path dir) throws IOException {
+    StoreSettings admin =
+        new StoreSettings(settings.endpoints(), "other", true, settings.options())
+            .withOptions(
+                Map.of("user_file", Files.writeString(dir.resolve("user"), "admin").toString()));
+    adapter.claim(admin, NEEDS);
+    adapter.remove(admin);
+    assertThatThrownBy(() -> sql(0, "USE other")).hasMessageContaining("Unknown database");
+
+    sql(0, "CREATE DATABASE other");
+    adapter.claim(admin, NEEDS);
+    adapter.remove(admin);
+    Optional<String> table =
+        cluster.admin(0).once(LIMIT, on -> Sql.text(on, "SHOW TABLES FROM other"));
+    assertThat(table).isEmpty();
+  }
+
+  /** Once the member has caught up. */
+  long newest(int member) {
+    TendedCluster.await("a replica", () -> executed(member).containsAll(executed(0)));
+    return store.newest(BlockingStore.copyName(member)).join();
+  }
+
+  /** Each change, as its GTID and the balances before and after. */
+  List<String> history(int member, long after) {
+    List<String> changes = new ArrayList<>();
+    store
+        .history()
+        .orElseThrow()
+        .changes(
+            BlockingStore.copyName(member),
+            KeyRange.ALL,
+            after,
+            newest(member),
+            page -> {
+              for (int i = 0; i < page.size(); i++) {
+                changes.add(
+                    String.join(
+                        " ",
+                        adapter.label(settings, page.versions().get(i)),
+                        new String(page.before().get(i), UTF_8),
+                        new String(page.after().get(i), UTF_8)));
+              }
+            })
+        .join();
+    return changes;
+  }
+
+  /** Runs statements in one session. Gives the last GTID in the member's binlog, by the server. */
+  String sql(int member, String... statements) {
+    return cluster
+        .admin(member)
+        .once(
+            LIMIT,
+            on -> {
+              for (String statement : statements) {
+                Sql.execute(on, statement);
+              }
+              List<String> files = Sql.list(on, row -> row.getString(1), "SHOW BINARY LOGS");
+              return BinlogEvent.list(on, files.get(files.size() - 1), 4, 100_000).stream()
+                  .filter(event -> event.type().startsWith("Gtid"))
+                  .map(event -> event.info().replaceAll(".*(GTID |= ')|'", ""))
+                  .reduce("", (earlier, later) -> later);
+            });
+  }
+
+  private GtidSet executed(int member) {
+    return cluster.admin(member).once(LIMIT, on -> GtidSet.executed(on, product));
+  }
+}

@@ -1,0 +1,145 @@
+package io.ledgerwatch.mariadb.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.mariadb.binlog.CommitEvents;
+import io.ledgerwatch.mariadb.binlog.Gtid;
+import io.ledgerwatch.mariadb.server.Database;
+import io.ledgerwatch.mariadb.server.Product;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class GtidOrderTest {
+  private static final GroupNumbers ONE_PRIMARY = new GroupNumbers("g:", true);
+  private static final GroupNumbers ALL_WRITE = new GroupNumbers("g:", false);
+
+  private final Reigns reigns = new Reigns();
+  private final Map<String, GtidPlace> heads = new HashMap<>();
+  private final List<Long> positions = new ArrayList<>();
+  private final AtomicLong nanos = new AtomicLong();
+  private GtidOrder order;
+
+  @Test
+  void aLostCommitKeepsItsNameThoughAnotherTakesItsCount() {
+    open("a:1-10", GroupNumbers.NO_GROUP);
+    log("a:", 11, 12);
+    open("a:1-10", GroupNumbers.NO_GROUP);
+    log("b:", 1, 2);
+    log("a:", 11);
+
+    assertThat(positions.stream().map(Reign::count)).containsExactly(11L, 12L, 11L, 12L, 13L);
+    assertThat(names()).containsExactly("a:11", "a:12", "b:1", "b:2", "a:11");
+  }
+
+  @Test
+  void mariadbsPositionsRiseThroughAnErrantCommitAndAPromotion() {
+    open("[0-1-10]", GroupNumbers.NO_GROUP);
+    log("0-2-", 11, 12);
+    log("0-1-", 11);
+    log("0-3-", 12);
+
+    assertThat(positions).isSorted().doesNotHaveDuplicates();
+    assertThat(names()).containsExactly("0-2-11", "0-2-12", "0-1-11", "0-3-12");
+  }
+
+  @Test
+  void aGroupsCommitsWaitForLowerNumbersHoweverLongThoseTake() {
+    open("g:1-10", ALL_WRITE);
+    log("g:", LongStream.rangeClosed(12, 5000).toArray());
+    idle(60);
+    assertThat(positions).isEmpty();
+
+    log("g:", 11);
+    assertThat(names()).hasSize(4990).startsWith("g:11", "g:12").endsWith("g:5000");
+  }
+
+  @Test
+  void aNewPrimarysBlockFollowsTheLastOfTheOldOneAndSoDoesTheWayBack() {
+    open("g:1-10", ONE_PRIMARY);
+    log("g:", 1_000_002, 1_000_001, 11);
+    idle(3);
+    log("g:", 12, 1_000_003, 13);
+    idle(3);
+
+    assertThat(names())
+        .containsExactly("g:11", "g:1000001", "g:1000002", "g:1000003", "g:12", "g:13");
+  }
+
+  @Test
+  void aFileThatBeginsAmongSwappedCommitsGivesThePositionsOfAWholeStream() {
+    open("g:1-10:12", ONE_PRIMARY);
+    log("g:", 13, 11, 14);
+
+    assertThat(names()).containsExactly("g:13", "g:14");
+    assertThat(positions.stream().map(Reign::count)).containsExactly(13L, 14L);
+    assertThat(ONE_PRIMARY.settled(GtidSet.parse("g:1-10:12"))).isEqualTo(10);
+    assertThat(ONE_PRIMARY.settled(GtidSet.parse("g:1-10:1000001-1000002:1000004"))).isEqualTo(12);
+  }
+
+  @Test
+  void commitsThatOnlyTheNextFilesHeadListsAreCollected() {
+    open("a:1-10", GroupNumbers.NO_GROUP);
+    log("a:", 11);
+    assertCollected(() -> rotate("a:1-15", false));
+  }
+
+  @Test
+  void numbersThatMariadbSkipsAreCollectedOnlyAfterARestart() {
+    open("[0-1-10]", GroupNumbers.NO_GROUP);
+    rotate("[0-1-10]", false);
+    log("0-1-", 15);
+    rotate("[0-1-15]", true);
+    log("0-2-", 16);
+    rotate("[0-1-15,0-2-16]", true);
+
+    assertCollected(() -> log("0-2-", 18));
+    assertThat(names()).containsExactly("0-1-15", "0-2-16");
+  }
+
+  private void open(String before, GroupNumbers group) {
+    GtidPlace start = new GtidPlace("first", 4, GtidSet.parse(before), false);
+    long after = Reign.end(group.filled(start.before()).size());
+    order = new GtidOrder(start, after, group, new GtidNotes(heads::get, reigns), nanos::get);
+  }
+
+  private void rotate(String before, boolean restarted) {
+    String file = "log." + heads.size();
+    heads.put(file, new GtidPlace(file, 4, GtidSet.parse(before), restarted));
+    order.rotated(file, restarted);
+  }
+
+  private void log(String origin, long... numbers) {
+    for (long number : numbers) {
+      Gtid gtid = new Gtid(origin, number);
+      if (order.begins(gtid, 0)) {
+        order
+            .ends(gtid, new CommitEvents(new Database(Product.MYSQL, "bank"), table -> List.of()))
+            .forEach(commit -> positions.add(commit.position()));
+      }
+    }
+  }
+
+  private void idle(int seconds) {
+    for (int i = 0; i < seconds; i++) {
+      nanos.addAndGet(Duration.ofSeconds(1).toNanos());
+      order.idles().forEach(commit -> positions.add(commit.position()));
+    }
+  }
+
+  private List<String> names() {
+    return positions.stream().map(at -> reigns.at(at).orElseThrow().toString()).toList();
+  }
+
+  private static void assertCollected(Runnable step) {
+    assertThatThrownBy(step::run)
+        .matches(failure -> StoreException.of(failure).kind() == StoreException.Kind.COLLECTED);
+  }
+}
