@@ -14,10 +14,10 @@ record MariaInventory(Database database) {
   private static final String PRESENT =
       """
       SELECT if(table_type = 'VIEW', 'VIEW', 'TABLE'), table_name FROM information_schema.tables
-        WHERE table_schema = ? AND table_name NOT IN ('%s', '%s')
+        WHERE table_schema = ? AND table_name NOT IN ('%s', '%s', '%s')
       UNION SELECT routine_type, routine_name FROM information_schema.routines WHERE routine_schema = ?
       UNION SELECT 'EVENT', event_name FROM information_schema.events WHERE event_schema = ?"""
-          .formatted(Contents.IN_USE, TABLE);
+          .formatted(Contents.IN_USE, Contents.OWN_DATABASE, TABLE);
 
   private static final Set<String> KINDS =
       Set.of("VIEW", "TABLE", "FUNCTION", "PROCEDURE", "EVENT");
