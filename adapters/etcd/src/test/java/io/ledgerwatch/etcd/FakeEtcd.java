@@ -50,6 +50,7 @@ final class FakeEtcd implements AutoCloseable {
   volatile boolean tellsQuota = true;
   volatile boolean tellsStatus = true;
   volatile boolean noSpace;
+  volatile boolean frozen;
 
   /** A request that carries another token is refused. */
   volatile String token = "";
@@ -105,6 +106,9 @@ final class FakeEtcd implements AutoCloseable {
   private final class Rows extends KVGrpc.KVImplBase {
     @Override
     public void range(RangeRequest request, StreamObserver<RangeResponse> out) {
+      if (frozen) {
+        return;
+      }
       RangeResponse.Builder reply = RangeResponse.newBuilder();
       if (request.getKey().toStringUtf8().equals("bank/pin/")) {
         reply.addKvs(KeyValue.newBuilder().setValue(ByteString.copyFromUtf8("500000 99999999999")));
