@@ -49,7 +49,7 @@ class OutageSimulationTest {
   private enum Trouble {
     /** The store is never out, but the workers run for only a moment in every 400 ms. */
     WORKERS_STARVE,
-    /** The store is back after 600 ms, but what was sent meanwhile fails only after 3 s. */
+    /** The store is back after 900 ms, but what was sent meanwhile fails only after 3 s. */
     ROUNDS_HANG,
     NONE,
     LEADER_DIES,
@@ -91,7 +91,7 @@ class OutageSimulationTest {
     private long outMillis() {
       return switch (trouble) {
         case WORKERS_STARVE -> 0;
-        case ROUNDS_HANG -> 600;
+        case ROUNDS_HANG -> 900;
         default -> OUT_MILLIS;
       };
     }
