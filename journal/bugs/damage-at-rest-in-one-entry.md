@@ -25,10 +25,10 @@ So a copy whose window is read after the swap has wrong commits, and one that wa
 | its rows count too | 1 of 600: a transfer wrote just the value that the swap had left |
 | a row that a commit left as it was counts as met | 2 of 600: a later commit, or one of the same version, still went first |
 | damage goes before the first commit that met it, and before all later ones | 1 of 699 |
+| `PeerSteps` reads a wrong commit again on the other copies | 0 of 500, all with shared positions, as those that had failed |
 
-In that one, only one copy was read while five of the rows were wrong. What was read is just what a second fault on that copy leaves, so it is a second entry.
+In the last to fail, only one copy was read while five of the rows were wrong. What was read is just what a second fault on that copy leaves, so no rule of the judge could mend it.
 A swap on one copy and damage to another account on a second copy stay two entries in 199 of 199 seeds. Damage to the same account on both is still one entry, as on any store.
-Reading every copy's windows again after a failure would make them agree. It was not built: first answers are the evidence, and the old reads may be collected by then.
 
 **A refused transfer before a dropped one.** It was put behind every missing commit of its version. Now only a skip of the same copy goes first, and only if its rows did not differ already.
 

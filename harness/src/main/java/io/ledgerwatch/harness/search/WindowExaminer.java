@@ -248,10 +248,18 @@ final class WindowExaminer {
     ReceiptPositions positions =
         new ReceiptPositions(
             loop, auditors, served, audit.windows().position(start), end, () -> placed.set(false));
+    List<Piece> workedOut =
+        sides.stream()
+            .filter(side -> side.grain() == Exhibit.Grain.READS)
+            .map(Side::copy)
+            .map(copy -> Piece.history(copy, KeyRange.ALL, served.applyAsLong(copy), end.own(copy)))
+            .toList();
     return ledger
         .transfers(TransferId.byStream(search.involved()))
         .thenCombineAsync(positions.ofSteps(search), search::exhibits, slowWork)
         .thenComposeAsync(positions::refine, loop)
+        .thenComposeAsync(
+            new PeerSteps(loop, auditors, workedOut, () -> placed.set(false))::add, loop)
         .thenComposeAsync(
             new EarlierReceipts(loop, auditors, judge, audit.windows(), start)::add, loop)
         .thenComposeAsync(
