@@ -12,8 +12,8 @@ final class DropRule {
     String remark =
         "By its own count it has left out "
             + count
-            + " of the changes that it was sent. Its log may name the commits; with a history of"
-            + " its own, the run would.";
+            + " of the changes that it was sent. Its log may name the commits. The run names"
+            + " those of transfers if the copy has a history of its own.";
     return count <= 0
         ? List.of()
         : List.of(

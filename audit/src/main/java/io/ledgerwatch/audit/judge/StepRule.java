@@ -52,7 +52,8 @@ final class StepRule {
   }
 
   static List<Anomaly> anomalies(Bank bank, Step step) {
-    List<Transfer> transfers = transfers(step);
+    List<Change> lost = lostReceipt(step);
+    List<Transfer> transfers = transfers(step, lost);
     Map<Long, List<Change>> byKey =
         step.changes().stream().collect(Collectors.groupingBy(Change::key));
     Map<Long, Long> receipted = new HashMap<>();
@@ -73,7 +74,8 @@ final class StepRule {
                 net ->
                     isMalformed(bank, net)
                         || isOff(bank, net, receipted.containsKey(net.key))
-                        || isSkipped(step, net))
+                        || isSkipped(step, net)
+                        || lost.stream().anyMatch(slot -> slot.key() == net.key))
             .toList();
     if (off.isEmpty()) {
       return List.of();
@@ -90,6 +92,7 @@ final class StepRule {
             .filter(net -> Text.isAccount(net.key))
             .map(net -> account(step, net, peersOf.apply(net)))
             .toList();
+
     Kind kind =
         step.changes().isEmpty()
             ? Kind.MISSING_COMMIT
@@ -190,7 +193,8 @@ final class StepRule {
       return Kind.REPEATED_COMMIT;
     }
 
-    boolean stray = wrong.stream().anyMatch(net -> !named.contains(net.key));
+    boolean stray =
+        wrong.stream().anyMatch(net -> Text.isAccount(net.key) && !named.contains(net.key));
     if (wrong.stream().anyMatch(net -> net.changes.isEmpty())) {
       return stray ? Kind.MISPLACED_LEG : Kind.MISSING_LEG;
     }
@@ -267,11 +271,22 @@ final class StepRule {
         net.key, was == Decimal.MALFORMED ? null : was + net.receipted, actual);
   }
 
-  private static List<Transfer> transfers(Step step) {
+  /** What another copy wrote to a slot with this commit, where this one wrote nothing. */
+  private static List<Change> lostReceipt(Step step) {
+    return step.peers().stream()
+        .map(Peer::change)
+        .filter(
+            other -> Text.isSlot(other.key()) && !Text.isBookkeeping(other.key(), other.after()))
+        .filter(slot -> step.changes().stream().noneMatch(own -> own.key() == slot.key()))
+        .limit(1)
+        .toList();
+  }
+
+  private static List<Transfer> transfers(Step step, List<Change> lost) {
     Map<TransferId, Transfer> logged = new HashMap<>();
     step.logged().forEach(record -> logged.put(TransferId.of(record), record));
     List<Transfer> transfers = new ArrayList<>();
-    for (Change change : step.changes()) {
+    for (Change change : Stream.concat(step.changes().stream(), lost.stream()).toList()) {
       Receipt receipt = Text.receipt(change.key(), change.after());
       if (receipt != null && !receipt.fences()) {
         Transfer shown = Transfer.unknown(Streams.ofSlotKey(change.key()), receipt);
@@ -288,7 +303,7 @@ final class StepRule {
           .formatted(step.copy());
     }
     return switch (step.grain()) {
-      case POSITION -> "";
+      case POSITION -> lostReceipt(step).isEmpty() ? "" : "Its receipt is missing.";
       case WINDOW ->
           "The store never gave the row that value; the copy took it between two heartbeats.";
 

@@ -66,7 +66,9 @@ public final class WindowSearch {
     }
   }
 
-  private record Step(Side side, long own, List<Long> keys, List<Integer> changes) {}
+  /** {@code lost} is its transfer, if the copy has rows of that and no receipt. */
+  private record Step(
+      Side side, long own, List<Long> keys, List<Integer> changes, @Nullable TransferId lost) {}
 
   private final List<Side> sides;
   private final long after;
@@ -96,7 +98,9 @@ public final class WindowSearch {
         searched.put(side.history, side.history.wrongSteps(bank, MAX_STEPS));
         compare(side, order);
       }
-      searched.get(side.history).forEach((own, keys) -> steps.add(step(side, own, keys)));
+      searched
+          .get(side.history)
+          .forEach((own, keys) -> steps.add(withLostReceipt(step(side, own, keys))));
     }
     differing.addAll(order.keySet());
     Stream<TransferId> earliest =
@@ -250,7 +254,35 @@ public final class WindowSearch {
         keys,
         all.stream()
             .filter(i -> whole || keys.contains(history.key(i)) || names(history.receipt(i), keys))
-            .toList());
+            .toList(),
+        null);
+  }
+
+  /** A commit that has lost its receipt is known by a write that it shares with the members. */
+  private Step withLostReceipt(Step step) {
+    Side members = members().filter(one -> one.grain == Grain.POSITION).orElse(null);
+    if (members == null
+        || step.side.labels
+        || step.side.grain != Grain.POSITION
+        || !ids(step).isEmpty()) {
+      return step;
+    }
+    CapturedHistory history = members.history;
+    for (int i = 0; i < history.size(); i++) {
+      TransferId id = history.id(i);
+      Receipt receipt = history.receipt(i);
+      if (id != null
+          && receipt != null
+          && receipt.accounts().containsAll(step.keys)
+          && step.side.history.writes(id).isEmpty()
+          && unplaced(rows(members, history.own(i), step.keys).stream())
+              .containsAll(written(step))) {
+        List<Long> keys =
+            Stream.concat(receipt.accounts().stream(), Stream.of(history.key(i))).toList();
+        return new Step(step.side, step.own, keys, step.changes, id);
+      }
+    }
+    return step;
   }
 
   /** A repeat has no legs, and may be the cause all the same. */
@@ -260,7 +292,9 @@ public final class WindowSearch {
   }
 
   private static List<TransferId> ids(Step step) {
-    return step.changes.stream().map(step.side.history::id).filter(Objects::nonNull).toList();
+    return step.lost != null
+        ? List.of(step.lost)
+        : step.changes.stream().map(step.side.history::id).filter(Objects::nonNull).toList();
   }
 
   private Exhibit.Step exhibit(
@@ -376,8 +410,11 @@ public final class WindowSearch {
   }
 
   private static Set<Change> written(Step step) {
-    return step.changes.stream()
-        .map(step.side.history::change)
+    return unplaced(step.changes.stream().map(step.side.history::change));
+  }
+
+  private static Set<Change> unplaced(Stream<Change> changes) {
+    return changes
         .map(change -> new Change(0, change.key(), change.before(), change.after()))
         .collect(Collectors.toSet());
   }
