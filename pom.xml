@@ -29,6 +29,7 @@
     <module>adapters/mongodb</module>
     <module>adapters/sql</module>
     <module>adapters/postgresql</module>
+    <module>adapters/kafka</module>
     <module>cli</module>
     <module>dist</module>
   </modules>

@@ -96,6 +96,19 @@
     </dependency>
     <dependency>
       <groupId>io.ledgerwatch</groupId>
+      <artifactId>ledgerwatch-kafka</artifactId>
+      <version>${project.version}</version>
+      <type>pom</type>
+      <scope>test</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>io.ledgerwatch</groupId>
       <artifactId>ledgerwatch-postgresql</artifactId>
       <version>${project.version}</version>
       <type>pom</type>
@@ -182,6 +195,13 @@
                   <version>${project.version}</version>
                   <classifier>adapter</classifier>
                   <destFileName>remote.jar</destFileName>
+                </artifactItem>
+                <artifactItem>
+                  <groupId>io.ledgerwatch</groupId>
+                  <artifactId>ledgerwatch-kafka</artifactId>
+                  <version>${project.version}</version>
+                  <classifier>adapter</classifier>
+                  <destFileName>kafka.jar</destFileName>
                 </artifactItem>
                 <artifactItem>
                   <groupId>io.ledgerwatch</groupId>

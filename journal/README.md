@@ -21,6 +21,7 @@ figures are of that code. [The manual](../README.md#manual) describes today's pr
 | [Reading by cell](reading-by-cell.md) | Each shard of each copy has a reader of its own, and the leader has none. | |
 | [Relayed auditors](relayed-auditors.md) | In a large run the leader sends its news only to the candidates. | |
 | [Kinds of copy](kinds-of-copy.md) | Decorators make every copy look like a member with history and old reads. | |
+| [Kafka topics](kafka-topics.md) | One node rebuilds the commits from order and counts, with no clock, and keeps their rows. | |
 | [Reads as evidence](reads-as-evidence.md) | Every partition is read all the time, whoever leads. | |
 | [Leadership](audit-leadership.md) | No consensus: a leader stays until it is silent, and facts merge in any order. | Its probes on the leader are **replaced** by [reads as evidence](reads-as-evidence.md), and its search by [one audit](one-audit.md). |
 | [Bank workloads and bisection](bank-workloads-and-bisection.md) | Tally every commit; bisecting on the sum blames the wrong one. | The search by version is **replaced** by [one audit](one-audit.md), and point reads by [kinds of copy](kinds-of-copy.md). |

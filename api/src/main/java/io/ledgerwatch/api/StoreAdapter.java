@@ -96,6 +96,16 @@ public interface StoreAdapter {
     return examineFollower(settings);
   }
 
+  /**
+   * Opens a follower of the kind {@code kafka}, in place of {@link #openFollower}.
+   *
+   * @param bookmark where an earlier reader of this run was; empty for the run's beginning
+   */
+  default FollowedLog openLog(
+      StoreSettings settings, FollowedLog.Beginning beginning, String bookmark) {
+    throw new IllegalArgumentException("its adapter reads no log");
+  }
+
   /** Called once after {@link #claim}, to ready what its history needs, such as a slot. */
   default void claimFollower(StoreSettings settings) {}
 

@@ -42,6 +42,7 @@ class ModuleRulesTest {
                       "adapters/mariadb",
                       "adapters/remote",
                       "adapters/postgresql",
+                      "adapters/kafka",
                       "cli")
                   .map(module -> Path.of("..", module, "target", "classes"))
                   .toList());
@@ -60,6 +61,7 @@ class ModuleRulesTest {
     "mongodb,  mongodb api",
     "mariadb,  mariadb sql api",
     "remote,   remote api",
+    "kafka,    kafka sql api",
     "sql,      sql api",
     "postgresql, postgresql sql api",
   })

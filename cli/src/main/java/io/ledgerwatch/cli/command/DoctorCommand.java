@@ -4,7 +4,9 @@ import io.ledgerwatch.api.Store;
 import io.ledgerwatch.cli.doctor.Doctor;
 import io.ledgerwatch.cli.doctor.Signal;
 import io.ledgerwatch.cli.launch.Deployment;
+import io.ledgerwatch.cli.plan.Follower;
 import io.ledgerwatch.cli.plan.Plan;
+import io.ledgerwatch.cli.plan.Topology;
 import io.ledgerwatch.cli.plan.UsageException;
 import io.ledgerwatch.cli.store.ExternalStore;
 import java.io.IOException;
@@ -81,6 +83,11 @@ public final class DoctorCommand implements Callable<Integer> {
           new Doctor(store, plan.store().style(), PATIENCE, signal::came, DoctorCommand::print);
       boolean healthy =
           doctor.examine(Duration.ofSeconds(retentionSeconds), plan.bank().terms(), plan.checks());
+      for (Follower log : Topology.readers(plan.followers()).values()) {
+        print(
+            new Doctor.Result(
+                "follower", Doctor.Status.OK, "commits can be rebuilt from " + log.name()));
+      }
       doctor.outlook().forEach(System.out::println);
       return healthy;
     } finally {

@@ -25,6 +25,9 @@ public final class Doctor {
   /** How many accounts it writes. */
   public static final int ACCOUNTS = CheckSteps.ACCOUNTS;
 
+  /** What it opens the first account with. */
+  public static final int FIRST_BALANCE = 100;
+
   private final Store store;
   private final CheckSteps bank;
   private final Consumer<Result> results;

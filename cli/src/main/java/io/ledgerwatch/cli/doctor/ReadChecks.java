@@ -15,6 +15,7 @@ import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.audit.Heartbeat;
 import java.math.BigDecimal;
+import io.ledgerwatch.audit.Decimal;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -73,7 +74,7 @@ final class ReadChecks {
   }
 
   String fillAndScan() {
-    patient.ask(() -> store.fill(new KeyRange(0, HALF), "100".getBytes(UTF_8)));
+    patient.ask(() -> store.fill(new KeyRange(0, HALF), Decimal.bytes(Doctor.FIRST_BALANCE)));
     patient.ask(() -> store.fill(new KeyRange(0, ACCOUNTS), "200".getBytes(UTF_8)));
     Commit filled = bank.now();
     bank.settle(filled);

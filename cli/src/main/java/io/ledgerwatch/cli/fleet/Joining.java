@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /** One host's wait for the run that it may start its nodes in. */
 public final class Joining {
@@ -31,8 +32,9 @@ public final class Joining {
    * The prefix of a real store.
    *
    * @param claim empties and holds it, or throws a {@link UsageException}
+   * @param marked is given the mark before any other host can begin, and may throw the same
    */
-  public record Prefix(RunMark mark, Runnable claim) {}
+  public record Prefix(RunMark mark, Runnable claim, Consumer<String> marked) {}
 
   private final Plan plan;
   private final RunFolder folder;
@@ -123,6 +125,8 @@ public final class Joining {
         throw new UncheckedIOException(e);
       }
     }
-    return claimedHere.filter(run -> prefix.get().mark().put(run.run()));
+    Optional<Identity> marked = claimedHere.filter(run -> prefix.get().mark().put(run.run()));
+    marked.map(Identity::run).ifPresent(prefix.get().marked());
+    return marked;
   }
 }

@@ -7,6 +7,7 @@ import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.kit.Options;
 import io.ledgerwatch.api.kit.Ports;
 import io.ledgerwatch.audit.copy.Copies;
+import io.ledgerwatch.cli.doctor.Doctor;
 import io.ledgerwatch.cli.fault.Equipment;
 import io.ledgerwatch.cli.fault.StoreControl;
 import io.ledgerwatch.cli.fleet.Joining;
@@ -39,6 +40,7 @@ import io.ledgerwatch.cli.store.Adapters;
 import io.ledgerwatch.cli.store.ExternalStore;
 import io.ledgerwatch.cli.store.Followers;
 import io.ledgerwatch.cli.store.Identities;
+import io.ledgerwatch.cli.store.LogTrial;
 import io.ledgerwatch.cli.store.RunStore;
 import io.ledgerwatch.wire.Json;
 import java.io.IOException;
@@ -115,15 +117,18 @@ public final class Deployment implements AutoCloseable {
     supervisor = new Supervisor(folder);
   }
 
-  /** Starts a plan's store and no harness. Its prefix is empty, with room for these accounts. */
+  /**
+   * Starts a plan's store and no harness. Its prefix has room for these accounts. It has none, but
+   * for the first if that was needed to try a follower.
+   */
   public static Deployment storeOnly(Plan plan, Path dir, long accounts) throws IOException {
     Deployment deployment = new Deployment(plan.onOneMachine(), dir, null);
     try {
       deployment.connect();
       deployment
-          .claim(Math.max(accounts, plan.bank().accounts()))
+          .claim(Math.max(accounts, plan.bank().accounts()), Doctor.FIRST_BALANCE)
           .forEach(warning -> System.err.println("warning: " + warning));
-      deployment.start(node -> !node.role().harness());
+      deployment.start(node -> !node.role().harness() && node.role() != Role.READER);
       return deployment;
     } catch (IOException | RuntimeException e) {
       deployment.close();
@@ -229,10 +234,10 @@ public final class Deployment implements AutoCloseable {
 
   /** Empties the store's prefix for this run, and gives the adapter's warnings. */
   List<String> claim() {
-    return claim(plan.bank().accounts());
+    return claim(plan.bank().accounts(), plan.bank().openingBalance(0));
   }
 
-  private List<String> claim(long accounts) {
+  private List<String> claim(long accounts, long firstBalance) {
     Abandoned.prepare(folder, plan);
     List<String> warnings = store.claim(plan.needs().withAccounts(accounts));
     releasing = true;
@@ -243,14 +248,14 @@ public final class Deployment implements AutoCloseable {
     store.prepareChecks();
     removing = false;
     if (plan.fleet() == null && !plan.store().endpoints().isEmpty()) {
-      putMark();
+      tryLogs(putMark(), firstBalance);
     }
     followers.forEach(follower -> Followers.claim(plan.store(), follower));
     return warnings;
   }
 
   /** A run that is suspended writes no heartbeat, so only this keeps `clean` from its prefix. */
-  private void putMark() {
+  private String putMark() {
     String holder = Holder.current(folder).mark();
     mark = holder;
     try (Store real = store.adapter().open(store.settings())) {
@@ -258,6 +263,18 @@ public final class Deployment implements AutoCloseable {
       if (!Shell.await(() -> new RunMark(real).put(holder), deadline)) {
         throw new StoreException(
             StoreException.Kind.UNAVAILABLE, "it took no write after the claim");
+      }
+      RunFolder.replaceDurably(folder.claimed(), holder);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return holder;
+  }
+
+  private void tryLogs(String run, long firstBalance) {
+    if (!topology.names(Role.READER).isEmpty()) {
+      try (Store real = store.adapter().open(store.settings())) {
+        LogTrial.require(plan, real, RunMark.beginning(run, firstBalance));
       }
     }
   }
@@ -273,7 +290,13 @@ public final class Deployment implements AutoCloseable {
     Optional<Identity> run;
     try (Store real = store.needsClaim() ? store.adapter().open(store.settings()) : null) {
       Optional<Joining.Prefix> prefix =
-          Optional.ofNullable(real).map(open -> new Joining.Prefix(new RunMark(open), claim));
+          Optional.ofNullable(real)
+              .map(
+                  open ->
+                      new Joining.Prefix(
+                          new RunMark(open),
+                          claim,
+                          marked -> tryLogs(marked, plan.bank().openingBalance(0))));
       run =
           new Joining(plan, folder, Objects.requireNonNull(site.host()), prefix)
               .await(limit, pause);

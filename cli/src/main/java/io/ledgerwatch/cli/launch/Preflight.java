@@ -115,7 +115,7 @@ public final class Preflight {
       case LOG -> "harness.log_groups";
       case AUDITOR -> "harness.auditors";
       case COMMIT, STORAGE, GATEWAY -> "store.shards";
-      case FOLLOWER, MEMBER -> "fleet.memory";
+      case FOLLOWER, READER, MEMBER -> "fleet.memory";
     };
   }
 }

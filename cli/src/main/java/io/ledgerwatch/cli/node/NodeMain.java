@@ -7,6 +7,7 @@ import io.ledgerwatch.cli.plan.UsageException;
 import io.ledgerwatch.harness.HarnessNode;
 import io.ledgerwatch.harness.time.TenthsFile;
 import io.ledgerwatch.mvstore.FollowerNode;
+import io.ledgerwatch.mvstore.ReaderNode;
 import io.ledgerwatch.wire.Network;
 import io.ledgerwatch.wire.ThreadLoop;
 import java.io.IOException;
@@ -90,6 +91,11 @@ public final class NodeMain {
               new TenthsFile(folder.tenths(name)));
       case COMMIT, STORAGE, GATEWAY ->
           wiring.hostedStore().orElseThrow().start(network, data, folder.planted());
+      case READER -> {
+        String mark =
+            fleetRun.map(Identity::run).or(() -> RunFolder.read(folder.claimed())).orElseThrow();
+        yield ReaderNode.start(connection.logOpener(mark), network, data);
+      }
       case FOLLOWER ->
           FollowerNode.start(partitioned.apply(connection.openAdapter()), network, data);
       case MEMBER -> throw new IllegalArgumentException("a member is its store's own program");

@@ -1,14 +1,17 @@
 package io.ledgerwatch.cli.node;
 
+import io.ledgerwatch.api.FollowedLog;
 import io.ledgerwatch.api.ForwardingStore;
 import io.ledgerwatch.api.RowHistory;
 import io.ledgerwatch.api.Store;
+import io.ledgerwatch.api.StoreAdapter;
 import io.ledgerwatch.api.StoreWrapper;
 import io.ledgerwatch.cli.adapter.AdapterLoader;
 import io.ledgerwatch.cli.plan.Follower;
 import io.ledgerwatch.cli.plan.Topology;
 import io.ledgerwatch.cli.plan.UsageException;
 import io.ledgerwatch.hosted.HostedStore;
+import io.ledgerwatch.mvstore.ReaderCopy;
 import io.ledgerwatch.mvstore.StoreWithFollower;
 import io.ledgerwatch.wire.Gate;
 import io.ledgerwatch.wire.SocketNetwork;
@@ -16,8 +19,10 @@ import java.net.BindException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
 /** One process's way to the nodes of a run, and to its store. */
@@ -69,13 +74,32 @@ public final class RunConnection implements AutoCloseable {
   Store openHarnessStore(UnaryOperator<Store> leased, UnaryOperator<Store> partitioned) {
     Store store = openStore(real -> partitioned.apply(leased.apply(real)));
     for (Follower follower : wiring.followers()) {
-      Store opened = adapters().adapter(follower.kind()).openFollower(follower.settings());
-      store = new WithFollower(store, follower, partitioned.apply(opened));
+      store = new WithFollower(store, follower, open(follower, partitioned));
     }
     for (StoreWrapper wrapper : adapters().wrappers()) {
       store = wrapper.wrap(store, network.self(), wiring.settings());
     }
     return store;
+  }
+
+  /** Opens, from any bookmark, the log that this node reads. */
+  Function<String, FollowedLog> logOpener(String mark) {
+    Follower log = Objects.requireNonNull(Topology.readers(wiring.followers()).get(network.self()));
+    StoreAdapter adapter = adapters().adapter(log.kind());
+    FollowedLog.Beginning beginning =
+        RunMark.beginning(mark, wiring.spec().bank().openingBalance(0));
+    return bookmark -> adapter.openLog(log.settings(), beginning, bookmark);
+  }
+
+  private Store open(Follower follower, UnaryOperator<Store> partitioned) {
+    return Topology.readers(wiring.followers()).entrySet().stream()
+        .filter(reader -> reader.getValue().equals(follower))
+        .<Store>map(reader -> new ReaderCopy(network, reader.getKey()))
+        .findAny()
+        .orElseGet(
+            () ->
+                partitioned.apply(
+                    adapters().adapter(follower.kind()).openFollower(follower.settings())));
   }
 
   /** Opens a real store through its adapter, with no follower. */

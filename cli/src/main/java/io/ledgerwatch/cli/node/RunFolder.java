@@ -122,7 +122,7 @@ public record RunFolder(Path root, Path way) {
     return namedState().resolve("pids");
   }
 
-  /** Holds the run for which a fleet's first host has claimed a real store's prefix. */
+  /** Holds the mark of the run for which this host has claimed a real store's prefix. */
   public Path claimed() {
     return state().resolve("claimed");
   }

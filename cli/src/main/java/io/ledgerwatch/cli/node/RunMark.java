@@ -3,6 +3,7 @@ package io.ledgerwatch.cli.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.ledgerwatch.api.Commits;
+import io.ledgerwatch.api.FollowedLog;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.LatestRows;
 import io.ledgerwatch.api.Store;
@@ -32,6 +33,11 @@ public record RunMark(Store store) {
     NO_ANSWER,
     /** The store's nodes are the run's own, so no other run can have touched it. */
     NO_PREFIX
+  }
+
+  /** Where a log of the store's commits begins to be that of the run with this mark. */
+  public static FollowedLog.Beginning beginning(String run, long firstBalance) {
+    return new FollowedLog.Beginning(KEY, run, firstBalance);
   }
 
   /** The future never fails. */

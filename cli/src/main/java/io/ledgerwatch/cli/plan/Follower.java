@@ -15,6 +15,9 @@ public record Follower(
   /** The name of a throwaway cluster's follower, and of the one that Ledgerwatch feeds itself. */
   public static final String DEFAULT_NAME = "follower";
 
+  /** The kind that is a log of commits, and has no rows but those that its reader keeps. */
+  public static final String LOG_KIND = "kafka";
+
   public Follower(String name, String kind, StoreSettings settings) {
     this(name, kind, settings, null);
   }

@@ -87,7 +87,7 @@ public record Footprint(long maxHeapBytes, long youngBytes, long liveBytes, long
       case AUDITOR -> sized(plan, young, snapshots(plan, readers) + captured, 2 * GB, 0);
       case COMMIT -> sized(plan, young, Math.min(256 * MB, rate(plan) * 2000), GB, GB);
       case GATEWAY -> sized(plan, young, 0, GB, 0);
-      case STORAGE, FOLLOWER, MEMBER ->
+      case STORAGE, FOLLOWER, READER, MEMBER ->
           sized(plan, young, rows + history, 2 * budget, 2 * (rows + history));
     };
   }

@@ -24,6 +24,8 @@ public record Node(String name, Role role, String label, String group) {
     GATEWAY,
     /** The copy that Ledgerwatch feeds from a real store's change stream. */
     FOLLOWER,
+    /** Keeps the rows of a follower that is only a log of commits. */
+    READER,
     /** A process of a real store: a member, or a throwaway cluster's own follower. */
     MEMBER;
 

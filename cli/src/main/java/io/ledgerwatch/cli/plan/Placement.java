@@ -79,7 +79,7 @@ public record Placement(Map<String, List<Node>> byHost, int basePort) {
     return switch (node.role()) {
       case COMMIT -> 6;
       case AUDITOR, LOG, WORKER, GATEWAY -> 4;
-      case STORAGE, FOLLOWER, MEMBER -> 3;
+      case STORAGE, FOLLOWER, READER, MEMBER -> 3;
     };
   }
 

@@ -126,10 +126,19 @@ final class StoreReader {
       if (endpoints.isEmpty()) {
         throw table.expected("endpoints", "at least one");
       }
+      if (kind.equals(Follower.LOG_KIND)) {
+        table.forbid(
+            "a topic's commits are rebuilt, so the order of its rows needs no promise", "ordered");
+        if (store.endpoints().isEmpty()) {
+          throw table.error(
+              "kind", "needs store.endpoints: the connector must be running before the run");
+        }
+      }
       String prefix = table.text("prefix", store.prefix());
       Map<String, String> options = new TreeMap<>(withoutSecrets(table.table("options")));
       for (String key : List.of("account_table", "account_id", "account_balance")) {
-        if (kind.equals(store.kind()) && store.options().containsKey(key)) {
+        if ((kind.equals(store.kind()) || kind.equals(Follower.LOG_KIND))
+            && store.options().containsKey(key)) {
           options.putIfAbsent(key, store.options().get(key));
         }
       }

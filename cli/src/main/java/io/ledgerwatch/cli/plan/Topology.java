@@ -3,8 +3,10 @@ package io.ledgerwatch.cli.plan;
 import io.ledgerwatch.cli.plan.Node.Role;
 import io.ledgerwatch.harness.RunSpec;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntFunction;
@@ -23,7 +25,17 @@ public record Topology(List<Node> nodes) {
     nodes.addAll(numbered(Role.LOG, harness.logGroups() * 3, i -> "log" + i / 3));
     nodes.addAll(numbered(Role.WORKER, harness.workerNodes(), i -> "worker" + i / 3));
     nodes.addAll(plan.store().traits().nodes(plan, plan.store().endpoints().size()));
+    nodes.addAll(numbered(Role.READER, readers(plan.followers()).size(), i -> "reader"));
     return new Topology(List.copyOf(nodes));
+  }
+
+  /** The followers that are logs, by the names of the nodes that read them. */
+  public static Map<String, Follower> readers(List<Follower> followers) {
+    Map<String, Follower> logs = new LinkedHashMap<>();
+    followers.stream()
+        .filter(follower -> follower.kind().equals(Follower.LOG_KIND))
+        .forEach(log -> logs.put(Role.READER.label() + "-" + (logs.size() + 1), log));
+    return logs;
   }
 
   /**

@@ -78,16 +78,7 @@ class FollowersIT {
 
   @Test
   void tablesFedByDebezium() throws Exception {
-    Program.assumeInstalled("psql", "mvn");
-    Program.start(
-            dir,
-            "mvn",
-            "-B",
-            "-q",
-            "-f",
-            EXAMPLES.resolve("debezium/pom.xml").toString(),
-            "compile")
-        .expect(0);
+    build("debezium");
     start("debezium", "debezium-wrong-offset");
     expectPass("debezium", "warehouse");
     JsonNode gap = expectOneEntry("debezium-wrong-offset", "warehouse");
@@ -95,6 +86,39 @@ class FollowersIT {
     assertThat(gap.get("kind").asString()).isIn("missing-commit", "undone-commit");
     assertThat(Long.parseLong(gap.get("first_bad_commit").asString()))
         .isLessThan(toldByServer("debezium-wrong-offset"));
+  }
+
+  /** The runs are in one test, because each builds the example's folder. */
+  @Test
+  void debeziumsTopicsOnARealBroker() throws Exception {
+    Program.assumeInstalled("mysql_config_editor");
+    build("kafka");
+    start("kafka", "kafka-mysql");
+    runs.get("kafka").expect(0);
+    assertThat(report("kafka").get("faults")).hasSize(3);
+    assertThat(report("kafka").get("verified_through").propertyNames()).contains("topic");
+
+    JsonNode torn = expectOneEntry("kafka-mysql", "topic");
+    assertThat(torn.get("kind").asString()).isEqualTo("missing-leg");
+    assertThat(dir.resolve("kafka-mysql/logs/member-1.log"))
+        .content()
+        .contains("gtid=" + torn.get("commit_label").asString() + ",")
+        .contains(
+            "after=Struct{id=%s,balance=%s}"
+                .formatted(torn.at("/accounts/0/account"), torn.at("/accounts/0/expected")));
+  }
+
+  private void build(String example) throws Exception {
+    Program.assumeInstalled("psql", "mvn");
+    Program.start(
+            dir,
+            "mvn",
+            "-B",
+            "-q",
+            "-f",
+            EXAMPLES.resolve(example).resolve("pom.xml").toString(),
+            "compile")
+        .expect(0);
   }
 
   private void start(String... plans) throws IOException {

@@ -1,4 +1,4 @@
-package io.ledgerwatch.audit.search;
+package io.ledgerwatch.audit.judge;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,12 +13,8 @@ import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.capture.Capture;
-import io.ledgerwatch.audit.judge.Exhibit;
-import io.ledgerwatch.audit.judge.Filing;
-import io.ledgerwatch.audit.judge.Grouping;
-import io.ledgerwatch.audit.judge.Judge;
-import io.ledgerwatch.audit.judge.SearchExtent;
-import io.ledgerwatch.audit.judge.Setting;
+import io.ledgerwatch.audit.search.CapturedHistory;
+import io.ledgerwatch.audit.search.WindowSearch;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;

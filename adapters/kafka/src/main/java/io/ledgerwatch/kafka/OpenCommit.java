@@ -1,0 +1,62 @@
+package io.ledgerwatch.kafka;
+
+import io.ledgerwatch.sql.SqlTable;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A commit of which some record has come, and that has not been given yet. */
+final class OpenCommit {
+  private final List<Lane.Waiting> rows = new ArrayList<>(4);
+  private final Set<Long> identities = new HashSet<>(8);
+  private SourceCommit source;
+  private long offset = Bookmark.NONE;
+  private @Nullable Map<SqlTable, Integer> counts;
+
+  OpenCommit(SourceCommit source) {
+    this.source = source;
+  }
+
+  /** Takes its BEGIN or END, while no later commit has either. */
+  void announce(Boundary boundary, long at) {
+    source = boundary.commit();
+    counts = boundary.counts();
+    offset = counts == null && isAnnounced() ? offset : at;
+  }
+
+  /** Puts a row in its lane, unless it has come before. */
+  void offer(RowEvent event, Lane lane, long at) {
+    if (identities.add(event.identity())) {
+      rows.add(lane.add(event, this, at));
+    }
+  }
+
+  SourceCommit source() {
+    return source;
+  }
+
+  /** Its place in the transaction topic, which is its place among the commits. */
+  long offset() {
+    return offset;
+  }
+
+  boolean isAnnounced() {
+    return offset != Bookmark.NONE;
+  }
+
+  boolean hasEnd() {
+    return counts != null;
+  }
+
+  int count(SqlTable table) {
+    return counts == null ? 0 : counts.getOrDefault(table, 0);
+  }
+
+  /** In the order in which they came. */
+  List<Lane.Waiting> rows() {
+    return rows;
+  }
+}

@@ -1,0 +1,51 @@
+package io.ledgerwatch.api;
+
+/**
+ * A reader of a follower that has no rows, only a log of the store's commits, such as a Kafka
+ * topic. One node of the run reads it and keeps the rows that it makes. It belongs to one thread.
+ *
+ * <p>What it gives, and at which positions, must follow from the log alone, and not from when or
+ * how often the log is read.
+ */
+public interface FollowedLog extends AutoCloseable {
+  /**
+   * Waits a moment, and adds the next commits, in order and each once. The {@code before} column is
+   * ignored. A commit comes without a part only if that part can no longer come.
+   *
+   * @return the position through which all has now been given
+   * @throws StoreException if the log cannot be read just now
+   * @throws IllegalArgumentException if it cannot be audited from here on, with a message for the
+   *     user
+   */
+  long next(Changes into);
+
+  /** Text with which another reader goes on after what has been given so far. */
+  String bookmark();
+
+  /** A number that changes while the log works off what came before this run. */
+  long backlog();
+
+  /** What the next commit is waiting for, and what could be the cause, for the user. */
+  String awaited();
+
+  /**
+   * How many writes to markers the log is known to have lost. The audit cannot tell, because a
+   * follower that merges commits leaves heartbeats out too.
+   */
+  long lostMarkers();
+
+  /** What it has met and could not judge, as words after the follower's name; or else nothing. */
+  String unjudged();
+
+  @Override
+  void close();
+
+  /**
+   * How a run's part of the log begins. All before it is of earlier runs.
+   *
+   * @param markKey the row that is written first, when all others have been deleted
+   * @param mark that row's value, which no other run has
+   * @param firstBalance the opening balance of account 0, which is made before any other
+   */
+  record Beginning(long markKey, String mark, long firstBalance) {}
+}
