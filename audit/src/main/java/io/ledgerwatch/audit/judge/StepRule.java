@@ -53,6 +53,7 @@ final class StepRule {
 
   static List<Anomaly> anomalies(Bank bank, Step step) {
     List<Change> lost = lostReceipt(step);
+    List<Long> lostKeys = lost.stream().map(Change::key).toList();
     List<Transfer> transfers = transfers(step, lost);
     Map<Long, List<Change>> byKey =
         step.changes().stream().collect(Collectors.groupingBy(Change::key));
@@ -75,7 +76,7 @@ final class StepRule {
                     isMalformed(bank, net)
                         || isOff(bank, net, receipted.containsKey(net.key))
                         || isSkipped(step, net)
-                        || lost.stream().anyMatch(slot -> slot.key() == net.key))
+                        || lostKeys.contains(net.key))
             .toList();
     if (off.isEmpty()) {
       return List.of();
@@ -273,11 +274,12 @@ final class StepRule {
 
   /** What another copy wrote to a slot with this commit, where this one wrote nothing. */
   private static List<Change> lostReceipt(Step step) {
+    List<Long> written = step.changes().stream().map(Change::key).toList();
     return step.peers().stream()
         .map(Peer::change)
         .filter(
-            other -> Text.isSlot(other.key()) && !Text.isBookkeeping(other.key(), other.after()))
-        .filter(slot -> step.changes().stream().noneMatch(own -> own.key() == slot.key()))
+            other ->
+                Text.isSlot(other.key()) && !written.isEmpty() && !written.contains(other.key()))
         .limit(1)
         .toList();
   }

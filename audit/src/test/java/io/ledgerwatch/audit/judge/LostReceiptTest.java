@@ -39,6 +39,29 @@ class LostReceiptTest {
     assertThat(finding.accounts()).extracting(Finding.Account::account).containsExactly(27L);
   }
 
+  @Test
+  void aSlotThatIsMalformedOrLacksAFenceHasLostNoReceipt() {
+    long slot = Streams.slotKey(Streams.id(0, 1), 2, 64);
+    assertThat(remarks(slot, "2 2 27 3", List.of(new Exhibit.Change(2, slot, null, "junk"))))
+        .containsExactly("");
+    assertThat(remarks(slot, Receipt.fence(2, null).text(), List.of())).containsExactly("");
+  }
+
+  private static List<String> remarks(long slot, String onPrimary, List<Exhibit.Change> own) {
+    Exhibit.Peer peer = new Exhibit.Peer("primary", new Exhibit.Change(200, slot, null, onPrimary));
+    Exhibit.Step step =
+        new Exhibit.Step(
+            "topic",
+            Exhibit.Grain.POSITION,
+            200,
+            200,
+            List.of(slot),
+            own,
+            List.of(peer),
+            List.of());
+    return StepRule.anomalies(BANK, step).stream().map(Anomaly::remark).toList();
+  }
+
   private static Finding onlyFinding(int lostRow) {
     WindowSearch search =
         new WindowSearch(
