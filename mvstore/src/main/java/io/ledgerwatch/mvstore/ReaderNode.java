@@ -103,6 +103,7 @@ public final class ReaderNode implements AutoCloseable {
     } catch (IllegalArgumentException e) {
       failure = String.valueOf(e.getMessage());
       halt = failure;
+      unjudged = "could not be read to its end: " + halt + ".";
     }
   }
 

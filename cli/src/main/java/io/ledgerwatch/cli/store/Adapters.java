@@ -34,7 +34,7 @@ public final class Adapters {
   public static void validate(Plan plan) {
     Plan.Store store = plan.store();
     StoreAdapter adapter = of(store);
-    checkStyle(store, adapter);
+    telling("store", () -> checkStyle(store, adapter));
     if (!plan.checks().isEmpty() && !adapter.takesChecks()) {
       throw new UsageException("checks: the store \"" + store.kind() + "\" cannot run queries");
     }
