@@ -6,6 +6,7 @@ import io.ledgerwatch.refstore.Planted;
 import io.ledgerwatch.refstore.RefStoreLayout;
 import io.ledgerwatch.refstore.feed.Chunk;
 import io.ledgerwatch.refstore.feed.CommitEntry;
+import io.ledgerwatch.refstore.feed.ShardKeys;
 import io.ledgerwatch.refstore.raft.RaftMember;
 import io.ledgerwatch.refstore.raft.RatisServer;
 import io.ledgerwatch.wire.CallException;
@@ -34,6 +35,7 @@ public final class CommitNode implements AutoCloseable {
 
   private final long seed;
   private final Mode mode;
+  private final ShardKeys shards;
   private final long logBudgetBytes;
   private final Planted planted;
   private final RaftMember<CommitLog> member;
@@ -50,6 +52,7 @@ public final class CommitNode implements AutoCloseable {
       RefStoreLayout layout, Network network, Path dataDir, Path plantedFile, long logBudgetBytes) {
     this.seed = layout.seed();
     this.mode = layout.mode();
+    this.shards = ShardKeys.in(layout);
     this.logBudgetBytes = logBudgetBytes;
     Planted strikes = new Planted(plantedFile, network, mode);
     planted = strikes;
@@ -136,7 +139,12 @@ public final class CommitNode implements AutoCloseable {
       LOG.info("Leading in term {}, after version {}", term, applied.state().version());
       Resolver resolver =
           new Resolver(
-              term, applied.state(), new RecentWrites(RECENT_BUCKET_BITS), mode, Clock.systemUTC());
+              term,
+              applied.state(),
+              new RecentWrites(RECENT_BUCKET_BITS),
+              mode,
+              Clock.systemUTC(),
+              shards);
       sequencer = new Sequencer(loop, server, resolver, planted, seed);
       if (mode.timestamps()) {
         sequencer.followClock();

@@ -31,7 +31,7 @@ final class FeedServer implements AutoCloseable {
   FeedServer(Network network, RaftMember<CommitLog> member, List<String> storageNodes) {
     this.member = member;
     storageNodes.forEach(node -> checkpoints.put(node, 0L));
-    network.serve(FeedCalls.PULL, (caller, body) -> pull(caller, body.unsigned(), body.flag()));
+    network.serve(FeedCalls.PULL, (caller, body) -> pull(caller, FeedCalls.Pull.read(body)));
     network.serve(
         FeedCalls.RETAIN,
         (caller, body) -> {
@@ -46,25 +46,28 @@ final class FeedServer implements AutoCloseable {
     disk.close();
   }
 
-  private CompletableFuture<Out> pull(String caller, long after, boolean leaderOnly) {
+  private CompletableFuture<Out> pull(String caller, FeedCalls.Pull pull) {
+    long after = pull.after();
     RatisServer<CommitLog> server = member.server();
     if (server == null) {
       throw CallException.refusal(FeedCalls.NOT_LEADER, "the log is not open");
     }
     CommitLog.Mark applied = server.machine().applied();
-    if (leaderOnly && !server.leadsIn(applied.entry().getTerm())) {
+    if (pull.leaderOnly() && !server.leadsIn(applied.entry().getTerm())) {
       throw CallException.refusal(FeedCalls.NOT_LEADER, "it does not lead");
     }
     if (after >= applied.state().version() || server.machine().buffer().holds(after + 1)) {
-      return server.machine().buffer().pull(after);
+      return server.machine().buffer().pull(pull);
     }
     if (!readers.add(caller)) {
       throw CallException.refusal(UNAVAILABLE, "the last pull is still being read");
     }
-    return CompletableFuture.supplyAsync(() -> read(server, caller, after), disk);
+    return CompletableFuture.supplyAsync(() -> read(server, caller, pull), disk);
   }
 
-  private Out read(RatisServer<CommitLog> server, String caller, long after) {
+  private Out read(RatisServer<CommitLog> server, String caller, FeedCalls.Pull pull) {
+    long after = pull.after();
+    long end = server.machine().applied().state().version();
     List<Chunk> chunks;
     try {
       chunks = server.machine().read(server.log(), after);
@@ -76,7 +79,8 @@ final class FeedServer implements AutoCloseable {
     if (chunks.isEmpty()) {
       throw CallException.refusal(FeedCalls.TRIMMED, "version " + (after + 1) + " is trimmed");
     }
-    return FeedCalls.reply(chunks);
+    return new FeedCalls.Pulled(chunks, chunks.get(chunks.size() - 1).last() < end)
+        .encode(pull.shards());
   }
 
   private void trim() {

@@ -10,6 +10,7 @@ import io.ledgerwatch.refstore.Mode;
 import io.ledgerwatch.refstore.RefStoreLayout;
 import io.ledgerwatch.refstore.feed.Chunk;
 import io.ledgerwatch.refstore.feed.CommitEntry;
+import io.ledgerwatch.refstore.feed.ShardKeys;
 import io.ledgerwatch.refstore.feed.Turns;
 import java.time.InstantSource;
 import java.util.List;
@@ -25,6 +26,7 @@ final class Resolver {
   private final long term;
   private final RecentWrites recent;
   private final Mode mode;
+  private final ShardKeys shards;
   private final InstantSource clock;
   private final Switches switches = new Switches(this::reported);
   private final CommitBugs bugs = new CommitBugs(switches);
@@ -37,7 +39,14 @@ final class Resolver {
   /** What to propose, and what each request is told if that commits. */
   record Resolved(Proposal proposal, List<Commits> answers, List<Proposal.Hit> toldHits) {}
 
-  Resolver(long term, LogState state, RecentWrites recent, Mode mode, InstantSource clock) {
+  Resolver(
+      long term,
+      LogState state,
+      RecentWrites recent,
+      Mode mode,
+      InstantSource clock,
+      ShardKeys shards) {
+    this.shards = shards;
     this.term = term;
     this.recent = recent;
     this.state = state;
@@ -187,7 +196,7 @@ final class Resolver {
             clock.millis(),
             entry.versions() == 0 ? List.of() : switches.takeHits(),
             entry instanceof CommitEntry.Writes writes ? Moved.by(writes, last) : Moved.NOTHING,
-            Chunk.encode(state.version(), last, entry));
+            Chunk.encode(state.version(), last, entry, shards));
     state = state.after(proposal);
     return proposal;
   }

@@ -19,7 +19,7 @@ public final class FeedBuffer {
   private List<Waiter> waiters = new ArrayList<>();
   private long bytes;
 
-  private record Waiter(long after, CompletableFuture<Out> reply) {}
+  private record Waiter(long after, ShardRange shards, CompletableFuture<Out> reply) {}
 
   public FeedBuffer(long limitBytes) {
     this.limitBytes = limitBytes;
@@ -41,14 +41,7 @@ public final class FeedBuffer {
       woken = waiters;
       waiters = new ArrayList<>();
     }
-    Out shared = woken.isEmpty() ? new Out(0) : FeedCalls.reply(List.of(chunk));
-    for (Waiter waiter : woken) {
-      if (waiter.after == chunk.base()) {
-        waiter.reply.complete(shared);
-      } else if (!waiter.reply.isDone()) {
-        answer(waiter);
-      }
-    }
+    woken.stream().filter(waiter -> !waiter.reply.isDone()).forEach(this::answer);
   }
 
   public synchronized boolean holds(long version) {
@@ -58,15 +51,18 @@ public final class FeedBuffer {
   }
 
   /** Answers a {@link FeedCalls#pull}, or refuses it with {@link FeedCalls#TRIMMED}. */
-  public CompletableFuture<Out> pull(long after) {
-    Waiter waiter = new Waiter(after, new CompletableFuture<>());
+  public CompletableFuture<Out> pull(FeedCalls.Pull pull) {
+    Waiter waiter = new Waiter(pull.after(), pull.shards(), new CompletableFuture<>());
     answer(waiter);
     return waiter.reply.completeOnTimeout(
-        new Out(0), FeedCalls.POLL.toNanos(), TimeUnit.NANOSECONDS);
+        FeedCalls.Pulled.NOTHING.encode(pull.shards()),
+        FeedCalls.POLL.toNanos(),
+        TimeUnit.NANOSECONDS);
   }
 
   private void answer(Waiter waiter) {
     List<Chunk> chunks = new ArrayList<>();
+    boolean more;
     synchronized (this) {
       long size = 0;
       for (Chunk chunk : byLastVersion.tailMap(waiter.after, false).values()) {
@@ -81,13 +77,14 @@ public final class FeedBuffer {
         waiters.add(waiter);
         return;
       }
+      more = chunks.get(chunks.size() - 1).last() < byLastVersion.lastKey();
     }
     if (chunks.get(0).base() > waiter.after) {
       waiter.reply.completeExceptionally(
           CallException.refusal(
               FeedCalls.TRIMMED, "the log here starts after " + chunks.get(0).base()));
     } else {
-      waiter.reply.complete(FeedCalls.reply(chunks));
+      waiter.reply.complete(new FeedCalls.Pulled(chunks, more).encode(waiter.shards));
     }
   }
 }

@@ -24,7 +24,7 @@ public final class FeedCalls {
   /** The longest that a source holds a pull for which it has nothing. */
   public static final Duration POLL = Duration.ofMillis(300);
 
-  /** A reply ends with the first chunk that takes it past this size. */
+  /** A reply ends with the first chunk that takes it past this size, before any is cut. */
   public static final int REPLY_BYTES = 2 << 20;
 
   /** A pull with no answer after this long is made again, though its answer is still taken. */
@@ -35,18 +35,58 @@ public final class FeedCalls {
   private FeedCalls() {}
 
   /**
-   * Asks a commit node or a storage node for what was committed after a version. The chunks have no
-   * gap between them, and the first holds version {@code after + 1}, though it may begin earlier.
-   * There are none if the source had nothing new for {@link #POLL}.
+   * A request for what was committed after a version.
    *
    * @param leaderOnly makes a commit node that does not lead refuse with {@link #NOT_LEADER}. Every
    *     commit node serves only committed entries, but the others learn of them later.
+   * @param shards those whose rows are wanted. Every chunk comes, also one with none of them
    */
-  public static CompletableFuture<List<Chunk>> pull(
-      Network network, String source, long after, boolean leaderOnly) {
-    return network
-        .call(source, PULL, new Out().unsigned(after).flag(leaderOnly), TIMEOUT)
-        .thenApply(FeedCalls::chunks);
+  public record Pull(long after, boolean leaderOnly, ShardRange shards) {
+    public static Pull read(In in) {
+      return new Pull(in.unsigned(), in.flag(), new ShardRange(in.count(), in.count()));
+    }
+
+    Out encode() {
+      return new Out()
+          .unsigned(after)
+          .flag(leaderOnly)
+          .unsigned(shards.first())
+          .unsigned(shards.last());
+    }
+  }
+
+  /**
+   * The reply to a pull.
+   *
+   * @param chunks with no gap between them. The first holds version {@code after + 1}, though it
+   *     may begin earlier. There are none if the source had nothing new for {@link #POLL}
+   * @param more whether the source has later ones already
+   */
+  public record Pulled(List<Chunk> chunks, boolean more) {
+    public static final Pulled NOTHING = new Pulled(List.of(), false);
+
+    static Pulled read(In reply) {
+      boolean more = reply.flag();
+      List<Chunk> chunks = new ArrayList<>();
+      while (reply.remaining() > 0) {
+        chunks.add(Chunk.read(reply));
+      }
+      return new Pulled(chunks, more);
+    }
+
+    /** With only the rows of these shards. */
+    public Out encode(ShardRange shards) {
+      List<Chunk> cut = chunks.stream().map(chunk -> chunk.only(shards)).toList();
+      Out out = new Out(16 + cut.stream().mapToInt(chunk -> chunk.bytes().length + 32).sum());
+      out.flag(more);
+      cut.forEach(chunk -> chunk.write(out));
+      return out;
+    }
+  }
+
+  /** Asks a commit node or a storage node. */
+  public static CompletableFuture<Pulled> pull(Network network, String source, Pull pull) {
+    return network.call(source, PULL, pull.encode(), TIMEOUT).thenApply(Pulled::read);
   }
 
   /**
@@ -58,20 +98,5 @@ public final class FeedCalls {
     for (String node : RefStoreLayout.COMMIT_NODES) {
       network.call(node, RETAIN, new Out().unsigned(version), OVERDUE);
     }
-  }
-
-  /** The reply to a pull. */
-  public static Out reply(List<Chunk> chunks) {
-    Out out = new Out(chunks.stream().mapToInt(chunk -> chunk.bytes().length + 32).sum());
-    chunks.forEach(chunk -> chunk.write(out));
-    return out;
-  }
-
-  private static List<Chunk> chunks(In reply) {
-    List<Chunk> chunks = new ArrayList<>();
-    while (reply.remaining() > 0) {
-      chunks.add(Chunk.read(reply));
-    }
-    return chunks;
   }
 }

@@ -1,7 +1,6 @@
 package io.ledgerwatch.refstore.storage;
 
 import io.ledgerwatch.api.KeyRange;
-import io.ledgerwatch.api.Longs;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.mvstore.Backups;
 import io.ledgerwatch.mvstore.Table;
@@ -10,7 +9,10 @@ import io.ledgerwatch.refstore.Arming;
 import io.ledgerwatch.refstore.Bug;
 import io.ledgerwatch.refstore.Mode;
 import io.ledgerwatch.refstore.Planted;
+import io.ledgerwatch.refstore.RefStoreLayout;
+import io.ledgerwatch.refstore.feed.Chunk;
 import io.ledgerwatch.refstore.feed.CommitEntry;
+import io.ledgerwatch.refstore.feed.ShardRows;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -21,7 +23,8 @@ import java.util.List;
 final class Applier implements ArmedBug.Shard {
   private final TableHost host;
   private final Table table;
-  private final KeyRange[] ranges;
+  private final int shard;
+  private final List<KeyRange> ranges;
   private final Planted planted;
   private final Mode mode;
   private final CopyNumbering timeline;
@@ -33,12 +36,13 @@ final class Applier implements ArmedBug.Shard {
   private long written;
 
   Applier(
-      TableHost host, List<KeyRange> ranges, Planted planted, Mode mode, CopyNumbering timeline) {
+      TableHost host, RefStoreLayout layout, int shard, Planted planted, CopyNumbering timeline) {
     this.host = host;
     this.table = host.table();
-    this.ranges = ranges.toArray(KeyRange[]::new);
+    this.ranges = layout.ranges(shard);
+    this.shard = shard;
     this.planted = planted;
-    this.mode = mode;
+    this.mode = layout.mode();
     this.timeline = timeline;
   }
 
@@ -83,27 +87,22 @@ final class Applier implements ArmedBug.Shard {
     return version;
   }
 
-  /** Applies what is new of an entry that ends at this version. */
-  void apply(long last, CommitEntry entry) {
-    long base = last - entry.versions();
-    if (last <= received) {
+  boolean needsWholeCommits() {
+    return active.stream().anyMatch(ArmedBug::needsWholeCommits);
+  }
+
+  /** Applies what is new of a chunk. */
+  void apply(Chunk chunk) {
+    if (chunk.last() <= received) {
       return;
     }
-    if (entry instanceof CommitEntry.Writes writes) {
-      apply(base, writes, (int) Math.max(0, received - base));
+    CommitEntry entry = chunk.isWrites() ? null : chunk.decode();
+    if (entry == null) {
+      applyWrites(chunk);
     } else {
-      IncomingCommit order = new IncomingCommit(last);
-      order.flushes = true;
-      pass(0, order);
-      if (entry instanceof CommitEntry.Fill fill) {
-        for (KeyRange range : ranges) {
-          range.intersect(fill.range()).ifPresent(part -> table.fill(last, part, fill.value()));
-        }
-      } else if (entry instanceof CommitEntry.GoBack back) {
-        Backups.restore(table, back.arming().id(), last);
-      }
+      applyOther(chunk.last(), entry);
     }
-    received = last;
+    received = chunk.last();
     host.advance(written);
     if (entry instanceof CommitEntry.Arm order
         && order.arming().bug().goesBack()
@@ -115,7 +114,12 @@ final class Applier implements ArmedBug.Shard {
 
   @Override
   public boolean holds(long key) {
-    return holders(key) > 0;
+    for (KeyRange range : ranges) {
+      if (range.contains(key)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   @Override
@@ -133,52 +137,62 @@ final class Applier implements ArmedBug.Shard {
     return mode.step();
   }
 
-  /** Applies the transactions of an entry from this one on. */
-  private void apply(long base, CommitEntry.Writes writes, int first) {
-    int from = first == 0 ? 0 : (int) writes.ends().get(first - 1);
-    if (active.isEmpty()) {
-      applyOwnRows(base, writes, first, from);
+  private void applyOther(long version, CommitEntry entry) {
+    IncomingCommit order = new IncomingCommit(version);
+    order.flushes = true;
+    pass(0, order);
+    if (entry instanceof CommitEntry.Fill fill) {
+      for (KeyRange range : ranges) {
+        range.intersect(fill.range()).ifPresent(part -> table.fill(version, part, fill.value()));
+      }
+    } else if (entry instanceof CommitEntry.GoBack back) {
+      Backups.restore(table, back.arming().id(), version);
+    }
+  }
+
+  private void applyWrites(Chunk chunk) {
+    long base = chunk.last() - chunk.transactions();
+    int first = (int) Math.max(0, received - base);
+    if (needsWholeCommits()) {
+      passWhole(base, (CommitEntry.Writes) chunk.decode(), first);
       return;
     }
+    ShardRows rows = chunk.rows(shard);
+    int from = 0;
+    while (from < rows.size() && rows.transaction(from) < first) {
+      from++;
+    }
+    if (active.isEmpty()) {
+      put(base, rows, from);
+      written = chunk.last();
+      return;
+    }
+    for (long version = base + first + 1; version <= chunk.last(); version++) {
+      IncomingCommit commit = new IncomingCommit(version);
+      for (; from < rows.size() && base + rows.transaction(from) < version; from++) {
+        commit.writes.put(rows.keys().get(from), new IncomingCommit.Value(rows.values(), from));
+        commit.lacksReceipt = rows.following(from) > 0;
+      }
+      pass(0, commit);
+    }
+  }
+
+  private void put(long base, ShardRows rows, int from) {
+    for (int i = from; i < rows.size(); i++) {
+      if (i % Table.PREFETCHED_ROWS == 0) {
+        table.prefetch(rows.keys(), i);
+      }
+      table.put(base + rows.transaction(i) + 1, rows.keys().get(i), rows.values(), i);
+    }
+  }
+
+  private void passWhole(long base, CommitEntry.Writes writes, int first) {
+    int from = first == 0 ? 0 : (int) writes.ends().get(first - 1);
     for (int transaction = first; transaction < writes.versions(); transaction++) {
       int to = (int) writes.ends().get(transaction);
       pass(0, IncomingCommit.of(base + transaction + 1, writes, from, to));
       from = to;
     }
-  }
-
-  /** Most writes are another shard's, in no order, so its own are picked out without a branch. */
-  private void applyOwnRows(long base, CommitEntry.Writes writes, int first, int from) {
-    int[] own = new int[writes.keys().size() - from + 1];
-    int[] transactions = new int[own.length];
-    int count = 0;
-    for (int transaction = first, i = from; transaction < writes.versions(); transaction++) {
-      for (long end = writes.ends().get(transaction); i < end; i++) {
-        own[count] = i;
-        transactions[count] = transaction;
-        count += holders(writes.keys().get(i));
-      }
-    }
-    Longs keys = new Longs(count);
-    for (int i = 0; i < count; i++) {
-      keys.add(writes.keys().get(own[i]));
-    }
-    for (int i = 0; i < count; i++) {
-      if (i % Table.PREFETCHED_ROWS == 0) {
-        table.prefetch(keys, i);
-      }
-      table.put(base + transactions[i] + 1, keys.get(i), writes.values(), own[i]);
-    }
-    written = base + writes.versions();
-  }
-
-  /** How many of its ranges hold a key: one or none. */
-  private int holders(long key) {
-    long count = 0;
-    for (KeyRange range : ranges) {
-      count += ~((key - range.from()) | (range.to() - 1 - key)) >>> 63;
-    }
-    return (int) count;
   }
 
   private void pass(int stage, IncomingCommit commit) {

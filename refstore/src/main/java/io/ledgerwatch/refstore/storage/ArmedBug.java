@@ -5,12 +5,15 @@ import io.ledgerwatch.mvstore.Table;
 import io.ledgerwatch.refstore.Arming;
 import java.util.function.Consumer;
 
-/** An armed bug on one shard of a copy. It sees every commit of the log, with all its writes. */
+/** An armed bug on one shard of a copy. It sees every commit of the log. */
 interface ArmedBug {
   /** Takes the next commit, and hands on every commit once, in version order. */
   void take(IncomingCommit commit, Consumer<IncomingCommit> next);
 
   boolean isOver();
+
+  /** Whether it must see the other shards' writes too. Once that is false, it stays so. */
+  boolean needsWholeCommits();
 
   /** Whether replaying the log from this version would go differently from the first time. */
   default boolean hasStateAt(long version) {

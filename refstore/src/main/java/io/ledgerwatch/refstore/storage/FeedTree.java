@@ -1,26 +1,25 @@
 package io.ledgerwatch.refstore.storage;
 
 import io.ledgerwatch.refstore.RefStoreLayout;
+import io.ledgerwatch.refstore.feed.ShardRange;
 import java.util.List;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * Where each storage node gets the commit log. Up to eight all pull from the commit leader. More
- * form two trees, since sending the log is what fills a machine's core. The primaries' tree hangs
- * from the leader, and that of the other copies from the last two primaries, which have the fewest
- * to feed. A node pulls only from the level above its own, so there is no cycle.
+ * Where each storage node gets its rows of the commit log. With one or two shards, all pull from
+ * the commit leader. More form blocks, as many as each has shards, so that no node answers many
+ * pulls or carries much of the log. A block's first primary pulls for all of it.
  *
  * <pre>
- * leader - primary-1 - primary-3, primary-4, primary-5
- *        - primary-2 - primary-6 - replica-1-1 - three more, which each feed three, and so on
- *                    - primary-7 - replica-1-2 - the same
+ * leader - primary-1 (shards 1 to 3) - primary-2 - replica-1-2, replica-2-2, follower-2
+ *                                    - primary-3 - the other copies of shard 3
+ *                                    - the other copies of shard 1
+ *        - primary-4 (shards 4 to 6) - the same
  * </pre>
  */
 final class FeedTree {
-  private static final int MOST_WITHOUT_RELAYS = 8;
-  private static final int ROOTS = 2;
-  private static final int FAN_OUT = 3;
+  private static final int MOST_SHARDS_WITHOUT_RELAYS = 2;
+  private static final int MOST_SHARDS_WITHOUT_BLOCKS = 4;
 
   /** Whichever commit node leads. */
   static final List<Source> LEADER = commitNodes(true);
@@ -42,43 +41,34 @@ final class FeedTree {
   /**
    * One node's place.
    *
+   * @param shards those whose rows it pulls
    * @param usual the sources to use if any of them answers, best first
    * @param fallbacks the sources that keep the whole log
    * @param relays whether other nodes may pull from it
    * @param urgent whether writers read from it, so that every millisecond of lag costs conflicts
    */
-  record Place(List<Source> usual, List<Source> fallbacks, boolean relays, boolean urgent) {}
+  record Place(
+      ShardRange shards,
+      List<Source> usual,
+      List<Source> fallbacks,
+      boolean relays,
+      boolean urgent) {}
 
   static Place place(RefStoreLayout layout, String node) {
-    List<String> nodes = layout.storageNodes();
-    int index = nodes.indexOf(node);
-    IntFunction<List<Integer>> parents =
-        i -> nodes.size() <= MOST_WITHOUT_RELAYS ? List.of() : parents(i, layout.shards());
-    List<Source> above =
-        parents.apply(index).stream().map(parent -> new Source(nodes.get(parent), false)).toList();
-    boolean relays =
-        IntStream.range(0, nodes.size()).anyMatch(i -> parents.apply(i).contains(index));
-    boolean urgent = RefStoreLayout.roleOf(node).equals(RefStoreLayout.PRIMARY);
-    return new Place(above.isEmpty() ? LEADER : above, commitNodes(false), relays, urgent);
-  }
-
-  /** A node's parent, then the siblings of that parent. None for a node that the leader feeds. */
-  private static List<Integer> parents(int index, int primaries) {
-    int tree = index < primaries ? 0 : primaries;
-    int place = index - tree;
-    if (place < ROOTS) {
-      return tree == 0 ? List.of() : startingAt(place, primaries - ROOTS, ROOTS);
-    }
-    int parent = (place - ROOTS) / FAN_OUT;
-    if (parent < ROOTS) {
-      return startingAt(parent, tree, ROOTS);
-    }
-    int amongSiblings = (parent - ROOTS) % FAN_OUT;
-    return startingAt(amongSiblings, tree + parent - amongSiblings, FAN_OUT);
-  }
-
-  private static List<Integer> startingAt(int start, int first, int count) {
-    return IntStream.range(0, count).mapToObj(step -> first + (start + step) % count).toList();
+    int count = layout.shards();
+    int shard = RefStoreLayout.numberOf(node);
+    boolean primary = RefStoreLayout.roleOf(node).equals(RefStoreLayout.PRIMARY);
+    boolean relayed = count > MOST_SHARDS_WITHOUT_RELAYS;
+    int block = count <= MOST_SHARDS_WITHOUT_BLOCKS ? 1 : (int) Math.ceil(Math.sqrt(count));
+    int parent = primary ? shard - (shard - 1) % block : shard;
+    boolean first = primary && parent == shard;
+    Source above = new Source(RefStoreLayout.storageNode(RefStoreLayout.PRIMARY, parent), false);
+    return new Place(
+        new ShardRange(shard, first ? shard + block - 1 : shard),
+        first || !relayed ? LEADER : Stream.concat(Stream.of(above), LEADER.stream()).toList(),
+        commitNodes(false),
+        primary && relayed,
+        primary);
   }
 
   private static List<Source> commitNodes(boolean leaderOnly) {

@@ -60,6 +60,11 @@ final class HiddenCommit implements ArmedBug {
   }
 
   @Override
+  public boolean needsWholeCommits() {
+    return version == 0;
+  }
+
+  @Override
   public boolean isOver() {
     return version != 0 && loop.nanoTime() - endsAt >= (snapshots ? SNAPSHOT_NANOS : 0);
   }

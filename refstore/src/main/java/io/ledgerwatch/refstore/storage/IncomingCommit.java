@@ -20,6 +20,9 @@ final class IncomingCommit {
   /** Whether nothing may be held back past it. So it is for a heartbeat, a fill or an order. */
   boolean flushes;
 
+  /** Whether its last write is on another shard, and was not sent. */
+  boolean lacksReceipt;
+
   /** One entry of a column. */
   record Value(Values column, int index) {
     static Value of(byte[] bytes) {
@@ -72,6 +75,6 @@ final class IncomingCommit {
   List<Map.Entry<Long, Value>> legs() {
     List<Map.Entry<Long, Value>> all = new ArrayList<>(writes.size());
     writes.forEach((key, value) -> all.add(Map.entry(key, value)));
-    return all.subList(0, Math.max(0, all.size() - 1));
+    return lacksReceipt ? all : all.subList(0, Math.max(0, all.size() - 1));
   }
 }

@@ -3,6 +3,7 @@ package io.ledgerwatch.refstore.storage;
 import io.ledgerwatch.refstore.feed.Chunk;
 import io.ledgerwatch.refstore.feed.FeedBuffer;
 import io.ledgerwatch.refstore.feed.FeedCalls;
+import io.ledgerwatch.refstore.feed.ShardRange;
 import io.ledgerwatch.refstore.storage.FeedTree.Source;
 import io.ledgerwatch.wire.CallException;
 import io.ledgerwatch.wire.In;
@@ -18,7 +19,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps one pull open on one source, and relays the log, as it came, to the nodes below. When the
+ * Keeps one pull open on one source, and relays to the nodes below their rows of it. When the
  * source fails or falls silent it asks all the others at once, and stays with the first to answer.
  */
 final class Puller {
@@ -44,6 +45,7 @@ final class Puller {
   private long heardAt;
   private long pausedUntil;
   private long rewind;
+  private long relayed;
   private long trimmedAfter = -1;
   private long trimmedAt;
   private boolean trimmedAtSource;
@@ -55,6 +57,9 @@ final class Puller {
     long position();
 
     boolean hasRoom();
+
+    /** Whether it needs the other shards' rows too, for now. */
+    boolean needsWholeCommits();
 
     /** Whether writers read from it now, as they do from a replica while the primary is away. */
     boolean isReadForWriting();
@@ -102,7 +107,11 @@ final class Puller {
     if (loop.nanoTime() - currentUntil >= 0) {
       throw CallException.refusal(FeedCalls.NOT_LEADER, "this node is behind");
     }
-    return relay.pull(request.unsigned());
+    FeedCalls.Pull pull = FeedCalls.Pull.read(request);
+    if (!place.shards().covers(pull.shards())) {
+      throw CallException.refusal(FeedCalls.NOT_LEADER, "this node lacks some of those shards");
+    }
+    return relay.pull(pull);
   }
 
   boolean isHeldBack() {
@@ -137,7 +146,7 @@ final class Puller {
     if (source != null && !source.isCurrent()) {
       FeedTree.LEADER.forEach(this::ask);
     }
-    if (source != null && isStandIn(source)) {
+    if (source != null && isStandIn(source) && !sink.needsWholeCommits()) {
       ask(place.usual().get(0));
     }
     if (source != null) {
@@ -145,9 +154,9 @@ final class Puller {
     }
   }
 
-  /** A relay that is not this node's parent. If nodes stayed with it, it would feed too many. */
+  /** A commit node in place of its parent. If nodes stayed with it, it would feed too many. */
   private boolean isStandIn(Source from) {
-    return !from.isCommitNode() && !from.equals(place.usual().get(0));
+    return from.isCommitNode() && !place.usual().get(0).isCommitNode();
   }
 
   private void ask(Source from) {
@@ -159,15 +168,16 @@ final class Puller {
     asked.put(from, now);
     long after = Math.max(0, sink.position() - rewind);
     rewind = 0;
+    ShardRange shards = sink.needsWholeCommits() ? ShardRange.ALL : place.shards();
     loop.when(
-        FeedCalls.pull(network, from.node(), after, from.leaderOnly()),
-        (chunks, failure) -> {
+        FeedCalls.pull(network, from.node(), new FeedCalls.Pull(after, from.leaderOnly(), shards)),
+        (pulled, failure) -> {
           boolean latest = asked.remove(from, now);
           if (failure != null) {
             source = latest && from.equals(source) ? null : source;
             failed(from, after, CallException.of(failure));
           } else if (!isPaused()) {
-            answered(from, chunks);
+            answered(from, pulled.chunks(), pulled.more());
           }
         });
   }
@@ -185,7 +195,7 @@ final class Puller {
     }
   }
 
-  private void answered(Source from, List<Chunk> chunks) {
+  private void answered(Source from, List<Chunk> chunks, boolean more) {
     long position = sink.position();
     if (!chunks.isEmpty() && chunks.get(0).base() > position) {
       return;
@@ -195,21 +205,20 @@ final class Puller {
         || (isStandIn(source) && from.equals(place.usual().get(0)))) {
       source = from;
     }
-    long bytes = 0;
     for (Chunk chunk : chunks) {
-      bytes += chunk.bytes().length;
-      if (place.relays() && chunk.last() > position) {
+      if (place.relays() && chunk.last() > Math.max(position, relayed)) {
         relay.add(chunk);
+        relayed = chunk.last();
       }
     }
-    boolean newest = from.isCurrent() && bytes <= FeedCalls.REPLY_BYTES && trimmedAfter != position;
+    boolean newest = from.isCurrent() && !more && trimmedAfter != position;
     sink.take(chunks, newest);
     if (newest) {
       currentUntil = loop.nanoTime() + SILENT_NANOS;
     }
     if (from.equals(source)) {
       heardAt = loop.nanoTime();
-      if (place.urgent() || sink.isReadForWriting() || bytes > FeedCalls.REPLY_BYTES / 2) {
+      if (place.urgent() || sink.isReadForWriting() || more) {
         ask(from);
       } else {
         loop.schedule(LEISURE, () -> ask(from));

@@ -44,6 +44,11 @@ final class ShardReadBug implements ArmedBug {
   }
 
   @Override
+  public boolean needsWholeCommits() {
+    return false;
+  }
+
+  @Override
   public boolean isOver() {
     return started && loop.nanoTime() - endsAt >= 0;
   }

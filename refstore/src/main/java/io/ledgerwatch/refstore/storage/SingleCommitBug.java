@@ -61,6 +61,11 @@ abstract class SingleCommitBug implements ArmedBug {
   }
 
   @Override
+  public final boolean needsWholeCommits() {
+    return true;
+  }
+
+  @Override
   public final boolean isOver() {
     return overAt != Long.MAX_VALUE;
   }

@@ -84,6 +84,11 @@ final class SnapshotBug implements ArmedBug {
   }
 
   @Override
+  public boolean needsWholeCommits() {
+    return firstLeg < 0;
+  }
+
+  @Override
   public boolean isOver() {
     return firstLeg >= 0 && strikeAt(loop.nanoTime()) > arming.count();
   }

@@ -12,6 +12,7 @@ import io.ledgerwatch.refstore.RefStoreLayout;
 import io.ledgerwatch.refstore.feed.Chunk;
 import io.ledgerwatch.refstore.feed.CommitEntry;
 import io.ledgerwatch.refstore.feed.FeedCalls;
+import io.ledgerwatch.refstore.feed.ShardRange;
 import io.ledgerwatch.wire.Loop;
 import io.ledgerwatch.wire.Network;
 import java.nio.file.Path;
@@ -79,7 +80,7 @@ public final class StorageNode implements AutoCloseable {
     host = new TableHost(network, dataDir, layout.historyBudgetBytes(), new Owner());
     loop = host.loop();
     timeline = new CopyNumbering(layout.mode(), copy, loop::nanoTime);
-    applier = new Applier(host, layout.ranges(shard), planted, layout.mode(), timeline);
+    applier = new Applier(host, layout, shard, planted, timeline);
     puller = new Puller(network, loop, FeedTree.place(layout, network.self()), new Sink());
     controls = new Controls(host, puller, versionsPerCommit);
   }
@@ -208,6 +209,11 @@ public final class StorageNode implements AutoCloseable {
     }
 
     @Override
+    public boolean needsWholeCommits() {
+      return applier.needsWholeCommits();
+    }
+
+    @Override
     public boolean isReadForWriting() {
       return host.isReadForWriting();
     }
@@ -219,8 +225,11 @@ public final class StorageNode implements AutoCloseable {
         if (host.isFull(headroomBytes)) {
           break;
         }
-        CommitEntry entry = chunk.decode();
+        if (needsWholeCommits() && !chunk.has(ShardRange.ALL)) {
+          return;
+        }
         if (chunk.isOrder() && chunk.last() > position()) {
+          CommitEntry entry = chunk.decode();
           timeline.take(entry, chunk.last());
           if (entry instanceof CommitEntry.Arm order) {
             arm(order, chunk.last());
@@ -230,7 +239,7 @@ public final class StorageNode implements AutoCloseable {
           host.markUnsound();
           break;
         }
-        applier.apply(chunk.last(), entry);
+        applier.apply(chunk);
       }
       if (!caughtUp && (newest || host.isFull(headroomBytes) || timeline.isStranded())) {
         caughtUp = true;

@@ -37,6 +37,11 @@ final class TornTotal implements ArmedBug {
   }
 
   @Override
+  public boolean needsWholeCommits() {
+    return false;
+  }
+
+  @Override
   public boolean isOver() {
     return version != Long.MAX_VALUE && loop.nanoTime() - endsAt >= 0;
   }

@@ -15,6 +15,7 @@ import io.ledgerwatch.refstore.RefStoreLayout;
 import io.ledgerwatch.refstore.feed.Chunk;
 import io.ledgerwatch.refstore.feed.CommitEntry;
 import io.ledgerwatch.refstore.feed.FeedCalls;
+import io.ledgerwatch.refstore.feed.ShardRange;
 import io.ledgerwatch.wire.CallException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -268,7 +269,9 @@ class CommitTierTest {
     write(1);
     assertEveryNodeHasWhatWasAcknowledged(checkpoint);
     Throwable failure =
-        FeedCalls.pull(tier.network("test"), wiped, 0, false).handle((chunks, e) -> e).join();
+        FeedCalls.pull(tier.network("test"), wiped, new FeedCalls.Pull(0, false, ShardRange.ALL))
+            .handle((chunks, e) -> e)
+            .join();
     assertThat(CallException.of(failure).isRefusal(FeedCalls.TRIMMED)).isTrue();
 
     RefStoreLayout.COMMIT_NODES.forEach(tier::stop);
@@ -358,8 +361,12 @@ class CommitTierTest {
   private long newest() {
     for (String node : RefStoreLayout.COMMIT_NODES) {
       if (!tier.cutOff().contains(node)) {
-        FeedCalls.pull(tier.network("test"), node, Math.max(0, pulled - 1), true)
-            .thenAccept(chunks -> chunks.forEach(chunk -> pulled = Math.max(pulled, chunk.last())))
+        FeedCalls.pull(
+                tier.network("test"),
+                node,
+                new FeedCalls.Pull(Math.max(0, pulled - 1), true, ShardRange.ALL))
+            .thenAccept(
+                reply -> reply.chunks().forEach(chunk -> pulled = Math.max(pulled, chunk.last())))
             .exceptionally(failure -> null)
             .join();
       }

@@ -13,6 +13,7 @@ import io.ledgerwatch.refstore.Bug;
 import io.ledgerwatch.refstore.Mode;
 import io.ledgerwatch.refstore.feed.Chunk;
 import io.ledgerwatch.refstore.feed.CommitEntry;
+import io.ledgerwatch.refstore.feed.ShardKeys;
 import java.time.Clock;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -30,7 +31,8 @@ class ResolverTest {
   private static final long RECEIPT = Keys.of(Keys.RECEIPTS, 0);
 
   private Resolver resolver =
-      new Resolver(1, LogState.EMPTY, new RecentWrites(10), Mode.PLAIN, Clock.systemUTC());
+      new Resolver(
+          1, LogState.EMPTY, new RecentWrites(10), Mode.PLAIN, Clock.systemUTC(), ShardKeys.ONE);
   private LogState state = LogState.EMPTY;
   private final List<Proposal.Hit> hits = new ArrayList<>();
 
@@ -41,7 +43,9 @@ class ResolverTest {
   @ParameterizedTest
   @CsvSource({"2,false", "10,true"})
   void neverMissesAConflict(int bucketBits, boolean exact) {
-    resolver = new Resolver(1, state, new RecentWrites(bucketBits), Mode.PLAIN, Clock.systemUTC());
+    resolver =
+        new Resolver(
+            1, state, new RecentWrites(bucketBits), Mode.PLAIN, Clock.systemUTC(), ShardKeys.ONE);
     SplittableRandom random = new SplittableRandom(bucketBits);
     Map<Long, Long> writtenAt = new HashMap<>();
     int conflicts = 0;
@@ -78,7 +82,8 @@ class ResolverTest {
   @Test
   void refusesStampsThatItCannotVouchFor() {
     commit(transfer(0, 1, 10, 2, 10));
-    resolver = new Resolver(1, state, new RecentWrites(10), Mode.PLAIN, Clock.systemUTC());
+    resolver =
+        new Resolver(1, state, new RecentWrites(10), Mode.PLAIN, Clock.systemUTC(), ShardKeys.ONE);
     assertThat(commit(transfer(0, 3, 10, 4, 10)).status(0)).isEqualTo(Status.REFUSED);
     assertThat(commit(transfer(2, 3, 10, 4, 10)).status(0)).isEqualTo(Status.REFUSED);
     apply(resolver.append(new CommitEntry.Fill(new KeyRange(0, 9), new byte[] {'1'})));
@@ -90,7 +95,9 @@ class ResolverTest {
   @ParameterizedTest
   @CsvSource({"1", "10"})
   void aChainedWriteCommitsOnlyOverTheValueThatItExpects(int bucketBits) {
-    resolver = new Resolver(1, state, new RecentWrites(bucketBits), Mode.PLAIN, Clock.systemUTC());
+    resolver =
+        new Resolver(
+            1, state, new RecentWrites(bucketBits), Mode.PLAIN, Clock.systemUTC(), ShardKeys.ONE);
     SplittableRandom random = new SplittableRandom(bucketBits);
     Map<Long, String> rows = new HashMap<>();
     List<Status> ofChained = new ArrayList<>();

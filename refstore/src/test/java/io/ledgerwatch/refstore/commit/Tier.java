@@ -6,6 +6,7 @@ import io.ledgerwatch.refstore.RefStoreLayout;
 import io.ledgerwatch.refstore.Sockets;
 import io.ledgerwatch.refstore.feed.Chunk;
 import io.ledgerwatch.refstore.feed.FeedCalls;
+import io.ledgerwatch.refstore.feed.ShardRange;
 import io.ledgerwatch.wire.Method;
 import io.ledgerwatch.wire.Network;
 import io.ledgerwatch.wire.Out;
@@ -140,7 +141,11 @@ final class Tier implements AutoCloseable {
             () -> {
               long have = log.isEmpty() ? after : log.get(log.size() - 1).last();
               if (have < through) {
-                log.addAll(FeedCalls.pull(network("test"), node, have, false).get());
+                log.addAll(
+                    FeedCalls.pull(
+                            network("test"), node, new FeedCalls.Pull(have, false, ShardRange.ALL))
+                        .get()
+                        .chunks());
               }
               return have >= through;
             });

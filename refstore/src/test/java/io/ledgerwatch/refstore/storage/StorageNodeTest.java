@@ -9,11 +9,13 @@ import io.ledgerwatch.api.LatestRows;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.refstore.Bug;
 import io.ledgerwatch.refstore.RefStoreLayout;
+import io.ledgerwatch.refstore.feed.ShardRange;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -194,18 +196,35 @@ class StorageNodeTest {
   @Test
   void theFeedFansOutAndGoesAroundSilentParents() {
     rig = new StorageRig(dir, 5, Long.MAX_VALUE);
-    eventually(
-        () -> {
-          rig.pullingCommitNodes.clear();
-          rig.transfer(10);
-          rig.awaitAll();
-          return rig.pullingCommitNodes.size() <= 2;
-        });
+    awaitTheTree();
 
     rig.cutOff.addAll(rig.layout.storageNodes().subList(0, 8));
     rig.transfer(100);
     rig.awaitCopy("follower");
     assertThat(rig.wrongInHistory("follower", 0)).isEmpty();
+  }
+
+  @Test
+  void aCopyGetsWholeCommitsOnlyWhileItsBugNeedsThem() {
+    rig = new StorageRig(dir, 5, Long.MAX_VALUE);
+    awaitTheTree();
+    rig.arm(Bug.SKIPPED_REPLICA_ENTRY, 2, "replica-1");
+    rig.transfer(100);
+    awaitTheTree();
+
+    assertThat(rig.wrongInHistory("replica-1", 0)).hasSize(2);
+    assertThat(rig.wrongInHistory("replica-2", 0)).isEmpty();
+  }
+
+  private void awaitTheTree() {
+    eventually(
+        () -> {
+          rig.pulledShards.clear();
+          rig.transfer(10);
+          rig.awaitAll();
+          return rig.pulledShards.equals(
+              Map.of("primary-1", new ShardRange(1, 3), "primary-4", new ShardRange(4, 6)));
+        });
   }
 
   private long stampForWriting() {

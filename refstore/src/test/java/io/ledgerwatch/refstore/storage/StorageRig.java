@@ -15,6 +15,8 @@ import io.ledgerwatch.refstore.feed.Chunk;
 import io.ledgerwatch.refstore.feed.CommitEntry;
 import io.ledgerwatch.refstore.feed.FeedBuffer;
 import io.ledgerwatch.refstore.feed.FeedCalls;
+import io.ledgerwatch.refstore.feed.ShardKeys;
+import io.ledgerwatch.refstore.feed.ShardRange;
 import io.ledgerwatch.wire.CallException;
 import io.ledgerwatch.wire.Out;
 import io.ledgerwatch.wire.SocketNetwork;
@@ -47,7 +49,10 @@ final class StorageRig implements AutoCloseable {
   final TableClient client;
   final Set<String> cutOff = ConcurrentHashMap.newKeySet();
   final Map<String, Long> retained = new ConcurrentHashMap<>();
-  final Set<String> pullingCommitNodes = ConcurrentHashMap.newKeySet();
+
+  /** What each node has last asked a commit node for. */
+  final Map<String, ShardRange> pulledShards = new ConcurrentHashMap<>();
+
   volatile long trimmedThrough;
 
   /** Makes the commit nodes act as if just restarted: none leads, or knows what is committed. */
@@ -223,7 +228,7 @@ final class StorageRig implements AutoCloseable {
   }
 
   private void append(CommitEntry entry) {
-    log.add(Chunk.encode(version, entry));
+    log.add(Chunk.encode(version, version + entry.versions(), entry, ShardKeys.in(layout)));
     version += entry.versions();
   }
 
@@ -231,24 +236,25 @@ final class StorageRig implements AutoCloseable {
     network.serve(
         FeedCalls.PULL,
         (caller, body) -> {
-          long after = body.unsigned();
-          pullingCommitNodes.add(caller);
-          if (unfed.contains(caller) || (leaderless && body.flag())) {
+          FeedCalls.Pull pull = FeedCalls.Pull.read(body);
+          pulledShards.put(caller, pull.shards());
+          if (unfed.contains(caller) || (leaderless && pull.leaderOnly())) {
             throw CallException.refusal(FeedCalls.NOT_LEADER, "it does not lead");
           }
           if (leaderless) {
             pullsOfFollowers.incrementAndGet();
-            return CompletableFuture.completedFuture(FeedCalls.reply(List.of()));
+            return CompletableFuture.completedFuture(
+                FeedCalls.Pulled.NOTHING.encode(pull.shards()));
           }
-          if (after < trimmedThrough) {
+          if (pull.after() < trimmedThrough) {
             throw CallException.refusal(FeedCalls.TRIMMED, "trimmed");
           }
           return far.contains(caller)
-              ? log.pull(after)
+              ? log.pull(pull)
                   .thenApplyAsync(
                       reply -> reply,
                       CompletableFuture.delayedExecutor(1200, TimeUnit.MILLISECONDS))
-              : log.pull(after);
+              : log.pull(pull);
         });
     network.serve(
         FeedCalls.RETAIN,
