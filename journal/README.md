@@ -44,6 +44,7 @@ figures are of that code. [The manual](../README.md#manual) describes today's pr
 | [Streams as byte prefixes](log-streams-as-byte-prefixes.md) | Every copy of a stream is a prefix of the same bytes. | Its watermarks and tallies are **replaced** by [the log by sequence number](log-by-sequence-number.md). |
 | [The log by sequence number](log-by-sequence-number.md) | Read the log by stream and sequence, and count a loss from running totals. | |
 | [Lost log disks](log-lost-disks.md) | An empty node counts as wiped until told otherwise, and no stream id comes twice. | |
+| [The log's protocol](log-protocol.md) | Opening, sealing and catching up, with the reason for each step. | |
 | [The log's speed](log-speed.md) | Send fewer messages; they cost more than records. | Measured before [the log by sequence number](log-by-sequence-number.md). |
 | [Late replies](late-replies.md) | A call reads its socket once more before it times out. | Extended by [replies on disk](replies-on-disk.md). The miss that it leaves open led to [reads as evidence](reads-as-evidence.md). |
 | [Replies on disk](replies-on-disk.md) | A reply goes to the worker's own disk first. | |

@@ -77,3 +77,29 @@ it took faults that are aimed at the strike.
 Seed 314 lost its leader twice while the log was cut off, and about 4 of its 12 s counted as load with none running, so its bug never struck. Stopping the
 clock until a new leader hears a worker was built and dropped: it also leaves out the time in which workers really run under their lease, which would make
 `min_load` easier to meet. Counting too much time errs towards inconclusive.
+
+## The selftest at the full load, around 0.3.0
+
+```sh
+ledgerwatch selftest examples/full.toml --jobs 1 --set duration=120s --set pass.min_load=0.5 \
+  --set 'faults=[{at="3s",action="kill",target="harness",share="1/3"}]'      # and --mode, --bug
+```
+
+The fault kills two of the three auditors and a worker node for good; in `rounded-balance`, one of each.
+On 0.3.0 all 33 rows held in the plain mode, three at a time on 32 cores. The slowest report took 1.9 s, and the slowest name 3.4 s.
+
+Each row also ran once in each mode, on one build from before the fixes of 0.3.0.
+The rows, with the four of malformed rows, were spread over 28 virtual machines of 8 cores and 32 GB, and each machine also made a clean run. Bugs struck after 40 s.
+All 208 bugs were judged right. The five controls of `bugs --all` held in each mode, and the 28 clean runs passed.
+
+| mode | bugs | slowest report | slowest name | a second shortly before the strike: median (least) | verified a second in clean runs, with warm-up |
+|---|---|---|---|---|---|
+| plain | 30 | 1.4 s | 5.7 s | 59,600 (55,900) | 56,600 to 58,900 |
+| `shared-versions` | 30 | 1.4 s | 2.5 s | 60,800 (56,500) | 56,700 to 58,100 |
+| `timestamps` | 30 | 1.8 s | 5.1 s | 60,800 (54,900) | 53,400 to 57,500 |
+| `own-positions` | 29 | 1.2 s | 4.6 s | 60,700 (55,400) | 56,800 to 57,700 |
+| `fresh-reads` | 30 | 1.2 s | 4.1 s | 59,200 (49,900) | 56,700 to 57,200 |
+| `no-old-reads` | 30 | 7.2 s | 26.3 s | 58,900 (13,800) | 52,100 to 58,000 |
+| `all` | 29 | 3.2 s | 11.0 s | 60,400 (55,100) | 50,300 to 56,800 |
+
+With no old reads, the one auditor held some runs well below the full load while it warmed up.

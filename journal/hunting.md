@@ -38,3 +38,29 @@ runs, and that plan failed in 3 of 3 more.
 - Five runs on six cores gave a MongoDB set a fifth of a core, and 5 of 8 seeds committed too little for a pass. While a member is slow, every harness node
   takes over the reading of it, which makes that worse. The default of one run for four cores stays.
   In all, overload left nine MongoDB seeds short of load, and one with no commit for a minute. With 3.5 cores a run, none of 43 was short.
+
+## Campaigns and shrinking on etcd and MongoDB
+
+On 4 cores of a busy machine, at 200 transfers a second and 15 s a seed, `campaign --until-failure` found the loss in two tries of two for each setting: etcd with `unsafe-no-fsync`
+at the second seed, after 83 and 99 s, and MongoDB with `write_concern = "1"` at the first, after 51 and 52 s.
+
+The larger samples below were taken with moves at fixed times, and no holds.
+
+etcd 3.4.23 and MongoDB 8.3.7, from their example plans with 5,000 accounts, 300 and 200 transfers a second, and 15 or 20 s for each seed.
+They ran on 6 or 7 cores of a busy machine, mostly with fewer than two cores for a run, so a quiet machine should be quicker.
+
+With only the unsafe setting, `campaign --until-failure` found the loss in 10 of 10 tries, each with seeds of its own:
+
+| setting | time to find: median (range) | `shrink --repeats 3` | its result fails |
+|---|---|---|---|
+| etcd, `unsafe-no-fsync` | 73 s (22 to 163) | 1 fault, 4 s and 50 accounts, in 270 s and 232 s for two runs | 3 of 3 times, both |
+| MongoDB, `write_concern = "1"` | 56 s (40 to 208) | 1 fault, 4 s and 50 accounts, in 501 s for one run | 1 of 3 times |
+
+In two of MongoDB's tries only a heartbeat was lost, and no transfer.
+
+With safe settings no seed failed. The [journal](hunting.md) has the causes of the earlier inconclusive runs.
+
+| store | two runs at a time on 7 cores | earlier code, on overloaded cores |
+|---|---|---|
+| etcd | 24 of 24 passed | 100 of 102 passed |
+| MongoDB | 42 of 43 passed; in the other, a member got SIGQUIT from outside the run | 82 of 94 passed |

@@ -209,3 +209,16 @@ The 13 scenarios of the test suite then held twice on 8 cores, at load averages 
 
 The scenarios for a log node that is gone, a split with no majority and `verified_through` before a gap failed before those were mended.
 Those for one auditor and for a tenant's transaction held before too: both faults needed far more load than the check offers.
+
+## Results around 0.3.0
+
+On 0.3.0, 52 scenarios ran once each on 32 cores, and all held: those of `--quick`, 18 more of `failures.py`, and two restores of PostgreSQL. The whole check is older.
+
+**310 of 312 scenarios held, with no false pass and no false alarm.** Each ran once, on one build from before the fixes of 0.3.0,
+two at a time on 20 virtual machines of 8 cores and 32 GB. The median scenario saw a load average of 36.
+The median fault was named in 2.3 s, and the slowest in 19.0 s, apart from the one behind 40 s of `audit_delay`.
+
+| did not hold | column | cause |
+|---|---|---|
+| `mariadb-member-disks` | `6`, `verdict` | [A true finding](../docs/found.md), where a pass was expected. The member that returned with an old disk applied a transfer that its client had been refused. `mariadb-binlog` shows it on that member alone. The finding gave bounds, and no commit. |
+| `failovers-with-copies-away` | `tried` | No transfer was open when the store's leader was killed, so no outcome was unknown. The pass was right. |

@@ -35,3 +35,15 @@ cores. Of that, 0.19 was its loop, 0.05 the network and 0.06 the compiler. The l
 
 **Not tried.** Several messages in flight to one node would shorten the wait on a long path, and would need a queue for each slow
 node. A thread for the disk would let tallies pass an fsync, but the keeper needs only two answers of three.
+
+## One group alone, read by sequence number
+
+`LogBenchmark`, among the harness's test classes, drives one group alone: three processes with real sockets and disks, 400 streams,
+and half of the transfers aborted. It ends by asking what a store would have lost by going back to a tenth of the run. Each row is
+one run, on a 32-core machine that was busy with other work (load averages of about 20, and of 17 to over 100), with the segments just written
+and so probably in the page cache.
+
+| intents a second | run | cores for each node | reading outcomes, 5 times a second | lost transfers, counted exactly | segments |
+|---|---|---|---|---|---|
+| 1,500,000 | 1 minute | 0.82 | 14 ms | 43.8 million in 1.1 s | 1.1 GiB |
+| 120,000, as at the full load | 12 minutes | 0.45 | 10 ms | 38.8 million in 1.9 s | 2.0 MB a second, so 3 GiB reach back 26 minutes |
