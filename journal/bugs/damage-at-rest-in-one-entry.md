@@ -28,6 +28,7 @@ So a copy whose window is read after the swap has wrong commits, and one that wa
 | `PeerSteps` reads a wrong commit again on the other copies | 0 of 500, all with shared positions, as those that had failed |
 
 In the last to fail, only one copy was read while five of the rows were wrong. What was read is just what a second fault on that copy leaves, so no rule of the judge could mend it.
+Other timing drew two more cases. One wrong step was a wrong row on one copy and a wrong commit on the others, by its peers alone: those are now one event. And on any store, the very next commit after the damage went before it.
 A swap on one copy and damage to another account on a second copy stay two entries in 199 of 199 seeds. Damage to the same account on both is still one entry, as on any store.
 
 **A refused transfer before a dropped one.** It was put behind every missing commit of its version. Now only a skip of the same copy goes first, and only if its rows did not differ already.

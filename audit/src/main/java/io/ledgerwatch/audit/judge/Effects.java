@@ -11,13 +11,15 @@ final class Effects {
   /** Takes all events, earliest first. A row was wrong before the first commit that met it. */
   static boolean followAny(Setting setting, List<Event> causes, Event effect) {
     return causes.stream()
-        .takeWhile(cause -> !met(setting, cause, effect))
+        .takeWhile(cause -> setting.listsCommits() || !met(cause, effect))
         .anyMatch(cause -> follow(setting, cause, effect));
   }
 
-  /** Whether a commit that only reads show went on from a row that was damaged already. */
-  static boolean met(Setting setting, Event commit, Event damage) {
-    return !setting.listsCommits() && damage.exhibit() instanceof Exhibit.Row && commit.met(damage);
+  /** Whether a transfer went on from a row that was damaged already. */
+  static boolean met(Event commit, Event damage) {
+    return damage.exhibit() instanceof Exhibit.Row
+        && commit.isWrittenByATransfer()
+        && commit.met(damage);
   }
 
   static boolean follow(Setting setting, Event cause, Event effect) {

@@ -97,11 +97,13 @@ record Event(
     // Between copies that have diverged, one version can be two commits.
     boolean ambiguous = exhibit instanceof Exhibit.Placement && (inherited || isSlipped(exhibit));
     boolean mayBeWritten = anomaly.kind() == Kind.DAMAGED_ROW && exhibit instanceof Exhibit.Step;
+    // Reads tell a wrong row from a wrong commit only by the peers, which differ for each copy.
+    boolean byReads = mayBeWritten && ((Exhibit.Step) exhibit).grain() == Exhibit.Grain.READS;
     return List.of(
-        anomaly.kind(),
+        byReads ? Kind.WRONG_BALANCE : anomaly.kind(),
         anomaly.badAt(),
         inherited,
-        mayBeWritten,
+        mayBeWritten && !byReads,
         ambiguous ? exhibit.subject() : "");
   }
 

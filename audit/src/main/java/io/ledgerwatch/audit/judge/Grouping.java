@@ -55,7 +55,7 @@ public final class Grouping {
                 Comparator.comparingLong((Event event) -> event.anomaly().goodThrough())
                     .thenComparingInt(event -> event.turn(diverged, events))
                     .thenComparing(
-                        event -> events.stream().anyMatch(row -> Effects.met(setting, event, row))))
+                        event -> events.stream().anyMatch(row -> Effects.met(event, row))))
             .collect(Collectors.partitioningBy(event -> Effects.followAny(setting, events, event)));
     List<Group> groups = new ArrayList<>();
     for (boolean waited : List.of(false, true)) {

@@ -9,6 +9,7 @@ import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Kind;
 import io.ledgerwatch.audit.Outcome;
+import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.judge.Anomaly.Blame;
@@ -396,6 +397,37 @@ class RelationTest {
     assertThat(byReads(stepFrom("100"), damage)).containsExactly("wrong-balance b");
     Seen later = seen(Kind.WRONG_BALANCE, "b", 12).in(8);
     assertThat(byReads(stepFrom("101"), damage.since(9), later)).containsExactly("damaged-row b");
+  }
+
+  @Test
+  void theVeryNextCommitAfterDamageIsNotItsCause() {
+    Seen next = seen(Kind.WRONG_AMOUNT, "b", 10).holding("90");
+    next.exhibit = stepFrom("101").exhibit;
+    assertThat(entries(next, seen(Kind.DAMAGED_ROW, "b", 10).since(9)))
+        .containsExactly("damaged-row b");
+  }
+
+  /** Only the second copy's step has a peer that was read before the damage. */
+  @Test
+  void withNoRowHistoryOneWrongStepOnTwoCopiesBlamesBoth() {
+    Setting unlisted = new Setting(SETTING.bank(), ALL, false, false, List.of());
+    Exhibit.Peer early = new Exhibit.Peer("c", new Exhibit.Change(10, 8, "100", "103"));
+    List<Filing> filings = List.of(wrongCredit("a"), wrongCredit("b", early));
+    assertThat(Grouping.entries(new Judge(unlisted), filings, COVERED))
+        .extracting(entry -> entry.finding().copies())
+        .containsExactly(List.of("a", "b"));
+  }
+
+  private static Filing wrongCredit(String copy, Exhibit.Peer... peers) {
+    List<Exhibit.Change> changes =
+        List.of(
+            new Exhibit.Change(10, Streams.slotKey(1, 0, 64), null, "0 7 8 3"),
+            new Exhibit.Change(10, 7, "100", "97"),
+            new Exhibit.Change(10, 8, "100", "90"));
+    Exhibit step =
+        new Exhibit.Step(
+            copy, Exhibit.Grain.READS, 10, 10, List.of(8L), changes, List.of(peers), List.of());
+    return new Filing(step, Check.COMMITS, Instant.EPOCH, Instant.EPOCH, List.of());
   }
 
   private static Seen stepFrom(String... before) {
