@@ -17,7 +17,7 @@ import tools.jackson.databind.JsonNode;
 /** Throwaway MySQL, and MariaDB with replicas. The truth is taken from {@code mysqlbinlog}. */
 class SourceAndReplicasIT {
   private static final String ISOLATE =
-      "{at=\"2s\",action=\"isolate\",target=\"store-leader\",until=\"leader-changed\"}";
+      "{after=\"ready\",at=\"2s\",action=\"isolate\",target=\"store-leader\",until=\"leader-changed\"}";
   private static final String CRASH =
       "{after=\"ready\",at=\"1s\",action=\"kill\",target=\"member\",for=\"1s\"}";
 
