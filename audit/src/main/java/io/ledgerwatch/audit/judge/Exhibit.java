@@ -496,8 +496,8 @@ public sealed interface Exhibit {
    * @param copy null if the store chose one
    * @param version the copy's own, as the store gave it; 0 if it gave none
    * @param sum in plain decimal, with no zeros at the end of a fraction
-   * @param after a position before that snapshot's heartbeat
-   * @param through a later position, through which every other check has passed
+   * @param after a position before the last snapshot whose sum was judged, or 0
+   * @param through that snapshot's position, or a later one
    */
   record Sum(
       @Nullable String copy,

@@ -15,7 +15,7 @@ import java.util.function.BinaryOperator;
 /**
  * What the store's own totals have shown, by the name of the copy that made them.
  *
- * @param through a position before the last snapshot whose sum was judged; 0 if there is none yet
+ * @param through a position before the last snapshot whose sum was judged
  * @param wrong the last sum that was not the bank's. It bars a pass until it is filed or excused
  */
 public record OwnSums(Map<String, Long> through, Map<String, Wrong> wrong)

@@ -30,6 +30,11 @@ final class TotalWatch {
   /** A copy rests this many times as long as a sum takes, which bounds the cost on any bank. */
   private static final int REST_FACTOR = 20;
 
+  /**
+   * A sum that takes longer than this for each account has waited, which costs the store nothing.
+   */
+  private static final long MOST_NANOS_AN_ACCOUNT = 10_000;
+
   /** A sum calls every partition, so the least rest is longer for each so many. */
   private static final int PARTITIONS_FOR_A_REST = 16;
 
@@ -103,7 +108,7 @@ final class TotalWatch {
         (answer, failure) -> {
           // Of two sums in a row, one may have waited out a fault.
           long took = loop.nanoTime() - askedAt;
-          rest(REST_FACTOR * Math.min(took, lastNanos));
+          rest(restNanos(Math.min(took, lastNanos), keeper.judge().setting().bank().accounts()));
           lastNanos = took;
           if (failure != null) {
             trouble = String.valueOf(StoreException.of(failure).getMessage());
@@ -111,6 +116,10 @@ final class TotalWatch {
             take(answer, before.join());
           }
         });
+  }
+
+  static long restNanos(long tookNanos, long accounts) {
+    return REST_FACTOR * Math.min(tookNanos, accounts * MOST_NANOS_AN_ACCOUNT);
   }
 
   private void rest(long nanos) {
@@ -145,7 +154,8 @@ final class TotalWatch {
             answer.version(),
             answer.accounts(),
             answer.sum().stripTrailingZeros().toPlainString(),
-            placed ? answer.version() - 1 : shown.floor(),
+            Math.min(
+                shown.floor(), keeper.facts().part(OwnSums.NONE).through().getOrDefault(name, 0L)),
             placed ? answer.version() : Finding.UNBOUNDED);
     keeper.learn(OwnSums.judged(name, shown.floor()));
     tokens = tokens == null || sum.isOf(bank) ? tokensBefore : tokens;

@@ -55,7 +55,7 @@ class OwnTotalSimulationTest {
   }
 
   @Test
-  void aSlowSumTakesATwentiethOfTheTimeAndEndsWithTheLoad() {
+  void aSumThatOutlastsTheLoadIsGivenUp() {
     Schedules.requireAllHold(1, Slow::new);
   }
 
@@ -143,12 +143,12 @@ class OwnTotalSimulationTest {
     }
   }
 
-  /** Each sum of the primary takes 2 s, so the third is under way when the load ends. */
+  /** Each sum of the primary takes 6 s, so the second is under way when the load ends. */
   private static final class Slow extends RunSchedule {
     private final List<CompletionStage<?>> asked = new ArrayList<>();
 
     Slow(long seed) {
-      super(seed, false, spec -> Specs.lasting(spec, Duration.ofMillis(45_500)));
+      super(seed, false);
       troubled = false;
       reading = false;
     }
@@ -169,7 +169,7 @@ class OwnTotalSimulationTest {
                   "primary",
                   unwanted -> {
                     asked.add(unwanted);
-                    return Futures.after(node, Duration.ofSeconds(2)).thenApply(due -> right);
+                    return Futures.after(node, Duration.ofSeconds(6)).thenApply(due -> right);
                   }));
         }
       };
@@ -180,7 +180,7 @@ class OwnTotalSimulationTest {
       requirePass(report);
       assertThat(asked)
           .extracting(one -> one.toCompletableFuture().isDone())
-          .containsExactly(false, false, true);
+          .containsExactly(false, true);
     }
   }
 }
