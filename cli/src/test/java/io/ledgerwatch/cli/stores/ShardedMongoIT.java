@@ -106,6 +106,17 @@ class ShardedMongoIT {
     }
   }
 
+  @Test
+  void findsTheTornSnapshotByTheStoresOwnTotal() throws Exception {
+    try (Run run = Run.light(dir, "mongodb-torn-snapshot.toml", "--keep-store", LIGHT)) {
+      JsonNode violation = run.awaitOnlyViolation();
+
+      assertThat(violation.get("kind").asString()).isEqualTo("wrong-read");
+      assertThat(violation.get("check").asString()).isEqualTo("sum");
+      assertThat(violation.get("summary").asString()).endsWith("in a snapshot session");
+    }
+  }
+
   private static List<String> members(Run run, int shard) {
     return IntStream.rangeClosed(1, 3)
         .mapToObj(i -> run.node("shard-" + shard + "-" + i).get("address").asString())

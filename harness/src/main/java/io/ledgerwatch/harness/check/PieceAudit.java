@@ -66,11 +66,10 @@ final class PieceAudit {
                 since -> {
                   if (was.isGap() || since.isGap()) {
                     ifGone.run();
+                  } else if (copy.equals(served.copy)) {
+                    require(served, was.plus(since).total().rows(), Check.CONTINUITY);
                   } else {
-                    require(
-                        served,
-                        was.plus(since).total().rows(),
-                        copy.equals(served.copy) ? Check.CONTINUITY : Check.AGREEMENT);
+                    requireByAPeersPast(served, was.plus(since).total().rows());
                   }
                 }));
   }
@@ -99,7 +98,7 @@ final class PieceAudit {
 
   private void ask(Served served, List<String> peers) {
     if (peers.isEmpty()) {
-      logged.judge(served.copy, served.window, served.piece, () -> done(served));
+      byTheLog(served);
       return;
     }
     String peer = peers.get(0);
@@ -122,6 +121,20 @@ final class PieceAudit {
       wrong.put(served, new Window.Failure(check, keeper.now()));
       moved.run();
     }
+  }
+
+  /** No copy has those rows for a search, so the log has to name the wrong one. */
+  private void requireByAPeersPast(Served served, Tally right) {
+    if (served.piece.total().rows().equals(right)) {
+      done(served);
+    } else {
+      keeper.suspect(Check.AGREEMENT, windows.position(served.window));
+      byTheLog(served);
+    }
+  }
+
+  private void byTheLog(Served served) {
+    logged.judge(served.copy, served.window, served.piece, () -> done(served));
   }
 
   private void done(Served served) {

@@ -9,7 +9,6 @@ import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreException;
-import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.harness.sim.store.Cluster;
@@ -47,7 +46,7 @@ class PartSnapshotSimulationTest {
   @Test
   void aPieceWithNoPastIsHeldAgainstAnotherCopysPast() {
     assertThat(Schedules.requireAllHold(4, seed -> new Stranded(seed, true, List.of("replica-1"))))
-        .containsKey("barred");
+        .containsKey("named by the log");
     Schedules.requireAllHold(4, seed -> new Stranded(seed, false, List.of("replica-1")));
   }
 
@@ -91,11 +90,7 @@ class PartSnapshotSimulationTest {
       if (report.findings().toString().contains("the intent log give")) {
         world.mark("named by the log");
       }
-      if (wrong
-          && report.ending().reasons().stream()
-              .anyMatch(one -> one.code() == ReasonCode.UNEXPLAINED)) {
-        world.mark("barred");
-      } else if (!world.markers().containsKey("wrong row served")) {
+      if (!world.markers().containsKey("wrong row served")) {
         // The replica may be gone before it has answered.
         requirePass(report);
       } else {

@@ -1,0 +1,22 @@
+# The store's own total
+
+**Problem.** Sharded MongoDB gives a `$sum` with half of a transfer in it, and runs on it passed. The audit reads rows at heartbeats that are already past, and adds them up itself. An application asks for a sum, now.
+
+**Chosen.** An adapter may offer `ownTotals`. The leader asks each again and again under load (`TotalWatch`). The answer has the heartbeat's row from the same snapshot, so a copy that is still being filled excuses itself.
+
+| question | options | why |
+|---|---|---|
+| when is a wrong sum filed? | at once; **once the stored rows are verified beyond it** | Most faults also change the sum. Filing stops the load and the verifying, and a sum names neither row nor commit. Meanwhile it is a fact that bars a pass, so it outlives its leader |
+| as what? | a built-in `[[checks]]` query; **an exhibit of its own** | Those need SQL and members, and are a `failed-check` that is added to other entries |
+| must the close have one? | yes; **no** | A read that is wrong only under load shows nothing then, and a bank too large to sum would make a sound run inconclusive. A copy that gave none is listed as not checked |
+| how often? | each snapshot; **a twentieth of the time** | That holds on any bank, with no setting |
+
+Only the choices in bold were built.
+
+**Wrong guesses.**
+
+- The rest was at first twenty times what a sum took. On overloaded shards transfers took 1.8 s, and a sum that waits as long for a prepared transaction costs nothing, yet would rest for 36 s. Now at most 10 µs an account count.
+- The lower bound was at first the version before the sum's. Nothing shows that a sum there would have been right. It is now that of the last right sum.
+- The first script that was to show the tear with no Ledgerwatch showed none: its commit waited out the fail point. On 6.0 the router also read at a time before the commit, until it had heard from a shard.
+
+**Measured.** MEASURED
