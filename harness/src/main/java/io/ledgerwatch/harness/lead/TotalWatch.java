@@ -31,9 +31,9 @@ final class TotalWatch {
   private static final int REST_FACTOR = 20;
 
   /**
-   * A sum that takes longer than this for each account has waited, which costs the store nothing.
+   * A slow sum may only have waited. At this pace, sums read about as many rows as snapshots do.
    */
-  private static final long MOST_NANOS_AN_ACCOUNT = 10_000;
+  private static final long MOST_REST_NANOS_AN_ACCOUNT = 2000;
 
   /** A sum calls every partition, so the least rest is longer for each so many. */
   private static final int PARTITIONS_FOR_A_REST = 16;
@@ -119,7 +119,7 @@ final class TotalWatch {
   }
 
   static long restNanos(long tookNanos, long accounts) {
-    return REST_FACTOR * Math.min(tookNanos, accounts * MOST_NANOS_AN_ACCOUNT);
+    return Math.min(REST_FACTOR * tookNanos, accounts * MOST_REST_NANOS_AN_ACCOUNT);
   }
 
   private void rest(long nanos) {

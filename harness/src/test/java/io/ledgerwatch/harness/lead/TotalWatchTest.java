@@ -9,11 +9,11 @@ class TotalWatchTest {
 
   @Test
   void aLargeBankIsSummedForATwentiethOfTheTime() {
-    assertThat(TotalWatch.restNanos(30 * SECOND, 50_000_000)).isEqualTo(600 * SECOND);
+    assertThat(TotalWatch.restNanos(3 * SECOND, 50_000_000)).isEqualTo(60 * SECOND);
   }
 
   @Test
-  void aSmallOneIsNotLeftAloneBecauseItsSumHadToWait() {
-    assertThat(TotalWatch.restNanos(30 * SECOND, 1000)).isLessThan(SECOND);
+  void aCopyIsNotLeftAloneBecauseItsSumHadToWait() {
+    assertThat(TotalWatch.restNanos(30 * SECOND, 2_000_000)).isEqualTo(4 * SECOND);
   }
 }
