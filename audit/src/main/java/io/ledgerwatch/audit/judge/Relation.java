@@ -32,9 +32,12 @@ enum Relation {
   DIFFERED_ALREADY(Reach.CARRIED) {
     @Override
     boolean holds(Group group, Event later) {
-      return later.isInherited()
-          && !group.blamed().containsAll(group.setting.copies())
-          && (group.standsApartIn(later) || group.any(earlier -> earlier.involves(later)));
+      // A binlog leaves out a leg whose row had the new balance already.
+      boolean mayBeInherited =
+          later.isInherited() || later.anomaly().blame() == Anomaly.Blame.UNREAD;
+      return !group.blamed().containsAll(group.setting.copies())
+          && ((later.isInherited() && group.standsApartIn(later))
+              || (mayBeInherited && group.any(earlier -> earlier.involves(later))));
     }
   },
 

@@ -10,6 +10,7 @@ import io.ledgerwatch.audit.judge.Exhibit.Change;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** At version 51, a takes account 3 from 100 to 95. The history of b has only the other leg. */
@@ -56,6 +57,30 @@ class UnlistedLegTest {
     assertThat(entry.firstBadCommit()).isNull();
     assertThat(entry.goodThrough()).isEqualTo(40);
     assertThat(entry.accounts().get(0).actual()).containsOnlyKeys("a");
+  }
+
+  @Test
+  void anUnreadRowIsAnEffectOnlyOfAnEarlierFaultInThatAccount() {
+    assertThat(entriesAfterAnEditOf(3)).isEqualTo(1);
+    assertThat(entriesAfterAnEditOf(9)).isEqualTo(2);
+  }
+
+  private static int entriesAfterAnEditOf(long account) {
+    Exhibit edit =
+        new Exhibit.Step(
+            "b",
+            Exhibit.Grain.POSITION,
+            45,
+            45,
+            List.of(account),
+            List.of(new Change(45, account, "100", "95")),
+            List.of(),
+            List.of());
+    List<Filing> filings =
+        Stream.of(edit, STEP.holding(List.of()))
+            .map(one -> new Filing(one, Check.COMMITS, Instant.EPOCH, Instant.EPOCH, List.of()))
+            .toList();
+    return Grouping.entries(JUDGE, filings, READ).size();
   }
 
   private static Exhibit holding(String balance) {
