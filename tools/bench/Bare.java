@@ -1,6 +1,8 @@
 import io.ledgerwatch.api.Commits;
+import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.LatestRows;
+import io.ledgerwatch.api.Snapshots;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.audit.Bank;
@@ -69,13 +71,33 @@ public final class Bare {
         IntStream.range(0, clients).mapToObj(id -> new Thread(() -> work(id, end))).toList();
     threads.forEach(Thread::start);
     Thread.sleep(duration.toMillis());
-    System.out.printf(
-        "{\"per_second\": %d, \"client_cpu_millis\": %d, \"store_cpu_millis\": %d}%n",
-        committed.sum() * 1000 / duration.toMillis(),
-        cpuMillis(Stream.of(ProcessHandle.current())) - clientBefore,
-        cpuMillis(ProcessHandle.current().descendants()) - storeBefore);
+    long perSecond = committed.sum() * 1000 / duration.toMillis();
+    long client = cpuMillis(Stream.of(ProcessHandle.current())) - clientBefore;
+    long store = cpuMillis(ProcessHandle.current().descendants()) - storeBefore;
     for (Thread thread : threads) {
       thread.join();
+    }
+    awaitMembers(stores.get(0));
+    long applied = committed.sum() * 1000 / duration.plusNanos(System.nanoTime() - end).toMillis();
+    System.out.printf(
+        "{\"per_second\": %d, \"applied_per_second\": %d, \"client_cpu_millis\": %d, \"store_cpu_millis\": %d}%n",
+        perSecond, applied, client, store);
+  }
+
+  /** A source can outrun its replicas. Waits until each member's snapshots show a last commit. */
+  private static void awaitMembers(Store store) throws InterruptedException {
+    if (store.snapshots().isEmpty()) {
+      return;
+    }
+    long marker = Keys.of(Keys.MARKERS, 0);
+    store.fill(KeyRange.single(marker), text(1)).join();
+    for (String copy : store.copies()) {
+      boolean shown = store.kind(copy).downstream() || store.kind(copy).oldReads();
+      for (; !shown; Thread.sleep(20)) {
+        try (Snapshots.Snapshot now = store.snapshots().orElseThrow().open(copy).join()) {
+          shown = !now.read(new long[] {marker}).join().values().isAbsent(0);
+        }
+      }
     }
   }
 

@@ -28,6 +28,7 @@ def bare(plan: str, shape: str, cores: str, settings: list[str]) -> int:
     client, store = result["client_cpu_millis"], result["store_cpu_millis"]
     print(
         f"bare {shape}: {result['per_second']} committed/s,"
+        f" {result['applied_per_second']}/s until every member had them,"
         f" CPU {client // 1000}+{store // 1000} s, {client / (client + store):.0%} in the client",
         flush=True,
     )
