@@ -6,4 +6,4 @@
 
 **What would fix it.** Positions that count on from the last GTID of the cluster's domain, with labels that keep the binlog's own numbers. It has not been tried.
 
-**Test.** `CommitReaderTest.theClustersCommitsAreFollowedIntoDomainZero`, expected to fail.
+**Test.** `GaleraOrderTest.theClustersCommitsAreFollowedIntoDomainZero`, expected to fail.

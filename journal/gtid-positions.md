@@ -1,0 +1,40 @@
+# Positions on MySQL, and on MariaDB with replicas
+
+**Problem.** The audit needs one rising number for each commit of a copy, and a report must turn it back into a GTID. A promoted MySQL source numbers from 1 under its own UUID.
+On MariaDB an errant commit takes a number that the source uses next.
+
+| option | why or why not |
+|---|---|
+| the GTID's number, as on Galera | falls at a promotion, and repeats after an errant commit |
+| file and offset | falls when a member is cloned |
+| the size of the GTID set | Rises with every commit, and each file's head gives it. But after a lossy failover, `A:1473` and `B:1` both have size 1473, and only the survivor can still be asked: the report would name the wrong commit |
+| that size, and four digits of a hash of the origin and of size less number | Chosen. Any member that has seen one commit of that source's turn can name all the others, lost ones too, and the digits check the answer |
+| a label in each exhibit | Would also name an errant commit whose member is gone. It changes the stored evidence, and the leader has often not read the commit itself. Not built |
+
+With the source killed and never restarted, a run named `:1474` and 827 lost transfers, as `mysqlbinlog` did on the dead server's files.
+On MariaDB the size is the sum of each origin's last number, so it leaps at a promotion; the audit takes sparse positions.
+
+MySQL leaves what came with a clone out of a file's `Previous_gtids`. So `gtid_purged` is added, and the difference is the history's token: it stays through a purge, and changes with a clone.
+
+**A wrong guess.** A label was first looked up through the history's cache, which gives up after 2 s with no commit. On busy cores an errant commit then had no GTID.
+It now reads a feed itself, and commits before a feed's start are counted and not decoded.
+
+## A group
+
+An earlier release said that a group has no common order. It has one, the GTID's number; only a member's own commits are logged out of turn. So they are sorted.
+Sorting alone fails with the default blocks: after a switch of primaries the set was `1-1945:1000002-1001978`, and a later block can go back into the hole.
+Refusing all blocks would make most teams restart their group. So a commit that is far from the due number waits 2 s or 500 commits, and then begins a block. A near one waits for good.
+That leaves a run inconclusive if primaries are switched within 2,000 commits of a block's end and little follows.
+
+## Whom to write to
+
+Neither server has terms, and a replaced source restarts writable. "The first that is not read-only" would make the harness itself split the brain, and so would following a replica that someone made writable for a moment.
+A client therefore goes by whom the replicas follow, and counts the promotions that it sees.
+
+MySQL has no timeout for an idle transaction, so a paused worker's locks would block its fence. Setting `wait_timeout` around each transaction costs two statements in five.
+Instead it is always 3 s, and a connection that has been idle for 2 s is closed by the client.
+
+## One connection for queries and the stream
+
+The binlog library had a login and a TLS set-up of its own, knew no `ed25519`, and took a timeout inside an event for a bad event. The dump command is now sent on a JDBC connection,
+and the library only decodes. Compressed transactions are unpacked one event at a time, since the library decodes every row of other tenants' commits.
