@@ -123,6 +123,7 @@ final class ReplicaArrangement implements Arrangement {
   public String label(long position) {
     return gtid(position)
         .map(Gtid::toString)
+        .or(() -> reigns.at(position - 1).map(last -> "just after " + last))
         .or(() -> gtid(position + 1).map(next -> "just before " + next))
         .orElse(Long.toString(position));
   }

@@ -111,6 +111,20 @@ abstract class ReplicatedServers {
   }
 
   @Test
+  void anotherTenantsRowThatNeedsSeveralPacketsIsPassedOver() {
+    long before = newest(0);
+    String blob = "repeat('x', 15000000)";
+    sql(
+        0,
+        "CREATE TABLE mysql.large (id int PRIMARY KEY, a longblob, b longblob) ENGINE = InnoDB",
+        "INSERT INTO mysql.large VALUES (1, " + blob + ", " + blob + ")",
+        "DROP TABLE mysql.large");
+    String gtid = sql(0, EDIT);
+
+    assertThat(history(0, before)).containsExactly(gtid + " 100 101");
+  }
+
+  @Test
   void aPurgeIsALossAndACloneIsANewHistory() throws IOException {
     long before = newest(1);
     CopyState whole = store.state("replica-1").join();
@@ -121,12 +135,18 @@ abstract class ReplicatedServers {
         "the purge",
         () -> {
           sql(1, "PURGE BINARY LOGS BEFORE now() + INTERVAL 1 DAY");
-          return store.state("replica-1").join().historyStart() == purged;
+          return cluster
+                  .admin(1)
+                  .once(LIMIT, on -> Sql.list(on, row -> 1, "SHOW BINARY LOGS"))
+                  .size()
+              == 1;
         });
 
-    assertThat(store.state("replica-1").join().history()).isEqualTo(whole.history());
     assertThatThrownBy(() -> history(1, before))
         .matches(e -> StoreException.of(e).kind() == StoreException.Kind.COLLECTED);
+    assertThat(store.state("replica-1").join())
+        .extracting(CopyState::history, CopyState::historyStart)
+        .containsExactly(whole.history(), purged);
 
     sql(0, EDIT);
     cluster.wipe(1);

@@ -37,8 +37,18 @@ public final class GtidLog implements Binlog {
   private final Database database;
   private final Reigns reigns;
   private final StreamedHistory history;
-  private String life = "";
+  private String notesFor = "";
   private GtidNotes notes;
+  private volatile @Nullable Beginning beginning;
+
+  /**
+   * Where the binlog begins. To list its files holds up commits, so that is done only for each life
+   * and each feed.
+   *
+   * @param seeded how many commits MySQL has that no file ever listed. They came with a clone or a
+   *     dump. MariaDB keeps no such record, but either of the two makes its tables anew
+   */
+  private record Beginning(String life, long start, long seeded, long began) {}
 
   public GtidLog(
       String copy, MariaServer server, Connections connections, Database database, Reigns reigns) {
@@ -78,31 +88,23 @@ public final class GtidLog implements Binlog {
     requireRows(after, through);
   }
 
-  /**
-   * What MySQL has that no file ever listed came with a clone or a dump, so its history began
-   * there. MariaDB keeps no such record, but either of the two makes its tables anew.
-   */
   @Override
   public CopyState state() {
     return connections.call(
         on -> {
           CopyState tokens = tokens(on);
-          String oldest = files(on).get(0);
-          GtidSet gone = GtidPlace.startOf(on, server.product(), oldest).before();
-          long start = group(on).filled(gone).size();
-          if (server.product() == Product.MARIADB) {
-            return tokens.startingAt(Reign.end(start));
-          }
-          long listed = GtidPlace.startOf(on, oldest, "").before().size();
-          long seeded = gone.size() - listed;
-          return new CopyState(
-              tokens.life(),
-              tokens.tail(),
-              "after " + seeded,
-              Reign.end(start),
-              tokens.mayGoBack(),
-              List.of(),
-              Reign.end(listed == 0 ? start : seeded));
+          Beginning last = beginning;
+          Beginning now = last != null && last.life.equals(tokens.life()) ? last : beginning(on);
+          return server.product() == Product.MARIADB
+              ? tokens.startingAt(now.start)
+              : new CopyState(
+                  tokens.life(),
+                  tokens.tail(),
+                  "after " + now.seeded,
+                  now.start,
+                  tokens.mayGoBack(),
+                  List.of(),
+                  now.began);
         });
   }
 
@@ -122,8 +124,8 @@ public final class GtidLog implements Binlog {
 
   @Override
   public BinlogFeed feed(long after) {
-    CopyState now = state();
-    GtidNotes known = notesOf(now.life() + " " + now.history());
+    Beginning now = connections.call(this::beginning);
+    GtidNotes known = notesOf(now.life + " " + now.seeded);
     GroupNumbers group = connections.call(this::group);
     long count = Reign.countThrough(after);
     GtidPlace start =
@@ -163,6 +165,18 @@ public final class GtidLog implements Binlog {
     history.close();
   }
 
+  private Beginning beginning(Connection connection) throws SQLException {
+    String life = tokens(connection).life();
+    String oldest = files(connection).get(0);
+    GtidSet gone = GtidPlace.startOf(connection, server.product(), oldest).before();
+    long start = Reign.end(group(connection).filled(gone).size());
+    long listed = GtidPlace.startOf(connection, oldest, "").before().size();
+    long seeded = gone.size() - listed;
+    Beginning found = new Beginning(life, start, seeded, listed == 0 ? start : Reign.end(seeded));
+    beginning = found;
+    return found;
+  }
+
   private void requireRows(long after, long through) {
     notes()
         .firstWithoutRows(after, through)
@@ -194,8 +208,8 @@ public final class GtidLog implements Binlog {
 
   /** After a restart or a reset, a file may have an old name and other contents. */
   private synchronized GtidNotes notesOf(String now) {
-    if (!now.equals(life)) {
-      life = now;
+    if (!now.equals(notesFor)) {
+      notesFor = now;
       notes = new GtidNotes(this::startOf, reigns);
     }
     return notes;

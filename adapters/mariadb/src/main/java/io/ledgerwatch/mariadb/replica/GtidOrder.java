@@ -22,6 +22,10 @@ final class GtidOrder implements CommitOrder {
   private final Notes notes;
   private final long after;
   private GtidSet counted;
+
+  /** How many of those are still to come in the stream, because they are behind their turn. */
+  private long behind;
+
   private String file;
   private boolean afterRestart;
   private boolean passingOver;
@@ -47,6 +51,7 @@ final class GtidOrder implements CommitOrder {
     this.notes = notes;
     sorter = new GroupSorter<>(group, nanoTime);
     counted = group.filled(start.before());
+    behind = counted.size() - start.before().size();
     file = start.file();
     afterRestart = start.afterRestart();
   }
@@ -73,11 +78,12 @@ final class GtidOrder implements CommitOrder {
     GtidPlace start = notes.startOf(next);
     file = next;
     afterRestart |= start.afterRestart();
-    if (start.before().size() != counted.size() + sorter.size()) {
-      if (start.before().size() < counted.size() && Reign.end(counted.size()) > after) {
+    if (start.before().size() != counted.size() - behind + sorter.size()) {
+      if (start.before().size() < counted.size() - behind && Reign.end(counted.size()) > after) {
         throw new StoreException(StoreException.Kind.UNAVAILABLE, file + " goes back");
       }
       counted = group.filled(start.before());
+      behind = counted.size() - start.before().size();
       sorter.clear();
       requireNotWanted();
     }
@@ -98,7 +104,7 @@ final class GtidOrder implements CommitOrder {
       requireNotWanted();
     }
     afterRestart = false;
-    if (counted.size() % SPACING == 0 && sorter.size() == 0) {
+    if (counted.size() % SPACING == 0 && sorter.size() + behind == 0) {
       notes.place(new GtidPlace(file, offset, counted.copy(), false));
     }
     if (!isGroups(gtid) && Reign.end(counted.sizeWith(gtid)) < after) {
@@ -108,6 +114,7 @@ final class GtidOrder implements CommitOrder {
     }
     // A file's first commits may belong before the last of the file before it.
     passingOver = isGroups(gtid) && counted.contains(gtid);
+    behind -= passingOver ? 1 : 0;
     return !passingOver;
   }
 

@@ -12,9 +12,9 @@ public final class Reigns {
 
   private final Set<Reign> known = new LinkedHashSet<>();
 
-  /** Notes the reign of a member that takes writes, whose commits may all be lost with it. */
+  /** Notes the reign of a source, whose commits may all be lost with it. */
   public void note(MemberRole role) {
-    if (role.writable()) {
+    if (role.writable() && !role.inGroup()) {
       GtidSet with = role.executed().copy();
       Gtid next = new Gtid(role.origin(), with.firstLacking(new Gtid(role.origin(), 1)));
       with.add(next);

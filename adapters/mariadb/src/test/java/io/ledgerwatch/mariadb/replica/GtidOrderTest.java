@@ -76,7 +76,10 @@ class GtidOrderTest {
   @Test
   void aFileThatBeginsAmongSwappedCommitsGivesThePositionsOfAWholeStream() {
     open("g:1-10:12", ONE_PRIMARY);
-    log("g:", 13, 11, 14);
+    log("g:", 13);
+    rotate("g:1-10:12-13", true);
+    log("g:", 11, 14);
+    rotate("g:1-14", false);
 
     assertThat(names()).containsExactly("g:13", "g:14");
     assertThat(positions.stream().map(Reign::count)).containsExactly(13L, 14L);
