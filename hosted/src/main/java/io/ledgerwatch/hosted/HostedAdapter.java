@@ -52,6 +52,7 @@ public interface HostedAdapter extends StoreAdapter {
       int workers,
       int shards,
       int gateways,
+      int commitGroups,
       boolean history,
       long historyBudgetBytes) {}
 }

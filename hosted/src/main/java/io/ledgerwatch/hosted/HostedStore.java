@@ -51,7 +51,8 @@ public interface HostedStore {
    * One process.
    *
    * @param label its role as users see it; for a storage node that is the name of its copy
-   * @param group nodes with the same group back each other up
+   * @param group nodes with the same group back each other up. For the commit nodes among which the
+   *     store's leader is, it is their label
    */
   record Part(String name, Job job, String label, String group) {}
 

@@ -41,6 +41,8 @@ public enum Bug {
       Kind.FAILURE, Site.COMMIT, "a failover drops acknowledged commits that only the primary had"),
   SLIPPED_NUMBERS(
       Kind.FAILURE, Site.ANY_COPY, "one copy gives every later commit a position one too high"),
+  TORN_ACROSS_GROUPS(
+      Kind.FAILURE, Site.COMMIT, "one commit group logs a debit, and another its credit, later"),
   ROUNDED_BALANCE(Kind.FAILURE, Site.STREAM, "the stream rounds a balance above 2^53"),
 
   EMPTY_READS(Kind.FAILURE, Site.ANY_COPY, "for 1 s, one shard of a copy answers with no rows"),
@@ -218,6 +220,7 @@ public enum Bug {
     List<String> needs =
         switch (this) {
           case STALE_READS -> List.of("store.options.fresh_reads=true");
+          case TORN_ACROSS_GROUPS -> List.of("store.commit_groups=2");
           case ROUNDED_BALANCE ->
               List.of(
                   "bank.accounts=256",
@@ -254,8 +257,12 @@ public enum Bug {
     };
   }
 
-  /** Why it is no bug in a store of this mode, if it is none. */
-  public Optional<String> objection(Mode mode) {
+  /** Why it is no bug in a store of this layout, if it is none. */
+  public Optional<String> objection(RefStoreLayout layout) {
+    Mode mode = layout.mode();
+    if (this == TORN_ACROSS_GROUPS && layout.commitGroups() == 1) {
+      return Optional.of("no commit can be torn across groups while store.commit_groups is 1");
+    }
     if (this == STALE_READS && !mode.freshReads()) {
       return Optional.of("stale reads are legal unless store.options.fresh_reads is true");
     }

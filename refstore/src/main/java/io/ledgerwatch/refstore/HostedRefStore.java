@@ -51,7 +51,7 @@ record HostedRefStore(RefStoreLayout layout) implements HostedStore {
   public void check(Order order) {
     arming(order)
         .bug()
-        .objection(layout.mode())
+        .objection(layout)
         .ifPresent(
             why -> {
               throw new IllegalArgumentException(why);
@@ -85,8 +85,11 @@ record HostedRefStore(RefStoreLayout layout) implements HostedStore {
     if (RefStoreLayout.COPIES.contains(role)) {
       return new Part(node, Job.STORAGE, role, "shard" + number);
     }
-    return RefStoreLayout.COMMIT_NODES.contains(node)
-        ? new Part(node, Job.COMMIT, role, role)
-        : new Part(node, Job.GATEWAY, role, role + (number - 1) / 3);
+    Job job = role.equals("commit") ? Job.COMMIT : Job.GATEWAY;
+    return new Part(
+        node,
+        job,
+        role,
+        RefStoreLayout.COMMIT_NODES.contains(node) ? role : role + (number - 1) / 3);
   }
 }

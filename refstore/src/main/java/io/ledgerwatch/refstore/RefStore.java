@@ -46,7 +46,7 @@ public final class RefStore implements Store {
 
   RefStore(RefStoreLayout layout, Network network, boolean throughGateway) {
     this.layout = layout;
-    commits = new CommitClient(network);
+    commits = new CommitClient(layout, network);
     gateway = throughGateway ? new GatewayClient(network, layout.gatewayNodes()) : null;
     tables = StorageNode.client(layout, network);
     present = new PresentSnapshots(commits, tables);

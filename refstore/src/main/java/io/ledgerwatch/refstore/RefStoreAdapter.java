@@ -43,7 +43,8 @@ public final class RefStoreAdapter implements HostedAdapter {
                 size.history(),
                 size.historyBudgetBytes(),
                 size.seed())
-            .in(Mode.of(settings.options())));
+            .in(Mode.of(settings.options()))
+            .withCommitGroups(size.commitGroups()));
   }
 
   @Override

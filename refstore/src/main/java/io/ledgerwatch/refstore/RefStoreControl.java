@@ -22,7 +22,7 @@ public final class RefStoreControl {
   public RefStoreControl(RefStoreLayout layout, Network network) {
     this.layout = layout;
     this.network = network;
-    this.commits = new CommitClient(network);
+    this.commits = new CommitClient(layout, network);
   }
 
   /** Completes once the order is in the commit log. If it fails, call it again. */

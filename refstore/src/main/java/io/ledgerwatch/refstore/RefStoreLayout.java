@@ -25,18 +25,22 @@ public record RefStoreLayout(
     boolean rowHistory,
     long historyBudgetBytes,
     long seed,
-    Mode mode) {
+    Mode mode,
+    int commitGroups) {
   public static final String PRIMARY = "primary";
   public static final String FOLLOWER = "follower";
   public static final List<String> COPIES = List.of(PRIMARY, "replica-1", "replica-2", FOLLOWER);
-  public static final List<String> COMMIT_NODES = numbered("commit", 3);
+
+  /** The first commit group, whose leader resolves conflicts for all. */
+  public static final List<String> COMMIT_NODES = commitNodes(1);
 
   /** The receipt slots of one worker share the bits of their index from this one up. */
   private static final int WORKER_SHIFT = 36;
 
-  /** The wiring of an earlier release has no mode. */
+  /** The wiring of an earlier release has no mode, and no count of groups. */
   public RefStoreLayout {
     mode = Objects.requireNonNullElse(mode, Mode.PLAIN);
+    commitGroups = Math.max(1, commitGroups);
   }
 
   /** A layout that spreads the accounts, and the workers' receipts, evenly over the shards. */
@@ -55,12 +59,44 @@ public record RefStoreLayout(
       receiptSplits.add(Keys.of(Keys.RECEIPTS, (workers * below / shards) << WORKER_SHIFT));
     }
     return new RefStoreLayout(
-        accountSplits, receiptSplits, gateways, rowHistory, historyBudgetBytes, seed, Mode.PLAIN);
+        accountSplits,
+        receiptSplits,
+        gateways,
+        rowHistory,
+        historyBudgetBytes,
+        seed,
+        Mode.PLAIN,
+        1);
   }
 
   public RefStoreLayout in(Mode other) {
     return new RefStoreLayout(
-        accountSplits, receiptSplits, gateways, rowHistory, historyBudgetBytes, seed, other);
+        accountSplits,
+        receiptSplits,
+        gateways,
+        rowHistory,
+        historyBudgetBytes,
+        seed,
+        other,
+        commitGroups);
+  }
+
+  public RefStoreLayout withCommitGroups(int groups) {
+    return new RefStoreLayout(
+        accountSplits, receiptSplits, gateways, rowHistory, historyBudgetBytes, seed, mode, groups);
+  }
+
+  /** The three nodes of a commit group. Groups are numbered from 1. */
+  public static List<String> commitNodes(int group) {
+    return numbered("commit", 3 * group).subList(3 * group - 3, 3 * group);
+  }
+
+  public static int commitGroupOf(String node) {
+    return (numberOf(node) + 2) / 3;
+  }
+
+  public List<String> allCommitNodes() {
+    return numbered("commit", 3 * commitGroups);
   }
 
   public int shards() {
@@ -119,7 +155,7 @@ public record RefStoreLayout(
   }
 
   public List<String> nodes() {
-    List<String> nodes = new ArrayList<>(COMMIT_NODES);
+    List<String> nodes = new ArrayList<>(allCommitNodes());
     nodes.addAll(storageNodes());
     nodes.addAll(gatewayNodes());
     return Collections.unmodifiableList(nodes);

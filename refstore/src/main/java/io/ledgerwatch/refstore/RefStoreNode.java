@@ -13,7 +13,7 @@ public final class RefStoreNode {
   /** Starts the node that {@code network.self()} names, and returns at once. */
   public static AutoCloseable start(
       RefStoreLayout layout, Network network, Path dataDir, Path plantedFile) {
-    if (RefStoreLayout.COMMIT_NODES.contains(network.self())) {
+    if (layout.allCommitNodes().contains(network.self())) {
       return new CommitNode(layout, network, dataDir, plantedFile);
     }
     if (layout.gatewayNodes().contains(network.self())) {

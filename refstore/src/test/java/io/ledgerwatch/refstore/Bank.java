@@ -25,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -54,8 +55,15 @@ final class Bank implements AutoCloseable {
   private int sequence;
 
   Bank(Path dir, Map<String, String> options) {
+    this(dir, options, 1);
+  }
+
+  Bank(Path dir, Map<String, String> options, int commitGroups) {
     this.dir = dir;
-    layout = RefStoreLayout.of(2, ACCOUNTS, 2, 0, true, 16 << 20, 1).in(Mode.of(options));
+    layout =
+        RefStoreLayout.of(2, ACCOUNTS, 2, 0, true, 16 << 20, 1)
+            .in(Mode.of(options))
+            .withCommitGroups(commitGroups);
     layout.nodes().forEach(sockets::network);
     layout.nodes().forEach(this::start);
     store = RefStore.open(layout, sockets.network("worker-1"));
@@ -77,11 +85,15 @@ final class Bank implements AutoCloseable {
     sockets.replug(node);
   }
 
-  String leader() {
+  Set<String> cutOff() {
+    return sockets.cutOff();
+  }
+
+  String leader(int group) {
     Network network = sockets.network("launcher");
     return patiently(
         () ->
-            RefStoreLayout.COMMIT_NODES.stream()
+            RefStoreLayout.commitNodes(group).stream()
                 .filter(
                     node ->
                         network

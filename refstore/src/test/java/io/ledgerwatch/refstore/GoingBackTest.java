@@ -184,12 +184,12 @@ class GoingBackTest {
       String life = bank.store.state("primary").join().life();
       assertThat(tail(bank)).isEqualTo(before);
 
-      bank.stop(bank.leader());
+      bank.stop(bank.leader(1));
       bank.commit();
 
       assertThat(tail(bank)).isNotEqualTo(before);
       assertThat(bank.store.state("primary").join().life()).isEqualTo(life);
-      bank.stop(bank.leader());
+      bank.stop(bank.leader(1));
       assertThat(bank.store.state("primary").join().tail()).as("with no quorum").isEmpty();
     }
   }

@@ -103,7 +103,8 @@ record Site(
     boolean close =
         hosts.size() <= SMALL_FLEET
             || hosts.indexOf(host) < 3
-            || nodes.stream().anyMatch(node -> node.role() == Node.Role.COMMIT);
+            || nodes.stream()
+                .anyMatch(node -> node.role() == Node.Role.COMMIT && node.mayLeadStore());
     Duration slowest = Duration.ofMillis(POLL_MILLIS_PER_HOST * hosts.size());
     // A machine's own name often stands for a loopback address there, which others cannot reach.
     boolean exact = loopback || NetUtil.createByteArrayFromIpAddressString(host) != null;

@@ -136,7 +136,8 @@ public record Footprint(long maxHeapBytes, long youngBytes, long liveBytes, long
 
   private static long topRate(Plan plan) {
     StoreKind.Speed speed = plan.store().traits().speed();
-    return Math.min(speed.topRate(), cores(plan) * speed.topRatePerCore());
+    long top = speed.topRate() * Math.max(3, plan.store().commitGroups()) / 3;
+    return Math.min(top, cores(plan) * speed.topRatePerCore());
   }
 
   static long cores(Plan plan) {

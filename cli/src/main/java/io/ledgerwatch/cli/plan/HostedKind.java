@@ -57,6 +57,7 @@ public record HostedKind(HostedAdapter adapter) implements StoreKind {
   public void write(Plan.Store store, ObjectNode to) {
     to.put("shards", store.shards())
         .put("gateways", store.gateways())
+        .put("commit_groups", store.commitGroups())
         .put("history_budget", Units.sizeText(store.historyBudgetBytes()));
   }
 }

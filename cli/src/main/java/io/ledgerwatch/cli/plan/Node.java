@@ -49,6 +49,11 @@ public record Node(String name, Role role, String label, String group) {
     return role == Role.COMMIT || role == Role.STORAGE || role == Role.MEMBER;
   }
 
+  /** Whether it may be the store's leader. Of several commit groups, that is the first one's. */
+  public boolean mayLeadStore() {
+    return role == Role.MEMBER || (role == Role.COMMIT && group.equals(label));
+  }
+
   /** Whether a fault with this target may draw this node. */
   boolean answersTo(String target) {
     return target.equals(name)

@@ -94,6 +94,7 @@ public record Plan(
         Topology.streams(this),
         store.shards,
         store.gateways,
+        store.commitGroups,
         store.history,
         store.historyBudgetBytes);
   }
@@ -139,6 +140,7 @@ public record Plan(
       String kind,
       int shards,
       int gateways,
+      int commitGroups,
       boolean history,
       long historyBudgetBytes,
       List<String> endpoints,

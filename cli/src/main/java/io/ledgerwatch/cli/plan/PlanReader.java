@@ -82,7 +82,8 @@ final class PlanReader {
             storeTable,
             style(loadTable),
             shards,
-            gateways(storeTable, sizing, harness.workerNodes()));
+            gateways(storeTable, sizing, harness.workerNodes()),
+            commitGroups(storeTable, sizing));
     if (fleet != null && store.throwaway()) {
       throw storeTable.error("endpoints", "is missing; a fleet starts no throwaway cluster");
     }
@@ -121,7 +122,7 @@ final class PlanReader {
 
   private static Plan.Harness harness(PlanTable table, PlanTable store, Sizing sizing, int shards) {
     table.only("worker_nodes", "log_groups", "auditors", "keep_log", "audit_delay");
-    int storeNodes = Sizing.storeNodes(shards);
+    int storeNodes = Sizing.storeNodes(shards, commitGroups(store, sizing));
     int leastAuditors = table.count("auditors", sizing.auditors(), 1, MAX_NODES);
     int workerNodes =
         table.count("worker_nodes", sizing.workerNodes(storeNodes + leastAuditors), 1, MAX_NODES);
@@ -136,6 +137,10 @@ final class PlanReader {
         table.count("auditors", sizing.auditors(others), 1, MAX_NODES),
         table.flag("keep_log", false),
         table.time("audit_delay", Duration.ZERO, Duration.ZERO));
+  }
+
+  private static int commitGroups(PlanTable store, Sizing sizing) {
+    return store.count("commit_groups", sizing.commitGroups(), 1, Sizing.MOST_COMMIT_GROUPS);
   }
 
   private static int gateways(PlanTable store, Sizing sizing, int workerNodes) {

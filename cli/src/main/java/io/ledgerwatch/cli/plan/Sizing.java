@@ -9,6 +9,8 @@ package io.ledgerwatch.cli.plan;
  * @param scalesOut whether the store grows with the run, so that more hosts can carry more load
  */
 record Sizing(long accounts, int workers, long rate, int hosts, boolean scalesOut) {
+  static final int MOST_COMMIT_GROUPS = 32;
+
   private static final int SMALL_RATE = 10_000;
   private static final int LARGE_MACHINE_CORES = 24;
 
@@ -22,6 +24,9 @@ record Sizing(long accounts, int workers, long rate, int hosts, boolean scalesOu
   private static final int MOST_SHARDS_FOR_SPEED = 8;
 
   private static final int MOST_LOG_GROUPS_FOR_SPEED = 16;
+
+  private static final int RATE_PER_HOST = 6000;
+  private static final int RATE_PER_COMMIT_GROUP = 200_000;
 
   /** Whether one large machine is to be filled. On a small one, more nodes only cost more. */
   private boolean fillsOneMachine() {
@@ -41,9 +46,21 @@ record Sizing(long accounts, int workers, long rate, int hosts, boolean scalesOu
     return Math.max(forRows, Math.max(forOneMachine, forFleet));
   }
 
-  /** The hosts to leave to a store: three for its commits, and four copies of each shard. */
-  static int storeNodes(int shards) {
-    return 3 + 4 * shards;
+  /** What a fleet is sized for: the plan's rate, as far as its hosts could carry that. */
+  private long fleetRate() {
+    long most = scalesOut ? (long) hosts * RATE_PER_HOST : 0;
+    return rate == 0 ? most : Math.min(rate, most);
+  }
+
+  /** With several, the first carries no rows. */
+  int commitGroups() {
+    int carriers = each(fleetRate(), RATE_PER_COMMIT_GROUP);
+    return carriers <= 1 ? 1 : Math.min(MOST_COMMIT_GROUPS, 1 + carriers);
+  }
+
+  /** The hosts to leave to a store: three for each commit group, and four copies of each shard. */
+  static int storeNodes(int shards, int commitGroups) {
+    return 3 * commitGroups + 4 * shards;
   }
 
   int auditors() {

@@ -19,7 +19,8 @@ final class StoreReader {
 
   private StoreReader() {}
 
-  static Plan.Store store(PlanTable table, Style style, int shards, int gateways) {
+  static Plan.Store store(
+      PlanTable table, Style style, int shards, int gateways, int commitGroups) {
     table.only(
         "kind",
         "shards",
@@ -29,6 +30,7 @@ final class StoreReader {
         "history",
         "history_budget",
         "gateways",
+        "commit_groups",
         "jars",
         "options",
         "settings",
@@ -50,6 +52,7 @@ final class StoreReader {
         kind,
         shards,
         gateways,
+        commitGroups,
         table.flag("history", true),
         table.size("history_budget", 512 * Units.MB, 64 << 10, 2 * Units.GB),
         endpoints,

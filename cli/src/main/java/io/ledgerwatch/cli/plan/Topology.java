@@ -112,7 +112,10 @@ public record Topology(List<Node> nodes) {
     return switch (target) {
       case Plan.Fault.LEADER -> target(Role.AUDITOR.label());
       case Plan.Fault.STORE_LEADER, Plan.Fault.STORE_STANDBY ->
-          Stream.of(Role.COMMIT, Role.MEMBER).flatMap(r -> target(r.label()).stream()).toList();
+          Stream.of(Role.COMMIT, Role.MEMBER)
+              .flatMap(r -> target(r.label()).stream())
+              .filter(Node::mayLeadStore)
+              .toList();
       case Plan.Fault.SHARD_LEADER -> shards().isEmpty() ? List.of() : target(Role.MEMBER.label());
       default -> target(target);
     };

@@ -62,7 +62,7 @@ public record HostedControl(HostedStore store, Network network, Supervisor super
 
   private List<String> commitNodes() {
     return store.nodes().stream()
-        .filter(part -> part.job() == HostedStore.Job.COMMIT)
+        .filter(part -> part.job() == HostedStore.Job.COMMIT && part.group().equals(part.label()))
         .map(HostedStore.Part::name)
         .toList();
   }

@@ -72,8 +72,9 @@ record Selftest(PlanFile file, @Nullable String copy, int count) {
   }
 
   /**
-   * Kills each commit node in turn, so one of them was the leader. The run is at least 30 s long,
-   * so that each is back before the next goes, and three elections leave enough load for a pass.
+   * Kills each node of every commit group in turn, so one of them was the leader. The run is at
+   * least 30 s long, so that each is back before the next goes, and three elections leave enough
+   * load for a pass.
    */
   private static Plan failover(PlanFile clean, Plan plan) {
     PlanFile file = clean.set("duration=" + Math.max(30, plan.duration().toSeconds()) + "s");
@@ -81,7 +82,7 @@ record Selftest(PlanFile file, @Nullable String copy, int count) {
     for (int i = 0; i < nodes.size(); i++) {
       String fault = "faults." + (plan.faults().size() + i);
       file =
-          file.set(fault + ".at=" + (2 + 10 * i) + "s")
+          file.set(fault + ".at=" + (2 + 10 * (i % 3)) + "s")
               .set(fault + ".action=kill")
               .set(fault + ".target=" + nodes.get(i))
               .set(fault + ".for=2s");

@@ -78,7 +78,7 @@ final class Pacer {
                 ? Math.min(bank.accounts(), 2 * bank.terms().feeAccounts())
                 : bank.accounts(),
             mayChain,
-            spec.likelyRate() / workerNodes);
+            spec.likelyInFlight() / workerNodes);
     otherNodes = workerNodes - 1;
     chains = mayChain && limit.isSmallBank();
     runUntil = now;

@@ -1,10 +1,13 @@
 package io.ledgerwatch.refstore.commit;
 
 import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.refstore.Bug;
 import io.ledgerwatch.refstore.feed.CommitEntry;
 import io.ledgerwatch.refstore.feed.Numbers;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +21,7 @@ final class CommitBugs {
   private static final long PASSED_OVER = -1;
 
   private final Switches switches;
+  private List<Transactions> tornOff = new ArrayList<>();
 
   /** The numbers that rows hold now, as far as they were written while a bug was armed. */
   private final Map<Long, Long> current =
@@ -45,6 +49,22 @@ final class CommitBugs {
       current.clear();
     }
     return false;
+  }
+
+  /** Another group has the values of these transactions. */
+  void forget(Outline outline, byte[] steps) {
+    for (int t = 0; t < steps.length && !current.isEmpty() && watching(); t++) {
+      for (int i = outline.firstWrite(t); steps[t] > 0 && i < outline.endWrite(t); i++) {
+        current.remove(outline.keys().get(i));
+      }
+    }
+  }
+
+  /** The credits to send to another group, once the entry just made has committed. */
+  List<Transactions> takeTornOff() {
+    List<Transactions> taken = tornOff;
+    tornOff = new ArrayList<>();
+    return taken;
   }
 
   /** Commits or refuses, rightly or not. Returns the version that the client is told, or 0. */
@@ -87,6 +107,7 @@ final class CommitBugs {
       case LOST_ACKED_COMMIT -> attempt.heard() ? draft.end() : PASSED_OVER;
       case ABORTED_BUT_APPLIED -> attempt.heard() ? applyAndRefuse(attempt, draft) : PASSED_OVER;
       case TORN_COMMIT -> without(attempt, credit, draft).end();
+      case TORN_ACROSS_GROUPS -> tearOff(attempt, credit, draft);
       case APPLIED_TWICE -> applyTwice(attempt, draft);
       case MISROUTED_CREDIT -> misroute(attempt, credit, draft);
       case MISSING_ROW -> replace(attempt, credit, attempt.key(credit), null, draft);
@@ -114,6 +135,18 @@ final class CommitBugs {
       }
     }
     return overwrites;
+  }
+
+  private long tearOff(Attempt attempt, int credit, Draft draft) {
+    long version = without(attempt, credit, draft).end();
+    Transactions alone = new Transactions(1);
+    alone.keys().add(attempt.key(credit));
+    alone.stamps().add(version);
+    alone.expected().add(attempt.batch().expected(), credit);
+    alone.values().add(attempt.batch().values(), credit);
+    alone.end();
+    tornOff.add(alone);
+    return version;
   }
 
   private static long applyAndRefuse(Attempt attempt, Draft draft) {

@@ -18,6 +18,9 @@ public final class CommitCalls {
 
   public static final Method COMMIT = new Method("commit.transactions");
 
+  /** A carrier's {@link Outline}, for the first group. A repeat can only leave a grant void. */
+  static final Method RESOLVE = new Method("commit.resolve");
+
   /** Adds a fill or an arming to the log. It is safe to repeat. */
   static final Method APPEND = new Method("commit.append");
 

@@ -13,11 +13,14 @@ import io.ledgerwatch.wire.In;
 import io.ledgerwatch.wire.Network;
 import io.ledgerwatch.wire.Out;
 import java.time.Duration;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** Writes to the commit tier. Thread-safe. */
 public final class CommitClient {
@@ -26,14 +29,26 @@ public final class CommitClient {
   private final Network network;
   private final Router router;
 
-  public CommitClient(Network network) {
+  /** The groups that take transactions, each in turn: all but the first, if there are others. */
+  private final List<Router> takers;
+
+  private final AtomicInteger turn;
+
+  public CommitClient(RefStoreLayout layout, Network network) {
     this.network = network;
     router = new Router(network, RefStoreLayout.COMMIT_NODES);
+    takers =
+        layout.commitGroups() == 1
+            ? List.of(router)
+            : IntStream.rangeClosed(2, layout.commitGroups())
+                .mapToObj(group -> new Router(network, RefStoreLayout.commitNodes(group)))
+                .toList();
+    turn = new AtomicInteger(network.self().hashCode());
   }
 
   /** Tries each transaction at most once. The future never fails. */
   public CompletableFuture<Commits> commit(Transactions batch) {
-    return commit(router, batch);
+    return commit(takers.get(Math.floorMod(turn.getAndIncrement(), takers.size())), batch);
   }
 
   /** The same, through any nodes that answer as the leader does. */

@@ -106,9 +106,9 @@ final class CommitLog extends BaseStateMachine {
       Proposal proposal = entry.hasStateMachineLogEntry() ? Proposal.in(entry) : null;
       if (proposal != null && state.accepts(proposal, entry.getTerm())) {
         state = state.after(proposal);
-        if (state.version() > after) {
+        if (state.version() > after && proposal.chunk() != null) {
           chunks.add(proposal.chunk());
-          bytes += proposal.chunk().bytes().length;
+          bytes += proposal.chunkBytes();
         }
       }
     }
@@ -123,7 +123,9 @@ final class CommitLog extends BaseStateMachine {
       notifyTermIndexUpdated(entry.getTerm(), entry.getIndex());
       return CompletableFuture.completedFuture(Message.EMPTY);
     }
-    buffer.add(proposal.chunk());
+    if (proposal.chunk() != null) {
+      buffer.addOwn(proposal.chunk());
+    }
     proposal.hits().forEach(hit -> hit.record(planted));
     advance(TermIndex.valueOf(entry), applied.state.after(proposal));
     if (applied.state.weightBytes() - markedAtBytes >= MARK_SPACING_BYTES) {
@@ -213,6 +215,7 @@ final class CommitLog extends BaseStateMachine {
       setLastAppliedTermIndex(applied.entry);
     }
     oldest = applied;
+    buffer.startAfter(applied.state.version());
     marks.clear();
     mark();
   }

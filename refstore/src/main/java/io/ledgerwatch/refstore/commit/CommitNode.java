@@ -1,7 +1,6 @@
 package io.ledgerwatch.refstore.commit;
 
 import io.ledgerwatch.api.Transactions;
-import io.ledgerwatch.refstore.Mode;
 import io.ledgerwatch.refstore.Planted;
 import io.ledgerwatch.refstore.RefStoreLayout;
 import io.ledgerwatch.refstore.feed.Chunk;
@@ -16,7 +15,9 @@ import io.ledgerwatch.wire.Out;
 import io.ledgerwatch.wire.ThreadLoop;
 import java.nio.file.Path;
 import java.time.Clock;
+import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -30,19 +31,22 @@ public final class CommitNode implements AutoCloseable {
   /** Commits stall when this much of the log waits for a storage node. */
   private static final long LOG_BUDGET_BYTES = 4L << 30;
 
-  /** Room for two million writes, in 32 MB. */
+  /** Room for two million writes, in 32 MB. With many groups there is four times that. */
   private static final int RECENT_BUCKET_BITS = 19;
 
-  private final long seed;
-  private final Mode mode;
-  private final ShardKeys shards;
+  /** How soon a carrier starts work once it is elected. */
+  private static final Duration CARRIER_TICK = Duration.ofMillis(25);
+
+  private final RefStoreLayout layout;
+  private final Network network;
+  private final int group;
   private final long logBudgetBytes;
   private final Planted planted;
   private final RaftMember<CommitLog> member;
   private final FeedServer feed;
   private final ThreadLoop loop = new ThreadLoop("sequencer");
   private final Backlog backlog = new Backlog();
-  private @Nullable Sequencer sequencer;
+  private @Nullable Tenure tenure;
 
   public CommitNode(RefStoreLayout layout, Network network, Path dataDir, Path plantedFile) {
     this(layout, network, dataDir, plantedFile, LOG_BUDGET_BYTES);
@@ -50,24 +54,29 @@ public final class CommitNode implements AutoCloseable {
 
   CommitNode(
       RefStoreLayout layout, Network network, Path dataDir, Path plantedFile, long logBudgetBytes) {
-    this.seed = layout.seed();
-    this.mode = layout.mode();
-    this.shards = ShardKeys.in(layout);
+    this.layout = layout;
+    this.network = network;
+    group = RefStoreLayout.commitGroupOf(network.self());
     this.logBudgetBytes = logBudgetBytes;
-    Planted strikes = new Planted(plantedFile, network, mode);
+    Planted strikes = new Planted(plantedFile, network, layout.mode());
     planted = strikes;
     member =
         new RaftMember<>(
             network,
-            RefStoreLayout.COMMIT_NODES,
+            RefStoreLayout.commitNodes(group),
             dataDir,
             onFailure -> new CommitLog(strikes, onFailure));
     feed = new FeedServer(network, member, layout.storageNodes());
     network.serve(CommitCalls.COMMIT, (caller, body) -> commit(body));
-    network.serve(CommitCalls.APPEND, (caller, body) -> append(Chunk.read(body).decode()));
-    network.serve(
-        CommitCalls.BARRIER,
-        (caller, body) -> asLeader(0, (leader, reply) -> leader.commit(Request.barrier(reply))));
+    if (group == 1) {
+      network.serve(CommitCalls.APPEND, (caller, body) -> append(Chunk.read(body).decode()));
+      network.serve(CommitCalls.RESOLVE, (caller, body) -> resolve(Outline.read(body)));
+      network.serve(
+          CommitCalls.BARRIER,
+          (caller, body) -> asLeader(0, (leader, reply) -> leader.commit(Request.barrier(reply))));
+    } else {
+      loop.every(CARRIER_TICK, this::tick);
+    }
     network.serve(
         CommitCalls.READY,
         (caller, body) -> asLeader(0, (leader, reply) -> reply.complete(new Out(0))));
@@ -98,20 +107,28 @@ public final class CommitNode implements AutoCloseable {
   }
 
   private CompletableFuture<Out> append(CommitEntry entry) {
-    return asLeader(0, (leader, reply) -> leader.append(entry, reply));
+    return asLeader(0, (leader, reply) -> ((Sequencer) leader).append(entry, reply));
+  }
+
+  private CompletableFuture<Out> resolve(Outline outline) {
+    return asLeader(0, (leader, reply) -> ((Sequencer) leader).resolve(outline, reply));
+  }
+
+  private void tick() {
+    Optional.ofNullable(member.server()).map(this::leader).ifPresent(Tenure::drain);
   }
 
   private RatisServer<CommitLog> server() {
     RatisServer<CommitLog> server = member.server();
     if (server == null) {
-      throw Sequencer.notLeader();
+      throw Tenure.notLeader();
     }
     return server;
   }
 
-  /** Hands a call to the sequencer, or refuses it untouched. */
+  /** Hands a call to the leader, or refuses it untouched. */
   private CompletableFuture<Out> asLeader(
-      int bytes, BiConsumer<Sequencer, CompletableFuture<Out>> work) {
+      int bytes, BiConsumer<Tenure, CompletableFuture<Out>> work) {
     RatisServer<CommitLog> server = server();
     if (server.machine().retainedBytes() > logBudgetBytes) {
       throw CallException.refusal(CommitCalls.BUSY, "the log is waiting for a storage node");
@@ -119,9 +136,9 @@ public final class CommitNode implements AutoCloseable {
     CompletableFuture<Out> reply = backlog.admit(bytes);
     loop.execute(
         () -> {
-          Sequencer leader = leader(server);
+          Tenure leader = leader(server);
           if (leader == null) {
-            reply.completeExceptionally(Sequencer.notLeader());
+            reply.completeExceptionally(Tenure.notLeader());
           } else {
             work.accept(leader, reply);
           }
@@ -129,27 +146,39 @@ public final class CommitNode implements AutoCloseable {
     return reply;
   }
 
-  private @Nullable Sequencer leader(RatisServer<CommitLog> server) {
+  private @Nullable Tenure leader(RatisServer<CommitLog> server) {
     CommitLog.Mark applied = server.machine().applied();
     long term = applied.entry().getTerm();
     if (!server.leadsIn(term)) {
       return null;
     }
-    if (sequencer == null || !sequencer.isFor(server, term)) {
+    if (tenure == null || !tenure.isFor(server, term)) {
       LOG.info("Leading in term {}, after version {}", term, applied.state().version());
-      Resolver resolver =
-          new Resolver(
-              term,
-              applied.state(),
-              new RecentWrites(RECENT_BUCKET_BITS),
-              mode,
-              Clock.systemUTC(),
-              shards);
-      sequencer = new Sequencer(loop, server, resolver, planted, seed);
-      if (mode.timestamps()) {
-        sequencer.followClock();
-      }
+      tenure =
+          group == 1
+              ? sequencer(server, term, applied.state())
+              : new Carrier(
+                  loop,
+                  server,
+                  term,
+                  layout,
+                  group,
+                  new Router(network, RefStoreLayout.COMMIT_NODES));
     }
-    return sequencer.leads() ? sequencer : null;
+    return tenure.leads() ? tenure : null;
+  }
+
+  private Sequencer sequencer(RatisServer<CommitLog> server, long term, LogState state) {
+    RecentWrites recent =
+        new RecentWrites(RECENT_BUCKET_BITS + Math.min(2, layout.commitGroups() / 3));
+    Resolver resolver =
+        new Resolver(term, state, recent, layout.mode(), Clock.systemUTC(), ShardKeys.in(layout));
+    Sequencer sequencer =
+        new Sequencer(
+            loop, server, resolver, planted, layout.seed(), new CommitClient(layout, network));
+    if (layout.mode().timestamps()) {
+      sequencer.followClock();
+    }
+    return sequencer;
   }
 }

@@ -56,7 +56,7 @@ final class FeedServer implements AutoCloseable {
     if (pull.leaderOnly() && !server.leadsIn(applied.entry().getTerm())) {
       throw CallException.refusal(FeedCalls.NOT_LEADER, "it does not lead");
     }
-    if (after >= applied.state().version() || server.machine().buffer().holds(after + 1)) {
+    if (server.machine().buffer().holds(after + 1)) {
       return server.machine().buffer().pull(pull);
     }
     if (!readers.add(caller)) {

@@ -40,6 +40,10 @@ final class LostReplies {
     this.endsAt = loop.nanoTime();
   }
 
+  boolean isOn() {
+    return loop.nanoTime() - endsAt < 0;
+  }
+
   /** The request with its losses chosen. */
   Request thin(Request request, Switches switches) {
     long now = loop.nanoTime();

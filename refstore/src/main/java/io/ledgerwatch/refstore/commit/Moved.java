@@ -42,7 +42,7 @@ record Moved(long first, long transfers, long amount, long largest) {
 
   Moved then(Moved later) {
     return new Moved(
-        transfers == 0 ? later.first : first,
+        transfers == 0 || (later.transfers > 0 && later.first < first) ? later.first : first,
         transfers + later.transfers,
         saturated(amount + later.amount),
         Math.max(largest, later.largest));

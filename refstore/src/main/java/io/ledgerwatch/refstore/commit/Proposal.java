@@ -19,8 +19,21 @@ import org.jspecify.annotations.Nullable;
  * @param term the term of the leader that checked it for conflicts
  * @param hits strikes to count and write down when it commits; storage nodes never see these
  * @param millis the leader's clock
+ * @param follows the version at which the group's log must end
+ * @param last the version at which it then ends
+ * @param chunk null for an entry that only grants or settles
+ * @param grants in the first group those that it makes, and in any other the one that it fills
  */
-record Proposal(long term, long millis, List<Hit> hits, Moved moved, Chunk chunk) {
+record Proposal(
+    long term,
+    long millis,
+    List<Hit> hits,
+    Moved moved,
+    long follows,
+    long last,
+    @Nullable Chunk chunk,
+    List<Grant> grants,
+    List<Grant> settled) {
   /**
    * Strike {@code number} of an order, counted from 1, with the version that a report should give.
    */
@@ -38,15 +51,37 @@ record Proposal(long term, long millis, List<Hit> hits, Moved moved, Chunk chunk
     for (int left = in.count(); left > 0; left--) {
       hits.add(in.json(Hit.class));
     }
-    return new Proposal(term, millis, hits, Moved.read(in), Chunk.read(in));
+    return new Proposal(
+        term,
+        millis,
+        hits,
+        Moved.read(in),
+        in.unsigned(),
+        in.unsigned(),
+        in.flag() ? Chunk.read(in) : null,
+        Grant.read(in),
+        Grant.read(in));
+  }
+
+  /** Whether it would change nothing. */
+  boolean isEmpty() {
+    return last == follows && settled.isEmpty();
+  }
+
+  int chunkBytes() {
+    return chunk == null ? 0 : chunk.bytes().length;
   }
 
   ByteString encode() {
-    Out out =
-        new Out(chunk.bytes().length + 64).unsigned(term).unsigned(millis).unsigned(hits.size());
+    Out out = new Out(chunkBytes() + 256).unsigned(term).unsigned(millis).unsigned(hits.size());
     hits.forEach(out::json);
     moved.write(out);
-    chunk.write(out);
+    out.unsigned(follows).unsigned(last).flag(chunk != null);
+    if (chunk != null) {
+      chunk.write(out);
+    }
+    Grant.write(out, grants);
+    Grant.write(out, settled);
     return UnsafeByteOperations.unsafeWrap(out.array(), 0, out.size());
   }
 }

@@ -1,5 +1,6 @@
 package io.ledgerwatch.refstore.commit;
 
+import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.wire.Out;
 import java.util.Map;
@@ -33,6 +34,10 @@ record Request(
     Transactions empty = new Transactions(0);
     empty.end();
     return new Request(empty, 0, Map.of(), true, reply);
+  }
+
+  void answer(Commits commits) {
+    reply.complete(CommitCalls.encode(commits));
   }
 
   boolean loses(int transaction, LostReplies.Loss loss) {

@@ -13,6 +13,7 @@ import io.ledgerwatch.refstore.feed.CommitEntry;
 import io.ledgerwatch.refstore.feed.ShardKeys;
 import io.ledgerwatch.refstore.feed.Turns;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -21,7 +22,7 @@ import java.util.Optional;
  * that all its earlier proposals will commit; if one does not, the later ones are void.
  */
 final class Resolver {
-  private static final int PREFETCH_TRANSACTIONS = 64;
+  static final int PREFETCH_TRANSACTIONS = 64;
 
   private final long term;
   private final RecentWrites recent;
@@ -37,7 +38,14 @@ final class Resolver {
   private long clockVersion;
 
   /** What to propose, and what each request is told if that commits. */
-  record Resolved(Proposal proposal, List<Commits> answers, List<Proposal.Hit> toldHits) {}
+  record Resolved(
+      Proposal proposal,
+      List<Commits> answers,
+      List<Proposal.Hit> toldHits,
+      List<Transactions> tornOff) {}
+
+  /** The same for outlines. */
+  record Ruled(Proposal proposal, List<Ruling> rulings) {}
 
   Resolver(
       long term,
@@ -71,7 +79,63 @@ final class Resolver {
     List<Commits> answers = requests.stream().map(request -> resolve(request, draft)).toList();
     draft.endPosition(mode.step());
     long last = draft.writes().versions() == 0 ? state.version() : draft.version();
-    return new Resolved(proposal(last, draft.writes()), answers, switches.takeTold());
+    return new Resolved(
+        proposal(last, draft.writes()), answers, switches.takeTold(), bugs.takeTornOff());
+  }
+
+  /**
+   * Settles what other groups have logged, and grants them versions.
+   *
+   * @param wantsRows whether whole transactions are needed even with no switch left to strike
+   */
+  Ruled rule(List<Outline> outlines, boolean wantsRows) {
+    List<Grant> settled =
+        outlines.stream().flatMap(one -> one.settles(state.grants()).stream()).distinct().toList();
+    List<Grant> granted = new ArrayList<>();
+    List<Ruling> rulings = new ArrayList<>();
+    Numbering numbering = state.turns().numbering(mode, RefStoreLayout.PRIMARY);
+    boolean closed = dueToGoBack().isPresent();
+    long last = state.version();
+    for (Outline outline : outlines) {
+      long base = Math.max(last, base());
+      OutlineCheck check = new OutlineCheck(outline, last, base, recent);
+      byte[] steps =
+          closed ? new byte[outline.ends().size()] : check.steps(hasBug() ? mode.step() : 1);
+      List<Grant> grant = List.of();
+      if (check.version() > base) {
+        grant =
+            List.of(
+                new Grant(
+                    outline.group(), last, roundUp(check.version(), mode.step()), Moved.NOTHING));
+        last = grant.get(0).last();
+        granted.addAll(grant);
+        bugs.forget(outline, steps);
+      }
+      rulings.add(
+          new Ruling(
+              grant,
+              steps,
+              numbering.position(last) - last,
+              withholdsReplies(),
+              wantsRows || !switches.orders().isEmpty()));
+    }
+    Proposal proposal =
+        new Proposal(
+            term,
+            clock.millis(),
+            granted.isEmpty() ? List.of() : switches.takeHits(),
+            Moved.NOTHING,
+            state.version(),
+            last,
+            null,
+            granted,
+            settled);
+    state = state.after(proposal);
+    return new Ruled(proposal, rulings);
+  }
+
+  static long roundUp(long version, int step) {
+    return (version + step - 1) / step * step;
   }
 
   /** A fill or an arming. A repeated arming changes nothing, but waits its turn in the log. */
@@ -96,8 +160,23 @@ final class Resolver {
     return proposal(nothing.version(), nothing.writes());
   }
 
-  /** The entry that takes the store back, if an order's time has come. A bug waits for a loss. */
+  /** The entry that takes the store back, once it is known what the other groups have logged. */
   Optional<Proposal> goBack() {
+    return dueToGoBack()
+        .filter(order -> state.grants().isEmpty())
+        .map(
+            order -> {
+              switches.lose(order.arming(), lostBy(order));
+              return append(new CommitEntry.GoBack(order.arming()));
+            });
+  }
+
+  private Moved lostBy(LogState.Armed order) {
+    return order.arming().bug() == Bug.LOST_EVERYTHING ? state.moved() : order.since();
+  }
+
+  /** An order whose time has come. A bug waits for a loss. */
+  private Optional<LogState.Armed> dueToGoBack() {
     for (Turns.Turn turn : state.turns().pending()) {
       Arming arming = turn.arming();
       LogState.Armed order =
@@ -105,11 +184,9 @@ final class Resolver {
               .filter(known -> known.arming().equals(arming))
               .findAny()
               .orElseThrow();
-      Moved lost = arming.bug() == Bug.LOST_EVERYTHING ? state.moved() : order.since();
       if (clock.millis() - order.millis() >= arming.millis()
-          && (lost.transfers() > 0 || arming.bug().kind() == Bug.Kind.CONTROL)) {
-        switches.lose(arming, lost);
-        return Optional.of(append(new CommitEntry.GoBack(arming)));
+          && (lostBy(order).transfers() > 0 || arming.bug().kind() == Bug.Kind.CONTROL)) {
+        return Optional.of(order);
       }
     }
     return Optional.empty();
@@ -196,7 +273,11 @@ final class Resolver {
             clock.millis(),
             entry.versions() == 0 ? List.of() : switches.takeHits(),
             entry instanceof CommitEntry.Writes writes ? Moved.by(writes, last) : Moved.NOTHING,
-            Chunk.encode(state.version(), last, entry, shards));
+            state.version(),
+            last,
+            Chunk.encode(state.version(), last, entry, shards),
+            List.of(),
+            List.of());
     state = state.after(proposal);
     return proposal;
   }

@@ -8,75 +8,59 @@ import io.ledgerwatch.wire.CallException;
 import io.ledgerwatch.wire.Loop;
 import io.ledgerwatch.wire.Out;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
-/**
- * The work of a leader in one term: it gathers the requests that arrive while earlier entries are
- * on their way, and proposes them as the next entry. Its loop owns all state.
- */
-final class Sequencer {
-  private static final int ENTRIES_IN_FLIGHT = 4;
-
+/** The leader of the first group. It logs whole transactions, and the grants to other groups. */
+final class Sequencer extends Tenure {
   /** An entry costs every store node the same wake-ups whatever its size, so small ones wait. */
   private static final long ENTRY_SPACING_NANOS = Duration.ofMillis(4).toNanos();
 
+  private static final long GRANT_SPACING_NANOS = Duration.ofMillis(8).toNanos();
   private static final int WORTH_AN_ENTRY_BYTES = 16 << 10;
-  private static final int ENTRY_REQUEST_BYTES = 1 << 20;
   private static final Duration CLOCK_PERIOD = Duration.ofMillis(20);
-  private static final Duration STEP_DOWN_TIME = Duration.ofSeconds(1);
 
-  private final Loop loop;
-  private final RatisServer<CommitLog> server;
   private final Resolver resolver;
   private final Planted planted;
   private final LostReplies lostReplies;
-  private final Queue<Request> waiting = new ArrayDeque<>();
-  private int inFlight;
-  private boolean broken;
-  private boolean timerSet;
-  private long waitingBytes;
+  private final CommitClient otherGroups;
+  private List<Asked> asked = new ArrayList<>();
   private long nextEntryAt;
+  private long nextGrantAt;
+
+  private record Asked(Outline outline, CompletableFuture<Out> reply) {}
 
   Sequencer(
-      Loop loop, RatisServer<CommitLog> server, Resolver resolver, Planted planted, long seed) {
-    this.loop = loop;
-    this.server = server;
+      Loop loop,
+      RatisServer<CommitLog> server,
+      Resolver resolver,
+      Planted planted,
+      long seed,
+      CommitClient otherGroups) {
+    super(loop, server, resolver.term());
     this.resolver = resolver;
     this.planted = planted;
-    this.lostReplies = new LostReplies(loop, seed, this::commit);
-    this.nextEntryAt = loop.nanoTime();
-  }
-
-  static CallException notLeader() {
-    return CallException.refusal(CommitCalls.NOT_LEADER, "it does not lead");
-  }
-
-  boolean isFor(RatisServer<CommitLog> candidate, long term) {
-    return server == candidate && resolver.term() == term;
-  }
-
-  boolean leads() {
-    return !broken && server.leadsIn(resolver.term());
+    this.otherGroups = otherGroups;
+    lostReplies = new LostReplies(loop, seed, this::commit);
+    nextEntryAt = loop.nanoTime();
+    nextGrantAt = nextEntryAt;
   }
 
   /** From now on, the newest version follows the clock even while nothing is written. */
   void followClock() {
     if (leads()) {
-      if (inFlight == 0 && loop.nanoTime() - nextEntryAt > CLOCK_PERIOD.toNanos()) {
+      if (isIdle() && loop.nanoTime() - nextEntryAt > CLOCK_PERIOD.toNanos()) {
         propose(resolver.tick(), committed -> {});
       }
       loop.schedule(CLOCK_PERIOD, this::followClock);
     }
   }
 
-  void commit(Request request) {
-    waiting.add(request);
-    waitingBytes += request.bytes();
+  /** Answers with a {@link Ruling}, and then the grants to that group that are open. */
+  void resolve(Outline outline, CompletableFuture<Out> reply) {
+    asked.add(new Asked(outline, reply));
     drain();
   }
 
@@ -93,63 +77,60 @@ final class Sequencer {
         });
   }
 
-  private void drain() {
-    if (!leads()) {
-      waiting.forEach(request -> request.reply().completeExceptionally(notLeader()));
-      waiting.clear();
-      waitingBytes = 0;
-    }
-    while (!waiting.isEmpty() && inFlight < ENTRIES_IN_FLIGHT && entryIsDue()) {
+  @Override
+  void work() {
+    while (hasRequests()
+        && hasRoom()
+        && (waitingBytes() >= WORTH_AN_ENTRY_BYTES || hasCome(nextEntryAt))) {
       nextEntryAt = loop.nanoTime() + ENTRY_SPACING_NANOS;
       resolver.goBack().ifPresent(proposal -> propose(proposal, committed -> {}));
-      List<Request> requests = new ArrayList<>();
-      for (int bytes = 0; bytes < ENTRY_REQUEST_BYTES && !waiting.isEmpty(); ) {
-        Request request = waiting.remove();
-        requests.add(lostReplies.thin(request, resolver.switches()));
-        bytes += request.bytes();
-        waitingBytes -= request.bytes();
-      }
+      List<Request> requests = takeRequests();
+      requests.replaceAll(request -> lostReplies.thin(request, resolver.switches()));
       Resolver.Resolved resolved = resolver.resolve(requests);
       Proposal proposal = resolved.proposal();
-      if (proposal.chunk().last() == proposal.chunk().base()) {
+      if (proposal.isEmpty()) {
         answer(requests, resolved, true);
       } else {
         propose(proposal, committed -> answer(requests, resolved, committed));
       }
     }
+    // Each carrier has one question open, which bounds these entries.
+    if (!asked.isEmpty() && hasCome(nextGrantAt)) {
+      nextGrantAt = loop.nanoTime() + GRANT_SPACING_NANOS;
+      List<Asked> taken = asked;
+      asked = new ArrayList<>();
+      grant(taken);
+    }
   }
 
-  private boolean entryIsDue() {
-    long waitNanos = nextEntryAt - loop.nanoTime();
-    if (waitNanos <= 0 || waitingBytes >= WORTH_AN_ENTRY_BYTES) {
-      return true;
-    }
-    if (!timerSet) {
-      timerSet = true;
-      loop.schedule(
-          Duration.ofNanos(waitNanos),
-          () -> {
-            timerSet = false;
-            drain();
-          });
-    }
-    return false;
-  }
-
-  private void propose(Proposal proposal, Consumer<Boolean> then) {
-    inFlight++;
-    loop.when(
-        server.propose(proposal.encode()),
-        (outcome, failure) -> {
-          inFlight--;
-          boolean committed =
-              failure == null && outcome.getContent().equals(CommitLog.APPLIED.getContent());
-          if (!committed) {
-            giveUp();
+  private void grant(List<Asked> taken) {
+    resolver.goBack().ifPresent(proposal -> propose(proposal, committed -> {}));
+    Resolver.Ruled ruled =
+        resolver.rule(taken.stream().map(Asked::outline).toList(), lostReplies.isOn());
+    Consumer<Boolean> answer =
+        committed -> {
+          for (int i = 0; i < taken.size(); i++) {
+            tell(taken.get(i), ruled.rulings().get(i), committed);
           }
-          then.accept(committed);
-          drain();
-        });
+        };
+    if (ruled.proposal().isEmpty()) {
+      answer.accept(true);
+    } else {
+      propose(ruled.proposal(), answer);
+    }
+  }
+
+  /** A grant that may not have committed is told to nobody, so the carrier may ask again. */
+  private void tell(Asked one, Ruling ruling, boolean committed) {
+    if (!committed) {
+      one.reply.completeExceptionally(notLeader());
+      return;
+    }
+    Out out = new Out(ruling.steps().length + 256);
+    ruling.write(out);
+    int group = one.outline.group();
+    Grant.write(out, committed().grants().stream().filter(open -> open.group() == group).toList());
+    one.reply.complete(out);
   }
 
   private void answer(List<Request> requests, Resolver.Resolved resolved, boolean committed) {
@@ -162,23 +143,12 @@ final class Sequencer {
           answer.set(t, Commits.Status.UNKNOWN, 0);
         }
       }
-      requests.get(i).reply().complete(CommitCalls.encode(answer));
+      requests.get(i).answer(answer);
     }
     if (committed) {
       resolved.toldHits().forEach(hit -> hit.record(planted));
       resolver.switches().replied(resolved.toldHits());
+      resolved.tornOff().forEach(otherGroups::commit);
     }
-  }
-
-  /** Nothing more can apply in this term, so if Raft does not end the term, a restart does. */
-  private void giveUp() {
-    broken = true;
-    loop.schedule(
-        STEP_DOWN_TIME,
-        () -> {
-          if (server.leadsIn(resolver.term())) {
-            server.abandon();
-          }
-        });
   }
 }

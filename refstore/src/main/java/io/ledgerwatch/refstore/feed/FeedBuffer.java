@@ -18,6 +18,7 @@ public final class FeedBuffer {
   private final NavigableMap<Long, Chunk> byLastVersion = new TreeMap<>();
   private List<Waiter> waiters = new ArrayList<>();
   private long bytes;
+  private long start;
 
   private record Waiter(long after, ShardRange shards, CompletableFuture<Out> reply) {}
 
@@ -27,14 +28,29 @@ public final class FeedBuffer {
 
   /** Adds the next chunk. One that does not follow the last starts the buffer afresh. */
   public void add(Chunk chunk) {
+    synchronized (this) {
+      if (byLastVersion.isEmpty() || byLastVersion.lastKey() != chunk.base()) {
+        startAfter(chunk.base());
+      }
+    }
+    addOwn(chunk);
+  }
+
+  /** Empties it. It will have every chunk of its log after this version. */
+  public synchronized void startAfter(long version) {
+    byLastVersion.clear();
+    bytes = 0;
+    start = version;
+  }
+
+  /** Adds a commit group's next chunk. Other groups have the versions in between. */
+  public void addOwn(Chunk chunk) {
     List<Waiter> woken;
     synchronized (this) {
-      if (!byLastVersion.isEmpty() && byLastVersion.lastKey() != chunk.base()) {
-        byLastVersion.clear();
-        bytes = 0;
-      }
       while (bytes > limitBytes) {
-        bytes -= byLastVersion.pollFirstEntry().getValue().bytes().length + OVERHEAD_BYTES;
+        Chunk oldest = byLastVersion.pollFirstEntry().getValue();
+        bytes -= oldest.bytes().length + OVERHEAD_BYTES;
+        start = oldest.last();
       }
       byLastVersion.put(chunk.last(), chunk);
       bytes += chunk.bytes().length + OVERHEAD_BYTES;
@@ -44,10 +60,9 @@ public final class FeedBuffer {
     woken.stream().filter(waiter -> !waiter.reply.isDone()).forEach(this::answer);
   }
 
+  /** Whether it has all of its log from this version on. */
   public synchronized boolean holds(long version) {
-    return !byLastVersion.isEmpty()
-        && version > byLastVersion.firstEntry().getValue().base()
-        && version <= byLastVersion.lastKey();
+    return version > start;
   }
 
   /** Answers a {@link FeedCalls#pull}, or refuses it with {@link FeedCalls#TRIMMED}. */
@@ -63,7 +78,9 @@ public final class FeedBuffer {
   private void answer(Waiter waiter) {
     List<Chunk> chunks = new ArrayList<>();
     boolean more;
+    long from;
     synchronized (this) {
+      from = start;
       long size = 0;
       for (Chunk chunk : byLastVersion.tailMap(waiter.after, false).values()) {
         chunks.add(chunk);
@@ -79,10 +96,9 @@ public final class FeedBuffer {
       }
       more = chunks.get(chunks.size() - 1).last() < byLastVersion.lastKey();
     }
-    if (chunks.get(0).base() > waiter.after) {
+    if (from > waiter.after) {
       waiter.reply.completeExceptionally(
-          CallException.refusal(
-              FeedCalls.TRIMMED, "the log here starts after " + chunks.get(0).base()));
+          CallException.refusal(FeedCalls.TRIMMED, "the log here starts after " + from));
     } else {
       waiter.reply.complete(new FeedCalls.Pulled(chunks, more).encode(waiter.shards));
     }

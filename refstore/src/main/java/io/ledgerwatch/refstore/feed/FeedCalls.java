@@ -58,8 +58,9 @@ public final class FeedCalls {
   /**
    * The reply to a pull.
    *
-   * @param chunks with no gap between them. The first holds version {@code after + 1}, though it
-   *     may begin earlier. There are none if the source had nothing new for {@link #POLL}
+   * @param chunks with no gap between them, but for what other commit groups have. The first holds
+   *     version {@code after + 1}, though it may begin earlier. There are none if the source had
+   *     nothing new for {@link #POLL}
    * @param more whether the source has later ones already
    */
   public record Pulled(List<Chunk> chunks, boolean more) {
@@ -92,10 +93,10 @@ public final class FeedCalls {
   /**
    * Tells the commit nodes that this storage node can restart from its own disk at this version, so
    * that it needs only later entries. Commit nodes forget it when they restart, so it is repeated
-   * about once a second. They trim nothing until every storage node has told them.
+   * now and then. They trim nothing until every storage node has told them.
    */
-  public static void retainAfter(Network network, long version) {
-    for (String node : RefStoreLayout.COMMIT_NODES) {
+  public static void retainAfter(RefStoreLayout layout, Network network, long version) {
+    for (String node : layout.allCommitNodes()) {
       network.call(node, RETAIN, new Out().unsigned(version), OVERDUE);
     }
   }

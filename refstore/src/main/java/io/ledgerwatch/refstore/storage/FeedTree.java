@@ -24,12 +24,15 @@ final class FeedTree {
   /** Whichever commit node leads. */
   static final List<Source> LEADER = commitNodes(true);
 
+  /** Stands for the leaders of several commit groups together. */
+  static final Source ALL_GROUPS = new Source("commit groups", true);
+
   private FeedTree() {}
 
   /** A node to pull from; {@code leaderOnly} is as in the feed's pull. */
   record Source(String node, boolean leaderOnly) {
     boolean isCommitNode() {
-      return RefStoreLayout.COMMIT_NODES.contains(node);
+      return equals(ALL_GROUPS) || RefStoreLayout.COMMIT_NODES.contains(node);
     }
 
     /** Whether it answers only while it has the end of the log. Any commit node may be behind. */
@@ -63,10 +66,12 @@ final class FeedTree {
     int parent = primary ? shard - (shard - 1) % block : shard;
     boolean first = primary && parent == shard;
     Source above = new Source(RefStoreLayout.storageNode(RefStoreLayout.PRIMARY, parent), false);
+    boolean grouped = layout.commitGroups() > 1;
+    List<Source> leader = grouped ? List.of(ALL_GROUPS) : LEADER;
     return new Place(
         new ShardRange(shard, first ? shard + block - 1 : shard),
-        first || !relayed ? LEADER : Stream.concat(Stream.of(above), LEADER.stream()).toList(),
-        commitNodes(false),
+        first || !relayed ? leader : Stream.concat(Stream.of(above), leader.stream()).toList(),
+        grouped ? List.of() : commitNodes(false),
         primary && relayed,
         primary);
   }

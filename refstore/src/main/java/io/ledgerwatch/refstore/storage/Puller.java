@@ -3,6 +3,7 @@ package io.ledgerwatch.refstore.storage;
 import io.ledgerwatch.refstore.feed.Chunk;
 import io.ledgerwatch.refstore.feed.FeedBuffer;
 import io.ledgerwatch.refstore.feed.FeedCalls;
+import io.ledgerwatch.refstore.feed.GroupedFeed;
 import io.ledgerwatch.refstore.feed.ShardRange;
 import io.ledgerwatch.refstore.storage.FeedTree.Source;
 import io.ledgerwatch.wire.CallException;
@@ -36,6 +37,7 @@ final class Puller {
   private final Loop loop;
   private final FeedTree.Place place;
   private final Sink sink;
+  private final @Nullable GroupedFeed groups;
   private final FeedBuffer relay = new FeedBuffer(RELAY_BYTES);
 
   /** When each source's latest pull was made, while that is open. */
@@ -71,7 +73,8 @@ final class Puller {
     void trimmed();
   }
 
-  Puller(Network network, Loop loop, FeedTree.Place place, Sink sink) {
+  Puller(Network network, Loop loop, FeedTree.Place place, int commitGroups, Sink sink) {
+    groups = commitGroups == 1 ? null : new GroupedFeed(network, loop, commitGroups);
     this.network = network;
     this.loop = loop;
     this.place = place;
@@ -169,8 +172,11 @@ final class Puller {
     long after = Math.max(0, sink.position() - rewind);
     rewind = 0;
     ShardRange shards = sink.needsWholeCommits() ? ShardRange.ALL : place.shards();
+    FeedCalls.Pull pull = new FeedCalls.Pull(after, from.leaderOnly(), shards);
     loop.when(
-        FeedCalls.pull(network, from.node(), new FeedCalls.Pull(after, from.leaderOnly(), shards)),
+        groups != null && from.isCommitNode()
+            ? groups.pull(pull)
+            : FeedCalls.pull(network, from.node(), pull),
         (pulled, failure) -> {
           boolean latest = asked.remove(from, now);
           if (failure != null) {

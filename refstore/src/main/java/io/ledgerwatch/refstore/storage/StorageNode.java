@@ -81,7 +81,13 @@ public final class StorageNode implements AutoCloseable {
     loop = host.loop();
     timeline = new CopyNumbering(layout.mode(), copy, loop::nanoTime);
     applier = new Applier(host, layout, shard, planted, timeline);
-    puller = new Puller(network, loop, FeedTree.place(layout, network.self()), new Sink());
+    puller =
+        new Puller(
+            network,
+            loop,
+            FeedTree.place(layout, network.self()),
+            layout.commitGroups(),
+            new Sink());
     controls = new Controls(host, puller, versionsPerCommit);
   }
 
@@ -125,7 +131,9 @@ public final class StorageNode implements AutoCloseable {
     if (host.isSound()) {
       rebuild(0, LONG_REPLAY_COMMITS * versionsPerCommit);
     }
-    loop.every(RETAIN_PERIOD, () -> FeedCalls.retainAfter(network, host.checkpointed()));
+    loop.every(
+        RETAIN_PERIOD.multipliedBy((layout.commitGroups() + 1) / 2),
+        () -> FeedCalls.retainAfter(layout, network, host.checkpointed()));
   }
 
   /** Switches that go by the clock are not replayed: their time has passed. */

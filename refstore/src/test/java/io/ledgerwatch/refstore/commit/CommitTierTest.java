@@ -55,7 +55,7 @@ class CommitTierTest {
   @BeforeEach
   void start() {
     tier = new Tier(dir, BUDGET_BYTES);
-    client = new CommitClient(tier.network("client"));
+    client = new CommitClient(Tier.LAYOUT, tier.network("client"));
     write(1);
   }
 
@@ -256,11 +256,13 @@ class CommitTierTest {
     }
     List<String> storage = Tier.LAYOUT.storageNodes();
     long checkpoint = acknowledged.lastKey() - 3;
-    storage.stream().skip(1).forEach(node -> FeedCalls.retainAfter(tier.network(node), checkpoint));
+    storage.stream()
+        .skip(1)
+        .forEach(node -> FeedCalls.retainAfter(Tier.LAYOUT, tier.network(node), checkpoint));
     assertThat(client.commit(transaction(1)).join().status(0)).isEqualTo(Status.REFUSED);
     assertEveryNodeHasWhatWasAcknowledged(0);
 
-    FeedCalls.retainAfter(tier.network(storage.get(0)), checkpoint);
+    FeedCalls.retainAfter(Tier.LAYOUT, tier.network(storage.get(0)), checkpoint);
     write(1);
     String wiped = tier.followers().get(0);
     tier.stop(wiped);

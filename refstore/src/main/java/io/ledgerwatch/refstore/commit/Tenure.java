@@ -1,0 +1,142 @@
+package io.ledgerwatch.refstore.commit;
+
+import io.ledgerwatch.refstore.raft.RatisServer;
+import io.ledgerwatch.wire.CallException;
+import io.ledgerwatch.wire.Loop;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+
+/**
+ * The work of a group's leader in one term: it gathers the requests that arrive while earlier
+ * entries are on their way, for the next entry. Its loop owns all state.
+ */
+abstract class Tenure {
+  private static final int ENTRIES_IN_FLIGHT = 4;
+  private static final int ENTRY_REQUEST_BYTES = 1 << 20;
+  private static final Duration STEP_DOWN_TIME = Duration.ofSeconds(1);
+
+  final Loop loop;
+  final long term;
+  private final RatisServer<CommitLog> server;
+  private final Queue<Request> waiting = new ArrayDeque<>();
+  private int inFlight;
+  private boolean broken;
+  private boolean timerSet;
+  private long waitingBytes;
+
+  Tenure(Loop loop, RatisServer<CommitLog> server, long term) {
+    this.loop = loop;
+    this.server = server;
+    this.term = term;
+  }
+
+  static CallException notLeader() {
+    return CallException.refusal(CommitCalls.NOT_LEADER, "it does not lead");
+  }
+
+  /** Makes the entries that are due. It is called whenever that may have changed. */
+  abstract void work();
+
+  final boolean isFor(RatisServer<CommitLog> candidate, long candidateTerm) {
+    return server == candidate && term == candidateTerm;
+  }
+
+  final boolean leads() {
+    return !broken && server.leadsIn(term);
+  }
+
+  void commit(Request request) {
+    waiting.add(request);
+    waitingBytes += request.bytes();
+    drain();
+  }
+
+  final void drain() {
+    if (!leads()) {
+      waiting.forEach(request -> request.reply().completeExceptionally(notLeader()));
+      waiting.clear();
+      waitingBytes = 0;
+    }
+    work();
+  }
+
+  /** What the group has committed. */
+  final LogState committed() {
+    return server.machine().applied().state();
+  }
+
+  final boolean hasRequests() {
+    return !waiting.isEmpty();
+  }
+
+  final long waitingBytes() {
+    return waitingBytes;
+  }
+
+  final boolean hasRoom() {
+    return inFlight < ENTRIES_IN_FLIGHT;
+  }
+
+  final boolean isIdle() {
+    return inFlight == 0;
+  }
+
+  /** As many as one entry holds. */
+  final List<Request> takeRequests() {
+    List<Request> requests = new ArrayList<>();
+    for (int bytes = 0; bytes < ENTRY_REQUEST_BYTES && !waiting.isEmpty(); ) {
+      Request request = waiting.remove();
+      requests.add(request);
+      bytes += request.bytes();
+      waitingBytes -= request.bytes();
+    }
+    return requests;
+  }
+
+  /** Whether a time has come. If not, {@link #work} is called then. */
+  final boolean hasCome(long nanos) {
+    long waitNanos = nanos - loop.nanoTime();
+    if (waitNanos > 0 && !timerSet) {
+      timerSet = true;
+      loop.schedule(
+          Duration.ofNanos(waitNanos),
+          () -> {
+            timerSet = false;
+            drain();
+          });
+    }
+    return waitNanos <= 0;
+  }
+
+  final void propose(Proposal proposal, Consumer<Boolean> then) {
+    inFlight++;
+    loop.when(
+        server.propose(proposal.encode()),
+        (outcome, failure) -> {
+          inFlight--;
+          boolean committed =
+              failure == null && outcome.getContent().equals(CommitLog.APPLIED.getContent());
+          if (!committed) {
+            giveUp();
+          }
+          then.accept(committed);
+          drain();
+        });
+  }
+
+  /** Nothing more can apply in this term, so if Raft does not end the term, a restart does. */
+  private void giveUp() {
+    broken = true;
+    loop.schedule(
+        STEP_DOWN_TIME,
+        () -> {
+          if (server.leadsIn(term)) {
+            server.abandon();
+          }
+        });
+  }
+}
