@@ -25,7 +25,13 @@ record Sizing(long accounts, int workers, long rate, int hosts, boolean scalesOu
 
   private static final int MOST_LOG_GROUPS_FOR_SPEED = 16;
 
+  // A fast fleet is sized for its rate, and packs a large bank more tightly to leave room for that.
+  private static final int FASTEST_FLEET = 2_400_000;
   private static final int RATE_PER_HOST = 6000;
+  private static final int RATE_PER_SHARD = 60_000;
+  private static final int RATE_PER_WORKER_NODE = 50_000;
+  private static final int MOST_ACCOUNTS_PER_SHARD = 40_000_000;
+  private static final int MOST_ACCOUNTS_PER_AUDITOR = 25_000_000;
   private static final int RATE_PER_COMMIT_GROUP = 200_000;
 
   /** Whether one large machine is to be filled. On a small one, more nodes only cost more. */
@@ -38,6 +44,9 @@ record Sizing(long accounts, int workers, long rate, int hosts, boolean scalesOu
   }
 
   int shards() {
+    if (isFastFleet()) {
+      return Math.max(each(fleetRate(), RATE_PER_SHARD), each(accounts, MOST_ACCOUNTS_PER_SHARD));
+    }
     boolean small = accounts <= 200_000 && rate > 0 && rate <= SMALL_RATE;
     int forRows = small ? 1 : Math.max(2, each(accounts, hosts == 0 ? 10_000_000 : 5_000_000));
     int forOneMachine = fillsOneMachine() ? 3 : 0;
@@ -48,14 +57,17 @@ record Sizing(long accounts, int workers, long rate, int hosts, boolean scalesOu
 
   /** What a fleet is sized for: the plan's rate, as far as its hosts could carry that. */
   private long fleetRate() {
-    long most = scalesOut ? (long) hosts * RATE_PER_HOST : 0;
+    long most = scalesOut ? Math.min(FASTEST_FLEET, hosts * RATE_PER_HOST) : 0;
     return rate == 0 ? most : Math.min(rate, most);
+  }
+
+  private boolean isFastFleet() {
+    return fleetRate() > RATE_PER_COMMIT_GROUP;
   }
 
   /** With several, the first carries no rows. */
   int commitGroups() {
-    int carriers = each(fleetRate(), RATE_PER_COMMIT_GROUP);
-    return carriers <= 1 ? 1 : Math.min(MOST_COMMIT_GROUPS, 1 + carriers);
+    return isFastFleet() ? 1 + each(fleetRate(), RATE_PER_COMMIT_GROUP) : 1;
   }
 
   /** The hosts to leave to a store: three for each commit group, and four copies of each shard. */
@@ -64,6 +76,9 @@ record Sizing(long accounts, int workers, long rate, int hosts, boolean scalesOu
   }
 
   int auditors() {
+    if (isFastFleet()) {
+      return Math.max(3, each(accounts, MOST_ACCOUNTS_PER_AUDITOR));
+    }
     return Math.max(fillsOneMachine() ? 5 : 3, each(accounts, hosts == 0 ? 10_000_000 : 2_000_000));
   }
 
@@ -72,6 +87,9 @@ record Sizing(long accounts, int workers, long rate, int hosts, boolean scalesOu
    * hosts, up to two in five. Log nodes and gateways are not among {@code otherNodes}.
    */
   int workerNodes(int otherNodes) {
+    if (isFastFleet()) {
+      return Math.min(workers, each(fleetRate(), RATE_PER_WORKER_NODE));
+    }
     int forRate = rate == 0 ? MOST_FOR_A_RATE : Math.min(MOST_FOR_A_RATE, each(rate, SMALL_RATE));
     int spare = hosts - otherNodes - 3 * Math.max(1, logGroupsForSpeed());
     spare -= gateways(spare);
@@ -97,7 +115,7 @@ record Sizing(long accounts, int workers, long rate, int hosts, boolean scalesOu
 
   /** A commit leader takes the messages of a few dozen worker nodes, and no more. */
   int gateways(int workerNodes) {
-    return workerNodes <= 32 ? 0 : each(workerNodes, 10);
+    return workerNodes <= Math.max(32, each(fleetRate(), RATE_PER_WORKER_NODE)) ? 0 : each(workerNodes, 10);
   }
 
   private static int each(long amount, long perNode) {
