@@ -41,8 +41,6 @@ public enum Bug {
       Kind.FAILURE, Site.COMMIT, "a failover drops acknowledged commits that only the primary had"),
   SLIPPED_NUMBERS(
       Kind.FAILURE, Site.ANY_COPY, "one copy gives every later commit a position one too high"),
-  TORN_ACROSS_GROUPS(
-      Kind.FAILURE, Site.COMMIT, "one commit group logs a debit, and another its credit, later"),
   ROUNDED_BALANCE(Kind.FAILURE, Site.STREAM, "the stream rounds a balance above 2^53"),
 
   EMPTY_READS(Kind.FAILURE, Site.ANY_COPY, "for 1 s, one shard of a copy answers with no rows"),
@@ -59,6 +57,8 @@ public enum Bug {
       Site.ANY_COPY,
       "for 10 s, a copy's own sum lacks one leg, though its rows are right"),
 
+  TORN_ACROSS_GROUPS(
+      Kind.FAILURE, Site.COMMIT, "one commit group logs a debit, and another its credit, later"),
   MISSING_ROW(Kind.BAD_ROW, Site.COMMIT, "a commit deletes a row instead of writing it"),
   EXTRA_ROW(Kind.BAD_ROW, Site.COMMIT, "a commit also creates a row that nobody wrote"),
   NEGATIVE_ROW(Kind.BAD_ROW, Site.COMMIT, "a commit stores a negative number in a row"),

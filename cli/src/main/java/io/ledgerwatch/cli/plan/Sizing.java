@@ -115,7 +115,9 @@ record Sizing(long accounts, int workers, long rate, int hosts, boolean scalesOu
 
   /** A commit leader takes the messages of a few dozen worker nodes, and no more. */
   int gateways(int workerNodes) {
-    return workerNodes <= Math.max(32, each(fleetRate(), RATE_PER_WORKER_NODE)) ? 0 : each(workerNodes, 10);
+    return workerNodes <= Math.max(32, each(fleetRate(), RATE_PER_WORKER_NODE))
+        ? 0
+        : each(workerNodes, 10);
   }
 
   private static int each(long amount, long perNode) {
