@@ -71,8 +71,10 @@ record Outline(int group, List<Grant> logged, Longs ends, Longs keys, Longs stam
         long stamp = batch.stamps().get(i);
         Written before = chains ? written.put(key, new Written(ends.size(), i)) : null;
         if (stamp < 0) {
-          boolean holds = before != null && batch.values().same(before.write, batch.expected(), i);
-          stamp = holds ? ~before.transaction : BROKEN_CHAIN;
+          stamp =
+              before != null && batch.values().same(before.write, batch.expected(), i)
+                  ? ~before.transaction
+                  : BROKEN_CHAIN;
         }
         keys.add(key);
         stamps.add(stamp);
