@@ -27,3 +27,5 @@ The store's CPU-seconds, on three busy cores and before the last change to the r
 |---|---|---|---|
 | PostgreSQL, 20 s | 20,000 | 19.5 | 20.1 |
 | PostgreSQL, 30 s | 1,000,000 | 61.9 | 65.0 |
+
+With today's rest, the reference store used 55.8 in one run of 20 s on 2,000,000 accounts, and 40.5, 46.8 and 50.7 in three without sums. The cost at `"max"` was not measured.
