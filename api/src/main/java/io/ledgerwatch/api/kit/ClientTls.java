@@ -108,8 +108,9 @@ public record ClientTls(KeyManagerFactory keys, TrustManagerFactory trust) {
         .matcher(pem.orElse(""));
   }
 
+  /** It never leaves memory. PKCS #12 would spend 20,000 rounds of hashing to wrap its key. */
   private static KeyStore emptyStore() throws GeneralSecurityException, IOException {
-    KeyStore store = KeyStore.getInstance("PKCS12");
+    KeyStore store = KeyStore.getInstance("JKS");
     store.load(null, null);
     return store;
   }

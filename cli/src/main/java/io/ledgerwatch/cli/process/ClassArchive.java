@@ -159,7 +159,7 @@ public final class ClassArchive implements AutoCloseable {
   }
 
   private void run(List<String> flags, String... arguments) throws IOException {
-    List<String> command = Jvm.command("io.ledgerwatch.cli.Main", flags);
+    List<String> command = Jvm.withNoArchive("io.ledgerwatch.cli.Main", flags);
     command.addAll(1, List.of("-Xmx256m", "-XX:TieredStopAtLevel=1"));
     command.addAll(List.of(arguments));
     int status = start(new ProcessBuilder(command)).onExit().join().exitValue();

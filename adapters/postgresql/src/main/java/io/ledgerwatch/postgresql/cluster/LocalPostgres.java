@@ -145,6 +145,7 @@ public final class LocalPostgres implements LocalCluster {
   @Override
   public Map<String, String> makeKeys() {
     String password = Objects.requireNonNull(keys).makeLogin(PostgresServer.DEFAULT_USER);
+    keys.write("verifier", ScramVerifier.of(password));
     String lines =
         Stream.concat(
                 places.stream()

@@ -15,6 +15,8 @@ bin='' here='' shared='' patroni=''
 . "$control/environment.sh"
 # A standby's receiver and the subscriber's worker log in with it too.
 read -r PGPASSWORD <"$control/password"
+login=$(dirname "$(readlink "$control/password")")
+read -r verifier <"$login/verifier"
 export PGPASSWORD PGCONNECT_TIMEOUT=3 LC_ALL=C
 
 run() { (unprivileged "$@"); }
@@ -48,7 +50,7 @@ create() {
     --locale=C >/dev/null || return
   {
     cat "$control/$name.sql"
-    printf "ALTER ROLE %s PASSWORD '%s'\n" admin "$PGPASSWORD" postgres "$PGPASSWORD"
+    printf "ALTER ROLE %s PASSWORD '%s'\n" admin "$verifier" postgres "$verifier"
   } | run "$bin/postgres" --single -F -D "$here/next" -c exit_on_error=on \
     -c log_min_error_statement=panic postgres >/dev/null || return
   if [ "$name" = subscriber ]; then
@@ -117,7 +119,6 @@ manage() {
   # Patroni rests five seconds if etcd is not up yet, or if its source is promoted during a clone.
   until [ -e "$control/primary" ] || { read_orders && [ "$action" = create ]; }; do sleep 0.05; done
   rm -f "$data/postmaster.pid"
-  login=$(dirname "$(readlink "$control/password")")
   LEDGERWATCH_PEM=$(cat "$login/cert.pem" "$login/key.pem")
   export LEDGERWATCH_PEM PATRONI_RESTAPI_USERNAME=admin PATRONI_RESTAPI_PASSWORD="$PGPASSWORD" TZ=UTC
   while read_orders; do
