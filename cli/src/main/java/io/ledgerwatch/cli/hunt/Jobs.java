@@ -10,14 +10,16 @@ import picocli.CommandLine.Option;
 
 /** How many runs a command has going at once. */
 public final class Jobs {
-  private static final int CORES_A_RUN = 4;
+  /** It uses so many only while it starts, so a few less do too. */
+  private static final double CORES_A_RUN = 4;
+
   private static final long BYTES_A_RUN = 3 * Units.GB;
   private static final long SMALL_RATE = 5000;
 
   @Option(
       names = "--jobs",
       paramLabel = "N",
-      description = "Runs at once. Default: one for every 4 cores, or 1 above 5,000 transfers/s.")
+      description = "Runs at once. Default: a quarter of the cores, or 1 above 5,000 transfers/s.")
   private @Nullable Integer given;
 
   /** For small runs. */
@@ -29,7 +31,7 @@ public final class Jobs {
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     long room =
         Math.min(
-            machine.getAvailableProcessors() / CORES_A_RUN,
+            Math.round(machine.getAvailableProcessors() / CORES_A_RUN),
             machine.getTotalMemorySize() / BYTES_A_RUN);
     return given == null ? (int) Math.max(1, room) : given;
   }
