@@ -52,7 +52,12 @@ public record RunProcess(Path parent, String name, Plan plan) {
         Jvm.command(
             MAIN_CLASS,
             List.of(
-                "-Xmx1g", "-Xms16m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", Parent.flag()));
+                "-Xmx1g",
+                "-Xms16m",
+                "-XX:+UseSerialGC",
+                "-XX:TieredStopAtLevel=1",
+                "-XX:CICompilerCount=1",
+                Parent.flag()));
     command.addAll(List.of("run", "--out=" + folder(), "--", planFile().toString()));
     Process process =
         new ProcessBuilder(command)
