@@ -11,6 +11,7 @@ import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.Transactions;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -79,16 +80,17 @@ final class VersionChecks {
 
   String notYet(List<CheckedCopy> copies) {
     bank.begin();
+    // A store may wait a moment for each, so all are asked at once.
+    Map<String, CompletableFuture<?>> asked = new LinkedHashMap<>();
     for (CheckedCopy copy : copies) {
       String name = copy.name();
       long future = copy.floor() + FAR_AHEAD;
       if (copy.kind().oldReads()) {
-        requireNotYet("a read of " + name, store.read(name, future, new long[] {0}));
-        requireNotYet(
-            "a scan of " + name, store.scan(name, future, new KeyRange(0, 10), page -> {}));
+        asked.put("a read of " + name, store.read(name, future, new long[] {0}));
+        asked.put("a scan of " + name, store.scan(name, future, new KeyRange(0, 10), page -> {}));
       }
       if (copy.hasHistory()) {
-        requireNotYet(
+        asked.put(
             "the history of " + name,
             store
                 .history()
@@ -96,6 +98,7 @@ final class VersionChecks {
                 .changes(name, KeyRange.ALL, copy.floor(), future, page -> {}));
       }
     }
+    asked.forEach(this::requireNotYet);
     return "a future version is \"not yet\"";
   }
 
