@@ -54,7 +54,7 @@ final class PathAudit {
   /** Every copy must be compared in a snapshot that shows this heartbeat, or a later one. */
   void owe(long window) {
     owed = window;
-    copies.forEach(Copy::dropIfLong);
+    copies.forEach(copy -> copy.mostRows = 0);
   }
 
   /** Grows while the comparisons that are owed read more rows than any earlier try of them has. */
@@ -83,6 +83,7 @@ final class PathAudit {
     private boolean busy;
     private String trouble = "";
     private long startedAt;
+    private long begunFor;
     private long mostRows;
     private volatile Snapshots.@Nullable Snapshot comparing;
 
@@ -94,20 +95,16 @@ final class PathAudit {
       return compared.ordinal() < owed;
     }
 
-    /** A comparison that began too early to count would only delay the one that does. */
-    void dropIfLong() {
-      Snapshots.Snapshot open = comparing;
-      mostRows = 0;
-      if (open != null && loop.nanoTime() - startedAt > LEAST_REST_NANOS) {
-        comparing = null;
-        open.cancel();
-      }
-    }
-
     void tick() {
       Snapshots.Snapshot open = comparing;
       if (open != null && owes()) {
-        mostRows = Math.max(mostRows, open.rowsCompared());
+        if (begunFor == owed) {
+          mostRows = Math.max(mostRows, open.rowsCompared());
+        } else if (loop.nanoTime() - startedAt > LEAST_REST_NANOS) {
+          // It began too early to count, and would only delay the one that does.
+          comparing = null;
+          open.cancel();
+        }
       }
       if (busy || (!owes() && loop.nanoTime() - restsUntil < 0)) {
         return;
@@ -115,6 +112,7 @@ final class PathAudit {
       startedAt = loop.nanoTime();
       busy = true;
       long least = owed;
+      begunFor = least;
       loop.when(
           store
               .snapshots()

@@ -83,6 +83,11 @@ class LargeBankSimulationTest {
     assertThat(Schedules.requireAllHold(2, Deposed::new)).containsEntry("cancelled", 2);
   }
 
+  @Test
+  void aComparisonThatBeganJustBeforeTheCloseIsNotWaitedFor() {
+    Schedules.requireAllHold(2, LateComparisons::new);
+  }
+
   private static RunSpec large(RunSpec drawn) {
     Bank bank = new Bank(drawn.bank().seed(), LAST + 1, 20 * (LAST + 1), drawn.bank().skew(), 5);
     return Specs.of(bank, drawn.workers(), drawn.rate(), drawn.workerNodes().size(), 1, 4);
@@ -279,6 +284,7 @@ class LargeBankSimulationTest {
     private static final Duration TAKES = Duration.ofSeconds(20);
 
     final Map<String, List<CompletableFuture<?>>> begun = new HashMap<>();
+    boolean slow = true;
 
     LongComparisons(long seed) {
       super(seed);
@@ -291,6 +297,9 @@ class LargeBankSimulationTest {
       return new ForwardingSnapshot(snapshot) {
         @Override
         public CompletableFuture<List<Snapshots.Mismatch>> comparePaths() {
+          if (!slow) {
+            return CompletableFuture.completedFuture(List.of());
+          }
           begun.computeIfAbsent(node.self(), first -> new ArrayList<>()).add(done);
           node.schedule(TAKES, () -> done.complete(List.of()));
           return done;
@@ -313,6 +322,18 @@ class LargeBankSimulationTest {
       super.judge(report);
       // The comparisons that were under way when the load ended are not waited for.
       assertThat(world.nowNanos()).isLessThan(TAKES.multipliedBy(2).toNanos());
+    }
+  }
+
+  private static final class LateComparisons extends LongComparisons {
+    LateComparisons(long seed) {
+      super(seed);
+      slow = false;
+    }
+
+    @Override
+    void plan() {
+      underLoad(7000, 7100, () -> slow = true);
     }
   }
 
