@@ -143,17 +143,13 @@ final class Run implements AutoCloseable {
 
   /** With {@code --keep-store}: the only violation, while the store is still up. */
   JsonNode awaitOnlyViolation() throws Exception {
-    awaitKeptStore();
-    assertThat(report().get("verdict").asString()).isEqualTo("fail");
-    assertThat(report().get("violations")).as(launcher.output()).hasSize(1);
-    return replayed();
-  }
-
-  void awaitKeptStore() throws IOException {
     await()
         .atMost(Duration.ofMinutes(3))
         .until(() -> !launcher.alive() || launcher.output().contains("The store stays up"));
     assertThat(launcher.alive()).as(launcher.output()).isTrue();
+    assertThat(report().get("verdict").asString()).isEqualTo("fail");
+    assertThat(report().get("violations")).as(launcher.output()).hasSize(1);
+    return replayed();
   }
 
   void signalLauncher(String name) throws Exception {

@@ -6,13 +6,18 @@ import com.mongodb.CursorType;
 import com.mongodb.MongoException;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -31,22 +36,40 @@ class ShardedMongoIT {
   }
 
   @Test
-  void passesThroughFaultsAndThenServesAsAUsersOwnCluster() throws Exception {
+  void passesWhileAChunkMovesAndEachKindOfServerIsKilled() throws Exception {
     try (Run run =
         Run.light(
             dir,
             "mongodb-sharded.toml",
-            "--keep-store",
             "store.options.shards=2",
             LIGHT,
             "duration=10s",
             "pass.min_load=0.05")) {
-      run.awaitKeptStore();
-      assertThat(run.report().get("verdict").asString())
-          .as(run.report().get("reasons").toString())
-          .isEqualTo("pass");
-      assertThat(run.report().get("faults").findValues("nodes").toString())
+      assertThat(run.expectPass().get("faults").findValues("nodes").toString())
           .matches(".*router-1.*shard-\\d-\\d.*router-\\d.*config-\\d.*");
+    }
+  }
+
+  @Test
+  void namesWhatOnlyAShardsLeaderHadAndThenServesAsAUsersOwnCluster() throws Exception {
+    try (Run run = Run.light(dir, "mongodb-shard-w1.toml", "--keep-store", LIGHT)) {
+      run.awaitLoad();
+      Map<String, CompletableFuture<List<Long>>> logged = new HashMap<>();
+      for (String member :
+          Stream.of(1, 2).flatMap(shard -> members(run, shard).stream()).toList()) {
+        String url = run.mongoUrl(member) + "&directConnection=true";
+        logged.put(
+            member,
+            CompletableFuture.supplyAsync(
+                () -> commits(url, CursorType.TailableAwait), task -> new Thread(task).start()));
+      }
+      JsonNode violation = run.awaitOnlyViolation();
+      String leader =
+          run.node(run.report().at("/faults/1/nodes/0").asString()).get("address").asString();
+      int struck = members(run, 1).contains(leader) ? 1 : 2;
+      List<Long> gone = Objects.requireNonNull(logged.get(leader)).join();
+      expectFirstOf(gone, run, struck, violation);
+      assertThat(violation.get("summary").asString()).contains("accounts on shard-" + struck + ".");
 
       String router = run.node("router-1").get("address").asString();
       String plan =
@@ -97,11 +120,7 @@ class ShardedMongoIT {
           commits(
               run.mongoUrl(members.get(0)) + "&directConnection=true", CursorType.TailableAwait);
       JsonNode violation = run.awaitOnlyViolation();
-      commits(run.mongoUrl(String.join(",", members)), CursorType.NonTailable)
-          .forEach(gone::remove);
-      assertThat(violation.get("kind").asString()).isEqualTo("lost-history");
-      assertThat(violation.get("first_bad_commit").asString())
-          .isEqualTo(Collections.min(gone).toString());
+      expectFirstOf(gone, run, 2, violation);
       assertThat(violation.get("summary").asString()).contains("The shard shard-2 went back");
     }
   }
@@ -115,6 +134,17 @@ class ShardedMongoIT {
       assertThat(violation.get("check").asString()).isEqualTo("sum");
       assertThat(violation.get("summary").asString()).endsWith("in a snapshot session");
     }
+  }
+
+  /** Takes the commits that a shard's oplog had before the fault. */
+  private static void expectFirstOf(List<Long> before, Run run, int shard, JsonNode violation)
+      throws IOException {
+    List<Long> gone = new ArrayList<>(before);
+    commits(run.mongoUrl(String.join(",", members(run, shard))), CursorType.NonTailable)
+        .forEach(gone::remove);
+    assertThat(violation.get("kind").asString()).isEqualTo("lost-history");
+    assertThat(violation.get("first_bad_commit").asString())
+        .isEqualTo(Collections.min(gone).toString());
   }
 
   private static List<String> members(Run run, int shard) {
