@@ -121,9 +121,9 @@ final class Client implements AutoCloseable {
                     socket
                         .connectTimeout(2, TimeUnit.SECONDS)
                         .readTimeout(limit.toMillis(), TimeUnit.MILLISECONDS))
-            // The threads that call are bounded, and so are the connections.
+            // The threads that call are bounded, and so are the connections. The first derives the login's key, and the others wait for it.
             .applyToConnectionPoolSettings(
-                pool -> pool.maxSize(0).maxWaitTime(2, TimeUnit.SECONDS));
+                pool -> pool.maxSize(0).maxConnecting(1).maxWaitTime(2, TimeUnit.SECONDS));
     options
         .all()
         .login()

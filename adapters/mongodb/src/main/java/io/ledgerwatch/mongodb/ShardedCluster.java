@@ -24,6 +24,7 @@ import org.bson.BsonValue;
 /** A cluster behind {@code mongos}. It is written through its routers, and read at its members. */
 final class ShardedCluster implements Sharding {
   private static final int LOCK_FAILED = 107;
+  private static final String AT_ROUTERS = MongoAdapter.FAILURE + " at its routers, where this user needs the roles clusterManager and clusterMonitor";
   private static final Duration TO_ANSWER = Duration.ofSeconds(5);
   private static final Duration TO_MOVE = Duration.ofMinutes(2);
 
@@ -81,7 +82,7 @@ final class ShardedCluster implements Sharding {
         });
     Retry.within(
         TO_ANSWER,
-        MongoAdapter.FAILURE + " at its routers, where this user needs the role clusterManager",
+        AT_ROUTERS,
         () -> {
           ChunkMap.read(routers, Client.readConcern("snapshot"));
           tick(routers, layout);
@@ -177,6 +178,17 @@ final class ShardedCluster implements Sharding {
     if (!isRouter(ReplicaSet.ask(endpoint, "hello"))) {
       return ShardLayout.NONE;
     }
+    try {
+      return layoutAt(endpoint);
+    } catch (StoreException e) {
+      if (Client.code(e) == Client.UNAUTHORIZED) {
+        throw new IllegalArgumentException(AT_ROUTERS + ": " + e.getMessage(), e);
+      }
+      throw e;
+    }
+  }
+
+  private static ShardLayout layoutAt(Client endpoint) {
     List<ShardLayout.Shard> shards =
         ReplicaSet.ask(endpoint, "listShards").getArray("shards").stream()
             .map(BsonValue::asDocument)
