@@ -121,7 +121,8 @@ final class Client implements AutoCloseable {
                     socket
                         .connectTimeout(2, TimeUnit.SECONDS)
                         .readTimeout(limit.toMillis(), TimeUnit.MILLISECONDS))
-            // The threads that call are bounded, and so are the connections. The first derives the login's key, and the others wait for it.
+            // The threads that call are bounded, and so are the connections. The first derives the
+            // login's key, and the others wait for it.
             .applyToConnectionPoolSettings(
                 pool -> pool.maxSize(0).maxConnecting(1).maxWaitTime(2, TimeUnit.SECONDS));
     options

@@ -133,7 +133,7 @@ class MongoMember implements Member {
     return sixZero ? new WithApplyOps(stream, new Oplog(from), member, after) : stream;
   }
 
-  private List<NamedRow> find(Client from, long version, BsonDocument filter, int limit) {
+  List<NamedRow> find(Client from, long version, BsonDocument filter, int limit) {
     if (version > reached) { // A member that is behind would wait, and then only time out.
       BlockingStore.requireReached(newest(), version);
     }

@@ -8,6 +8,7 @@ import io.ledgerwatch.api.kit.ShardReplica;
 import java.time.Duration;
 import java.util.List;
 import org.bson.BsonDocument;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A member of a shard. Its history is its oplog: change streams sort by another time. Each question
@@ -69,6 +70,12 @@ final class ShardMember extends MongoMember implements ShardReplica {
     List<NamedRow> rows = get(version, names);
     kept = names.isEmpty() ? new Seen(version, System.nanoTime()) : kept;
     return rows;
+  }
+
+  /** A shard's part of a page is small, and a second, patient client would cost a second login. */
+  @Override
+  public List<NamedRow> page(long version, String from, @Nullable String to, int limit) {
+    return find(client, version, Documents.between(from, to), limit);
   }
 
   @Override

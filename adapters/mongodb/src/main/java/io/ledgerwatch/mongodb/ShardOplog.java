@@ -6,6 +6,7 @@ import io.ledgerwatch.api.kit.Names;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.bson.BsonArray;
 import org.bson.BsonBoolean;
@@ -30,10 +31,7 @@ record ShardOplog(Client member) {
 
   /** The time of the last entry at or below a version. */
   long lastEntry(long version) {
-    BsonDocument last =
-        BsonDocument.parse("{find: 'oplog.rs', sort: {$natural: -1}, projection: {ts: 1}}");
-    return time(
-        first(last, times("$lte", version), 1).stream().findFirst().orElseThrow(this::gone));
+    return time(last(version));
   }
 
   /**
@@ -145,9 +143,13 @@ record ShardOplog(Client member) {
   }
 
   BsonDocument entry(long time) {
-    return first(BsonDocument.parse("{find: 'oplog.rs'}"), times("$eq", time), 1).stream()
-        .findFirst()
-        .orElseThrow(this::gone);
+    return Optional.of(last(time)).filter(entry -> time(entry) == time).orElseThrow(this::gone);
+  }
+
+  /** Unlike a scan forwards, this also sees an entry that has only just been written. */
+  private BsonDocument last(long version) {
+    BsonDocument backwards = BsonDocument.parse("{find: 'oplog.rs', sort: {$natural: -1}}");
+    return first(backwards, times("$lte", version), 1).stream().findFirst().orElseThrow(this::gone);
   }
 
   private List<BsonDocument> first(BsonDocument find, BsonDocument filter, int limit) {

@@ -24,7 +24,9 @@ import org.bson.BsonValue;
 /** A cluster behind {@code mongos}. It is written through its routers, and read at its members. */
 final class ShardedCluster implements Sharding {
   private static final int LOCK_FAILED = 107;
-  private static final String AT_ROUTERS = MongoAdapter.FAILURE + " at its routers, where this user needs the roles clusterManager and clusterMonitor";
+  private static final String AT_ROUTERS =
+      MongoAdapter.FAILURE
+          + " at its routers, where this user needs the roles clusterManager and clusterMonitor";
   private static final Duration TO_ANSWER = Duration.ofSeconds(5);
   private static final Duration TO_MOVE = Duration.ofMinutes(2);
 

@@ -83,7 +83,8 @@ class ShardedMongoIT {
           Map.of("LEDGERWATCH_STORE_USER", "ann", "LEDGERWATCH_STORE_PASSWORD", "her-password");
       try (MongoClient cluster =
           MongoClients.create(run.mongoUrl(router).replace("=local", "=admin"))) {
-        addUser(cluster, "'clusterManager', 'clusterMonitor', {role: 'dbOwner', db: 'ledgerwatch'}");
+        addUser(
+            cluster, "'clusterManager', 'clusterMonitor', {role: 'dbOwner', db: 'ledgerwatch'}");
         assertThat(Program.ledgerwatch(dir, login, "doctor", plan).expect(2))
             .contains("an account on each shard");
         assertThat(cluster.getDatabase("ledgerwatch").listCollectionNames())

@@ -127,10 +127,15 @@ final class LossCount {
                     .or(() -> found));
   }
 
-  /** Where replies give positions, one that was settled with none may have come first. */
+  /**
+   * Where replies give positions, one that was settled with none may have come first. So may one
+   * that a router acknowledged with none.
+   */
   private boolean hasUnplaced(Collection<Transfer> lost) {
     return auditors.layout().repliesHavePositions()
-        && lost.stream().anyMatch(one -> one.settled() && one.version() == 0);
+        && lost.stream()
+            .anyMatch(
+                one -> (one.settled() || auditors.layout().isSharded()) && one.version() == 0);
   }
 
   /**

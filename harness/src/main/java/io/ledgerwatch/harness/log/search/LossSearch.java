@@ -71,9 +71,13 @@ public final class LossSearch extends Search {
    */
   static final class Earliest {
     private @Nullable Transfer settled;
+    private @Nullable Transfer unplaced;
     private final List<Transfer> transfers = new ArrayList<>();
 
     public void add(Transfer lost) {
+      if (unplaced == null && lost.version() == 0) {
+        unplaced = lost;
+      }
       if (lost.settled() && (settled == null || (settled.version() != 0 && lost.version() == 0))) {
         settled = lost;
       }
@@ -88,7 +92,11 @@ public final class LossSearch extends Search {
     }
 
     public List<Transfer> transfers() {
-      return Stream.concat(transfers.stream(), Stream.ofNullable(settled)).distinct().toList();
+      return Stream.concat(
+              transfers.stream(),
+              Stream.concat(Stream.ofNullable(settled), Stream.ofNullable(unplaced)))
+          .distinct()
+          .toList();
     }
   }
 
