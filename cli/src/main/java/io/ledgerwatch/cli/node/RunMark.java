@@ -98,7 +98,8 @@ public record RunMark(Store store) {
               Transactions batch = new Transactions(1);
               batch.write(KEY, row, 0, bytes, bytes.length);
               batch.end();
-              return store.commit(batch).join().status(0) == Commits.Status.COMMITTED;
+              Commits.Status status = store.commit(batch).join().status(0);
+              return status == Commits.Status.COMMITTED || status == Commits.Status.COMMITTED_BY;
             })
         .orElse(false);
   }
