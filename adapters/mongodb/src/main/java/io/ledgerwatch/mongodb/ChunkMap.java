@@ -7,7 +7,6 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -64,12 +63,6 @@ record ChunkMap(long at, NavigableMap<Long, Chunk> chunks) {
           .forEach(chunk -> chunks.put(chunk.min, chunk));
     }
     return new ChunkMap(at, chunks);
-  }
-
-  /** All of a collection that is not sharded is on one shard. */
-  static ChunkMap whole(long at, String shard) {
-    Chunk all = new Chunk(Long.MIN_VALUE, Long.MAX_VALUE, new TreeMap<>(Map.of(0L, shard)));
-    return new ChunkMap(at, new TreeMap<>(Map.of(all.min, all)));
   }
 
   String owner(String name, long version) {

@@ -34,7 +34,7 @@ final class Chunks implements Ownership {
     ChunkMap map = known;
     if (map == null || map.at() < version) {
       map = read(version);
-      known = map;
+      known = map.chunks().isEmpty() ? known : map;
     }
     return owners(map, version);
   }
@@ -44,20 +44,14 @@ final class Chunks implements Ownership {
     BsonDocument since =
         Client.readConcern("snapshot").append("afterClusterTime", new BsonTimestamp(version));
     ChunkMap map = ChunkMap.read(router, since);
-    if (!map.chunks().isEmpty()) {
-      return map;
-    }
-    // It was dropped, and a write has made it again on its database's own shard.
-    BsonDocument database = Documents.named(router.rows().getDatabaseName());
-    return ChunkMap.whole(
-        map.at(),
-        router.findIn("config", "databases", database, since).documents().stream()
-            .map(found -> found.getString("primary").getValue())
-            .findFirst()
-            .orElse(shards.get(0)));
+    // Unless the collection has been dropped since.
+    return map.chunks().isEmpty() ? ChunkMap.read(router, Client.snapshotAt(version)) : map;
   }
 
   private ToIntFunction<String> owners(ChunkMap map, long version) {
+    if (map.chunks().isEmpty()) {
+      return name -> ANY;
+    }
     return name -> {
       String owner = map.owner(name, version);
       if (!shards.contains(owner)) {

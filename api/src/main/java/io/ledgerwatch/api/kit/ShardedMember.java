@@ -78,8 +78,12 @@ record ShardedMember(List<? extends Member> shards, Ownership ownership) impleme
   private static List<NamedRow> ownedBy(ToIntFunction<String> owner, List<List<NamedRow>> answers) {
     return IntStream.range(0, answers.size())
         .boxed()
-        .flatMap(i -> answers.get(i).stream().filter(row -> owner.applyAsInt(row.name()) == i))
+        .flatMap(i -> answers.get(i).stream().filter(row -> owns(i, owner.applyAsInt(row.name()))))
         .toList();
+  }
+
+  private static boolean owns(int shard, int owner) {
+    return owner == shard || owner == Ownership.ANY;
   }
 
   /** It changes with any shard's, stays short, and is unknown if one of theirs is. */

@@ -5,6 +5,7 @@ import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.ShardLogs;
+import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.Transactions;
 import java.time.Duration;
 import java.util.List;
@@ -97,7 +98,14 @@ public class ShardedStore extends BlockingStore implements ShardLogs {
 
   @Override
   public CompletableFuture<String> owner(long key, long version) {
-    return logs.call(() -> names.get(ownership.certain(version).applyAsInt(Keys.name(key))));
+    return logs.call(
+        () -> {
+          int owner = ownership.certain(version).applyAsInt(Keys.name(key));
+          if (owner == Ownership.ANY) {
+            throw new StoreException(StoreException.Kind.UNAVAILABLE, "no shard owned it then");
+          }
+          return names.get(owner);
+        });
   }
 
   private ShardReplica past(long version, String copy, int shard) {
