@@ -24,11 +24,14 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Sees that each shard keeps the last entry that its log had shown, and finds the first damaged
@@ -188,9 +191,14 @@ final class ShardExaminer {
       suspected = first.version();
       return completedFuture(false);
     }
-    List<TransferId> ids =
+    // The log may have dropped the records of those that were verified.
+    long verified = source.audit().progress().position();
+    Map<Boolean, List<Transfer>> byVerified =
         damaged.stream()
             .flatMap(commit -> commit.damaged(source.slots()).stream())
+            .collect(Collectors.partitioningBy(one -> one.version() <= verified));
+    List<TransferId> ids =
+        byVerified.getOrDefault(false, List.of()).stream()
             .map(TransferId::of)
             .limit(MAX_COUNTED)
             .toList();
@@ -200,7 +208,10 @@ final class ShardExaminer {
         .thenApplyAsync(
             records -> {
               List<Transfer> told =
-                  records.stream().filter(one -> one.outcome() == Outcome.COMMITTED).toList();
+                  Stream.concat(
+                          byVerified.getOrDefault(true, List.of()).stream(),
+                          records.stream().filter(one -> one.outcome() == Outcome.COMMITTED))
+                      .toList();
               Finding.Lost lost =
                   new Finding.Lost(told.size(), LostAmounts.of(told.stream()), false);
               keeper.file(
