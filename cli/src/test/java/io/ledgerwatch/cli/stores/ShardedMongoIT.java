@@ -20,13 +20,11 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /** Two real shards. Each finding is held against their oplogs. */
-@Tag("several-runs")
 class ShardedMongoIT {
   private static final String LIGHT = "load.rate=40";
 
