@@ -27,7 +27,7 @@ That refuses a bad set-up on empty topics, lets an initial snapshot end before t
 |---|---|
 | A set of all transaction ids | It grows with the night: 576 million in eight hours at 20,000 a second. |
 | The highest id or LSN so far | PostgreSQL's transactions overlap, and a group's GTIDs change places in the binlog. A promoted server uses LSNs again. |
-| **The last 32,768 commits by name, and the highest of the older ones** | Chosen. A reader that starts again reads those names from the topic. |
+| **The last 32,768 commits by name, and the older ones by their highest LSN or as ranges of GTIDs** | Chosen. A reader that starts again reads those names from the topic. |
 
 I guessed that Debezium's counts would be wrong after a restart in the middle of a transaction. With 60,000 rows in one, on PostgreSQL and on MySQL, they were exact.
 
@@ -38,6 +38,12 @@ The first version took any broken link as proof. Seeded deliveries showed that w
 Now it counts only beside partitions that are not in use. The same seeds showed that a reader which starts again took repeats for made-up records while it was still recalling the names.
 
 A lost `END` could have counted as a lost commit. That names a commit whose rows are all in the topic, so it is rebuilt, and the report tells of it.
+
+## A MySQL group
+
+A sound topic failed as `misplaced-commit` within a second: it has one member's binlog order, and the audit has the group's, which is by GTID.
+Sorting, with the GTID's number as the position, passed one election and would have dropped everything after the next, since each primary numbers from a block of its own. For the same reason a primary that returned had its commits dropped as repeats.
+The commits now swap positions among themselves. A number that never comes is given up after 40 heartbeats, because the topic, unlike the binlog, has no record of a change of view.
 
 ## What it showed of the audit
 

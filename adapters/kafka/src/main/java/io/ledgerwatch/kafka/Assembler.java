@@ -57,6 +57,11 @@ final class Assembler {
   private long lostMarkers;
   private @Nullable BalanceSpelling spelling;
 
+  /** Takes each commit, with any strays at the position before. */
+  interface Output {
+    void commit(SourceCommit source, long position, Changes rows);
+  }
+
   Assembler(
       Bookmark from, long firstBalance, int remembered, BiConsumer<Unjudged, String> unjudged) {
     this.from = from;
@@ -109,7 +114,7 @@ final class Assembler {
   }
 
   /** Gives the next commits, as long as they are whole. */
-  void giveWhole(Changes into) {
+  void giveWhole(Output into) {
     give(into, commit -> false);
   }
 
@@ -119,7 +124,7 @@ final class Assembler {
    *
    * @param compacted whether a table's topic may be compacted
    */
-  void giveAll(Changes into, Predicate<SqlTable> compacted) {
+  void giveAll(Output into, Predicate<SqlTable> compacted) {
     give(into, commit -> isOver(commit, compacted));
   }
 
@@ -184,7 +189,7 @@ final class Assembler {
     return open.computeIfAbsent(source.id(), id -> new OpenCommit(source));
   }
 
-  private void give(Changes into, Predicate<OpenCommit> over) {
+  private void give(Output output, Predicate<OpenCommit> over) {
     for (OpenCommit next = announced.peek(); next != null; next = announced.peek()) {
       requireReceipts(next);
       gather(next);
@@ -197,6 +202,7 @@ final class Assembler {
         return;
       }
       givenOffset = next.offset();
+      Changes into = new Changes(taken.size());
       lostMarkers += lacks(next, SqlTable.MARKER) ? 1 : 0;
       strays.values().forEach(row -> write(row, position() - 1, into));
       long[] contents = new long[taken.size()];
@@ -204,6 +210,7 @@ final class Assembler {
         write(taken.get(i), position(), into);
         contents[i] = taken.get(i).content();
       }
+      output.commit(next.source(), position(), into);
       Arrays.sort(contents);
       given.add(next.source(), givenOffset, whole ? contents : null);
       open.remove(announced.remove().source().id());

@@ -35,7 +35,7 @@ record Bookmark(
     return new Bookmark(
         Math.max(0, sentMillis - (mark.equals(RowEvent.SNAPSHOT) ? 0 : SLACK_MILLIS)),
         mark.millis(),
-        new OldCommits(Map.of(mark.origin(), mark.order() - 1), mark.millis() - 1),
+        OldCommits.before(mark),
         NONE,
         NONE,
         Map.of(),

@@ -31,6 +31,7 @@ record KafkaOptions(
             "topic_prefix",
             "transaction_topic",
             "sasl_mechanism",
+            "replication",
             "account_table",
             "account_id",
             "account_balance");
@@ -46,6 +47,10 @@ record KafkaOptions(
         LedgerNames.of(all, MAX_NAME_BYTES),
         all.choice("sasl_mechanism", "SCRAM-SHA-512", "SCRAM-SHA-256", "PLAIN"),
         all);
+  }
+
+  boolean isOfAGroup() {
+    return all.text("replication").filter("group"::equals).isPresent();
   }
 
   /** A table as the transaction topic names it. */

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * a partition is in the order of the commits.
  */
 final class Lane {
-  private static final long HEARTBEAT = Keys.of(Keys.MARKERS, 0);
+  static final long HEARTBEAT = Keys.of(Keys.MARKERS, 0);
 
   private final String name;
   private final SqlTable table;

@@ -46,6 +46,7 @@ final class TopicReader implements FollowedLog {
   private final Beginning run;
   private final Brokers brokers;
   private final MarkSearch search;
+  private final StoreOrder order;
   private final DebeziumJson json;
   private final Map<TopicPartition, Lane> lanes = new HashMap<>();
   private final Set<TopicPartition> assigned = new HashSet<>();
@@ -64,7 +65,11 @@ final class TopicReader implements FollowedLog {
     }
     search = new MarkSearch(options, brokers, run);
     json = new DebeziumJson(options);
-    assembler = bookmark.isEmpty() ? null : assembler(Bookmark.parse(bookmark));
+    order = options.isOfAGroup() ? new AgreedOrder(bookmark) : new StoreOrder.AsSent();
+    assembler =
+        bookmark.isEmpty()
+            ? null
+            : assembler(Bookmark.parse(bookmark.lines().findFirst().orElseThrow()));
   }
 
   @Override
@@ -88,7 +93,7 @@ final class TopicReader implements FollowedLog {
 
   @Override
   public String bookmark() {
-    return assembler == null ? "" : assembler.bookmark().text();
+    return assembler == null ? "" : order.bookmark(assembler.bookmark().text());
   }
 
   @Override
@@ -142,7 +147,9 @@ final class TopicReader implements FollowedLog {
     if (assigned.isEmpty() || System.nanoTime() - lookAt >= 0) {
       assign(commits);
       lookAt = System.nanoTime() + LOOK_NANOS;
-      commits.giveAll(into, table -> brokers.mayCompact(options.topic(table)));
+      commits.giveAll(
+          (commit, at, rows) -> order.add(commit, at, rows, into),
+          table -> brokers.mayCompact(options.topic(table)));
     }
     KafkaConsumer<byte[], byte[]> consumer = brokers.consumer();
     Map<Boolean, List<TopicPartition>> full =
@@ -155,9 +162,10 @@ final class TopicReader implements FollowedLog {
       Lane lane = lanes.get(partition);
       records.records(partition).forEach(record -> take(record, lane, commits));
     }
-    commits.giveWhole(into);
-    if (commits.position() > position) {
-      position = commits.position();
+    long before = commits.position();
+    commits.giveWhole((commit, at, rows) -> order.add(commit, at, rows, into));
+    position = Math.max(position, order.position());
+    if (commits.position() > before) {
       lookAt = System.nanoTime() + LOOK_NANOS;
     }
   }

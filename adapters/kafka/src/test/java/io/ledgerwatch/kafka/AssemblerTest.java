@@ -190,7 +190,9 @@ class AssemblerTest {
           .anyMatch(one -> offsets.get(one) < connector.topics.get(one).size())) {
         String partition = partitions.get(random.nextInt(partitions.size()));
         deliver(partition, random.nextInt(partition.equals(slow) ? 3 : 12));
-        assembler.giveAll(changes, table -> compacted);
+        assembler.giveAll(
+            (commit, at, rows) -> new StoreOrder.AsSent().add(commit, at, rows, changes),
+            table -> compacted);
         lostMarkers = Math.max(lostMarkers, assembler.lostMarkers());
         if (random.nextInt(80) == 0 && restartsLeft-- > 0) {
           open(Bookmark.parse(assembler.bookmark().text()));

@@ -71,8 +71,10 @@ final class FakeConnector {
   List<Sent> records(int n) {
     long lsn = 1000 + 100L * n;
     long millis = 1000 + 2L * n - (n % 5 == 3 ? 3 : 0);
+    int block = n >= 15 && n < 30 ? 1_000_000 : 0;
     String gtid =
-        (n < 60 ? "aa-1:" : "bb-2:") + (1 + n + (n % 5 == 2 ? 1 : 0) - (n % 5 == 3 ? 1 : 0));
+        (n < 60 ? "aa-1:" : "bb-2:")
+            + (1 + n + block + (n % 5 == 2 ? 1 : 0) - (n % 5 == 3 ? 1 : 0));
     String boundary = "{'status':'%s','id':'%s','data_collections':%s,'ts_ms':%d}";
     List<Sent> sent = new ArrayList<>();
     sent.add(

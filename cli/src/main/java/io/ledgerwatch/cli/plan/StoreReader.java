@@ -145,6 +145,9 @@ final class StoreReader {
           options.putIfAbsent(key, store.options().get(key));
         }
       }
+      if (kind.equals(Follower.LOG_KIND) && store.options().containsKey("replication")) {
+        options.putIfAbsent("replication", store.options().get("replication"));
+      }
       options.putIfAbsent(
           Options.LOGIN_FROM,
           Options.FOLLOWER_LOGIN + name.toUpperCase(Locale.ROOT).replaceAll("\\W", "_"));
