@@ -21,6 +21,9 @@ public final class Cells {
   /** One for each copy. Such a crew borrows nobody, or the next one's first would work for two. */
   private static final int WHOLE_CREW = 4;
 
+  private static final long HEAVY_RATE = 100_000;
+
+  private final boolean heavy;
   private final int auditors;
   private final long accounts;
   private final int workers;
@@ -30,6 +33,7 @@ public final class Cells {
   public Cells(RunSpec spec) {
     accounts = spec.bank().accounts();
     workers = spec.workers();
+    heavy = (spec.rate() == 0 ? spec.likelyRate() : spec.rate()) > HEAVY_RATE;
     auditors = spec.auditors().size();
     epochs = new Epochs(spec.logGroups().size());
     spec.logGroups().forEach(group -> crews.add(new ArrayList<>()));
@@ -82,6 +86,14 @@ public final class Cells {
    */
   public boolean areMany() {
     return auditors > LEAST_TEAM;
+  }
+
+  /**
+   * Whether one auditor reads a piece of history on every copy, and so tallies it only once. At a
+   * lower rate it is worth more that no one auditor has all the first answers.
+   */
+  public boolean readCopiesTogether() {
+    return heavy && !areMany();
   }
 
   /** The same order, from one of the first few. A small crew borrows from the next ones. */

@@ -64,6 +64,7 @@ public final class CaptureServer {
   private final SpreadScans spread;
   private final Executor tallying;
   private final Map<String, Watched> watched;
+  private final EqualHistories equal = new EqualHistories();
   private final Captures kept = new Captures(Runtime.getRuntime().maxMemory() / 3);
 
   /** {@code watched} gives the accounts of a copy whose history the tallies spell out. */
@@ -150,21 +151,30 @@ public final class CaptureServer {
 
   private CompletableFuture<Captures.Reading> readAndTally(Piece piece) {
     return read(piece, layout.isSpread(piece))
-        .thenApplyAsync(capture -> tallied(piece, capture), tallying);
+        .thenComposeAsync(capture -> tallied(piece, capture), tallying);
   }
 
-  private Captures.Reading tallied(Piece piece, Capture capture) {
-    Tallier tallier = new Tallier(bank, watched.getOrDefault(piece.copy(), Watched.NONE));
-    SlotTallier others = new SlotTallier(bank, intents);
+  private CompletableFuture<Captures.Reading> tallied(Piece piece, Capture capture) {
+    Watched spelledOut = watched.getOrDefault(piece.copy(), Watched.NONE);
     boolean accounts = piece.snapshot() && Text.isAccount(piece.range().from());
+    Supplier<PieceTally> tally = () -> tallyOf(capture, spelledOut, accounts);
+    if (!piece.snapshot() && spelledOut.equals(Watched.NONE)) {
+      return equal.of(piece, capture, tally);
+    }
+    return CompletableFuture.completedFuture(
+        new Captures.Reading(
+            accounts ? new PackedCapture(capture) : new Captures.Whole(capture), tally.get()));
+  }
+
+  private PieceTally tallyOf(Capture capture, Watched spelledOut, boolean accounts) {
+    Tallier tallier = new Tallier(bank, spelledOut);
+    SlotTallier others = new SlotTallier(bank, intents);
     capture.rows().forEach(accounts ? tallier::add : others::add);
     for (Changes page : capture.changes()) {
       tallier.add(page);
       others.add(page);
     }
-    return new Captures.Reading(
-        accounts ? new PackedCapture(capture) : new Captures.Whole(capture),
-        tallier.result().with(others.result()));
+    return tallier.result().with(others.result());
   }
 
   private CompletableFuture<Out> receipts(List<Piece> pieces, long cell) {
