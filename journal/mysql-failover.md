@@ -41,4 +41,6 @@ Galera's second hop nor a key of its own.
 - A MySQL replica was denied with a password of 40 characters. Clusters' passwords now have 32.
 - On overloaded cores an elected source was not reached in time. The next election took the old source, which was most advanced and still cut off, again and again.
   Now a term that never took writes hands on what it was elected with, so any member that has that much can be next.
+- A member that was expelled while cut off said for 3 s after the heal that all were online. A campaign took the group for well and cut its primary off, which stopped commits for 54 s.
+  A group is now well only when each member sees all three.
 - An order to restart a life that had already ended was never taken, and the member was never asked again. Orders now name their life.

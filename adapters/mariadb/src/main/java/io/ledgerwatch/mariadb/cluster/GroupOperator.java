@@ -56,7 +56,7 @@ final class GroupOperator implements ClusterOperator {
    * @param life its server id, which is new at each start
    * @param online how many members it sees that have caught up, itself included
    */
-  private record State(
+  record State(
       long life,
       String uuid,
       LastGtids executed,
@@ -67,6 +67,11 @@ final class GroupOperator implements ClusterOperator {
       boolean halted) {
     boolean isWell() {
       return phase.equals("ONLINE") && seesMajority;
+    }
+
+    /** Its own phase is not enough: for some seconds, only the others know that one is expelled. */
+    boolean seesAllOnline() {
+      return isWell() && online == Formation.MEMBERS;
     }
 
     boolean isPrimary() {
@@ -91,7 +96,7 @@ final class GroupOperator implements ClusterOperator {
     ailment =
         members.stream()
             .filter(member -> !serves(states.get(member)))
-            .map(member -> member.name() + " is not online in the group")
+            .map(member -> member.name() + " does not see the whole group online")
             .findFirst();
     states.forEach(this::watch);
     states.entrySet().stream()
@@ -135,7 +140,7 @@ final class GroupOperator implements ClusterOperator {
   }
 
   private boolean serves(@Nullable State state) {
-    return state != null && state.isWell() && admitted.contains(state.life);
+    return state != null && state.seesAllOnline() && admitted.contains(state.life);
   }
 
   /** A founder is a majority by itself, so it lets nobody in until another has joined it. */
