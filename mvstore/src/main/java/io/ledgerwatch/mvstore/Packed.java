@@ -3,6 +3,7 @@ package io.ledgerwatch.mvstore;
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Longs;
+import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Values;
 import io.ledgerwatch.wire.Columns;
 import io.ledgerwatch.wire.In;
@@ -100,6 +101,31 @@ public final class Packed {
       lengths[i] = in.count() - 1;
     }
     return new Values(text, lengths);
+  }
+
+  /** Rows in key order, whose keys go as runs: each a first key and a count. */
+  static void write(Out out, Rows rows) {
+    Longs keys = rows.keys();
+    write(out.unsigned(rows.version()), rows.values());
+    for (int from = 0, to = 1; from < keys.size(); to++) {
+      if (to == keys.size() || keys.get(to) != keys.get(to - 1) + 1) {
+        out.signed(keys.get(from) - (from == 0 ? 0 : keys.get(from - 1))).unsigned(to - from);
+        from = to;
+      }
+    }
+  }
+
+  static Rows rows(In in) {
+    long version = in.unsigned();
+    Values values = values(in);
+    Longs keys = new Longs(values.size());
+    for (long key = 0; keys.size() < values.size(); ) {
+      key += in.signed() - 1;
+      for (int left = Math.min(in.count(), values.size() - keys.size()); left > 0; left--) {
+        keys.add(++key);
+      }
+    }
+    return new Rows(version, keys, values);
   }
 
   static void write(Out out, Changes changes) {

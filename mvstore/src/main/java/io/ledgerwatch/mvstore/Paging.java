@@ -3,7 +3,6 @@ package io.ledgerwatch.mvstore;
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Rows;
-import io.ledgerwatch.wire.Columns;
 import io.ledgerwatch.wire.In;
 import io.ledgerwatch.wire.Network;
 import io.ledgerwatch.wire.Out;
@@ -60,7 +59,7 @@ final class Paging {
   private CompletableFuture<Void> takeRows(Routes.Part part, In reply, Consumer<Rows> pages) {
     long nextKey = reply.unsigned();
     CompletableFuture<In> next = nextKey < part.range().to() ? askRows(part, nextKey) : null;
-    pages.accept(Columns.rows(reply));
+    pages.accept(Packed.rows(reply));
     return next == null
         ? CompletableFuture.completedFuture(null)
         : next.thenCompose(more -> takeRows(part, more, pages));

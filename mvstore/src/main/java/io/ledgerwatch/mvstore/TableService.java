@@ -207,7 +207,7 @@ final class TableService {
     Rows shown = owner.show(page.rows());
     shown = shown.equals(page.rows()) ? shown : present(shown);
     Out out = reply(shown.values().byteCount() + 2 * shown.size() + 128).unsigned(page.nextKey());
-    Columns.write(out, new Rows(position, shown.keys(), shown.values()));
+    Packed.write(out, new Rows(position, shown.keys(), shown.values()));
     return out;
   }
 
