@@ -25,9 +25,6 @@ final class Carrier extends Tenure {
   /** A grant that this term has not heard of holds up every shard, so it asks even when idle. */
   private static final long IDLE_NANOS = Duration.ofMillis(100).toNanos();
 
-  private static final int SHORTEST_SPACING_MILLIS = 8;
-  private static final int LONGEST_SPACING_MILLIS = 30;
-
   private final ShardKeys shards;
   private final int step;
   private final int group;
@@ -53,14 +50,14 @@ final class Carrier extends Tenure {
     step = layout.mode().step();
     this.group = group;
     this.resolver = resolver;
-    // Each entry of each group is a message to the resolver, and one to every shard.
-    int millis = Math.max(layout.shards(), 3 * layout.commitGroups());
-    spacingNanos =
-        Duration.ofMillis(
-                Math.min(LONGEST_SPACING_MILLIS, Math.max(SHORTEST_SPACING_MILLIS, millis)))
-            .toNanos();
+    spacingNanos = spacingNanos(layout);
     version = committed().version();
     askedAt = loop.nanoTime() - IDLE_NANOS;
+  }
+
+  /** An entry costs a millisecond of a slow core on each of several nodes, whatever its size. */
+  static long spacingNanos(RefStoreLayout layout) {
+    return Duration.ofMillis(Math.min(25, 5 * layout.commitGroups())).toNanos();
   }
 
   @Override

@@ -174,8 +174,7 @@ public final class CommitNode implements AutoCloseable {
     Resolver resolver =
         new Resolver(term, state, recent, layout.mode(), Clock.systemUTC(), ShardKeys.in(layout));
     Sequencer sequencer =
-        new Sequencer(
-            loop, server, resolver, planted, layout.seed(), new CommitClient(layout, network));
+        new Sequencer(loop, server, resolver, planted, layout, new CommitClient(layout, network));
     if (layout.mode().timestamps()) {
       sequencer.followClock();
     }

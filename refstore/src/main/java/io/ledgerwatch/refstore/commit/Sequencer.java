@@ -2,6 +2,7 @@ package io.ledgerwatch.refstore.commit;
 
 import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.refstore.Planted;
+import io.ledgerwatch.refstore.RefStoreLayout;
 import io.ledgerwatch.refstore.feed.CommitEntry;
 import io.ledgerwatch.refstore.raft.RatisServer;
 import io.ledgerwatch.wire.CallException;
@@ -18,7 +19,6 @@ final class Sequencer extends Tenure {
   /** An entry costs every store node the same wake-ups whatever its size, so small ones wait. */
   private static final long ENTRY_SPACING_NANOS = Duration.ofMillis(4).toNanos();
 
-  private static final long GRANT_SPACING_NANOS = Duration.ofMillis(8).toNanos();
   private static final int WORTH_AN_ENTRY_BYTES = 16 << 10;
   private static final Duration CLOCK_PERIOD = Duration.ofMillis(20);
 
@@ -26,6 +26,7 @@ final class Sequencer extends Tenure {
   private final Planted planted;
   private final LostReplies lostReplies;
   private final CommitClient otherGroups;
+  private final long grantSpacingNanos;
   private List<Asked> asked = new ArrayList<>();
   private long nextEntryAt;
   private long nextGrantAt;
@@ -37,13 +38,14 @@ final class Sequencer extends Tenure {
       RatisServer<CommitLog> server,
       Resolver resolver,
       Planted planted,
-      long seed,
+      RefStoreLayout layout,
       CommitClient otherGroups) {
     super(loop, server, resolver.term());
     this.resolver = resolver;
     this.planted = planted;
     this.otherGroups = otherGroups;
-    lostReplies = new LostReplies(loop, seed, this::commit);
+    lostReplies = new LostReplies(loop, layout.seed(), this::commit);
+    grantSpacingNanos = Carrier.spacingNanos(layout);
     nextEntryAt = loop.nanoTime();
     nextGrantAt = nextEntryAt;
   }
@@ -96,7 +98,7 @@ final class Sequencer extends Tenure {
     }
     // Each carrier has one question open, which bounds these entries.
     if (!asked.isEmpty() && hasCome(nextGrantAt)) {
-      nextGrantAt = loop.nanoTime() + GRANT_SPACING_NANOS;
+      nextGrantAt = loop.nanoTime() + grantSpacingNanos;
       List<Asked> taken = asked;
       asked = new ArrayList<>();
       grant(taken);
