@@ -26,10 +26,11 @@ record Sizing(long accounts, int workers, long rate, int hosts, boolean scalesOu
   private static final int MOST_LOG_GROUPS_FOR_SPEED = 16;
 
   // A fast fleet is sized for its rate, and packs a large bank more tightly to leave room for that.
-  private static final int FASTEST_FLEET = 2_400_000;
-  private static final int RATE_PER_HOST = 6000;
-  private static final int RATE_PER_SHARD = 60_000;
-  private static final int RATE_PER_WORKER_NODE = 50_000;
+  private static final int FASTEST_FLEET = 2_500_000;
+  private static final int RATE_PER_HOST = 5000;
+  private static final int RATE_PER_SHARD = 62_500;
+  private static final int RATE_PER_WORKER_NODE = 62_500;
+  private static final int RATE_PER_LOG_GROUP = 250_000;
   private static final int MOST_ACCOUNTS_PER_SHARD = 40_000_000;
   private static final int MOST_ACCOUNTS_PER_AUDITOR = 25_000_000;
   private static final int RATE_PER_COMMIT_GROUP = 200_000;
@@ -105,6 +106,9 @@ record Sizing(long accounts, int workers, long rate, int hosts, boolean scalesOu
   }
 
   private int logGroupsForSpeed() {
+    if (isFastFleet()) {
+      return each(fleetRate(), RATE_PER_LOG_GROUP);
+    }
     return scalesOut ? Math.min(MOST_LOG_GROUPS_FOR_SPEED, hosts / 25) : 0;
   }
 
