@@ -30,7 +30,9 @@
       <includes>
         <include>LICENSE</include>
         <include>README.md</include>
+        <include>CHANGELOG.md</include>
         <include>docs/**</include>
+        <include>journal/**</include>
         <include>examples/**</include>
       </includes>
       <excludes>
