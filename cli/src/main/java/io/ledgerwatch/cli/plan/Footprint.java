@@ -16,6 +16,10 @@ public record Footprint(long maxHeapBytes, long youngBytes, long liveBytes, long
   private static final long HEAP_CEILING = 3 * GB;
 
   private static final long RATE_PER_CORE = 25_000;
+
+  /** A topic has five records of JSON for each transfer, with 2 to 10 KB in all. */
+  private static final long LIGHT_READING = 2_000;
+
   private static final long ACCOUNT_BYTES = 24;
   private static final long HISTORY_BYTES_PER_TRANSFER = 100;
   private static final long LOG_BYTES_PER_TRANSFER = 90;
@@ -50,7 +54,8 @@ public record Footprint(long maxHeapBytes, long youngBytes, long liveBytes, long
    */
   public static Effort effort(Plan plan, Node node) {
     boolean alone = node.role() == Node.Role.AUDITOR && plan.store().traits().speed().oneFeed();
-    return alone && rate(plan) > RATE_PER_CORE ? Effort.FLAT_OUT : effort(plan);
+    boolean parsesMuch = node.role() == Node.Role.READER && rate(plan) > LIGHT_READING;
+    return parsesMuch || (alone && rate(plan) > RATE_PER_CORE) ? Effort.FLAT_OUT : effort(plan);
   }
 
   /**
