@@ -19,6 +19,10 @@ MySQL leaves what came with a clone out of a file's `Previous_gtids`. So `gtid_p
 **A wrong guess.** A label was first looked up through the history's cache, which gives up after 2 s with no commit. On busy cores an errant commit then had no GTID.
 It now reads a feed itself, and commits before a feed's start are counted and not decoded.
 
+**A false alarm.** `CLONE INSTANCE` drops a member's tables while it goes on answering, and a run called that a `wrong-read`. `clone_status` would need a further grant, and knows nothing of dumps.
+The first guess, that both begin by emptying the GTID set, held only for dumps: a clone drops the tables a moment before that.
+So a stopped replica with no commit in its binlog is not read, nor a server that lacks the tables and has counted a `CLONE` since it started.
+
 ## A group
 
 An earlier release said that a group has no common order. It has one, the GTID's number; only a member's own commits are logged out of turn. So they are sorted.

@@ -11,7 +11,7 @@ from .schedule import lanes_of
 LONGEST_SECONDS = 100
 LANE_SECONDS = 80
 # What the names of a module's whole runs have, where that is not the module's name.
-STORES = {"mariadb": "maria|galera", "mongodb": "mongo", "postgresql": "postgres|subscriber"}
+STORES = {"mariadb": "maria|galera|mysql", "mongodb": "mongo", "postgresql": "postgres|subscriber"}
 
 
 def files_since(revision: str) -> list[Path]:

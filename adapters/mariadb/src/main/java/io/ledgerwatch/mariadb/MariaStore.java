@@ -194,12 +194,11 @@ final class MariaStore implements Store {
     return Optional.of(
         name -> {
           Copy copy = copy(name);
-          // A member of a group shows its own commits as they finish, and not in the group's order.
-          boolean inOrder = !copy.is(ReplicationMode.GROUP);
+          Connections.Work<Boolean> isPrefix =
+              on -> kind.history() == CopyKind.History.NONE || copy.binlog.showsAPrefix(on);
           return copy.votedOut
               .snapshot(copy.reads, reads)
-              .orElseGet(
-                  () -> SqlSnapshot.open(copy.connections, copy.reads, reads, any -> inOrder));
+              .orElseGet(() -> SqlSnapshot.open(copy.connections, copy.reads, reads, isPrefix));
         });
   }
 

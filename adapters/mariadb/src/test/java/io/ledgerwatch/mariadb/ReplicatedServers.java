@@ -3,6 +3,7 @@ package io.ledgerwatch.mariadb;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.api.KeyRange;
@@ -149,6 +150,9 @@ abstract class ReplicatedServers {
         .containsExactly(whole.history(), purged);
 
     sql(0, EDIT);
+    newest(1);
+    sql(1, "STOP REPLICA", product.either("RESET MASTER", "RESET BINARY LOGS AND GTIDS"));
+    Throwable unread = catchThrowable(store.snapshots().orElseThrow().open("replica-1")::join);
     cluster.wipe(1);
     cluster.start(1);
     cluster.awaitWell();
@@ -157,6 +161,7 @@ abstract class ReplicatedServers {
     String gtid = sql(0, EDIT);
     CopyState cloned = store.state("replica-1").join();
 
+    assertThat(unread).hasMessageContaining("being loaded");
     assertThat(cloned.history()).isNotEqualTo(whole.history());
     assertThat(history(1, cloned.historyStart())).containsExactly(gtid + " 102 103");
   }

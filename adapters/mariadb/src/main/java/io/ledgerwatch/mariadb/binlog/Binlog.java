@@ -25,6 +25,14 @@ public interface Binlog extends FeedSource, AutoCloseable {
 
   CopyState state();
 
+  /**
+   * Gives {@link io.ledgerwatch.api.Snapshots.Snapshot#isPrefix}, or fails if the rows say nothing
+   * now.
+   */
+  default boolean showsAPrefix(Connection snapshot) throws SQLException {
+    return true;
+  }
+
   /** The first commit to the run's tables above a position that this history leaves out. */
   Mishaps.@Nullable LocalCommit localCommit(Connection connection, long after) throws SQLException;
 

@@ -14,6 +14,7 @@ import io.ledgerwatch.mariadb.binlog.CommitReader;
 import io.ledgerwatch.mariadb.server.Database;
 import io.ledgerwatch.mariadb.server.MariaServer;
 import io.ledgerwatch.mariadb.server.Product;
+import io.ledgerwatch.mariadb.server.ReplicaChannel;
 import io.ledgerwatch.mariadb.server.ReplicationMode;
 import io.ledgerwatch.mariadb.server.ServerTokens;
 import io.ledgerwatch.sql.Connections;
@@ -106,6 +107,27 @@ public final class GtidLog implements Binlog {
                   List.of(),
                   now.began);
         });
+  }
+
+  /**
+   * A member that is loaded from a dump answers meanwhile, with whatever rows it has. Its binlog is
+   * empty from before that until it is back in service. A member of a group shows its own commits
+   * as they finish, and not in the group's order.
+   */
+  @Override
+  public boolean showsAPrefix(Connection snapshot) throws SQLException {
+    String empty =
+        server
+            .product()
+            .either(
+                "@@gtid_binlog_state = ''",
+                "gtid_subset(@@global.gtid_executed, @@global.gtid_purged)");
+    if (Sql.text(snapshot, "SELECT 1 FROM dual WHERE @@read_only AND " + empty).isPresent()
+        && ReplicaChannel.all(snapshot, server.product()).stream()
+            .noneMatch(ReplicaChannel::applies)) {
+      throw new SQLException("its binlog has no commit, so it may be being loaded");
+    }
+    return server.options().replication() != ReplicationMode.GROUP;
   }
 
   @Override

@@ -81,7 +81,7 @@ public record Database(Product product, String name, LedgerNames columns) implem
           return;
         }
       } catch (SQLException e) {
-        if (!lacksTable(connection, e)) {
+        if (!lacksTable(connection, e) || isBeingCloned(connection)) {
           throw e;
         }
         return;
@@ -106,6 +106,12 @@ public record Database(Product product, String name, LedgerNames columns) implem
   @Override
   public boolean lacksTable(Connection connection, SQLException failure) {
     return failure.getErrorCode() == NO_DATABASE || failure.getErrorCode() == NO_TABLE;
+  }
+
+  /** MySQL's CLONE drops every table first, answers meanwhile, and ends with a restart. */
+  private boolean isBeingCloned(Connection connection) throws SQLException {
+    return product == Product.MYSQL
+        && !MariaServer.status(connection, "Com_clone").containsValue("0");
   }
 
   /** InnoDB gives the time at which a table was made, rebuilt or renamed as its creation. */
