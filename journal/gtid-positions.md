@@ -42,3 +42,19 @@ Instead it is always 3 s, and a connection that has been idle for 2 s is closed 
 
 The binlog library had a login and a TLS set-up of its own, knew no `ed25519`, and took a timeout inside an event for a bad event. The dump command is now sent on a JDBC connection,
 and the library only decodes. Compressed transactions are unpacked one event at a time, since the library decodes every row of other tenants' commits.
+
+## The rate
+
+A run verified 21% of what a bare client committed, and the first guess was the harness. But the bare client leaves its replicas behind. Single runs of 10 s on 32 cores, in transfers a second:
+
+| servers | committed | applied by all |
+|---|---|---|
+| the throwaway cluster: 16 appliers, 64 MB of redo log | 7,653 | 2,872 |
+| 64 appliers | 8,211 | 3,313 |
+| those, and 512 MB of redo log | 8,580 | 3,676 |
+| that, with 128 appliers | 7,828 | 3,358 |
+| that, with 64 and no performance schema | 8,692 | 3,528 |
+| that, with 32 and no log writer threads | 8,713 | 3,338 |
+
+A replica's coordinator thread was 78 to 86% busy and its appliers under 15%, so no setting comes near the source. The defaults stay, as the best row needs 1.3 GB more disk; a run on it verified 2,578 a second.
+A run reaches about 70% of what the bare client's replicas apply. Why is not measured. Likely causes: those catch up on an idle machine, and a run's also serve three binlog readers and constant snapshots.
