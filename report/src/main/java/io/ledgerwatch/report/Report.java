@@ -128,6 +128,7 @@ public record Report(
     add(report, "recovery", Recovery.NONE);
     add(report, "objectives", List.of());
     add(report, "story", Story.NONE);
+    report.at("/story/leaders").forEach(lead -> add(lead, "set", ""));
     add(report.path("transfers"), "unanswered", null);
     add(report, "warnings", List.of());
     add(report.path("now"), "pace", Pace.NONE);

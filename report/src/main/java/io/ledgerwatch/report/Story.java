@@ -3,7 +3,6 @@ package io.ledgerwatch.report;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -31,12 +30,7 @@ public record Story(
    * @param node null if it named nobody
    * @param set the shard, or {@code config}, that it led; empty if the store has one leader
    */
-  public record Lead(@Nullable String node, long fromMillis, long toMillis, String set) {
-    /** An older release stored no set. */
-    public Lead {
-      set = Objects.requireNonNullElse(set, "");
-    }
-  }
+  public record Lead(@Nullable String node, long fromMillis, long toMillis, String set) {}
 
   /** The leaders of each set, in order. */
   public Collection<List<Lead>> leadersBySet() {
