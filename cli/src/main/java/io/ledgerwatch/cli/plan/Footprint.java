@@ -127,9 +127,13 @@ public record Footprint(long maxHeapBytes, long youngBytes, long liveBytes, long
 
   /**
    * What load starts from. On one machine a store that scales out carries twice the rate that heaps
-   * are sized for, and their slack covers that.
+   * are sized for, and their slack covers that. With several commit groups, only its cores bound a
+   * fleet.
    */
   static long likelyRate(Plan plan) {
+    if (plan.fleet() != null && plan.store().commitGroups() > 1) {
+      return 2 * cores(plan) * plan.store().traits().speed().topRatePerCore();
+    }
     boolean outgrows = plan.fleet() == null && plan.store().traits().speed().scalesOut();
     return topRate(plan) * (outgrows ? 2 : 1);
   }

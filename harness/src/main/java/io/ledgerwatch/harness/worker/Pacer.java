@@ -30,6 +30,9 @@ final class Pacer {
   private static final long MIN_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(35);
   private static final long MAX_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+  /** Each round of each node may be a call to every shard, so many nodes have longer gaps. */
+  private static final long GAP_NANOS_PER_NODE = TimeUnit.MILLISECONDS.toNanos(4);
+
   /** Hot accounts commit once a round, so below this share of commits the gaps shrink with it. */
   private static final double CONTENDED_SHARE = 0.4;
 
@@ -53,6 +56,7 @@ final class Pacer {
 
   private final Limit limit;
   private final int otherNodes;
+  private final long minGapNanos;
   private final boolean chains;
   private double rate;
   private boolean hasRun;
@@ -80,6 +84,8 @@ final class Pacer {
             mayChain,
             spec.likelyInFlight() / workerNodes);
     otherNodes = workerNodes - 1;
+    minGapNanos =
+        Math.max(MIN_GAP_NANOS, Math.min(MAX_GAP_NANOS / 2, workerNodes * GAP_NANOS_PER_NODE));
     chains = mayChain && limit.isSmallBank();
     runUntil = now;
     earnedAt = now;
@@ -130,7 +136,7 @@ final class Pacer {
     }
     long wait = notBefore - now;
     if (rate > 0) {
-      long worthwhile = Math.max(gapLeft(MIN_GAP_NANOS, now), nanosToEarn(WORTHWHILE_ROUND));
+      long worthwhile = Math.max(gapLeft(minGapNanos, now), nanosToEarn(WORTHWHILE_ROUND));
       long overdue = Math.max(gapLeft(MAX_GAP_NANOS, now), nanosToEarn(1));
       wait = Math.max(wait, Math.min(nanosToEarn(largestRound()), Math.min(worthwhile, overdue)));
     }
