@@ -100,11 +100,13 @@ record Site(
     boolean loopback = isLoopback(host) && hosts.stream().allMatch(Site::isLoopback);
     Secret.token(loopback);
     checkFiles(fleet.tls());
+    // The first commit group's leader is the busiest node of a fast fleet.
+    List<String> commits = topology.names(Node.Role.COMMIT);
+    List<String> lastGroup = commits.subList(Math.max(0, commits.size() - 3), commits.size());
     boolean close =
         hosts.size() <= SMALL_FLEET
             || hosts.indexOf(host) < 3
-            || nodes.stream()
-                .anyMatch(node -> node.role() == Node.Role.COMMIT && node.mayLeadStore());
+            || nodes.stream().map(Node::name).anyMatch(lastGroup::contains);
     Duration slowest = Duration.ofMillis(POLL_MILLIS_PER_HOST * hosts.size());
     // A machine's own name often stands for a loopback address there, which others cannot reach.
     boolean exact = loopback || NetUtil.createByteArrayFromIpAddressString(host) != null;

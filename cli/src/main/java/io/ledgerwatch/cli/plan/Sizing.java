@@ -28,7 +28,7 @@ record Sizing(long accounts, int workers, long rate, int hosts, boolean scalesOu
   // A fast fleet is sized for its rate, and packs a large bank more tightly to leave room for that.
   private static final int FASTEST_FLEET = 2_500_000;
   private static final int RATE_PER_HOST = 5000;
-  private static final int RATE_PER_SHARD = 62_500;
+  private static final int RATE_PER_SHARD = 50_000;
   private static final int RATE_PER_WORKER_NODE = 62_500;
   private static final int RATE_PER_LOG_GROUP = 250_000;
   private static final int MOST_ACCOUNTS_PER_SHARD = 40_000_000;

@@ -21,6 +21,9 @@ final class FeedTree {
   private static final int MOST_SHARDS_WITHOUT_RELAYS = 2;
   private static final int MOST_SHARDS_WITHOUT_BLOCKS = 4;
 
+  /** With several commit groups it heads the blocks, as that would fill a busy primary's core. */
+  private static final String MERGING_COPY = RefStoreLayout.COPIES.get(1);
+
   /** Whichever commit node leads. */
   static final List<Source> LEADER = commitNodes(true);
 
@@ -63,17 +66,22 @@ final class FeedTree {
     boolean primary = RefStoreLayout.roleOf(node).equals(RefStoreLayout.PRIMARY);
     boolean relayed = count > MOST_SHARDS_WITHOUT_RELAYS;
     int block = count <= MOST_SHARDS_WITHOUT_BLOCKS ? 1 : (int) Math.ceil(Math.sqrt(count));
-    int parent = primary ? shard - (shard - 1) % block : shard;
-    boolean first = primary && parent == shard;
-    Source above = new Source(RefStoreLayout.storageNode(RefStoreLayout.PRIMARY, parent), false);
     boolean grouped = layout.commitGroups() > 1;
+    String head =
+        RefStoreLayout.storageNode(
+            grouped && block > 1 ? MERGING_COPY : RefStoreLayout.PRIMARY,
+            shard - (shard - 1) % block);
+    boolean first = node.equals(head);
+    Source above =
+        new Source(
+            primary ? head : RefStoreLayout.storageNode(RefStoreLayout.PRIMARY, shard), false);
     List<Source> leader = grouped ? List.of(ALL_GROUPS) : LEADER;
     return new Place(
         new ShardRange(shard, first ? shard + block - 1 : shard),
         first || !relayed ? leader : Stream.concat(Stream.of(above), leader.stream()).toList(),
         grouped ? List.of() : commitNodes(false),
-        primary && relayed,
-        primary);
+        (primary || first) && relayed,
+        primary || first);
   }
 
   private static List<Source> commitNodes(boolean leaderOnly) {
