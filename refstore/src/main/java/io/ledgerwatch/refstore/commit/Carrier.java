@@ -57,7 +57,7 @@ final class Carrier extends Tenure {
 
   /** An entry costs a millisecond of a slow core on each of several nodes, whatever its size. */
   static long spacingNanos(RefStoreLayout layout) {
-    return Duration.ofMillis(Math.min(25, 5 * layout.commitGroups())).toNanos();
+    return Duration.ofMillis(Math.min(40, 5 * layout.commitGroups())).toNanos();
   }
 
   @Override

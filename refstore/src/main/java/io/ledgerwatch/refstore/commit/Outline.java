@@ -31,15 +31,15 @@ record Outline(int group, List<Grant> logged, Longs ends, Longs keys, Longs stam
 
   static Outline read(In in) {
     return new Outline(
-        in.count(), Grant.read(in), Columns.longs(in), Packed.keys(in), Columns.longs(in));
+        in.count(), Grant.read(in), readEnds(in), Packed.keys(in), readStamps(in));
   }
 
   Out encode() {
     Out out = new Out(9 * keys.size() + 512).unsigned(group);
     Grant.write(out, logged);
-    Columns.write(out, ends);
+    writeEnds(out);
     Packed.writeKeys(out, keys);
-    Columns.write(out, stamps);
+    writeStamps(out);
     return out;
   }
 
@@ -60,6 +60,59 @@ record Outline(int group, List<Grant> logged, Longs ends, Longs keys, Longs stam
             grant ->
                 logged.stream().filter(one -> one.last() == grant.last()).findAny().orElse(grant))
         .toList();
+  }
+
+  /** As runs of transactions with the same number of writes. */
+  private void writeEnds(Out out) {
+    out.unsigned(ends.size());
+    for (int from = 0, to = 1; from < ends.size(); to++) {
+      int writes = endWrite(from) - firstWrite(from);
+      if (to == ends.size() || endWrite(to) - firstWrite(to) != writes) {
+        out.unsigned(writes).unsigned(to - from);
+        from = to;
+      }
+    }
+  }
+
+  private static Longs readEnds(In in) {
+    int size = in.count();
+    Longs ends = new Longs(Math.min(size, in.remaining()));
+    for (long end = 0; ends.size() < size; ) {
+      int writes = in.count();
+      for (int left = in.count(); left > 0; left--) {
+        end += writes;
+        ends.add(end);
+      }
+    }
+    return ends;
+  }
+
+  /** A batch has about one stamp for each shard. So each is sent once, and then by its number. */
+  private void writeStamps(Out out) {
+    Map<Long, Integer> numbers = new HashMap<>();
+    out.unsigned(stamps.size());
+    for (int i = 0; i < stamps.size(); i++) {
+      Integer number = numbers.putIfAbsent(stamps.get(i), numbers.size() + 1);
+      if (number == null) {
+        out.unsigned(0).signed(stamps.get(i));
+      } else {
+        out.unsigned(number);
+      }
+    }
+  }
+
+  private static Longs readStamps(In in) {
+    int size = in.count();
+    Longs stamps = new Longs(Math.min(size, in.remaining()));
+    Longs known = new Longs(64);
+    for (int i = 0; i < size; i++) {
+      int number = in.count();
+      if (number == 0) {
+        known.add(in.signed());
+      }
+      stamps.add(known.get((number == 0 ? known.size() : number) - 1));
+    }
+    return stamps;
   }
 
   private void add(Transactions batch) {
