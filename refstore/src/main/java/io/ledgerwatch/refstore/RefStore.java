@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RefStore implements Store {
   private final RefStoreLayout layout;
+  private final List<KeyRange> partitions;
   private final CommitClient commits;
   private final TableClient tables;
   private final Snapshots present;
@@ -46,6 +47,7 @@ public final class RefStore implements Store {
 
   RefStore(RefStoreLayout layout, Network network, boolean throughGateway) {
     this.layout = layout;
+    partitions = layout.partitions();
     commits = new CommitClient(layout, network);
     gateway = throughGateway ? new GatewayClient(network, layout.gatewayNodes()) : null;
     tables = StorageNode.client(layout, network);
@@ -115,7 +117,7 @@ public final class RefStore implements Store {
 
   @Override
   public List<KeyRange> partitions() {
-    return layout.partitions();
+    return partitions;
   }
 
   @Override

@@ -107,7 +107,8 @@ record Sizing(long accounts, int workers, long rate, int hosts, boolean scalesOu
 
   private int logGroupsForSpeed() {
     if (isFastFleet()) {
-      return each(fleetRate(), RATE_PER_LOG_GROUP);
+      return Math.max(
+          each(fleetRate(), RATE_PER_LOG_GROUP), Math.min(MOST_LOG_GROUPS_FOR_SPEED, hosts / 30));
     }
     return scalesOut ? Math.min(MOST_LOG_GROUPS_FOR_SPEED, hosts / 25) : 0;
   }

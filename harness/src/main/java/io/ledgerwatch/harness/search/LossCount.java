@@ -183,9 +183,28 @@ final class LossCount {
     return kept;
   }
 
+  /** The earliest of some transfers that no member has, which need not be all that are lost. */
+  static Optional<Found> ofOverdue(List<Transfer> records, boolean repliesHavePositions) {
+    ToLongFunction<Transfer> position = one -> repliesHavePositions ? one.version() : 0;
+    List<Transfer> lost =
+        records.stream()
+            .filter(one -> one.outcome() == Outcome.COMMITTED)
+            .sorted(Comparator.comparingLong(position))
+            .toList();
+    Ledger.Loss totals =
+        new Ledger.Loss(lost.size(), LostAmounts.of(lost.stream()), lost, 0, false);
+    return lost.stream()
+        .findFirst()
+        .map(first -> new Found(first, position.applyAsLong(first), lost.size() == 1, totals));
+  }
+
   private boolean isLost(TransferId id) {
+    return isLost(reached, id);
+  }
+
+  static boolean isLost(Map<Long, long[]> reached, TransferId id) {
     long[] ring = reached.get(id.stream());
-    return ring == null || ring[(int) (id.sequence() % slots)] <= id.sequence();
+    return ring == null || ring[(int) (id.sequence() % ring.length)] <= id.sequence();
   }
 
   /** Gives a position to a loss that has none, if a member's own log outlived its rows. */

@@ -12,7 +12,6 @@ import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
-import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.capture.Layout;
 import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.audit.judge.Exhibit.Slot;
@@ -29,10 +28,12 @@ import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
@@ -49,6 +50,12 @@ final class LossExaminer {
 
   private static final Duration SLOTS_LIMIT = Duration.ofSeconds(10);
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(300);
+
+  /** To read more slots than these on every member takes a slow core many seconds. */
+  private static final long MANY_SLOTS = 300_000;
+
+  private static final int MOST_OVERDUE_STREAMS = 16;
+  private static final Duration IN_PART = Duration.ofSeconds(30);
 
   /** What the rest of the audit knows. When it changes, the slots are looked at again. */
   record Known(
@@ -71,6 +78,7 @@ final class LossExaminer {
   private final FactKeeper keeper;
   private final int slots;
   private final SlotReader reader;
+  private final Executor slowWork;
   private @Nullable TransferId firstSeen;
 
   /** What was known before the last look that came to a result, and whether the log gave all. */
@@ -82,7 +90,14 @@ final class LossExaminer {
   private @Nullable Known completeFor;
 
   LossExaminer(
-      Store store, Auditors auditors, Ledger ledger, Audit audit, FactKeeper keeper, int slots) {
+      Store store,
+      Auditors auditors,
+      Ledger ledger,
+      Audit audit,
+      FactKeeper keeper,
+      int slots,
+      Executor slowWork) {
+    this.slowWork = slowWork;
     this.loop = audit.scope();
     this.auditors = auditors;
     this.layout = auditors.layout();
@@ -164,10 +179,7 @@ final class LossExaminer {
                       // One that Ledgerwatch feeds keeps what the others lose, and goes on.
                       .filter(look -> !keeper.judge().setting().isStreamFed(look.copy()))
                       .toList();
-              return auditors
-                  .patience()
-                  .some(loop, SLOTS_LIMIT, current, this::slotsOf)
-                  .thenCompose(members -> examine(members, looks, fork, since))
+              return examine(current, looks, fork, since)
                   .thenCompose(
                       ended ->
                           Futures.all(
@@ -179,8 +191,90 @@ final class LossExaminer {
             });
   }
 
-  private CompletableFuture<Capture> slotsOf(Look member) {
-    return reader.read(member, KeyRange.table(Keys.RECEIPTS));
+  /**
+   * While the log is open, a large table of slots is read only for the streams that have overdue
+   * transfers, unless nothing has shown in time what is wrong. The count then waits for the close.
+   */
+  private CompletableFuture<Void> examine(
+      List<Look> current, List<Look> looks, Exhibit.@Nullable Fork fork, Instant since) {
+    Due due = current.stream().findFirst().map(Look::due).orElse(null);
+    boolean inPart =
+        due != null
+            && hasManySlots()
+            && fork == null
+            && !due.known().logClosed()
+            && (!keeper.facts().filings().isEmpty()
+                || (due.known().contradicted() && keeper.now().isBefore(since.plus(IN_PART))));
+    if (due == null || !inPart) {
+      return auditors
+          .patience()
+          .some(loop, SLOTS_LIMIT, current, member -> rings(member, KeyRange.table(Keys.RECEIPTS)))
+          .thenCompose(members -> examine(members, looks, fork, since));
+    }
+    List<Long> streams =
+        due.overdue().stream()
+            .map(TransferId::stream)
+            .distinct()
+            .limit(MOST_OVERDUE_STREAMS)
+            .toList();
+    return auditors
+        .patience()
+        .some(
+            loop,
+            SLOTS_LIMIT,
+            streams.isEmpty() ? List.of() : current,
+            member -> rings(member, streams))
+        .thenCompose(members -> fileOverdue(List.copyOf(members.values()), due, looks, since));
+  }
+
+  private CompletableFuture<Void> fileOverdue(
+      List<Map<Long, long[]>> members, Due due, List<Look> looks, Instant since) {
+    Map<Long, long[]> kept = LossCount.keptBy(1, members, slots);
+    List<TransferId> lost =
+        due.overdue().stream()
+            .filter(id -> kept.containsKey(id.stream()) && LossCount.isLost(kept, id))
+            .toList();
+    return ledger
+        .transfers(TransferId.byStream(lost))
+        .thenComposeAsync(
+            records ->
+                LossCount.ofOverdue(records, layout.repliesHavePositions())
+                    .map(
+                        found ->
+                            reader
+                                .slots(found.first(), looks)
+                                .thenAccept(
+                                    views ->
+                                        file(
+                                            found,
+                                            views,
+                                            due.known(),
+                                            pastTheLoss(looks, null),
+                                            null,
+                                            since)))
+                    .orElse(CompletableFuture.completedFuture(null)),
+            loop);
+  }
+
+  private boolean hasManySlots() {
+    return auditors.cells().areMany()
+        && (long) audit.ledger().decided().size() * slots > MANY_SLOTS;
+  }
+
+  private CompletableFuture<Map<Long, long[]>> rings(Look member, KeyRange range) {
+    return reader
+        .read(member, range)
+        .thenApplyAsync(rows -> rows.reached(slots), hasManySlots() ? slowWork : Runnable::run);
+  }
+
+  private CompletableFuture<Map<Long, long[]>> rings(Look member, List<Long> streams) {
+    return Futures.all(streams.stream().map(one -> rings(member, Streams.slotKeys(one))).toList())
+        .thenApply(
+            each -> {
+              Map<Long, long[]> all = new HashMap<>();
+              each.forEach(all::putAll);
+              return all;
+            });
   }
 
   /**
@@ -188,7 +282,10 @@ final class LossExaminer {
    * has lost what most lack, or else what any does, as that one may have gone back alone.
    */
   private CompletableFuture<Void> examine(
-      Map<Look, Capture> members, List<Look> looks, Exhibit.@Nullable Fork fork, Instant since) {
+      Map<Look, Map<Long, long[]>> members,
+      List<Look> looks,
+      Exhibit.@Nullable Fork fork,
+      Instant since) {
     if (members.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
@@ -201,10 +298,7 @@ final class LossExaminer {
                 audit,
                 keeper.judge().setting().bank(),
                 slots,
-                LossCount.keptBy(
-                    holders,
-                    members.values().stream().map(one -> one.reached(slots)).toList(),
-                    slots),
+                LossCount.keptBy(holders, List.copyOf(members.values()), slots),
                 due);
     LossCount count = counts.apply(fork == null ? 1 : (members.size() + 1) / 2);
     return count

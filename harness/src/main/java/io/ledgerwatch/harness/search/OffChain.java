@@ -14,6 +14,7 @@ import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -32,6 +33,7 @@ final class OffChain {
   private static final long NO_HISTORY_YET_NANOS = Duration.ofSeconds(20).toNanos();
 
   private static final int MISSED_WINDOWS = 8;
+  private static final long MOST_LISTED = 5_000_000;
   private static final long STUCK_MILLIS = 3000;
 
   private final CopySource source;
@@ -198,8 +200,25 @@ final class OffChain {
         .reduce(audit.windows().verified(), (earlier, later) -> later);
   }
 
-  /** Whether something shows that some member lacks an acknowledged write. */
   private boolean maySplit() {
+    return someLackAWrite() && !(isTooMuchToList() && allGoOn());
+  }
+
+  /** A look for a branch goes through every unverified transfer, on the leader. */
+  private boolean isTooMuchToList() {
+    return keeper.view().counts().committed() - audit.progress().join().transfers() > MOST_LISTED;
+  }
+
+  /** Whether every copy shows about the same heartbeats, and none of those has been lost. */
+  private boolean allGoOn() {
+    LongSummaryStatistics read =
+        watches.values().stream().mapToLong(one -> one.window).summaryStatistics();
+    return read.getMax() - read.getMin() <= 4 * MISSED_WINDOWS
+        && keeper.facts().loss().map(Exhibit.Loss::fork).isEmpty();
+  }
+
+  /** Whether something shows that some member lacks an acknowledged write. */
+  private boolean someLackAWrite() {
     return !audit.ledger().overdue().isEmpty()
         || source.hasFound(Kind.MISSING_COMMIT)
         || hasFiled(

@@ -118,7 +118,7 @@ public final class Searches {
     this.keeper = keeper;
     histories = new WindowExaminer(auditors, ledger, audit, keeper, slots, slowWork);
     snapshots = new SnapshotExaminer(auditors, audit, keeper, slowWork);
-    losses = new LossExaminer(store, auditors, ledger, audit, keeper, slots);
+    losses = new LossExaminer(store, auditors, ledger, audit, keeper, slots, slowWork);
     missed = new MissedCommits(auditors, audit, keeper);
     secondAnswers = new SecondAnswers(loop, auditors, keeper);
     CopySource source = new CopySource(store, auditors, ledger, audit, keeper, slots, slowWork);

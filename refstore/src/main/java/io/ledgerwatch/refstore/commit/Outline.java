@@ -3,7 +3,6 @@ package io.ledgerwatch.refstore.commit;
 import io.ledgerwatch.api.Longs;
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.mvstore.Packed;
-import io.ledgerwatch.wire.Columns;
 import io.ledgerwatch.wire.In;
 import io.ledgerwatch.wire.Out;
 import java.util.HashMap;
@@ -30,8 +29,7 @@ record Outline(int group, List<Grant> logged, Longs ends, Longs keys, Longs stam
   }
 
   static Outline read(In in) {
-    return new Outline(
-        in.count(), Grant.read(in), readEnds(in), Packed.keys(in), readStamps(in));
+    return new Outline(in.count(), Grant.read(in), readEnds(in), Packed.keys(in), readStamps(in));
   }
 
   Out encode() {
