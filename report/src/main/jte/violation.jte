@@ -27,7 +27,7 @@
     @endif
     <div><dt>copies blamed</dt><dd>${telling.named(String.join(", ", violation.copies()))}</dd></div>
     <div><dt>found by</dt><dd>${Words.name(violation.check())} check</dd></div>
-    <div><dt>times seen</dt><dd>${Words.count(violation.count())}</dd></div>
+    <div><dt>times</dt><dd>at least ${Words.count(violation.count())}</dd></div>
     <div><dt>reported, ${Words.clock(page.reportedMillis(violation))} into the run</dt><dd>${Words.time(violation.reportedAt())}</dd></div>
   </dl>
   <div class="pair">

@@ -26,7 +26,7 @@ public final class Explanation {
     finding.checks().forEach(check -> rows(check, lines));
     unexamined(finding).ifPresent(lines::add);
     if (finding.count() > 1) {
-      lines.add("It was seen " + finding.count() + " times; this is the first.");
+      lines.add("It happened at least " + finding.count() + " times; this is the first.");
     }
     return List.copyOf(lines);
   }

@@ -11,6 +11,7 @@ import io.ledgerwatch.harness.facts.CopyCoverage.Point;
 import io.ledgerwatch.harness.facts.CopyCoverage.Replaced;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.HistoryCoverage;
+import io.ledgerwatch.harness.facts.SnapshotOnly;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -63,9 +64,7 @@ final class Checks {
     reads.history(copy, window.heartbeat, reading.isGap() ? null : reading.total().watched());
     if (reading.isGap() && reading.covers()) {
       long after = windows.position(windows.commonStart(window, List.of(copy)));
-      keeper.skipped(
-          "%s had no history from version %d to %d, so that stretch of it was checked by snapshot only."
-              .formatted(copy, after, windows.position(window)));
+      keeper.learn(SnapshotOnly.of(copy, after, windows.position(window)));
     }
     if (!reading.total().commitsMatchReceipts()) {
       fail(window, Check.COMMITS);

@@ -37,7 +37,7 @@ public record LeaderView(
         findings.stream().flatMap(one -> Explanation.unexamined(one).stream());
     Instant loadStartedAt = facts.clock().loadStartedAt();
     Map<String, Long> unbroken = new LinkedHashMap<>(verifiedThrough);
-    List<String> unread = new ArrayList<>();
+    List<String> unread = new ArrayList<>(facts.part(SnapshotOnly.NONE).sentences().toList());
     // A folder of a release that recorded no coverage says nothing of gaps.
     boolean recorded = facts.parts().stream().anyMatch(HistoryCoverage.class::isInstance);
     facts

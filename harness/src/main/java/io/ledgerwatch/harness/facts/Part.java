@@ -22,6 +22,7 @@ import java.util.List;
   @JsonSubTypes.Type(value = HeldChecks.class, name = "checks"),
   @JsonSubTypes.Type(value = DropCounts.class, name = "drops"),
   @JsonSubTypes.Type(value = OwnSums.class, name = "sums"),
+  @JsonSubTypes.Type(value = SnapshotOnly.class, name = "snapshot-only"),
   @JsonSubTypes.Type(value = Witnesses.class, name = "witnesses"),
   @JsonSubTypes.Type(value = FollowerMarks.class, name = "followers"),
   @JsonSubTypes.Type(value = RunEpochs.class, name = "epochs"),

@@ -3,7 +3,6 @@ package io.ledgerwatch.harness.check;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.mockito.ArgumentMatchers.any;
 import static org.mockito.ArgumentMatchers.anyLong;
-import static org.mockito.ArgumentMatchers.contains;
 import static org.mockito.Mockito.doAnswer;
 import static org.mockito.Mockito.mock;
 import static org.mockito.Mockito.never;
@@ -25,6 +24,7 @@ import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.HistoryCoverage;
 import io.ledgerwatch.harness.facts.Progress;
+import io.ledgerwatch.harness.facts.SnapshotOnly;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -88,7 +88,7 @@ class ChecksTest {
     assertThat(suspected).isEmpty();
     assertThat(first.isSound()).isTrue();
     assertThat(first.readAt).isEqualTo(1);
-    verify(keeper, never()).skipped(any());
+    verify(keeper, never()).learn(any());
     verify(parts, never()).read(any(), any(), any(), any(), any());
   }
 
@@ -156,8 +156,8 @@ class ChecksTest {
     checks.history("a", first, LOST);
     checks.history("b", first, REPLACED);
 
-    verify(keeper).skipped(any());
-    verify(keeper).skipped(contains("b had no history from version 100 to 110"));
+    verify(keeper).learn(any());
+    verify(keeper).learn(SnapshotOnly.of("b", 100, 110));
   }
 
   @Test

@@ -94,6 +94,18 @@ class FactsTest {
   }
 
   @Test
+  void windowsWithNoHistoryAreToldAsStretches() {
+    Facts known = SnapshotOnly.of("b", 900, 910);
+    for (int window = 60; window > 0; window--) {
+      known = merge(known, sent(SnapshotOnly.of("b", 10L * window, 10L * window + 10)));
+    }
+
+    assertThat(known.part(SnapshotOnly.NONE).sentences().map(line -> line.split(",", -1)[0]))
+        .containsExactly(
+            "b had no history from version 10 to 610", "b had no history from version 900 to 910");
+  }
+
+  @Test
   void anEndingGoesWithAllTheFactsOrNotAtAll() {
     Facts gaveUp = merge(night(2), GAVE_UP);
     Facts proven = merge(gaveUp, PROVEN);
