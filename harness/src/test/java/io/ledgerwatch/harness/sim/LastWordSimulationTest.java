@@ -8,6 +8,7 @@ import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.audit.judge.Text;
+import io.ledgerwatch.harness.Roster;
 import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.wire.Method;
 import io.ledgerwatch.wire.Network;
@@ -32,6 +33,11 @@ class LastWordSimulationTest {
   @Test
   void aReasonAgainstAPassOutlivesTheReaderThatGaveIt() {
     assertThat(Schedules.requireAllHold(4, seed -> new DyingReader(-seed))).containsKey("died");
+  }
+
+  @Test
+  void whatOneAuditorLeftUncheckedIsInEveryReport() {
+    Schedules.requireAllHold(2, Unchecked::new);
   }
 
   enum Deafness {
@@ -154,6 +160,41 @@ class LastWordSimulationTest {
                           world.after(1, node::kill);
                         }
                       }));
+    }
+  }
+
+  /** The last stand-in, which is given no piece, has a sentence that none of its beats brings. */
+  private static final class Unchecked extends RunSchedule {
+    private static final String SENTENCE = "Only this node knows.";
+
+    Unchecked(long seed) {
+      super(seed, false);
+      troubled = false;
+    }
+
+    @Override
+    void plan() {
+      List<String> all = Roster.of(spec).all();
+      underLoad(1000, 2000, () -> tell(world.node(all.get(all.size() - 1))));
+    }
+
+    private static void tell(SimNode node) {
+      muffle(node);
+      Method beat = new Method("audit.beat");
+      Network.Handler handler = node.handler(beat);
+      node.serve(
+          beat,
+          (from, body) -> {
+            ObjectNode update = body.json(ObjectNode.class);
+            update.withObjectProperty("facts").withArrayProperty("skipped").add(SENTENCE);
+            return handler.handle(from, new Out().json(update).toIn());
+          });
+    }
+
+    @Override
+    void judge(RunState report) {
+      requirePass(report);
+      assertThat(report.notChecked()).contains(SENTENCE);
     }
   }
 }
