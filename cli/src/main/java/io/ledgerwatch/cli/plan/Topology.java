@@ -130,6 +130,9 @@ public record Topology(List<Node> nodes) {
           ? Optional.of(fault.lacksShards())
           : missingCommand(fault, plan.store());
     }
+    if (fault.target().startsWith(Servers.ROUTER) && fault.until() == Plan.Until.LEADER_CHANGED) {
+      return Optional.of("routers have no leader, so \"leader-changed\" would never come");
+    }
     if (fault.effect().action() == Action.MOVE_CHUNK && shards().size() == 1) {
       return Optional.of("a cluster of one shard has nowhere to move a chunk");
     }
