@@ -43,3 +43,9 @@ Under a weak write concern the writer looks the entry up on the shards; otherwis
 - Sharing a member's newest version for 100 ms saves commands, since each question goes to every shard. Unsynchronised, an overtaken answer looked like a member that went back, and feeds were reopened four times a second.
 - As an ordinary user, the harness made a secondary look that user up 47 times a second. It logs in to a throwaway cluster's members with their key, and as a user only to routers, which have no `local` database.
 - A run on a user's own cluster never started: the run's mark counted as written only if the reply had an exact version.
+
+## The rate
+
+A run [verifies 71% of a bare client's rate on two shards, and 69% on four](../docs/performance.md#real-stores); the aim was 70%. By count, over half of the audit's commands read a commit's rows just before it, once on each member.
+The branch `shards-pre-images` takes those from a throwaway member's own pre-images, with one read for many commits. It gave the right findings in four runs and passed three seeds. It was not timed, so it is not merged:
+it adds a write for each row, and an insert has no pre-image, while at `"max"` nearly every receipt is one.
