@@ -7,8 +7,6 @@ import io.ledgerwatch.sql.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -43,6 +41,17 @@ final class GroupOperator implements ClusterOperator {
         EXISTS (SELECT 1 FROM performance_schema.replication_applier_status_by_worker
           WHERE last_error_number IN (1032, 1062, 1146))
       FROM performance_schema.replication_group_members""";
+
+  private static final String APPLIER = " FOR CHANNEL 'group_replication_applier'";
+
+  private static final List<String> APPLY_RELAY_LOG =
+      List.of(
+          "START REPLICA SQL_THREAD" + APPLIER,
+          """
+          SELECT wait_for_executed_gtid_set(received_transaction_set, 5)
+          FROM performance_schema.replication_connection_status
+          WHERE channel_name = 'group_replication_applier'""",
+          "STOP REPLICA SQL_THREAD" + APPLIER);
 
   private final List<TendedServer> members;
   private final Spell noMajority = new Spell();
@@ -184,13 +193,25 @@ final class GroupOperator implements ClusterOperator {
       left.forEach((member, state) -> member.restart(state.life, "its group has no majority"));
     }
     if (lost && left.isEmpty()) {
-      Map.Entry<TendedServer, State> founder =
-          Collections.max(
-              states.entrySet(),
-              Comparator.comparingLong(each -> each.getValue().executed.commits()));
-      start(founder.getKey(), founder.getValue(), true);
-      noMajority.end();
+      found(states);
     }
+  }
+
+  /**
+   * Where all members write, each commits its own ahead of the others'. None may have them all
+   * until it has applied its relay log.
+   */
+  private void found(Map<TendedServer, State> states) {
+    for (Map.Entry<TendedServer, State> each : states.entrySet()) {
+      if (states.values().stream()
+          .map(State::executed)
+          .allMatch(each.getValue().executed::covers)) {
+        start(each.getKey(), each.getValue(), true);
+        noMajority.end();
+        return;
+      }
+    }
+    states.forEach((member, state) -> member.recast(state.life, JOIN_LIMIT, APPLY_RELAY_LOG));
   }
 
   /** The old group's relay log is dropped, or it would be applied after the comparison. */
@@ -199,8 +220,9 @@ final class GroupOperator implements ClusterOperator {
         state.life,
         JOIN_LIMIT,
         List.of(
-            "CHANGE REPLICATION SOURCE TO PRIVILEGE_CHECKS_USER = NULL FOR CHANNEL 'group_replication_applier'",
-            "RESET REPLICA ALL FOR CHANNEL 'group_replication_applier'",
+            // This makes the channel, which a member that has never joined lacks.
+            "CHANGE REPLICATION SOURCE TO PRIVILEGE_CHECKS_USER = NULL" + APPLIER,
+            "RESET REPLICA ALL" + APPLIER,
             "SET GLOBAL group_replication_bootstrap_group = " + founds,
             "START GROUP_REPLICATION USER = '%s', PASSWORD = '%s'"
                 .formatted(Logins.ADMIN, member.password()),

@@ -8,10 +8,12 @@ import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.kit.Retry;
 import io.ledgerwatch.mariadb.server.MariaServer;
 import io.ledgerwatch.mariadb.server.Product;
+import io.ledgerwatch.sql.Connections;
 import io.ledgerwatch.sql.Sql;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -65,6 +67,38 @@ class FailoverTest {
 
       assertThat(firstAnswer(cluster, old)).containsExactly(1, 2);
       survivesTheRest(cluster);
+    }
+  }
+
+  @Test
+  void aGroupInWhichAllWriteIsFoundedAgainThoughNoneHadAppliedAll() throws IOException {
+    try (TendedCluster cluster =
+        new TendedCluster(
+            dir,
+            Product.MYSQL,
+            Map.of("replication", "group"),
+            Map.of("group_replication_single_primary_mode", "OFF"))) {
+      execute(cluster.admin(0), "CREATE DATABASE ledgerwatch");
+      execute(cluster.admin(0), "CREATE TABLE ledgerwatch.a (id INT PRIMARY KEY)");
+      execute(cluster.admin(0), "CREATE TABLE ledgerwatch.b (id INT PRIMARY KEY)");
+      execute(
+          cluster.admin(0),
+          "CREATE VIEW ledgerwatch.t AS TABLE ledgerwatch.a UNION TABLE ledgerwatch.b");
+      List<Connections> locks = new ArrayList<>();
+      for (int member = 0; member < 3; member++) {
+        assertThat(firstAnswer(cluster, member)).isEmpty();
+        String lock = "LOCK TABLES ledgerwatch." + (member == 0 ? "b" : "a") + " READ";
+        locks.add(cluster.admin(member).connections(LIMIT));
+        locks.get(member).call(on -> Sql.update(on, lock));
+      }
+      execute(cluster.admin(0), "INSERT INTO ledgerwatch.a VALUES (1)");
+      execute(cluster.admin(1), "INSERT INTO ledgerwatch.b VALUES (2)");
+
+      cluster.kill(0, 1, 2);
+      locks.forEach(Connections::close);
+      cluster.start(0, 1, 2);
+
+      assertThat(firstAnswer(cluster, cluster.leader())).containsExactly(1, 2);
     }
   }
 
