@@ -56,9 +56,10 @@ final class ServerOptions {
     plan.forEach(
         (given, value) -> {
           String name = given.toLowerCase(Locale.ROOT).replace('-', '_');
+          String meant = name.replaceFirst("^loose_", "");
           if (name.equals(PROVIDER_OPTIONS)) {
             all.merge(name, value, (ours, theirs) -> ours + ";" + theirs);
-          } else if (layout.containsKey(name) || THE_SCRIPTS.contains(name)) {
+          } else if (layout.containsKey(meant) || THE_SCRIPTS.contains(meant)) {
             throw new IllegalArgumentException(
                 "store.settings." + given + " is part of the throwaway cluster's layout");
           } else {
