@@ -69,18 +69,16 @@ public final class Packed {
    */
   public static void write(Out out, Values column) {
     byte[] text = column.array();
-    int packed = 0;
-    while (packed <= column.byteCount() - BLOCK_BYTES && fits(text, packed)) {
-      packed += BLOCK_BYTES;
-    }
+    int packed = packable(text, column.byteCount());
     out.unsigned(packed / BLOCK_BYTES).unsigned(column.byteCount() - packed);
-    for (int at = 0; at < packed; at += BLOCK_BYTES) {
-      out.fixed(narrow(word(text, at)) | narrow(word(text, at + Long.BYTES)) << 4);
-    }
-    out.raw(text, packed, column.byteCount() - packed).unsigned(column.size());
-    for (int i = 0; i < column.size(); i++) {
-      out.unsigned(column.isAbsent(i) ? 0 : column.length(i) + 1);
-    }
+    pack(text, packed, out);
+    out.raw(text, packed, column.byteCount() - packed);
+    Columns.writeLengths(out, column);
+  }
+
+  /** Enough bytes for a column of numbers, and for a few more beside it. */
+  static int room(Values column) {
+    return column.byteCount() / 2 + column.size() + 128;
   }
 
   public static Values values(In in) {
@@ -89,18 +87,9 @@ public final class Packed {
     int blocksAt = in.skip(Math.multiplyExact(blocks, Long.BYTES));
     int plainAt = in.skip(plain);
     byte[] text = new byte[blocks * BLOCK_BYTES + plain + Long.BYTES];
-    for (int block = 0; block < blocks; block++) {
-      long both = word(in.array(), blocksAt + block * Long.BYTES);
-      WORD.set(text, block * BLOCK_BYTES, widen(both & NIBBLES));
-      WORD.set(text, block * BLOCK_BYTES + Long.BYTES, widen(both >>> 4 & NIBBLES));
-    }
+    unpack(in.array(), blocksAt, blocks, text);
     System.arraycopy(in.array(), plainAt, text, blocks * BLOCK_BYTES, plain);
-    int size = in.count();
-    int[] lengths = new int[Math.min(size, in.remaining())];
-    for (int i = 0; i < size; i++) {
-      lengths[i] = in.count() - 1;
-    }
-    return new Values(text, lengths);
+    return new Values(text, Columns.lengths(in));
   }
 
   /** Rows in key order, whose keys go as runs: each a first key and a count. */
@@ -141,6 +130,29 @@ public final class Packed {
 
   private static long[] firstKeys() {
     return new long[] {0, Keys.INDEX_LIMIT, 2 * Keys.INDEX_LIMIT};
+  }
+
+  // Each loop has a method to itself, or the optimising compiler would do all of them for each.
+  private static int packable(byte[] text, int length) {
+    int packed = 0;
+    while (packed <= length - BLOCK_BYTES && fits(text, packed)) {
+      packed += BLOCK_BYTES;
+    }
+    return packed;
+  }
+
+  private static void pack(byte[] text, int length, Out out) {
+    for (int at = 0; at < length; at += BLOCK_BYTES) {
+      out.fixed(narrow(word(text, at)) | narrow(word(text, at + Long.BYTES)) << 4);
+    }
+  }
+
+  private static void unpack(byte[] packed, int from, int blocks, byte[] text) {
+    for (int block = 0; block < blocks; block++) {
+      long both = word(packed, from + block * Long.BYTES);
+      WORD.set(text, block * BLOCK_BYTES, widen(both & NIBBLES));
+      WORD.set(text, block * BLOCK_BYTES + Long.BYTES, widen(both >>> 4 & NIBBLES));
+    }
   }
 
   private static boolean fits(byte[] text, int at) {

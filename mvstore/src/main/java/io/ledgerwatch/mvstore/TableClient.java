@@ -11,7 +11,6 @@ import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.Values;
 import io.ledgerwatch.mvstore.LatestReader.Latest;
-import io.ledgerwatch.wire.Columns;
 import io.ledgerwatch.wire.In;
 import io.ledgerwatch.wire.Network;
 import io.ledgerwatch.wire.Out;
@@ -136,7 +135,12 @@ public final class TableClient implements RowHistory, AutoCloseable {
               (shard, body) ->
                   branch
                       .call(network, route.nodes().get(shard), TableCalls.READ, body)
-                      .thenApply(Columns::rows);
+                      .thenApply(
+                          reply ->
+                              new Rows(
+                                  reply.unsigned(),
+                                  split.keysOfNode().get(shard),
+                                  Packed.values(reply)));
           return ask(split, version, send, new Rows(version, 0))
               .thenApply(replies -> rows(version, split.nodeOfKey(), replies));
         });

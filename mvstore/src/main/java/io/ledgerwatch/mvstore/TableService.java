@@ -197,8 +197,8 @@ final class TableService {
 
   private Out read(long position, In request) {
     Rows shown = owner.show(table.read(readable(position), Packed.keys(request)));
-    Out out = reply(shown.values().byteCount() + 8 * shown.size() + 64);
-    Columns.write(out, new Rows(position, shown.keys(), shown.values()));
+    Out out = reply(Packed.room(shown.values())).unsigned(position);
+    Packed.write(out, shown.values());
     return out;
   }
 
@@ -227,8 +227,8 @@ final class TableService {
     long through = readable(position);
     listing.clear();
     ChangesPage.Listed page = table.changes(range, from, through, listing);
-    int valueBytes = page.changes().before().byteCount() + page.changes().after().byteCount();
-    Out out = reply(valueBytes + 10 * page.changes().size() + 64);
+    int valueBytes = Packed.room(page.changes().before()) + Packed.room(page.changes().after());
+    Out out = reply(valueBytes + 5 * page.changes().size());
     out.flag(page.next().after() < through);
     out.unsigned(page.next().after()).signed(page.next().fillKey());
     Packed.write(out, owner.numbering().show(page.changes()));

@@ -22,6 +22,10 @@ public final class Columns {
   /** All the bytes, then a count, then each length plus one; 0 stands for absent. */
   public static void write(Out out, Values column) {
     out.unsigned(column.byteCount()).raw(column.array(), 0, column.byteCount());
+    writeLengths(out, column);
+  }
+
+  public static void writeLengths(Out out, Values column) {
     out.unsigned(column.size());
     for (int i = 0; i < column.size(); i++) {
       out.unsigned(column.isAbsent(i) ? 0 : column.length(i) + 1);
@@ -54,14 +58,20 @@ public final class Columns {
 
   public static Values values(In in) {
     int offset = in.skip(in.count());
+    int[] lengths = lengths(in);
+    Values column = new Values(lengths.length);
+    column.addAll(in.array(), offset, lengths);
+    return column;
+  }
+
+  /** An absent entry's is negative. */
+  public static int[] lengths(In in) {
     int size = in.count();
     int[] lengths = new int[Math.min(size, in.remaining())];
     for (int i = 0; i < size; i++) {
       lengths[i] = in.count() - 1;
     }
-    Values column = new Values(size);
-    column.addAll(in.array(), offset, lengths);
-    return column;
+    return lengths;
   }
 
   public static Rows rows(In in) {
