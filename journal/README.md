@@ -36,6 +36,7 @@ figures are of that code. [The manual](../README.md#manual) describes today's pr
 | [Large banks](large-banks.md) | The feed's owner lends its changes, so that all auditors scan. | |
 | [A plan's own checks](own-checks.md) | A failed query gives rows and bounds, and names no commit. | |
 | [Cheaper reading](cheaper-reading.md) | What each change to the readers and to listing history gained. | |
+| [Own rows, and one tally](own-rows-and-one-tally.md) | What sending a shard only its rows, and tallying equal histories once, gained. | |
 
 ## Workers and the intent log
 
