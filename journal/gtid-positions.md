@@ -13,6 +13,7 @@ On MariaDB an errant commit takes a number that the source uses next.
 
 With the source killed and never restarted, a run named `:1474` and 827 lost transfers, as `mysqlbinlog` did on the dead server's files.
 On MariaDB the size is the sum of each origin's last number, so it leaps at a promotion; the audit takes sparse positions.
+**Still open:** a replica that is reloaded with only `gtid_slave_pos` forgets earlier sources, so its positions fall and the run waits for it in vain. Each domain's highest number would bear that, but not errant commits.
 
 MySQL leaves what came with a clone out of a file's `Previous_gtids`. So `gtid_purged` is added, and the difference is the history's token: it stays through a purge, and changes with a clone.
 
@@ -29,6 +30,9 @@ An earlier release said that a group has no common order. It has one, the GTID's
 Sorting alone fails with the default blocks: after a switch of primaries the set was `1-1945:1000002-1001978`, and a later block can go back into the hole.
 Refusing all blocks would make most teams restart their group. So a commit that is far from the due number waits 2 s or 500 commits, and then begins a block. A near one waits for good.
 That leaves a run inconclusive if primaries are switched within 2,000 commits of a block's end and little follows.
+
+**A false alarm where all write.** A member whose applier was behind showed its own commit without an earlier, acknowledged one. MySQL allows that by default, and the audit's reads do not.
+Waiting in the reader's session leaves a gap between the wait and the snapshot, so the writers wait, with `BEFORE`. The price is that such a group is not tested at its default consistency.
 
 ## Whom to write to
 

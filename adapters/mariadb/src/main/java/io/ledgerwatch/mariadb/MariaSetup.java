@@ -23,6 +23,11 @@ import java.util.regex.Pattern;
 record MariaSetup(Database database, Script script) {
   private static final String INTEGERS = "tinyint|smallint|mediumint|int|bigint";
   private static final String ON_DATABASE = "(/\\*!\\d* )?(use|(create|drop) (database|schema))";
+
+  /** A dump has these. They would keep its tables from the other members, which would then halt. */
+  private static final String ON_REPLICATION =
+      "(/\\*!\\d* )?set [@\\w.\\s]*?(?<![\\w])(sql_log_bin|gtid_purged|gtid_slave_pos)";
+
   private static final Pattern LINE = Pattern.compile(" at line ([0-9]{1,9})\\z");
 
   /** No such function, or a wrong number of arguments. */
@@ -46,6 +51,9 @@ record MariaSetup(Database database, Script script) {
             + Pattern.quote(database.name())
             + ")";
     for (Command command : script.commands()) {
+      if (command.is(ON_REPLICATION)) {
+        continue;
+      }
       if (!command.is(ON_DATABASE)) {
         execute(connection, command);
       } else if (!command.is(own)) {

@@ -3,9 +3,16 @@ package io.ledgerwatch.mariadb;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.mariadb.server.Product;
+import io.ledgerwatch.sql.Sql;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -49,6 +56,48 @@ class MysqlReplicasTest extends ReplicatedServers {
     } finally {
       sql(2, "STOP REPLICA SQL_THREAD", undo, "START REPLICA");
     }
+  }
+
+  @Test
+  void aSetupFromMysqldumpReachesTheReplicas(@TempDir Path dir) throws IOException {
+    String dump =
+        """
+        SET @MYSQLDUMP_TEMP_LOG_BIN = @@SESSION.SQL_LOG_BIN;
+        SET @@SESSION.SQL_LOG_BIN= 0;
+        SET @@GLOBAL.GTID_PURGED=/*!80000 '+'*/ 'aaaaaaaa-aaaa-aaaa-aaaa-aaaaaaaaaaaa:1-9';
+        CREATE TABLE account (id bigint PRIMARY KEY, balance bigint);
+        """;
+    StoreSettings admin =
+        asAdmin("dumped", dir)
+            .withOptions(
+                Map.of("setup", Files.writeString(dir.resolve("dump.sql"), dump).toString()));
+    adapter.claim(admin, NEEDS);
+    newest(2);
+
+    assertThat(
+            cluster
+                .admin(2)
+                .<Optional<String>>once(LIMIT, on -> Sql.text(on, "SHOW TABLES FROM dumped")))
+        .contains("account");
+  }
+
+  @Test
+  void aServerThatLacksTheTablesAfterACloneHasBegunIsNotRead() {
+    adapter.remove(settings);
+    newest(2);
+    store.snapshots().orElseThrow().open("replica-2").join().close();
+    // The server counts the statement, though it refuses this donor.
+    assertThatThrownBy(
+            () ->
+                sql(
+                    2,
+                    "CLONE INSTANCE FROM nobody@'127.0.0.1':"
+                        + cluster.admin(2).endpoint().port()
+                        + " IDENTIFIED BY ''"))
+        .hasMessageContaining("clone_valid_donor_list");
+
+    assertThatThrownBy(store.snapshots().orElseThrow().open("replica-2")::join)
+        .hasMessageContaining("being replaced");
   }
 
   @Test

@@ -168,10 +168,7 @@ abstract class ReplicatedServers {
 
   @Test
   void cleanDropsTheDatabaseOnlyIfARunMadeIt(@TempDir Path dir) throws IOException {
-    StoreSettings admin =
-        new StoreSettings(settings.endpoints(), "other", true, settings.options())
-            .withOptions(
-                Map.of("user_file", Files.writeString(dir.resolve("user"), "admin").toString()));
+    StoreSettings admin = asAdmin("other", dir);
     adapter.claim(admin, NEEDS);
     adapter.remove(admin);
     assertThatThrownBy(() -> sql(0, "USE other")).hasMessageContaining("Unknown database");
@@ -182,6 +179,12 @@ abstract class ReplicatedServers {
     Optional<String> table =
         cluster.admin(0).once(LIMIT, on -> Sql.text(on, "SHOW TABLES FROM other"));
     assertThat(table).isEmpty();
+  }
+
+  StoreSettings asAdmin(String prefix, Path dir) throws IOException {
+    return new StoreSettings(settings.endpoints(), prefix, true, settings.options())
+        .withOptions(
+            Map.of("user_file", Files.writeString(dir.resolve("user"), "admin").toString()));
   }
 
   /** Once the member has caught up. */

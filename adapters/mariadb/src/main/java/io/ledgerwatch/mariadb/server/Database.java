@@ -81,8 +81,11 @@ public record Database(Product product, String name, LedgerNames columns) implem
           return;
         }
       } catch (SQLException e) {
-        if (!lacksTable(connection, e) || isBeingCloned(connection)) {
+        if (!lacksTable(connection, e)) {
           throw e;
+        }
+        if (isBeingCloned(connection)) {
+          break;
         }
         return;
       }

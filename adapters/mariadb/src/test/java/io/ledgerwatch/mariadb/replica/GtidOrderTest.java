@@ -8,6 +8,7 @@ import io.ledgerwatch.mariadb.binlog.CommitEvents;
 import io.ledgerwatch.mariadb.binlog.Gtid;
 import io.ledgerwatch.mariadb.server.Database;
 import io.ledgerwatch.mariadb.server.Product;
+import io.ledgerwatch.testing.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -105,6 +106,19 @@ class GtidOrderTest {
 
     assertCollected(() -> log("0-2-", 18));
     assertThat(names()).containsExactly("0-1-15", "0-2-16");
+  }
+
+  @Test
+  @KnownIssue(
+      value = "a MariaDB replica that is reloaded without its binlog state loses its positions",
+      failsWith = "is not sorted")
+  void positionsRiseThoughAReloadForgetsAnEarlierSource() {
+    open("[0-9-500,0-1-600]", GroupNumbers.NO_GROUP);
+    log("0-1-", 601);
+    open("[0-1-700]", GroupNumbers.NO_GROUP);
+    log("0-1-", 701);
+
+    assertThat(positions).isSorted();
   }
 
   private void open(String before, GroupNumbers group) {
