@@ -18,6 +18,7 @@ import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.api.kit.BlockingStore;
 import io.ledgerwatch.api.kit.Pool;
 import io.ledgerwatch.mariadb.binlog.Binlog;
+import io.ledgerwatch.mariadb.replica.GroupSnapshots;
 import io.ledgerwatch.mariadb.server.Database;
 import io.ledgerwatch.mariadb.server.MariaServer;
 import io.ledgerwatch.mariadb.server.ReplicationMode;
@@ -37,6 +38,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** A cluster: each member is a copy, with its own binlog and its own snapshots. */
 final class MariaStore implements Store {
@@ -196,9 +198,11 @@ final class MariaStore implements Store {
           Copy copy = copy(name);
           Connections.Work<Boolean> isPrefix =
               on -> kind.history() == CopyKind.History.NONE || copy.binlog.showsAPrefix(on);
-          return copy.votedOut
-              .snapshot(copy.reads, reads)
-              .orElseGet(() -> SqlSnapshot.open(copy.connections, copy.reads, reads, isPrefix));
+          Supplier<CompletableFuture<Snapshots.Snapshot>> plain =
+              () -> SqlSnapshot.open(copy.connections, copy.reads, reads, isPrefix);
+          return copy.is(ReplicationMode.GROUP) && kind.history() != CopyKind.History.NONE
+              ? copy.history.call(new GroupSnapshots(copy.connections, reads, plain)::open)
+              : copy.votedOut.snapshot(copy.reads, reads).orElseGet(plain);
         });
   }
 
