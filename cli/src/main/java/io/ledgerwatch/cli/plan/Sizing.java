@@ -66,9 +66,10 @@ record Sizing(long accounts, int workers, long rate, int hosts, boolean scalesOu
     return fleetRate() > RATE_PER_COMMIT_GROUP;
   }
 
-  /** With several, the first carries no rows. */
+  /** With several, the first carries no rows. One alone does as much as two carriers are given. */
   int commitGroups() {
-    return isFastFleet() ? 1 + each(fleetRate(), RATE_PER_COMMIT_GROUP) : 1;
+    int carriers = each(fleetRate(), RATE_PER_COMMIT_GROUP);
+    return carriers > 2 ? 1 + carriers : 1;
   }
 
   /** The hosts to leave to a store: three for each commit group, and four copies of each shard. */
