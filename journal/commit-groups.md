@@ -84,7 +84,7 @@ A third of the harness goes, and a bug strikes 5 s later, at 1,200,000 a second 
 | as above, five log groups | kill | `lost-acked-commit` **missed**. The lead kept changing, a candidate ran out of heap, and the run was stopped. |
 | no look for a branch while millions are unverified and all copies go on; ten log groups | kill | **Missed** again. |
 | only the slots of overdue streams are read before the close | kill | Reported in 4.3 s, named in 17 s, proven first. `torn-across-groups`: 0.5 s and 3.0 s, not proven first. |
-| the last build | partition | Reported in 74 s, named in 89 s. Two auditors ran out of heap, and the run was stopped. Not profiled. |
+| the last build | partition | Reported in 74 s, named in 89 s. 14 auditors ran out of heap, and the run was stopped. Not profiled. |
 
 Thread dumps of the second run had the leader's loop in `Capture.reached`. It read over 400,000 slots from each of four members and parsed them there, heard no auditor meanwhile,
 and so made itself every cell's deputy. Whether the change of the second row is needed by itself is not known. Neither has a test of its own: no simulated run has that many slots.
