@@ -20,6 +20,12 @@ Each figure is one run of `benchmark.toml` for 20 s on 32 cores, in thousands of
 | with loops optimised sooner, and rounds of half the size | 773 | 20.6 | no |
 | with twice as much allowed in flight, and 512 workers | 782 | 21.0 | no |
 | with loops optimised sooner, six worker nodes and four shards | 785 | 22.8 | no |
+| **a third host,** with what was kept: two log groups | 768 | 19.6 | no |
+| twice as much in flight, and the run's folder in memory, only to see whether the disk is the limit | 794 | 22.2 | no |
+
+With what was kept, single runs of 30 s verified 611,958 a second at skew 0.6, while the host was crowded, and 518,324 at 0.9, where 62% of the attempts abort.
+Six cores verified 194,507, and 181,645 with young heaps of 256 MB. So the aims of 1,500,000, 1,000,000 and 300,000 are all missed, and no gain in rate on one machine is shown.
+Neither the disk nor the log is the limit on 32 cores. The busiest threads are the primaries' tables, at 68%, and the sequencer, at 64%; that they set the rate is a guess.
 
 The host grew quieter after the first row, so the second's gain is overstated. Its purpose is a fleet, where every primary used to carry the whole log.
 
@@ -30,7 +36,7 @@ A flag from the leader would have tied it to each bug's state, so such a node ju
 
 **Wrong guesses.**
 
-- That more in flight would raise the rate. Every variant levels off near 900,000 a second with the same 20 ms at the store and the same aborts, and no thread is over two thirds busy.
+- That more in flight would raise the rate. Every variant levels off near 900,000 a second with the same 20 ms at the store and the same aborts, and no thread is full.
 - That mispredicted branches kept cache misses from overlapping. The tables' threads took 5.5 cores before and 5.4 after. The branch `row-prefetch` has it.
 - That compiling loops sooner would help six cores. With four runs side by side, like runs gave 58,000 and 116,000: the readers fell behind, and the load was lowered for them.
 
