@@ -13,6 +13,8 @@ One that rebuilt commits found it, but gave up on a short commit after 10 s, whi
 | Rows from the records' `before` and `after` alone | No snapshot: a quiet account has no recent record. Not built. |
 | **One node with the multi-version table of Ledgerwatch's own follower** | One more process, of about 130 MB. Pins, checkpoints and old reads were there already, and the audit sees a plain atomic follower. |
 
+Parsing and rebuilding take 10 µs for each transfer with both compilers, and 25 µs with the quick one, so a reader gets both above 2,000 a second. Over 1,800,000 commits its heap stayed between 12 and 30 MB.
+
 Positions are offsets in the transaction topic, so a reader that starts again gives the same commits the same numbers.
 
 ## Where a run begins
@@ -36,6 +38,8 @@ I guessed that Debezium's counts would be wrong after a restart in the middle of
 A row is lost when every partition of its topic has a later commit. The markers' topic has one busy key, so that never holds there, and a broken link between `before` and `after` has to prove the loss.
 The first version took any broken link as proof. Seeded deliveries showed that wrong within six seeds: the link that one loss broke also "explained" a row that was only late.
 Now it counts only beside partitions that are not in use. The same seeds showed that a reader which starts again took repeats for made-up records while it was still recalling the names.
+
+Nothing follows the opening rows until the opening is judged, so there the rows' own numbers within their commit show which partitions have passed.
 
 A lost `END` could have counted as a lost commit. That names a commit whose rows are all in the topic, so it is rebuilt, and the report tells of it.
 

@@ -2,7 +2,7 @@
 # A database, Kafka Connect with Debezium, and a broker. Maven fetches the last two.
 #
 # The database is PostgreSQL, or MySQL if the plan's store is. CONNECTOR may hold further settings
-# of the connector, one on each line.
+# of the connector, one on each line, and SERVER_FLAGS other options for the servers' JVMs.
 set -eu
 # shellcheck source=examples/followers/common.sh
 . "$(dirname "$0")/common.sh"

@@ -17,6 +17,11 @@ public interface Drops {
     return CompletableFuture.completedFuture(true);
   }
 
+  /** Whether it counts only writes to markers, each of which is a commit by itself. */
+  default boolean countsMarkers() {
+    return false;
+  }
+
   /** A way in which it can leave changes out uncounted, as words after the follower's name. */
   default CompletableFuture<Optional<String>> blindSpot() {
     return CompletableFuture.completedFuture(Optional.empty());

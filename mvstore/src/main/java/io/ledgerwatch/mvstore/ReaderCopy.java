@@ -70,6 +70,11 @@ public final class ReaderCopy implements Store {
           }
 
           @Override
+          public boolean countsMarkers() {
+            return true;
+          }
+
+          @Override
           public CompletableFuture<Optional<String>> blindSpot() {
             return trouble()
                 .thenApply(told -> Optional.of(told.unjudged).filter(words -> !words.isEmpty()));

@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
@@ -106,7 +107,9 @@ final class Assembler {
     if (lane.isEarlier(event, from.runMillis())) {
       return;
     }
-    if (!given.has(event.commit())) {
+    if (event.commit().equals(RowEvent.NO_COMMIT)) {
+      stray(event, lane, offset, "names no transaction");
+    } else if (!given.has(event.commit())) {
       opened(event.commit()).offer(event, lane, offset);
     } else if (given.differs(event)) {
       stray(event, lane, offset, "repeats a commit with another value");
@@ -190,6 +193,11 @@ final class Assembler {
   }
 
   private void give(Output output, Predicate<OpenCommit> over) {
+    // Rows of no announced commit would stay in a quiet lane for good, and could fill a busy one.
+    OpenCommit first = announced.peek();
+    if (first != null) {
+      lanes.forEach(lane -> clear(lane, row -> isSurelyBefore(row, first.source())));
+    }
     for (OpenCommit next = announced.peek(); next != null; next = announced.peek()) {
       requireReceipts(next);
       gather(next);
@@ -270,8 +278,7 @@ final class Assembler {
   }
 
   private boolean isOver(OpenCommit commit, Predicate<SqlTable> compacted) {
-    // More rows of unannounced commits than a lane holds would hide what comes after them.
-    lanes.forEach(lane -> clear(lane, row -> isSurelyBefore(row, commit.source())));
+
     List<SqlTable> doubtful =
         Stream.of(SqlTable.values())
             .filter(table -> !commit.hasEnd() || lacks(commit, table))
@@ -307,7 +314,9 @@ final class Assembler {
 
   private boolean isLost(OpenCommit commit, SqlTable table) {
     List<Lane> own = lanes.stream().filter(lane -> lane.table() == table).toList();
-    List<Lane> silent = own.stream().filter(lane -> !lane.hasPassed(commit)).toList();
+    Set<Lane> beyond = commit.lanesBeyondWhatIsMissing(table);
+    List<Lane> silent =
+        own.stream().filter(lane -> !beyond.contains(lane) && !lane.hasPassed(commit)).toList();
     return silent.isEmpty()
         ? !own.isEmpty()
         : silent.stream().noneMatch(Lane::isBusy) && links.explain(announced, table);

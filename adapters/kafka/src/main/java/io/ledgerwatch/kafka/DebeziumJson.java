@@ -103,7 +103,7 @@ final class DebeziumJson {
     private long lsn;
     private long lastCommit;
     private long millis;
-    private long ordinal = -1;
+    private int ordinal = -1;
 
     RowFields(SqlTable table) {
       this.table = table;
@@ -142,8 +142,8 @@ final class DebeziumJson {
     }
 
     private void transaction(String name, JsonParser value) {
-      if (name.equals("total_order")) {
-        ordinal = value.getValueAsLong();
+      if (name.equals("data_collection_order")) {
+        ordinal = value.getValueAsInt();
       }
     }
 
@@ -161,6 +161,7 @@ final class DebeziumJson {
       return new RowEvent(
           operation.equals("r") ? RowEvent.SNAPSHOT : commit(),
           gtid.isEmpty() ? lsn : ordinal,
+          ordinal,
           table.key(row.id),
           before.value,
           after.value);
@@ -168,8 +169,7 @@ final class DebeziumJson {
 
     private SourceCommit commit() {
       if (ordinal < 0) {
-        throw new IllegalArgumentException(
-            "names no transaction, so there is no transaction topic to rebuild commits from; set provide.transaction.metadata=true");
+        return RowEvent.NO_COMMIT;
       }
       if (gtid.isEmpty() && transaction < 0) {
         throw new IllegalArgumentException(

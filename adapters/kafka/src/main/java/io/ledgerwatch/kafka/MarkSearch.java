@@ -102,7 +102,13 @@ final class MarkSearch {
   /** Only the record with this run's mark says how the pipeline is set up now. */
   private Optional<RowEvent> read(ConsumerRecord<byte[], byte[]> record) {
     try {
-      return Optional.ofNullable(record.value()).map(value -> json.row(SqlTable.MARKER, value));
+      Optional<RowEvent> row =
+          Optional.ofNullable(record.value()).map(value -> json.row(SqlTable.MARKER, value));
+      if (row.filter(one -> one.commit().equals(RowEvent.NO_COMMIT)).isPresent()) {
+        throw new IllegalArgumentException(
+            "names no transaction, so there is no transaction topic to rebuild commits from; set provide.transaction.metadata=true");
+      }
+      return row;
     } catch (IllegalArgumentException unfit) {
       String text = new String(record.value(), UTF_8);
       if (Stream.of(BodySpelling.values())

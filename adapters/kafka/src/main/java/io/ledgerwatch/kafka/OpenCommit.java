@@ -5,7 +5,9 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** A commit of which some record has come, and that has not been given yet. */
@@ -53,6 +55,19 @@ final class OpenCommit {
 
   int count(SqlTable table) {
     return counts == null ? 0 : counts.getOrDefault(table, 0);
+  }
+
+  /** The lanes that have a later one of its rows of a table than any that it lacks. */
+  Set<Lane> lanesBeyondWhatIsMissing(SqlTable table) {
+    NavigableMap<Integer, Lane> come = new TreeMap<>();
+    rows.stream()
+        .filter(row -> row.lane().table() == table)
+        .forEach(row -> come.put(row.event().ordinal(), row.lane()));
+    int missing = count(table);
+    while (come.containsKey(missing)) {
+      missing--;
+    }
+    return Set.copyOf(come.tailMap(missing).values());
   }
 
   /** In the order in which they came. */

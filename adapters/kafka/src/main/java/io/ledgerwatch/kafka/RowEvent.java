@@ -6,11 +6,20 @@ import org.jspecify.annotations.Nullable;
  * One change to a row. Its values are as the record spells them, and null is no row.
  *
  * @param place tells equal changes of one commit apart
+ * @param ordinal its number among its commit's changes to that table, from 1
  */
 record RowEvent(
-    SourceCommit commit, long place, long key, @Nullable String before, @Nullable String after) {
+    SourceCommit commit,
+    long place,
+    int ordinal,
+    long key,
+    @Nullable String before,
+    @Nullable String after) {
   /** Stands for the commit of a row of Debezium's snapshot, which has none. */
   static final SourceCommit SNAPSHOT = new SourceCommit("", "", 0, 0);
+
+  /** Stands for the commit of a change that names no transaction. */
+  static final SourceCommit NO_COMMIT = new SourceCommit("none", "", 0, 0);
 
   private static final long SPREAD = 0x9E3779B97F4A7C15L;
 

@@ -21,7 +21,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Whatever the order in which partitions deliver, and wherever a reader starts again, it gives the
@@ -112,14 +111,30 @@ class AssemblerTest {
     assertThat(lab.assembler.awaited().orElseThrow()).contains("commit 41 ", late.partition());
   }
 
-  /** The one repeats a commit with another value. The other is of no commit that was announced. */
+  /** No transfer follows until the opening has been judged. */
+  @Test
+  void aLossAmongTheOpeningRowsShowsByTheirOwnOrder() {
+    Lab lab = new Lab(0, 12);
+    List<Sent> opening = lab.connector.records(1);
+    opening.remove(1 + 4);
+    lab.connector.send(lab.connector.records(0));
+    lab.connector.send(opening);
+    lab.expected.get(1).remove(4L);
+    lab.expected.subList(2, COMMITS).clear();
+    lab.expect();
+  }
+
+  /** It repeats a commit with another value, is of one that was not announced, or names none. */
   @ParameterizedTest
-  @ValueSource(strings = {"41", "9999"})
-  void aMadeUpRecordIsGivenAsAWriteOfItsOwn(String transaction) {
+  @CsvSource({"41, transaction", "9999, transaction", "41, other"})
+  void aMadeUpRecordIsGivenAsAWriteOfItsOwn(String transaction, String block) {
     Lab lab = new Lab(0, 12);
     Sent real = lab.connector.records(TRANSFER).get(3);
     String forged =
-        real.json().replace("paid 41", "forged").replace("\"txId\":41", "\"txId\":" + transaction);
+        real.json()
+            .replace("paid 41", "forged")
+            .replace("transaction", block)
+            .replace("\"txId\":41", "\"txId\":" + transaction);
     lab.records.add(lab.records.indexOf(real) + 1, new Sent(real.partition(), forged));
     lab.connector.send(lab.records);
     assertThat(lab.read(false).values()).anyMatch(commit -> commit.containsValue("forged"));

@@ -13,14 +13,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class DebeziumJsonTest {
   private static final String ROW =
-      "{'before':null,'after':{'id':7,'note':{'id':1},'balance':%s},'source':{'ts_ms':5,'txId':9,'lsn':3},'transaction':{'total_order':1},'op':'c'}";
+      "{'before':null,'after':{'id':7,'note':{'id':1},'balance':%s},'source':{'ts_ms':5,'txId':9,'lsn':3},'transaction':{'data_collection_order':1},'op':'c'}";
 
   private final DebeziumJson json = new DebeziumJson(FakeConnector.OPTIONS);
 
   @Test
   void aRecordReadsTheSameWithAnySchemaOrNone() {
     RowEvent bare = row(ROW.formatted(95));
-    assertThat(bare).isEqualTo(new RowEvent(SourceCommit.ofPostgres(9, 3, 5), 3, 7, null, "95"));
+    assertThat(bare).isEqualTo(new RowEvent(SourceCommit.ofPostgres(9, 3, 5), 3, 1, 7, null, "95"));
     for (String name : List.of("a", "a", "payload", "a")) {
       assertThat(row("{'schema':{'%s':{}},'payload':%s}".formatted(name, ROW.formatted(95))))
           .isEqualTo(bare);
@@ -60,8 +60,6 @@ class DebeziumJsonTest {
             "value.converter",
             "{'id':7,'balance':95}",
             "ExtractNewRecordState",
-            sound.replace("{'total_order':1}", "null"),
-            "provide.transaction.metadata=true",
             sound.replace("'txId':9", "'gtid':null"),
             "gtid_mode=ON",
             sound.replace("balance", "cents"),

@@ -93,13 +93,13 @@ final class FakeConnector {
       sent.add(
           sent(
               table.label() + "-" + Keys.index(write.key) % PARTITIONS,
-              "{'before':%s,'after':%s,'source':{'ts_ms':%d,%s},'transaction':{'total_order':%d},'op':'%s'}"
+              "{'before':%s,'after':%s,'source':{'ts_ms':%d,%s},'transaction':{'data_collection_order':%d},'op':'%s'}"
                   .formatted(
                       image(write.key, write.before),
                       image(write.key, write.after),
                       millis,
                       source,
-                      sent.size(),
+                      counts.get(table.label()),
                       write.before == null ? "c" : "u")));
     }
     List<String> listed =

@@ -12,13 +12,15 @@ final class DropRule {
     String remark =
         "By its own count it has left out "
             + count
-            + " of the changes that it was sent. Its log may name the commits. The run names"
-            + " those of transfers if the copy has a history of its own.";
+            + (dropped.markers()
+                ? " of the heartbeats, which move no money. Its reader's log names the commits."
+                : " of the changes that it was sent. Its log may name the commits; with a history of"
+                    + " its own, the run would.");
     return count <= 0
         ? List.of()
         : List.of(
             Anomaly.between(
-                Kind.MISSING_LEG,
+                dropped.markers() ? Kind.MISSING_COMMIT : Kind.MISSING_LEG,
                 dropped.copy(),
                 dropped.after(),
                 dropped.through(),

@@ -8,6 +8,7 @@ import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.audit.Finding;
+import io.ledgerwatch.audit.Kind;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Streams;
@@ -45,6 +46,16 @@ class LostReceiptTest {
     assertThat(remarks(slot, "2 2 27 3", List.of(new Exhibit.Change(2, slot, null, "junk"))))
         .containsExactly("");
     assertThat(remarks(slot, Receipt.fence(2, null).text(), List.of())).containsExactly("");
+  }
+
+  @Test
+  void aLostHeartbeatIsAWholeCommit() {
+    for (boolean markers : List.of(true, false)) {
+      Anomaly anomaly =
+          DropRule.anomalies(new Exhibit.Dropped("topic", 0, 1, 40, 60, markers)).get(0);
+      assertThat(anomaly.kind()).isEqualTo(markers ? Kind.MISSING_COMMIT : Kind.MISSING_LEG);
+      assertThat(anomaly.remark().contains("heartbeats")).isEqualTo(markers);
+    }
   }
 
   private static List<String> remarks(long slot, String onPrimary, List<Exhibit.Change> own) {

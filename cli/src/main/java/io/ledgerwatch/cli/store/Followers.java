@@ -25,7 +25,9 @@ public final class Followers {
   private Followers() {}
 
   public static Follower examined(Plan plan, Follower follower) {
-    requireAnswerWithoutLogin(plan.store(), follower);
+    if (!follower.kind().equals(Follower.LOG_KIND)) {
+      requireAnswerWithoutLogin(plan.store(), follower);
+    }
     return new Follower(
         follower.name(),
         follower.kind(),

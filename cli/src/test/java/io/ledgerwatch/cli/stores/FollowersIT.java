@@ -29,6 +29,7 @@ class FollowersIT {
 
   private final Ports ports = new Ports();
   private final Map<String, Program> runs = new HashMap<>();
+  private Map<String, String> environment = Map.of();
 
   @AfterEach
   void stop() {
@@ -98,6 +99,18 @@ class FollowersIT {
     assertThat(report("kafka").get("faults")).hasSize(3);
     assertThat(report("kafka").get("verified_through").propertyNames()).contains("topic");
 
+    environment =
+        Map.of(
+            "CONNECTOR",
+            "provide.transaction.metadata=false",
+            "LEDGERWATCH_STORE_USER",
+            "postgres",
+            "LEDGERWATCH_STORE_PASSWORD",
+            "only-for-the-store");
+    startOn("kafka", "kafka-dropped");
+    assertThat(runs.get("kafka-dropped").expect(2))
+        .contains("set provide.transaction.metadata=true");
+
     JsonNode torn = expectOneEntry("kafka-mysql", "topic");
     assertThat(torn.get("kind").asString()).isEqualTo("missing-leg");
     assertThat(dir.resolve("kafka-mysql/logs/member-1.log"))
@@ -138,7 +151,9 @@ class FollowersIT {
               EXAMPLES.resolve(plan + ".toml").toString(),
               "--out",
               dir.resolve(plan).toString());
-      runs.put(plan, new Program(dir, Map.of("PORTS", four), command));
+      Map<String, String> variables = new HashMap<>(environment);
+      variables.put("PORTS", four);
+      runs.put(plan, new Program(dir, variables, command));
     }
   }
 

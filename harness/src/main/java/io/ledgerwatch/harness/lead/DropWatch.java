@@ -115,7 +115,12 @@ record DropWatch(
                   keeper.file(
                       List.of(
                           new Exhibit.Dropped(
-                              copy, before.lowest(), count, before.position(), through)),
+                              copy,
+                              before.lowest(),
+                              count,
+                              before.position(),
+                              through,
+                              drops.countsMarkers())),
                       Check.AGREEMENT,
                       seenAt,
                       List.of(
