@@ -2,7 +2,9 @@ package io.ledgerwatch.mvstore;
 
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.FollowedLog;
+import io.ledgerwatch.api.Longs;
 import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.api.Values;
 import io.ledgerwatch.wire.Method;
 import io.ledgerwatch.wire.Network;
 import io.ledgerwatch.wire.Out;
@@ -115,11 +117,20 @@ public final class ReaderNode implements AutoCloseable {
     reading.execute(() -> read(log, new Changes(64)));
     Table table = host.table();
     for (int i = 0; i < changes.size(); i++) {
-      if (changes.versions().get(i) > table.applied()) {
+      if (changes.versions().get(i) > table.applied() && !isThere(changes, i)) {
         table.put(changes.versions().get(i), changes.keys().get(i), changes.after(), i);
       }
     }
     host.advance(Math.max(table.applied(), through));
+  }
+
+  /** An update of some other column changes nothing, and the members list none. */
+  private boolean isThere(Changes changes, int i) {
+    Longs key = new Longs(1);
+    key.add(changes.keys().get(i));
+    Values held = new Values(1);
+    host.table().readLatest(key, held, new Longs(1));
+    return held.same(0, changes.after(), i);
   }
 
   private void keepBookmark(FollowedLog log) {

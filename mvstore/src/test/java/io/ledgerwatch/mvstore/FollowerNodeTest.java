@@ -13,10 +13,8 @@ import io.ledgerwatch.api.RowHistory;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreException;
-import io.ledgerwatch.wire.In;
 import io.ledgerwatch.wire.Method;
 import io.ledgerwatch.wire.Network;
-import io.ledgerwatch.wire.Out;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -47,7 +45,8 @@ class FollowerNodeTest {
   private final BlockingQueue<Stream> streams = new LinkedBlockingQueue<>();
   private final List<Long> scannedAt = new CopyOnWriteArrayList<>();
   private final Store source = new Source();
-  private final Store store = new StoreWithFollower(source, new Direct(), "follower-1");
+  private final Store store =
+      new StoreWithFollower(source, new DirectNetwork(handlers), "follower-1");
   private final AtomicLong misread = new AtomicLong();
   private FollowerNode node;
   private Stream stream;
@@ -64,7 +63,7 @@ class FollowerNodeTest {
   @BeforeEach
   void start() throws InterruptedException {
     handlers.clear();
-    node = FollowerNode.start(source, new Direct(), dir);
+    node = FollowerNode.start(source, new DirectNetwork(handlers), dir);
     stream = streams.take();
   }
 
@@ -184,7 +183,7 @@ class FollowerNodeTest {
           }
         };
 
-    try (Store both = new StoreWithFollower(pinning, new Direct(), "follower-1")) {
+    try (Store both = new StoreWithFollower(pinning, new DirectNetwork(handlers), "follower-1")) {
       Pins pins = both.pins().orElseThrow();
       assertThat(pins.pin("audit", START, Duration.ofMinutes(1)).join()).isEqualTo(0.25);
       assertThat(pins.unpin("audit")).isCompleted();
@@ -251,23 +250,5 @@ class FollowerNodeTest {
 
     @Override
     public void close() {}
-  }
-
-  /** Hands every call to the one node that serves. */
-  private final class Direct implements Network {
-    @Override
-    public String self() {
-      return "follower-1";
-    }
-
-    @Override
-    public CompletableFuture<In> call(String peer, Method method, Out body, Duration timeout) {
-      return handlers.get(method).handle("auditor-1", body.toIn()).thenApply(Out::toIn);
-    }
-
-    @Override
-    public void serve(Method method, Handler handler) {
-      handlers.put(method, handler);
-    }
   }
 }

@@ -136,6 +136,10 @@ final class Assembler {
     return givenOffset == Bookmark.NONE ? 0 : 2 * givenOffset + 3;
   }
 
+  boolean hasGivenAnAccount() {
+    return spelling != null;
+  }
+
   long lostMarkers() {
     return lostMarkers;
   }

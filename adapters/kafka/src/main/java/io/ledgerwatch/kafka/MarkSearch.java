@@ -33,6 +33,7 @@ final class MarkSearch {
   private long depth = 16;
   private boolean deepEnough;
   private long backlog;
+  private long sentMillis = Long.MAX_VALUE;
 
   MarkSearch(KafkaOptions options, Brokers brokers, FollowedLog.Beginning run) {
     this.options = options;
@@ -57,11 +58,17 @@ final class MarkSearch {
       deepEnough |= mark.isPresent();
       for (BodySpelling bodies : BodySpelling.values()) {
         if (mark.isPresent() && bodies.spell(run.mark()).equals(mark.get().after())) {
+          sentMillis = record.timestamp();
           return Optional.of(Bookmark.at(mark.get().commit(), record.timestamp(), bodies));
         }
       }
     }
     return Optional.empty();
+  }
+
+  /** The mark's stamp in Kafka, once it is found. */
+  long sentMillis() {
+    return sentMillis;
   }
 
   long backlog() {

@@ -108,9 +108,11 @@ final class TopicReader implements FollowedLog {
         : assembler
             .awaited()
             .orElse(
-                "no more has come in %s. Any table.include.list must have %s, and a partitioned table needs publish.via.partition.root=true"
-                    .formatted(
-                        options.topic(SqlTable.ACCOUNT), options.collection(SqlTable.ACCOUNT)));
+                !isOpening()
+                    ? "the topics have no more records"
+                    : "no more has come in %s. Any table.include.list must have %s, and a partitioned table needs publish.via.partition.root=true"
+                        .formatted(
+                            options.topic(SqlTable.ACCOUNT), options.collection(SqlTable.ACCOUNT)));
   }
 
   @Override
@@ -197,11 +199,19 @@ final class TopicReader implements FollowedLog {
       return Optional.ofNullable(record.value()).map(parser);
     } catch (IllegalArgumentException unfit) {
       Lane lane = lanes.get(new TopicPartition(record.topic(), record.partition()));
+      if (isOpening() && record.timestamp() > search.sentMillis()) {
+        throw new IllegalArgumentException(name(record) + " " + unfit.getMessage(), unfit);
+      }
       if (lane == null ? position > 0 : lane.place().inRun()) {
         note(Unjudged.UNREADABLE, name(record) + " " + unfit.getMessage());
       }
       return Optional.empty();
     }
+  }
+
+  /** Until an account has come, a record that cannot be read shows how the pipeline is set up. */
+  private boolean isOpening() {
+    return assembler == null || !assembler.hasGivenAnAccount();
   }
 
   private void note(Unjudged kind, String first) {
