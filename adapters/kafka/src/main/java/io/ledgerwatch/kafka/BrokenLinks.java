@@ -45,7 +45,11 @@ final class BrokenLinks {
           RowEvent event = row.event();
           String earlier = last.put(event.key(), String.valueOf(event.after()));
           boolean broken =
-              earlier != null && event.before() != null && !earlier.equals(event.before());
+              earlier == null
+                  ? event.key() == Lane.HEARTBEAT
+                      && event.replacesAValue()
+                      && rows[Keys.MARKERS] < ROWS_OF_A_TABLE
+                  : event.before() != null && !earlier.equals(event.before());
           unexplained -= (commit.hasEnd() ? 1 : 0) + (broken ? 1 : 0);
         }
       }

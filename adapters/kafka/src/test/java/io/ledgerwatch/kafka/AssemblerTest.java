@@ -30,7 +30,6 @@ class AssemblerTest {
   private static final int SEEDS = 40;
   private static final int COMMITS = 120;
   private static final int TRANSFER = 41;
-  private static final int HEARTBEAT = 45;
 
   @Test
   void aSoundPipelineGivesEachCommitOnceAndWhole() {
@@ -45,7 +44,7 @@ class AssemblerTest {
 
   /** With two accounts, and among the markers, some partition never has another record. */
   @ParameterizedTest
-  @CsvSource({"12, 41, 0", "12, 41, 2", "2, 41, 1", "12, 45, 0"})
+  @CsvSource({"12, 41, 0", "12, 41, 2", "2, 41, 1", "12, 45, 0", "12, 5, 0"})
   void aLostRowIsLeftOutOfItsCommitAlone(int accounts, int commit, int row) {
     onSeeds(
         accounts,
@@ -54,7 +53,7 @@ class AssemblerTest {
           lab.expected.get(commit).remove(lab.connector.commits.get(commit).get(row).key());
           lab.connector.sendThroughCrashes(lab.records, lab.random);
           lab.expect();
-          assertThat(lab.lostMarkers).isEqualTo(commit == HEARTBEAT ? 1 : 0);
+          assertThat(lab.lostMarkers).isEqualTo(commit == TRANSFER ? 0 : 1);
         });
   }
 
