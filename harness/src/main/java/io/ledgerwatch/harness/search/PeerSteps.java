@@ -37,6 +37,8 @@ record PeerSteps(Loop loop, Auditors auditors, List<Piece> window, Runnable unan
             .filter(Step.class::isInstance)
             .map(Step.class::cast)
             .filter(step -> step.grain() == Exhibit.Grain.READS)
+            // One that no member has placed yet has only its own copy's number.
+            .filter(step -> step.position() == step.commit())
             .toList();
     List<CompletableFuture<List<Step>>> asked = new ArrayList<>();
     for (Piece peer : window) {

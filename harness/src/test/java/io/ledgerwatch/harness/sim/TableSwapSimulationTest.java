@@ -34,6 +34,7 @@ class TableSwapSimulationTest {
   @Test
   void soItIsWithNoRowHistory() {
     Schedules.requireAllHold(16, Schedules.withModes(Swap::new, Mode.NO_HISTORY));
+    Schedules.requireStillHold(Schedules.withModes(Swap::new, Mode.NO_HISTORY), 9233);
   }
 
   @Test
