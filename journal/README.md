@@ -101,6 +101,7 @@ figures are of that code. [The manual](../README.md#manual) describes today's pr
 | [Ownership outside the folder](ownership-outside-the-folder.md) | What a run holds and owes is in the user's note, the process table and the store. | |
 | [Holds](holds.md) | A fault lasts until the store reacts, and a campaign is a list of moves. | |
 | [Outages and trends](outages-and-trends.md) | A trickle dates an outage's end, and a trend ignores what is within a figure's resolution. | |
+| [Short runs, campaigns and `doctor`](short-runs.md) | Less hashing and compiling at the start, and runs that overlap; a quicker opening and shorter queues are not in the product. | |
 | [The waits of a short run](waits-of-a-short-run.md) | Nothing waits for commit nodes to close; what an idle harness does. | |
 | [Deeds](deeds.md) | What a launcher does to a node is recorded, and counts only by that record. | Made one record for each fault by [facts cost what changed](facts-cost-what-changed.md). |
 | [A run's identity](run-identity.md) | Each run has an identity, so that no host, folder or prefix of one night counts in another. | |
@@ -139,6 +140,7 @@ Unless an entry says otherwise, these were made with the audit that [one audit](
 |---|---|
 | [Compilers](compilers.md) | What do thirty JVMs spend on compiling? |
 | [Small machines](small-machines.md) | Why did real stores collapse on two cores? |
+| [Figures of 0.2.0](figures-of-0.2.0.md) | What did the full load, overload, stalls and a night measure? |
 | [Ceilings of real stores](real-store-ceilings.md) | How near to a bare client can a run on etcd, MongoDB or Galera get? |
 | [A slow takeover](slow-takeover.md) | Why did a fleet take 52 s to report a bug? |
 | [The figures against release 0.2.0](figures-against-0.2.0.md) | What did the new verdict, the pacing and the added reading cost in speed? |
