@@ -81,6 +81,10 @@ figures are of that code. [The manual](../README.md#manual) describes today's pr
 | [A team's own ledger](own-ledger.md) | How a payment reaches a team's function through a pooler, and how just what its setup made is removed. | |
 | [A cluster under Patroni](patroni.md) | A subreaper keeps Patroni's server in its member, and an early Patroni gets etcd's v2 API. | |
 | [PostgreSQL's history is its WAL](postgresql-history-is-the-wal.md) | What a slot or publication lacks is read from the raw WAL. | |
+| [Positions from GTIDs](gtid-positions.md) | A position follows from the size of the executed set, and the GTID is its label. | |
+| [Failover with replicas](mysql-failover.md) | Only replicas that kept their relay logs choose a source, and a member is closed until it has been compared. | |
+| [Shards](shards.md) | A copy is one member of each shard, and history comes from the oplogs. | |
+| [The store's own total](own-total.md) | Each copy sums the bank in one snapshot, as an application would. | |
 
 ## Faults, the launcher and reports
 
