@@ -286,6 +286,7 @@ A legal case was not allowed for:
 
 A race, or knowledge that ended with a process:
 
+- [A connection stayed deaf after its caller had caught up](deaf-after-back-pressure.md)
 - [A wiped MongoDB set never formed again](mongodb-wiped-set-never-formed.md)
 - [A reader's successor was overtaken, and the feed ended](postgresql-successor-overtaken.md)
 - [A stream id came twice when the log and a worker went back together](stream-id-twice.md)

@@ -100,8 +100,16 @@ final class Responder extends SimpleChannelInboundHandler<ByteBuf> {
     }
   }
 
-  private synchronized void pace(Channel channel) {
-    channel.config().setAutoRead(unsent.hasRoom() || unsent.isEmpty());
+  /**
+   * Only the channel's own thread may switch reading. From another, Netty puts off the stopping,
+   * which can then undo a later start and leave the channel deaf.
+   */
+  private void pace(Channel channel) {
+    if (channel.eventLoop().inEventLoop()) {
+      channel.config().setAutoRead(unsent.hasRoom() || unsent.isEmpty());
+    } else if (!unsent.hasRoom()) {
+      channel.eventLoop().execute(() -> pace(channel));
+    }
   }
 
   private static CallException overloaded(CallException.Kind kind) {

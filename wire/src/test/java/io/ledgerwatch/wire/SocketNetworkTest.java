@@ -24,6 +24,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -271,7 +272,8 @@ class SocketNetworkTest {
     await().until(() -> queued.bytes() == 0);
   }
 
-  @Test
+  /** The last call races with the switch that stopped the reading. */
+  @RepeatedTest(value = 40, failureThreshold = 1)
   void repliesThatACallerDoesNotTakeAreBounded() {
     QueuedBytes queued = new QueuedBytes(LIMIT);
     CompletableFuture<Out> reply = new CompletableFuture<>();
