@@ -126,6 +126,29 @@ abstract class ReplicatedServers {
   }
 
   @Test
+  void aStallInsideAnEventDoesNotStopTheReader() throws IOException {
+    long before = newest(0);
+    sql(
+        0,
+        "CREATE TABLE mysql.large (id int PRIMARY KEY, a longblob) ENGINE = InnoDB",
+        "INSERT INTO mysql.large VALUES (1, repeat('x', 3000000))",
+        "DROP TABLE mysql.large");
+    String gtid = sql(0, EDIT);
+    List<String> endpoints = new ArrayList<>(settings.endpoints());
+    try (StallingLink link = new StallingLink(endpoints.get(0))) {
+      endpoints.set(0, link.endpoint());
+      store.close();
+      store =
+          adapter.open(new StoreSettings(endpoints, settings.prefix(), true, settings.options()));
+
+      TendedCluster.await("the history", () -> catchThrowable(() -> history(0, before)) == null);
+
+      assertThat(link.stalled).isTrue();
+      assertThat(history(0, before)).containsExactly(gtid + " 100 101");
+    }
+  }
+
+  @Test
   void aPurgeIsALossAndACloneIsANewHistory() throws IOException {
     long before = newest(1);
     CopyState whole = store.state("replica-1").join();

@@ -25,6 +25,7 @@ import io.ledgerwatch.audit.judge.Exhibit.Fork;
 import io.ledgerwatch.audit.judge.Exhibit.Shown;
 import io.ledgerwatch.audit.judge.Exhibit.Slot;
 import io.ledgerwatch.audit.judge.Exhibit.Write;
+import io.ledgerwatch.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -65,6 +66,14 @@ class LossRuleTest {
         .isEqualTo("LOST_HISTORY [b] OWN - (40,60]");
     assertThat(only(loss(FORK, transfer(UNKNOWN, 0), 50, ONE, KEEPS)).examined())
         .containsExactly("b");
+  }
+
+  @Test
+  @KnownIssue(
+      value = "with no copy's slots read, a loss is put on every copy",
+      failsWith = "copies that nobody read")
+  void aCopyThatWasNeverReadIsNotBlamed() {
+    assertThat(only(loss(FORK, null, 0, ONE)).copies()).as("copies that nobody read").isEmpty();
   }
 
   @Test
