@@ -37,7 +37,7 @@ A flag from the leader would have tied it to each bug's state, so such a node ju
 **Wrong guesses.**
 
 - That more in flight would raise the rate. Every variant levels off near 900,000 a second with the same 20 ms at the store and the same aborts, and no thread is full.
-- That mispredicted branches kept cache misses from overlapping. The tables' threads took 5.5 cores before and 5.4 after. The branch `row-prefetch` has it.
+- That mispredicted branches kept cache misses from overlapping. The tables' threads took 5.5 cores before and 5.4 after. Commit d8e3a132 has it.
 - That compiling loops sooner would help six cores. With four runs side by side, like runs gave 58,000 and 116,000: the readers fell behind, and the load was lowered for them.
 
 **Not built.** Raw blocks of history are about three times the bytes of packed pages, and bytes are what a fleet pays for. One read of history for readers and audit would save the readers' listing, which is at most a twentieth of the profile.

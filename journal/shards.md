@@ -47,5 +47,5 @@ Under a weak write concern the writer looks the entry up on the shards; otherwis
 ## The rate
 
 A run [verifies 71% of a bare client's rate on two shards, and 69% on four](../docs/performance.md#real-stores); the aim was 70%. By count, over half of the audit's commands read a commit's rows just before it, once on each member.
-The branch `shards-pre-images` takes those from a throwaway member's own pre-images, with one read for many commits. It gave the right findings in four runs and passed three seeds. It was not timed, so it is not merged:
+Commit de52ffca takes those from a throwaway member's own pre-images, with one read for many commits. It gave the right findings in four runs and passed three seeds. It was not timed, so it is not merged:
 it adds a write for each row, and an insert has no pre-image, while at `"max"` nearly every receipt is one.
