@@ -184,6 +184,9 @@ public final class Leader {
     }
     // A node that is cut off from the store cannot tell whether the run stands still.
     long stalled = heartbeats.reachesStore() ? millis : 0;
+    if (awaitsHeartbeat() && heartbeats.reachesStore() && heartbeats.fork() == null) {
+      mark();
+    }
     Progress progress = facts.progress();
     if (progress == null) {
       open(millis, stalled);
@@ -228,6 +231,19 @@ public final class Leader {
               keeper.facts().progress(),
               work == null ? null : work.audit.standing()));
     }
+  }
+
+  /** Whether the opening or the closing stands still until the next one. */
+  private boolean awaitsHeartbeat() {
+    if (!keeper.facts().clean()) {
+      return false;
+    }
+    if (closing != null) {
+      return closing.wantedLastHeartbeat().isPresent();
+    }
+    return opening != null
+        ? opening.awaitsHeartbeat()
+        : work != null && savedTwice > 0 && keeper.facts().heartbeat().floor() == 0;
   }
 
   private void mark() {
