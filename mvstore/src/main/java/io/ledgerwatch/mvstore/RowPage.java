@@ -1,5 +1,6 @@
 package io.ledgerwatch.mvstore;
 
+import java.util.Collections;
 import io.ledgerwatch.api.Values;
 import java.util.Arrays;
 
@@ -27,7 +28,11 @@ final class RowPage {
 
   private static final int LONG = 0xFF;
   private static final int SHORT_BYTES = 7;
-  private static final byte[][] NO_ARRAYS = {};
+
+  /** Too short for any long value. It spares {@link #touchValue} a branch. */
+  private static final byte[] NO_ARRAY = new byte[1];
+
+  private static final byte[][] NO_ARRAYS = Collections.nCopies(ROWS, NO_ARRAY).toArray(byte[][]::new);
 
   private final long[] words;
   private final int base;
@@ -68,11 +73,15 @@ final class RowPage {
     return words[at(key) + 2];
   }
 
-  /** Loads all that a write to the row will. The result means nothing. */
+  /** Loads the row's words. The result means nothing. */
   long touch(long key) {
-    long word = words[at(key)] + words[at(key) + 2];
-    byte[] array = arrays.length == 0 ? null : arrays[slot(key)];
-    return array == null ? word : word + array.length;
+    return words[at(key)] + words[at(key) + 2];
+  }
+
+  /** The same for a long value. */
+  long touchValue(long key) {
+    byte[] array = arrays[slot(key)];
+    return array[array.length - 1];
   }
 
   void stamp(long key, long version, long change) {
@@ -133,12 +142,12 @@ final class RowPage {
 
   /** Arrays are rounded up and reused, so that rewriting a row makes no garbage. */
   private byte[] room(long key, int length) {
-    if (arrays.length == 0) {
+    if (arrays == NO_ARRAYS) {
       arrays = Arrays.copyOf(arrays, ROWS);
     }
     int slot = slot(key);
-    if (arrays[slot] == null || arrays[slot].length < length) {
-      shared.bytes += arrays[slot] == null ? ARRAY_OVERHEAD_BYTES : -arrays[slot].length;
+    if (arrays[slot].length < length) {
+      shared.bytes += arrays[slot] == NO_ARRAY ? ARRAY_OVERHEAD_BYTES : -arrays[slot].length;
       arrays[slot] = new byte[(length + 15) & ~15];
       shared.bytes += arrays[slot].length;
     }

@@ -26,6 +26,7 @@ public final class Table {
 
   private RowPages pages = new RowPages();
   private final ChangeLog log = new ChangeLog();
+  private final RowPage[] pagesAhead = new RowPage[PREFETCHED_ROWS];
   private long floor;
   private long applied;
   private long written;
@@ -84,15 +85,22 @@ public final class Table {
   }
 
   /**
-   * Draws the next {@link #PREFETCHED_ROWS} rows into the cache before they are used. This loop is
+   * Draws the next {@link #PREFETCHED_ROWS} rows into the cache before they are used. Each loop is
    * short enough for the processor to wait for several of them at once, which a loop of writes is
    * not.
    */
   public void prefetch(Longs keys, int from) {
+    int count = Math.min(keys.size() - from, PREFETCHED_ROWS);
+    // Finding a page branches on the key, and a mispredicted branch would end the overlap.
+    for (int i = 0; i < count; i++) {
+      pagesAhead[i] = pages.reading(keys.get(from + i));
+    }
     long sum = 0;
-    for (int i = from, end = Math.min(keys.size(), from + PREFETCHED_ROWS); i < end; i++) {
-      long key = keys.get(i);
-      sum += pages.reading(key).touch(key);
+    for (int i = 0; i < count; i++) {
+      sum += pagesAhead[i].touch(keys.get(from + i));
+    }
+    for (int i = 0; i < count; i++) {
+      sum += pagesAhead[i].touchValue(keys.get(from + i));
     }
     fetched = sum;
   }
