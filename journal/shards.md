@@ -29,7 +29,7 @@ shard would leave that row prepared for good. `appendOplogNote` before and after
 
 ## A shard that goes back
 
-The first guess was that the existing search for a loss would do. It cannot: a backup holds prepared transactions whose coordinators have long forgotten them. They block every later snapshot,
+The existing search for a loss cannot be relied on: a backup holds prepared transactions whose coordinators have long forgotten them. They block every later snapshot,
 history and fence, so no window ever shows the loss. The leader therefore remembers one durable entry of each shard's log, and asks for it again. The last entry below it is where the shard went back to.
 What the other shards applied since gives the torn commits, and the leader's memory of receipts gives those that were wholly on that shard. The first torn commit is usually *below* the backup's last entry, among the prepared ones.
 
