@@ -53,6 +53,7 @@ final class Pacer {
 
   private final Limit limit;
   private final int otherNodes;
+  private final long planned;
   private final boolean chains;
   private double rate;
   private boolean hasRun;
@@ -80,6 +81,7 @@ final class Pacer {
             mayChain,
             spec.likelyInFlight() / workerNodes);
     otherNodes = workerNodes - 1;
+    planned = spec.rate() / workerNodes;
     chains = mayChain && limit.isSmallBank();
     runUntil = now;
     earnedAt = now;
@@ -168,7 +170,9 @@ final class Pacer {
     double memory = chains ? 0 : MEMORY;
     recentAttempts = recentAttempts * memory + size;
     recentCommits = recentCommits * memory + committed;
-    if (storeNanos > SLOW_STORE_NANOS || recentCommits < recentAttempts * MIN_SHARE) {
+    if (limit.isWasteful(storeNanos, share(), planned)
+        || storeNanos > SLOW_STORE_NANOS
+        || recentCommits < recentAttempts * MIN_SHARE) {
       limit.shrink(size);
     } else if (committed > 0 && size * 2 > largestRound()) {
       limit.grow(size);
