@@ -57,3 +57,4 @@ own cores. No other test, seed or trial was changed for the queue. A test that w
 - One "starved" test was [a bug of the product](bugs/budget-passed-in-one-reply.md).
 - The kept folders explained two rare failures of `EtcdHistoryIT`. A member that skipped entries was reported for the refused transfer that it applied at the skipped version; the skip now comes first.
   And the test of a power loss synced its members one after another under load, so one kept 20 entries more than the new leader and never served again. The report rightly called it not examined. The test now stops all three while it syncs.
+- The trial in all modes at once got too little load beside full lanes. Three such runs on four cores fail in the same way, so it now has cores of its own. The likely cause: Linux shares the cores equally among sessions, so a job with three lanes gets no more than a job with one.

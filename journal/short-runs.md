@@ -17,7 +17,7 @@ CPU-seconds. Like runs differ by 5%.
 |---|---|---|
 | one round of SCRAM for a throwaway PostgreSQL's random password | 12% of the profile outside the compiler | yes |
 | a key store in memory that does not hash to wrap its key | 9% of that, on etcd | yes |
-| compile thresholds x 0.2 or 0.25, not 0.03 | 45 against 48 on three cores; 48 against 49 on eight, and load 0.5 s sooner. But 0.97 cores under load against 0.85, so it gains nothing at 30 s | no: with it, a sound run on starved cores committed a third of its load |
+| compile thresholds x 0.2 or 0.25, not 0.03 | 45 against 48 on three cores; 48 against 49 on eight, and load 0.5 s sooner. But 0.97 cores under load against 0.85, so it gains nothing at 30 s | no: of three runs on four cores, one committed 3,485 transfers with it and 4,380 without |
 | one compiler thread in the launcher | not measured alone | yes |
 | late thresholds only for reflection and class generation | 50 against 48 | no |
 | no customised method handles | 56 against 48 | no |

@@ -72,21 +72,22 @@ class Run:
     @cached_property
     def unseen(self) -> bool:
         """Whether the struck copy was lost for good before the audit was shown the bad commit."""
-        return self.scenario.loses_struck_copy and not self._shown
-
-    @property
-    def never_seemed_applied(self) -> bool:
-        """Whether all that was lost is one transfer, which no history had listed to the audit."""
-        return self.loss.commits == len(self.lost) == 1 and not self._shown
-
-    @cached_property
-    def _shown(self) -> bool:
-        return any(
+        return self.scenario.loses_struck_copy and not any(
             (read.call, read.result, read.start) == ("changes", "OK", 0)
             and read.copy in strike.copies
             and read.after < (strike.commit or 0) <= read.version
             for strike in self.strikes
             for read in self.audit_reads
+        )
+
+    @property
+    def never_seemed_applied(self) -> bool:
+        """Whether all that was lost is one transfer, which no copy keeps and no history listed."""
+        return (
+            self.loss.commits == len(self.lost) == 1
+            and not any(ping.heartbeat for ping in self.loss.pings)
+            and not self.scenario.kept_on
+            and self.lost.isdisjoint(self._applied)
         )
 
     def outcome(self, sent: Sent) -> str:

@@ -20,8 +20,8 @@ def named_in_time(run: Run) -> Iterator[str]:
         return
     strike, violation = run.strikes[0], violations[0]
     kind = "missing-commit" if strike.bug == "marker-lost" else run.scenario.kind
-    looks_the_same = run.never_seemed_applied and violation["kind"] == "missing-commit"
-    if kind and violation["kind"] != kind and not looks_the_same:
+    either = kind == "lost-history" and run.never_seemed_applied
+    if kind and violation["kind"] not in (kind, "missing-commit" if either else kind):
         yield f"it is called {violation['kind']}, and is a {kind}"
     if run.scenario.wrong_millis:
         yield from _says_how_long(run.scenario.wrong_millis, " ".join(violation["explanation"]))

@@ -35,6 +35,7 @@ class TrialsIT {
   }
 
   @Test
+  @Tag("own-cores")
   void eachKindOfHarmIsNamedInAllModesAtOnce() throws Exception {
     PlanFile plan = Subject.in(PlanFile.quick(), Subject.ADAPTER.modes().keySet());
     List<String> rows =
