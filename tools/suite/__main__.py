@@ -12,7 +12,7 @@ import time
 from collections import Counter, defaultdict
 from pathlib import Path
 
-from . import changed, durations, execution, jobs, schedule
+from . import batches, changed, durations, execution, jobs, schedule
 from .execution import Result
 
 SHOWN_CHARACTERS = 12_000
@@ -94,6 +94,8 @@ def main() -> int:
     if not chosen:
         print("No test was chosen.")
         return 0 if options.changed and not options.pattern else 2
+    if not options.record:
+        chosen = batches.batched(chosen)
     parent = Path(tempfile.mkdtemp(prefix="lw"))
     parent.chmod(0o755)
     print(f"{clock()}  built; {len(chosen)} jobs on {options.lanes} lanes, in {parent}")
@@ -107,7 +109,7 @@ def main() -> int:
         for process in list(execution.running):
             execution.end(process, signal.SIGTERM)
     if options.record:
-        durations.record(results)
+        durations.record({result.job.name: result.seconds for result in results})
     summarise(results)
     if any(result.failures for result in results):
         return 1

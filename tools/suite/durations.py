@@ -1,12 +1,11 @@
-"""How long the slow jobs took when they were last recorded. It only decides their order."""
+"""How long the slow jobs took when they were last recorded."""
 
 from pathlib import Path
 
-from .execution import Result
 from .jobs import Job
 
 FILE = Path(__file__).with_name("durations.txt")
-SLOW_SECONDS = 10
+SLOW_SECONDS = 5
 KNOWN = {name: int(took) for took, name in map(str.split, FILE.read_text().splitlines())}
 
 
@@ -15,7 +14,10 @@ def seconds(job: Job) -> float:
     return KNOWN.get(job.name, 40 if "IT" in job.name else 3)
 
 
-def record(results: list[Result]) -> None:
-    slow = [one for one in results if one.seconds >= SLOW_SECONDS or "IT" in one.job.name]
-    slow.sort(key=lambda one: one.job.name)
-    FILE.write_text("".join(f"{one.seconds:.0f} {one.job.name}\n" for one in slow))
+def is_quick(job: Job) -> bool:
+    return "IT" not in job.name and seconds(job) < SLOW_SECONDS
+
+
+def record(took: dict[str, float]) -> None:
+    slow = sorted(name for name in took if took[name] >= SLOW_SECONDS or "IT" in name)
+    FILE.write_text("".join(f"{took[name]:.0f} {name}\n" for name in slow))

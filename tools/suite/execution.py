@@ -9,6 +9,7 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
+from .durations import is_quick
 from .jobs import JAVA, Job, Needs, class_path
 
 HUNG_SECONDS = 45 * 60
@@ -80,13 +81,22 @@ def end(process: subprocess.Popen, how: signal.Signals) -> None:
         os.killpg(process.pid, how)
 
 
+def jvm_flags(job: Job) -> list[str]:
+    """The optimising compiler repays only a test that computes for long in its own JVM."""
+    if job.needs is Needs.SPARE_TIME:
+        return SIMULATION_FLAGS
+    if is_quick(job) or "IT" in job.name:
+        return ["-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"]
+    return ["-XX:+UseSerialGC"]
+
+
 def java_command(job: Job, folder: Path, lanes: int) -> list[str]:
     (folder / "tests.txt").write_text("\n".join(job.tests))
     (folder / "results.txt").touch()
     return [
         JAVA,
         "-ea",
-        *(SIMULATION_FLAGS if job.needs is Needs.SPARE_TIME else ["-XX:+UseSerialGC"]),
+        *jvm_flags(job),
         f"-Djava.io.tmpdir={folder}",
         f"-Dlanes={lanes}",
         f"-Dledgerwatch.classes={job.module / 'target/test-class-archive'}",

@@ -28,8 +28,10 @@ def run(
     # The lanes that each job under way holds.
     held: dict[Future, int] = {}
 
-    def start(job: Job, holds: int, cores: list[int]) -> None:
-        held[pool.submit(execute, job, parent / str(next(numbers)), holds, cores)] = holds
+    def start(job: Job, holds: int, cores: list[int]) -> Future:
+        started = pool.submit(execute, job, parent / str(next(numbers)), holds, cores)
+        held[started] = holds
+        return started
 
     def until_free(wanted: int) -> Iterator[Result]:
         while sum(held.values()) > lanes - wanted:
@@ -47,12 +49,13 @@ def run(
         start(job, 0, CORES)
 
     greedy = needing(Needs.OWN_CORES)
-    at_once = max(1, len(CORES) // OWN_CORES)
-    for first in range(0, len(greedy), at_once):
-        batch = greedy[first : first + at_once]
-        for place, job in enumerate(batch):
-            start(job, 1, CORES[place :: len(batch)])
-        yield from until_free(lanes)
+    shares = min(len(greedy), max(1, len(CORES) // OWN_CORES))
+    users: dict[int, Future] = {}
+    for job in greedy:
+        while not (free := [share for share in range(shares) if users.get(share) not in held]):
+            yield from next_results()
+        users[free[0]] = start(job, 1, CORES[free[0] :: shares])
+    yield from until_free(lanes)
 
     for job in needing(Needs.LANE, Needs.LANES):
         yield from until_free(lanes_of(job, lanes))
