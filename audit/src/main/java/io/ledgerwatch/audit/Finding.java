@@ -99,6 +99,11 @@ public record Finding(
         List.of());
   }
 
+  /** Whether a copy is blamed, or could be where none is. */
+  public boolean mayBeOn(String copy) {
+    return (copies.isEmpty() ? unexamined : copies).contains(copy);
+  }
+
   /** The same, with these checks, and a further sentence on them. */
   public Finding with(List<FailedCheck> failed, String sentence) {
     return new Finding(

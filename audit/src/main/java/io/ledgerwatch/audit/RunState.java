@@ -64,9 +64,7 @@ public record RunState(
       long stands = ofARow ? finding.goodThrough() : 0;
       verifiedThrough.replaceAll(
           (copy, version) ->
-              version > finding.goodThrough() && finding.copies().contains(copy)
-                  ? stands
-                  : version);
+              version > finding.goodThrough() && finding.mayBeOn(copy) ? stands : version);
     }
   }
 

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One wrong thing in one exhibit.
  *
+ * @param copies those that were read and are wrong. None if only the store as a whole has spoken
  * @param commit null where no commit is to blame
  * @param examined the copies that the exhibit speaks for, blamed or not
  * @param remark a sentence that qualifies the finding, or nothing
@@ -60,9 +61,19 @@ public record Anomaly(
         .toList();
   }
 
+  /**
+   * Whether a copy has it, for all that is known. The store's own replies can show that a write is
+   * gone before any copy is seen to lack it.
+   */
+  public boolean mayBeOn(String copy) {
+    return (copies.isEmpty() && kind != Kind.WRONG_READ)
+        ? !examined.contains(copy)
+        : copies.contains(copy);
+  }
+
   /** Whether it does not blame this copy, and clears no other. */
   public boolean sparesOnly(String copy) {
-    return !copies.contains(copy)
+    return !mayBeOn(copy)
         && examined.stream().allMatch(other -> other.equals(copy) || copies.contains(other));
   }
 

@@ -37,7 +37,7 @@ public final class BookkeepingRule {
     return List.of(
         new Anomaly(
             Kind.MISSING_COMMIT,
-            read.isEmpty() ? setting.copies() : read,
+            read,
             read,
             Anomaly.Blame.UNPROVEN,
             null,

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * Anomalies of one kind at one place, on however many copies.
  *
  * @param anomalies at least one, with the exhibit of each in {@code filings}
+ * @param copies those that {@linkplain Anomaly#mayBeOn may have} it
  */
 record Event(
     List<Anomaly> anomalies,
@@ -85,7 +86,7 @@ record Event(
                       new TreeSet<>(),
                       new TreeSet<>(),
                       new HashSet<>()))
-          .add(entry.getKey(), entry.getValue());
+          .add(judge.setting(), entry.getKey(), entry.getValue());
     }
     return List.copyOf(events.values());
   }
@@ -397,10 +398,11 @@ record Event(
         .collect(Collectors.toSet());
   }
 
-  private void add(Anomaly anomaly, Filing filing) {
+  private void add(Setting setting, Anomaly anomaly, Filing filing) {
     anomalies.add(anomaly);
     filings.add(filing);
     copies.addAll(anomaly.copies());
+    setting.copies().stream().filter(anomaly::mayBeOn).forEach(copies::add);
     anomaly.accounts().forEach(account -> accounts.add(account.account()));
     for (Transfer transfer : anomaly.transfers()) {
       transfers.add(TransferId.of(transfer));

@@ -348,8 +348,10 @@ public sealed interface Exhibit {
    * Shards that went back, and what is left of the first commit that is known to be damaged.
    *
    * @param seenThrough every transfer up to here is known, also one that has left no row
+   * @param copies those in which such a shard's log was read, and had gone back
    */
-  record ShardLoss(List<Setback> shards, Remnant first, long seenThrough, Finding.Lost lost)
+  record ShardLoss(
+      List<Setback> shards, Remnant first, long seenThrough, Finding.Lost lost, List<String> copies)
       implements Exhibit {
     public boolean knowsItsStart() {
       return seenThrough >= first.version - 1;

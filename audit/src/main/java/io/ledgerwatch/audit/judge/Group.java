@@ -84,6 +84,15 @@ final class Group {
     return blamed;
   }
 
+  /** Whether a copy is blamed for something that was read on it. */
+  boolean isShownOn(String copy) {
+    return blamed.contains(copy)
+        && any(
+            event ->
+                !carries(event)
+                    && event.anomalies().stream().anyMatch(one -> one.copies().contains(copy)));
+  }
+
   boolean carries(Event event) {
     return carried.contains(event) || presumed.contains(event);
   }
@@ -105,11 +114,12 @@ final class Group {
     return setting.copies().stream()
         .filter(
             copy ->
-                isReadThroughTheCause(copy)
+                blamed.contains(copy)
+                    || isReadThroughTheCause(copy)
                     || hasUnjudgedSlots(copy)
                     || (!examined.contains(copy)
                         && (anomaly.lost() != null || !coverage.covers(copy, anomaly.badAt()))))
-        .filter(copy -> !blamed.contains(copy))
+        .filter(copy -> !isShownOn(copy))
         .toList();
   }
 

@@ -56,8 +56,8 @@ public final class Judge {
     } else if (exhibit instanceof Exhibit.Survivor survivor) {
       return SurvivorRule.anomalies(survivor);
     } else if (exhibit instanceof Exhibit.Loss loss) {
-      return LossRule.anomalies(setting, loss);
+      return LossRule.anomalies(loss);
     }
-    return LossRule.anomalies(setting, (Exhibit.Disputed) exhibit);
+    return LossRule.anomalies((Exhibit.Disputed) exhibit);
   }
 }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class LossRule {
   private LossRule() {}
 
-  static List<Anomaly> anomalies(Setting setting, Exhibit.Loss loss) {
+  static List<Anomaly> anomalies(Exhibit.Loss loss) {
     Exhibit.Fork fork = loss.fork();
     boolean forked = fork != null && fork.builtOn().lacks(fork.acknowledged());
     Transfer first = loss.first();
@@ -60,10 +60,7 @@ final class LossRule {
     return List.of(
         new Anomaly(
             wentBack ? Kind.LOST_HISTORY : Kind.MISSING_COMMIT,
-            // Until a copy has been read, all that is known is that the store took the write.
-            lacking.isEmpty()
-                ? setting.copies().stream().filter(copy -> !keeping.contains(copy)).toList()
-                : lacking,
+            lacking,
             Stream.concat(lacking.stream(), keeping.stream()).toList(),
             loss.lost().exact() ? Anomaly.Blame.OWN : Anomaly.Blame.UNPROVEN,
             named ? Long.valueOf(loss.position()) : null,
@@ -75,7 +72,7 @@ final class LossRule {
             remark.toString().strip()));
   }
 
-  static List<Anomaly> anomalies(Setting setting, Exhibit.Disputed exhibit) {
+  static List<Anomaly> anomalies(Exhibit.Disputed exhibit) {
     Transfer told = exhibit.dispute().told();
     Transfer settled = exhibit.dispute().settled();
     if (told.outcome() == Outcome.UNKNOWN
@@ -94,7 +91,7 @@ final class LossRule {
     return List.of(
         new Anomaly(
             kind,
-            blamed.isEmpty() ? setting.copies() : blamed,
+            blamed,
             copies(exhibit.slots(), slot -> slot.current() || holds(slot, told)),
             Anomaly.Blame.UNPROVEN,
             named ? Long.valueOf(exhibit.position()) : null,

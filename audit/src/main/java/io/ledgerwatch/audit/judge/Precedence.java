@@ -88,7 +88,7 @@ final class Precedence {
   private static boolean mayBeUndoneWithin(Anomaly loss, Map.Entry<Anomaly, Filing> entry) {
     Anomaly undone = entry.getKey();
     return undone.kind() == Kind.UNDONE_COMMIT
-        && loss.copies().containsAll(undone.copies())
+        && undone.copies().stream().allMatch(loss::mayBeOn)
         && entry.getValue().exhibit() instanceof Exhibit.Row row
         && row.observations().stream()
             .mapToLong(Exhibit.Observation::position)
@@ -142,7 +142,7 @@ final class Precedence {
   }
 
   private static boolean isBlamed(Anomaly found, List<Anomaly> others) {
-    return others.stream().anyMatch(other -> other.copies().containsAll(found.copies()));
+    return others.stream().anyMatch(other -> found.copies().stream().allMatch(other::mayBeOn));
   }
 
   private static Optional<Anomaly> firstOfItsAccounts(Anomaly found, List<Anomaly> others) {

@@ -119,9 +119,9 @@ public record SearchExtent(
     if (done == null || (loss.fork() != null && loss.fork().builtOn().floor() == 0)) {
       return List.of();
     }
-    return LossRule.anomalies(setting, loss).stream()
+    return LossRule.anomalies(loss).stream()
         .filter(anomaly -> anomaly.kind() == Kind.LOST_HISTORY)
-        .flatMap(anomaly -> anomaly.copies().stream())
+        .flatMap(anomaly -> setting.copies().stream().filter(anomaly::mayBeOn))
         .filter(copy -> done.getOrDefault(copy, -1L) < loss.lost().transfers())
         .toList();
   }

@@ -27,8 +27,8 @@ final class ShardRule {
     return List.of(
         new Anomaly(
             Kind.LOST_HISTORY,
-            setting.copies(),
-            setting.copies(),
+            loss.copies(),
+            loss.copies(),
             Anomaly.Blame.OWN,
             loss.knowsItsStart() ? Long.valueOf(first.version()) : null,
             loss.knowsItsStart() ? first.version() - 1 : loss.seenThrough(),

@@ -3,7 +3,6 @@ package io.ledgerwatch.audit.judge;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Kind;
 import io.ledgerwatch.audit.Transfer;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -49,7 +48,7 @@ final class SurvivorRule {
       }
       List<Map.Entry<Anomaly, Filing>> torn =
           survivors.stream()
-              .filter(one -> !Collections.disjoint(one.getKey().copies(), loss.copies()))
+              .filter(one -> one.getKey().copies().stream().anyMatch(loss::mayBeOn))
               .toList();
       if (!torn.stream().allMatch(one -> comesOfSkips(one.getKey(), all))) {
         all.remove(entry);

@@ -32,7 +32,7 @@ final class Writeup {
     List<Event> group = entry.events();
     Event cause = entry.cause();
     Anomaly anomaly = StandIns.takenOut(cause, setting, coverage);
-    List<String> copies = setting.copies().stream().filter(entry.blamed()::contains).toList();
+    List<String> copies = setting.copies().stream().filter(entry::isShownOn).toList();
     boolean bySlots = anomaly.lost() != null;
     List<String> uncovered =
         setting.copies().stream().filter(copy -> !coverage.covers(copy, anomaly.badAt())).toList();
@@ -193,9 +193,11 @@ final class Writeup {
     sentences.add(
         "On %s, %s, %s."
             .formatted(
-                copies.isEmpty()
-                    ? "a member that the store does not name"
-                    : Explanation.names(copies),
+                !copies.isEmpty()
+                    ? Explanation.names(copies)
+                    : anomaly.kind() == Kind.WRONG_READ
+                        ? "a member that the store does not name"
+                        : "copies that are not known",
                 Explanation.place(
                     anomaly.goodThrough(),
                     Objects.requireNonNullElse(anomaly.commit(), anomaly.badAt())),

@@ -25,7 +25,6 @@ import io.ledgerwatch.audit.judge.Exhibit.Fork;
 import io.ledgerwatch.audit.judge.Exhibit.Shown;
 import io.ledgerwatch.audit.judge.Exhibit.Slot;
 import io.ledgerwatch.audit.judge.Exhibit.Write;
-import io.ledgerwatch.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -59,9 +58,9 @@ class LossRuleTest {
   }
 
   @Test
-  void aForkAloneBlamesEveryCopyThatIsNotSeenToKeepTheTransfer() {
-    assertThat(ruling(loss(FORK, TOLD, 50, ONE, KEEPS))).startsWith("LOST_HISTORY [a, c]");
-    assertThat(ruling(loss(FORK, null, 0, ONE))).isEqualTo("LOST_HISTORY [a, b, c] OWN - (40,60]");
+  void aForkBlamesOnlyTheCopiesThatAreSeenToGoOnFromIt() {
+    assertThat(ruling(loss(FORK, TOLD, 50, ONE, KEEPS))).startsWith("LOST_HISTORY []");
+    assertThat(ruling(loss(FORK, null, 0, ONE))).isEqualTo("LOST_HISTORY [] OWN - (40,60]");
     assertThat(ruling(loss(FORK, transfer(UNKNOWN, 0), 50, ONE, KEEPS)))
         .isEqualTo("LOST_HISTORY [b] OWN - (40,60]");
     assertThat(only(loss(FORK, transfer(UNKNOWN, 0), 50, ONE, KEEPS)).examined())
@@ -69,9 +68,33 @@ class LossRuleTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "with no copy's slots read, a loss is put on every copy",
-      failsWith = "copies that nobody read")
+  void anEntryListsTheCopiesThatMayHaveALossAsNotExamined() {
+    assertThat(finding(loss(FORK, TOLD, 50, ONE, KEEPS, BEHIND)).unexamined())
+        .containsExactly("a", "c");
+    for (Exhibit unread :
+        List.of(
+            loss(FORK, TOLD, 50, ONE),
+            disputed(COMMITTED, ABORTED, 50, BEHIND),
+            unkept(MARKER, new Slot("", true, null)))) {
+      Finding entry = finding(unread);
+
+      assertThat(entry.copies()).isEmpty();
+      assertThat(entry.unexamined()).isEqualTo(Court.COPIES).allMatch(entry::mayBeOn);
+      assertThat(entry.firstProven()).isFalse();
+      assertThat(entry.summary()).startsWith("On copies that are not known, at version");
+    }
+  }
+
+  private static Finding finding(Exhibit exhibit) {
+    return Grouping.entries(
+            new Judge(Court.PLAIN),
+            List.of(entry(exhibit).getValue()),
+            SearchExtent.through(Court.COPIES, 99))
+        .get(0)
+        .finding();
+  }
+
+  @Test
   void aCopyThatWasNeverReadIsNotBlamed() {
     assertThat(only(loss(FORK, null, 0, ONE)).copies()).as("copies that nobody read").isEmpty();
   }
@@ -129,8 +152,7 @@ class LossRuleTest {
     assertThat(line(applied)).isEqualTo("ABORTED_COMMIT [b] UNPROVEN - (59,60]");
     assertThat(applied.lost()).isNull();
     assertThat(applied.examined()).containsExactly("a", "b");
-    assertThat(ruling(disputed(COMMITTED, ABORTED, 50, BEHIND)))
-        .startsWith("DISPUTED_OUTCOME [a, b, c]");
+    assertThat(ruling(disputed(COMMITTED, ABORTED, 50, BEHIND))).startsWith("DISPUTED_OUTCOME []");
   }
 
   @Test
@@ -153,7 +175,7 @@ class LossRuleTest {
     assertThat(ruling(unkept(SLOT, LACKS, new Slot("b", true, "70 7 0 0")))).isEmpty();
     assertThat(ruling(unkept(MARKER, new Slot("b", true, "70")))).isEmpty();
     assertThat(ruling(unkept(MARKER, new Slot("the store", true, null))))
-        .startsWith("MISSING_COMMIT [a, b, c]");
+        .startsWith("MISSING_COMMIT []");
     assertThat(only(unkept(MARKER, new Slot("b", true, "69"))).remark()).contains("marker 70");
     assertThat(only(unkept(SLOT, LACKS)).remark()).contains("fence 70");
   }

@@ -48,6 +48,17 @@ class ShardRuleTest {
   }
 
   @Test
+  void aCopyInWhichTheShardWasNotReadIsNotBlamed() {
+    keep(1, "credit", "receipt");
+    Exhibit loss = new Exhibit.ShardLoss(List.of(), damaged().get(0), 100, LOST, List.of("b"));
+
+    Finding entry = findings(SearchExtent.NONE, loss).get(0);
+
+    assertThat(entry.copies()).containsExactly("b");
+    assertThat(entry.unexamined()).containsExactly("a");
+  }
+
+  @Test
   void eachMissingRowTearsACommitWhetherOrNotTheAuditHadSeenIt() {
     keep(1, "credit", "receipt");
     keep(2, "debit", "receipt");
@@ -143,7 +154,7 @@ class ShardRuleTest {
 
   private static Exhibit loss(Exhibit.Remnant first, long seenThrough) {
     return new Exhibit.ShardLoss(
-        List.of(new Exhibit.Setback("east", 99, 180)), first, seenThrough, LOST);
+        List.of(new Exhibit.Setback("east", 99, 180)), first, seenThrough, LOST, ALL);
   }
 
   private static List<Finding> findings(SearchExtent more, Exhibit... exhibits) {

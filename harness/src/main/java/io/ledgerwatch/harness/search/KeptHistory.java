@@ -69,7 +69,7 @@ record KeptHistory(Audit audit, FactKeeper keeper, Heartbeat last, boolean resum
         && !last.lacks(audit.windows().verified().heartbeat())
         && keeper.facts().filings().stream()
             .noneMatch(filing -> filing.exhibit() instanceof Exhibit.Branch)
-        && losses().allMatch(loss -> loss.copies().containsAll(copies()));
+        && losses().allMatch(loss -> copies().stream().allMatch(loss::mayBeOn));
   }
 
   boolean isExamined() {

@@ -229,7 +229,7 @@ final class LapseExaminer {
       Facts facts = keeper.facts();
       List<String> blamed =
           Grouping.entries(keeper.judge(), facts.filings(), facts.coverage()).stream()
-              .flatMap(entry -> entry.finding().copies().stream())
+              .flatMap(entry -> source.store().copies().stream().filter(entry.finding()::mayBeOn))
               .toList();
       return unconfirmed.contains(copy)
           || (blamed.isEmpty()

@@ -338,8 +338,17 @@ final class LossExaminer {
   private void noneLost(
       boolean exact, Known then, List<Look> looks, Exhibit.@Nullable Fork fork, Instant since) {
     firstSeen = null;
-    boolean everyCopy =
-        looks.stream().filter(look -> look.due() != null).count() == layout.copies().size();
+    // A heartbeat that was sent before the fork was known may itself be among the lost.
+    List<Slot> views =
+        looks.stream()
+            .map(
+                look ->
+                    new Slot(
+                        look.copy(),
+                        look.due() != null && (fork == null || look.due().known().fork() != null),
+                        null))
+            .toList();
+    boolean everyCopy = views.stream().filter(Slot::current).count() == layout.copies().size();
     // A copy that is away may share in a fork, or hold a disputed transfer.
     boolean concernsNoCopy = fork == null && then.disputes().isEmpty();
     looked(then, exact, concernsNoCopy || everyCopy);
@@ -352,7 +361,7 @@ final class LossExaminer {
               fork.builtOn().floor(),
               pastTheLoss(looks, fork),
               new Finding.Lost(0, 0, exact && then.logClosed()),
-              looks.stream().map(look -> new Slot(look.copy(), look.due() != null, null)).toList()),
+              views),
           since);
     }
   }

@@ -29,6 +29,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -174,6 +175,7 @@ final class ShardExaminer {
                             return completedFuture(true);
                           }
                           return file(
+                              () -> goneBack(copy, old, back),
                               setbacks,
                               damaged,
                               seen.stream()
@@ -183,8 +185,40 @@ final class ShardExaminer {
                         loop));
   }
 
+  /** The copy that has shown these shards to go back, and the others that do so now. */
+  private CompletableFuture<List<String>> goneBack(String seenOn, Sight old, List<Integer> shards) {
+    List<String> copies = source.writers();
+    return source
+        .auditors()
+        .patience()
+        .some(
+            loop,
+            LIMIT.dividedBy(4),
+            copies,
+            copy ->
+                Futures.all(
+                    shards.stream()
+                        .map(shard -> lacks(copy, shard, old.entries.get(shard)))
+                        .toList()))
+        .thenApply(
+            answers ->
+                copies.stream()
+                    .filter(
+                        copy ->
+                            copy.equals(seenOn)
+                                || answers.getOrDefault(copy, List.of()).contains(true))
+                    .toList());
+  }
+
+  private CompletableFuture<Boolean> lacks(String copy, int shard, Entry entry) {
+    return logs.lastEntry(copy, shard, entry.through).thenApply(kept -> kept <= entry.after);
+  }
+
   private CompletableFuture<Boolean> file(
-      List<Exhibit.Setback> setbacks, List<Exhibit.Remnant> damaged, long seenThrough) {
+      Supplier<CompletableFuture<List<String>>> goneBack,
+      List<Exhibit.Setback> setbacks,
+      List<Exhibit.Remnant> damaged,
+      long seenThrough) {
     Exhibit.Remnant first = damaged.get(0);
     keeper.suspect(Check.HEARTBEAT, first.version());
     if (suspected != first.version()) {
@@ -205,8 +239,9 @@ final class ShardExaminer {
     return source
         .ledger()
         .transfers(TransferId.byStream(ids))
-        .thenApplyAsync(
-            records -> {
+        .thenCombineAsync(
+            goneBack.get(),
+            (records, copies) -> {
               List<Transfer> told =
                   Stream.concat(
                           byVerified.getOrDefault(true, List.of()).stream(),
@@ -215,7 +250,7 @@ final class ShardExaminer {
               Finding.Lost lost =
                   new Finding.Lost(told.size(), LostAmounts.of(told.stream()), false);
               keeper.file(
-                  List.of(new Exhibit.ShardLoss(setbacks, first, seenThrough, lost)),
+                  List.of(new Exhibit.ShardLoss(setbacks, first, seenThrough, lost, copies)),
                   Check.HEARTBEAT,
                   keeper.now(),
                   STEPS);

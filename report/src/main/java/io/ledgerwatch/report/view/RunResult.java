@@ -54,7 +54,12 @@ public record RunResult(
         first
             .map(
                 one ->
-                    one.kind() + (one.copies().size() == 1 ? " on one copy" : " on several copies"))
+                    one.kind()
+                        + switch (one.copies().size()) {
+                          case 0 -> "";
+                          case 1 -> " on one copy";
+                          default -> " on several copies";
+                        })
             .orElse(null),
         first.map(Violation::summary).orElse(Summary.headline(report)),
         report.ended() ? report.missedObjectives() : List.of(),
