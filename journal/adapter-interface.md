@@ -37,3 +37,15 @@ fence. Reading the slot with the balances makes that the ordinary case: it sees 
 
 **Receipts as text or binary.** Text is about 25 bytes against 10. It was kept because an engineer can then read a receipt with
 the store's own client when checking a finding.
+
+## Stores that have no adapter
+
+These three stores have no adapter. The table goes by how they are commonly described, and is **untested**.
+
+| store | would be | to watch for |
+|---|---|---|
+| CockroachDB | one copy with old reads (`AS OF SYSTEM TIME`) and `OWN` history (a changefeed with `diff` and `resolved`) | Its timestamps have more than 64 bits. Without the logical part, commits share versions. A client cannot choose the replica that it reads. |
+| TiDB | one copy with old reads (`tidb_snapshot`) and `OWN` history (TiCDC); TiFlash as a second copy with history `NONE` | A pin is a service safe point. TiCDC delivers changes again after a restart. |
+| FoundationDB | one copy with old reads (`set_read_version`) and history `NONE` | Its past lasts 5 s by default, so it needs a small bank, or a longer window in the servers. The commits of a batch share a version. |
+
+These and YugabyteDB are described as having one clock for all shards, so they should fit. By their descriptions, Citus and Vitess do not: they are separate servers under two-phase commit.

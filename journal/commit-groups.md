@@ -96,3 +96,16 @@ With the partial reading forced on by hand, 64 seeds of `BugSchedule` held.
 - `ReadPace` at `"max"`, and the partition above.
 - A cold fleet takes 5 to 8 s to reach a million a second, while it compiles.
 - One group was not timed against the build before on 32 cores. Its path gained a few bytes for each entry, and nothing for each transfer.
+
+## The protocol
+
+The first group's leader is the *resolver*. The other leaders are *carriers*: clients send them batches in turn, and their groups log the rows.
+
+1. Every 10 to 40 ms, a carrier sends the resolver the keys and stamps of what it has been sent.
+2. The resolver *grants* it the next versions for those that pass. It answers once the grant is in its own group's log, and lists that group's grants that are still open.
+3. The carrier logs the rows under those versions, and answers its clients when they have committed. With no answer from the resolver, it refuses.
+4. It logs an empty entry for any other open grant, such as its predecessor's. So it asks every 100 ms even when idle. Each question settles the grants that its group has committed.
+5. A storage node pulls from every group, and applies an entry only right after the one that it follows.
+
+Elections, restarts and trimming are the same in each group. While any group has no leader, the store stalls. A grant that was logged empty leaves its versions unused.
+While a switch of the commit nodes is armed, each carrier passes on one whole batch after each answer, and only those can be struck.

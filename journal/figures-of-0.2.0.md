@@ -27,7 +27,7 @@ Each log node then held 645 MB.
 | 0.2.0 | 33, 33 and 32 of 33; one `hidden-commit` was **missed** | 3.5, 4.1 and 2.9 s |
 | 0.1.0 | 21, 22 and 22 of 22; one `history-collected` passed | 2.5, 3.0 and 3.3 s |
 
-The [selftest](../docs/selftest.md#at-the-full-load-with-a-third-of-the-harness-down) has the figures of every mode, on machines of 8 cores.
+The [selftest](campaign.md#the-selftest-at-the-full-load-around-030) has the figures of every mode, on machines of 8 cores.
 
 **Through the [remote protocol](../docs/remote.md).** Every call goes as JSON over HTTP and back, with both ends in each node's own process. Three runs:
 

@@ -62,3 +62,21 @@ The first guess, that its file just ends, came from a listing that hid events of
 
 A bare client already takes 16% of all CPU, in five round trips for each transfer, so a fifth leaves almost nothing for checking. One call for each transaction would cut that, but it is the form in which Galera
 loses transactions. Pipelining the statements was only reasoned about: the server still answers each one, and after a conflict the rest would run outside the transaction unless autocommit is off.
+
+## An hour of faults, and campaigns
+
+With safe settings, on cores that other work kept overloaded.
+
+| test | result |
+|---|---|
+| `mariadb-hour.toml`, on two cores | Passed: 348,959 transfers and 126 faults. The largest harness node stayed under 185 MB. The launcher's resident memory is **not flat**: its median rose from 315 MB early in the run to 605 MB late in it. |
+| `campaign`, 50 seeds of 15 s at 200 transfers a second on 2,000 accounts; in each, a third of the harness is also killed and the leader paused | 49 passed, and one was inconclusive for too little load. None gave a false alarm. |
+
+With `innodb_flush_log_at_trx_commit = 0` and no fault in the plan, `campaign` found lost transfers in 11 of 12 tries, after 46 to 86 s (median 54 s). The other try was stopped after 100 s.
+Each had seeds of its own and 16 cores of an otherwise idle machine, two tries at a time:
+
+```sh
+ledgerwatch campaign examples/mariadb.toml --set duration=20s --set store.settings.innodb_flush_log_at_trx_commit=0 --seeds 2001..2100 --until-failure
+```
+
+`shrink` was tried on one such failure, one run at a time on overloaded cores. In 20 minutes, with `--time 10m`, it removed none of its three faults in 10 s of load; that plan failed in 3 of 3 more runs.

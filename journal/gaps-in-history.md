@@ -109,3 +109,15 @@ of `life` during an election. Carrying the term in the feed would let the token 
 ## What it cost
 
 The guesses were about 70 lines. Finding holes, reading around them and the record of coverage are about 400, so this part is longer than it was.
+
+## The tokens that each adapter chose
+
+| store | `life` | `tail`: the life, and | `history` |
+|---|---|---|---|
+| PostgreSQL | start time, and when `pg_stat_archiver` was reset, as every crash recovery does | timeline | timeline and slot; a comment on the run's publication names the slot. The history begins with the run's first slot, and only a move to another cluster replaces it |
+| MySQL | start time | `read_only` | how many GTIDs came with a clone or a dump, and so are in no binlog |
+| MariaDB with replicas | start time | `read_only` | the `CREATE_TIME` of the accounts' table |
+| Galera | start time | the cluster's view | the `CREATE_TIME` of the accounts' table, which a full state transfer renews; the transfer's traces give `historyBegan` |
+| etcd | start time, from `/metrics` | Raft term | cluster and member id |
+| MongoDB | `processId` | term | the collection's table in WiredTiger; on 6.0, which drops all snapshots at each start, the life |
+| reference store | a random number for each start of a storage node, and each going back | the commit nodes' Raft term | changes when a node is seeded again |

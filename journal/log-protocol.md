@@ -82,7 +82,7 @@ So a loss of any length takes a few segments. For each stream the highest count 
 ## Sealing
 
 A stream is silent when the nodes that answer have had no record of it for 2 s. Each counts that time in its own ticks, so
-a pause of the node does not count. The [deputy](../docs/guarantees.md#cells) of its group then takes these steps. Two may take them at once.
+a pause of the node does not count. The [deputy](../docs/architecture.md#the-audit) of its group then takes these steps. Two may take them at once.
 
 1. **Seal** the stream on all nodes within reach.
 2. **Seal it again**, and use only the nodes that answered twice in one incarnation. Otherwise a node could take the seal, come

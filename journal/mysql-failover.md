@@ -44,3 +44,16 @@ Galera's second hop nor a key of its own.
 - A member that was expelled while cut off said for 3 s after the heal that all were online. A campaign took the group for well and cut its primary off, which stopped commits for 54 s.
   A group is now well only when each member sees all three.
 - An order to restart a life that had already ended was never taken, and the member was never asked again. Orders now name their life.
+
+## Campaigns
+
+Seeds of 12 s, at 100 transfers a second on 2,000 accounts, most with one auditor. Two or three ran at a time on four overloaded cores. 38 ran on MySQL 9.6.0, and MySQL's others on 8.4.2.
+
+| cluster | seeds | passed | failed | inconclusive |
+|---|---|---|---|---|
+| MySQL, semi-synchronous | 32 | 32 | 0 | 0 |
+| MySQL, group | 30 | 30 | 0 | 0 |
+| MariaDB 10.11.19, semi-synchronous | 30 | 30 | 0 | 0 |
+| MySQL, asynchronous | 30 | 20 | 10 | 0 |
+
+`mysqlbinlog` shows a real loss in each of the ten. The count is that of the old source's own transfers in nine, and one fewer in the tenth. Six name the first lost commit, and four name none.

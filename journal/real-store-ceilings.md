@@ -54,3 +54,36 @@ No function of ours stood out, once `Keys.name` had lost its `String.format`.
 
 - Earlier values taken from the feed itself would save 9 of the 38. They would no longer show a row that changed with no event.
 - Clients of our own for gRPC and MongoDB. They would speed the bare client up as much, and are a great deal of code to trust.
+
+## Galera beside a bare client
+
+One idle machine with 32 AMD EPYC cores, the throwaway cluster, and 200,000 accounts at skew 0.6. Median and range of three runs of 25 s, taken in turns.
+The bare client sends the same transactions with no log and no audit.
+
+| | transfers a second | CPU-seconds: client or harness, store | share outside the store |
+|---|---|---|---|
+| bare client, committed | 4,473 (4,110 to 4,523) | 41, 217 | 16% |
+| a run, verified | 3,746 (3,669 to 4,066) | 134, 227 | 37% (37 to 38%) |
+
+A run verifies 84% of the bare rate at the median, and 84 to 90% in the three pairs. Its CPU time includes start-up.
+The aims of 90% of that rate, and of at most a fifth of the CPU in the harness, are both **missed**.
+
+```sh
+python3 tools/bench/bare.py examples/mariadb.toml --seconds 25 --shape 12x32 --set load.skew=0.6 --set load.workers=64 \
+  --set bank.accounts=200000 --set bank.total=200000000
+```
+
+## MySQL beside a bare client
+
+A run verifies no more than the replicas apply, and each has one thread that hands out all commits. The bare client does not wait for them. The aim of 85% of its rate is **missed**.
+These are transfers a second over 25 s, on 32 AMD EPYC cores with a throwaway 8.4.2.
+
+| | bare, committed | bare, until every member had them | a run, verified |
+|---|---|---|---|
+| semi-sync, median of three | 9,386 | 2,872 (one run of 10 s) | 2,011, or 21% |
+| group, one run | 3,699 | 2,775 | 1,844, or 50% |
+
+```sh
+python3 tools/bench/bare.py examples/mysql.toml --seconds 25 --shape 12x32 --set load.skew=0.6 --set load.workers=64 \
+  --set bank.accounts=200000 --set bank.total=200000000
+```

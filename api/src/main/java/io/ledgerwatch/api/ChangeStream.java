@@ -14,7 +14,8 @@ public interface ChangeStream {
   interface Listener {
     /**
      * Takes changes, whose {@code before} column is ignored, and the stream's promise that it has
-     * now delivered everything up to {@code completeThrough}.
+     * now delivered everything up to {@code completeThrough}. A later change at or below that
+     * version is dropped as a repeat, so one that comes late for the first time is a finding.
      */
     void accept(Changes changes, long completeThrough);
   }

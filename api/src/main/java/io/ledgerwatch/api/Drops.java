@@ -4,7 +4,10 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** A follower's own count of the changes that it was sent and has left out, with no error. */
+/**
+ * A follower's own count of the changes that it was sent and has left out, with no error. A rise
+ * fails the run, or makes it inconclusive where not {@link #countsOnlyTheRun}.
+ */
 public interface Drops {
   /** The count has a change this long after the follower has gone past it, if not sooner. */
   Duration LAG = Duration.ofMillis(2500);

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param writtenAt the version that wrote each row, or 0 if the store cannot tell
  * @param sources for each row, the index in {@link Store#copies} of the copy that gave it; empty if
  *     the store cannot tell
- * @param readAt for each row, that copy's position when it gave it; empty if it cannot tell
+ * @param readAt for each row, that copy's position when it gave it; empty if it cannot tell exactly
  */
 public record LatestRows(
     Values values, Longs stamps, Longs writtenAt, Longs sources, Longs readAt) {

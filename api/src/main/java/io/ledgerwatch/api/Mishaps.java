@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * @param halt the error with which it has stopped applying commits for good; empty if it is only
  *     behind, cut off or paused. Its {@link Snapshots} should still open
  * @param local the first commit to the run's tables that it made by itself, and that its history
- *     leaves out because it has no version
+ *     leaves out because it has no version. {@link RowHistory#changes} must fail across such a
+ *     commit, or one that is undone would pass
  * @param unfit a setting that it has now, and that keeps commits out of its history; empty if it
  *     has none
  */

@@ -55,7 +55,8 @@ public interface Store extends AutoCloseable {
 
   /**
    * What this copy knows to be amiss above one of its versions. It is asked about once a second,
-   * while the copy shows no more heartbeats or after a check has failed.
+   * while the copy shows no more heartbeats or after a check has failed. Without it, a follower
+   * that has halted ends the run as inconclusive.
    */
   default CompletableFuture<Mishaps> mishaps(String copy, long after) {
     return CompletableFuture.completedFuture(Mishaps.NONE);
@@ -79,7 +80,8 @@ public interface Store extends AutoCloseable {
 
   /**
    * Whether {@link #commit} tries a batch in order, and tests a {@link Transactions#CHAINED} write
-   * by its expected value. Without chains, an account commits once for each read.
+   * by its expected value. Without chains, an account commits once for each read. They are used in
+   * banks of up to 32,768 accounts.
    */
   default boolean takesChains() {
     return false;

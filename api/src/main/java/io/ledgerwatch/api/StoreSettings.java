@@ -11,7 +11,8 @@ import java.util.TreeMap;
  *
  * @param prefix where in the store the run may write
  * @param owned whether Ledgerwatch started this cluster, and so may compact and reconfigure it
- * @param options the plan's {@code [store.options]}, for the adapter to read
+ * @param options the plan's {@code [store.options]}, for the adapter to read. They include the
+ *     plan's {@code write_endpoint}, and its {@code setup} as an absolute path
  * @param settings the plan's {@code [store.settings]}: server settings of a throwaway cluster
  * @param layout what is behind the endpoints, if they are routers
  */

@@ -28,29 +28,21 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
-import java.util.regex.MatchResult;
-import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Follows the tutorial in the docs, then has the doctor examine its store with lies added. */
 class TutorialIT {
-  private static final Pattern BLOCK =
-      Pattern.compile("^`([\\w.]+)`:\n\n```\\w+\n(.*?)^```", Pattern.MULTILINE | Pattern.DOTALL);
-
   @TempDir static Path dir;
   @TempDir Path data;
   private static String output;
 
   @BeforeAll
   static void follow() throws Exception {
-    for (MatchResult block :
-        BLOCK
-            .matcher(Files.readString(Program.ROOT.resolve("docs/adapters.md")))
-            .results()
-            .toList()) {
-      Files.writeString(dir.resolve(block.group(1)), block.group(2));
+    for (String file :
+        List.of("FileDb.java", "FileCopy.java", "FileAdapter.java", "plan.toml", "try.sh")) {
+      Files.copy(Program.ROOT.resolve("examples/adapters/java").resolve(file), dir.resolve(file));
     }
     output =
         new Program(dir, Map.of("LEDGERWATCH", Program.ROOT.toString()), List.of("sh", "try.sh"))
