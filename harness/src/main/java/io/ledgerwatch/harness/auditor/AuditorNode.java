@@ -415,7 +415,13 @@ public final class AuditorNode {
         heard == null
             ? List.of()
             : heard.marks().stream().map(mark -> mark.olderBy(gapMillis)).toList();
-    LastCall lastCall = new LastCall(scope, roster.all(), this::askLastWord, this::patienceNanos);
+    LastCall lastCall =
+        new LastCall(
+            scope,
+            roster.all(),
+            node -> network.call(node, LeaderUpdate.LAST_CALL, new Out().json(digest()), KNOCK),
+            word -> take(word.json(LeaderUpdate.Reply.class)),
+            this::patienceNanos);
     Term begun =
         new Term(
             scope,
@@ -451,12 +457,6 @@ public final class AuditorNode {
                 released,
                 pulse.patienceNanos()),
         this::take);
-  }
-
-  private CompletableFuture<?> askLastWord(String auditor) {
-    CompletableFuture<In> word =
-        network.call(auditor, LeaderUpdate.LAST_CALL, new Out().json(digest()), KNOCK);
-    return word.thenAccept(in -> loop.execute(() -> take(in.json(LeaderUpdate.Reply.class))));
   }
 
   private void take(LeaderUpdate.Reply reply) {

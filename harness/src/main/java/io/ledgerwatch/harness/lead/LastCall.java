@@ -1,6 +1,7 @@
 package io.ledgerwatch.harness.lead;
 
 import io.ledgerwatch.wire.CallException;
+import io.ledgerwatch.wire.In;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.util.HashSet;
@@ -9,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
@@ -39,6 +41,7 @@ public final class LastCall {
           ask.apply(auditor),
           (word, failure) -> {
             if (failure == null) {
+              take.accept(word);
               silent.remove(auditor);
             } else if (CallException.of(failure).kind() == CallException.Kind.NOT_DELIVERED) {
               down.add(auditor);
@@ -49,19 +52,22 @@ public final class LastCall {
 
   private final Loop loop;
   private final List<String> auditors;
-  private final Function<String, CompletableFuture<?>> ask;
+  private final Function<String, CompletableFuture<In>> ask;
+  private final Consumer<In> take;
   private final LongSupplier patienceNanos;
   private @Nullable Round round;
 
-  /** {@code ask} completes once this node has learned all that an auditor knows. */
+  /** An auditor has been heard once {@code take} has returned from its answer to {@code ask}. */
   public LastCall(
       Loop loop,
       List<String> auditors,
-      Function<String, CompletableFuture<?>> ask,
+      Function<String, CompletableFuture<In>> ask,
+      Consumer<In> take,
       LongSupplier patienceNanos) {
     this.loop = loop;
     this.auditors = auditors;
     this.ask = ask;
+    this.take = take;
     this.patienceNanos = patienceNanos;
   }
 

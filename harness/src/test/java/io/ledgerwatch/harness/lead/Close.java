@@ -30,6 +30,7 @@ import io.ledgerwatch.harness.sim.Specs;
 import io.ledgerwatch.harness.sim.World;
 import io.ledgerwatch.harness.time.Effort;
 import io.ledgerwatch.harness.worker.Load;
+import io.ledgerwatch.wire.In;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
@@ -71,7 +72,7 @@ final class Close implements LedgerKeeper, FactKeeper.Shelf {
   boolean beating = true;
   long verified = 100;
   long lagWindows;
-  CompletableFuture<?> lastWord = CompletableFuture.completedFuture(null);
+  CompletableFuture<In> lastWord = CompletableFuture.completedFuture(null);
   MissingReplies missing;
   RollCall witnesses;
   Prover prover;
@@ -125,7 +126,7 @@ final class Close implements LedgerKeeper, FactKeeper.Shelf {
   }
 
   private LastCall lastCall() {
-    return new LastCall(term, List.of("auditor-2"), auditor -> lastWord, () -> 0);
+    return new LastCall(term, List.of("auditor-2"), auditor -> lastWord, word -> {}, () -> 0);
   }
 
   /** The loop of the present leader. */

@@ -1,0 +1,58 @@
+package io.ledgerwatch.harness.lead;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.ledgerwatch.harness.sim.SimNode;
+import io.ledgerwatch.harness.sim.World;
+import io.ledgerwatch.wire.Method;
+import io.ledgerwatch.wire.Out;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import tools.jackson.core.JacksonException;
+
+class LastCallTest {
+  private static final Method WORD = new Method("word");
+  private static final Duration SECOND = Duration.ofSeconds(1);
+
+  private final World world = new World(1);
+  private final List<Integer> taken = new ArrayList<>();
+
+  @Test
+  void theCallIsOverOnlyOnceTheAnswerHasBeenTaken() {
+    LastCall call = answeredWith(7);
+
+    assertThat(world.runUntil(() -> call.isOver(1), SECOND)).isTrue();
+
+    assertThat(taken).containsExactly(7);
+    assertThat(call.notHeard()).isEmpty();
+  }
+
+  @Test
+  void anAnswerThatCannotBeDecodedIsACrashAndIsNotHeard() {
+    LastCall call = answeredWith("no number");
+
+    assertThatThrownBy(() -> world.runUntil(() -> call.isOver(1), SECOND))
+        .isInstanceOf(JacksonException.class);
+    world.run(Duration.ofMillis(100));
+
+    assertThat(call.isOver(1)).isFalse();
+    assertThat(call.notHeard().orElseThrow()).startsWith("auditor-2 did not answer");
+  }
+
+  private LastCall answeredWith(Object word) {
+    world
+        .start("auditor-2")
+        .serve(WORD, (from, body) -> CompletableFuture.completedFuture(new Out().json(word)));
+    SimNode leader = world.start("auditor-1");
+    return new LastCall(
+        leader,
+        List.of("auditor-2"),
+        auditor -> leader.call(auditor, WORD, new Out(), SECOND),
+        answer -> taken.add(answer.json(Integer.class)),
+        () -> 0);
+  }
+}
