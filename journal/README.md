@@ -146,6 +146,7 @@ Unless an entry says otherwise, these were made with the audit that [one audit](
 | [Small machines](small-machines.md) | Why did real stores collapse on two cores? |
 | [Figures of 0.2.0](figures-of-0.2.0.md) | What did the full load, overload, stalls and a night measure? |
 | [Ceilings of real stores](real-store-ceilings.md) | How near to a bare client can a run on etcd, MongoDB or Galera get? |
+| [Findings on SQL stores](findings-on-real-stores.md) | Does the commit that is named match the store's own log, and how soon is it named? Measured with the present audit. |
 | [A slow takeover](slow-takeover.md) | Why did a fleet take 52 s to report a bug? |
 | [The figures against release 0.2.0](figures-against-0.2.0.md) | What did the new verdict, the pacing and the added reading cost in speed? |
 | [The figures of release 0.1.0](figures-of-0.1.0.md) | How fast was the first release, how soon did it name a bug, and what did it miss? |

@@ -16,8 +16,8 @@ which three others skipped.
 **Each copy against its own receipts.** A copy that skips a whole commit is consistent with itself. In the rot example it blames
 the three healthy copies.
 
-**One judge over all copies' rows, with the log.** It works out what the version should have done, then holds each copy to that. The
-rules are in [the page on findings](../docs/findings.md#blame). Three ideas carry them:
+**One judge over all copies' rows, with the log.** It works out what the version should have done, then holds each copy to that.
+[The page on findings](../docs/findings.md#blame) says what that promises. Three ideas carry it:
 
 - *A commit answers only for what it did itself.* If copies differed before it, a result that follows from any of them is fine, and the
   row becomes a question of its own. This needs no memory of earlier findings. The alternative was a set of damaged accounts whose

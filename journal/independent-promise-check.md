@@ -220,5 +220,5 @@ The median fault was named in 2.3 s, and the slowest in 19.0 s, apart from the o
 
 | did not hold | column | cause |
 |---|---|---|
-| `mariadb-member-disks` | `6`, `verdict` | [A true finding](../docs/found.md), where a pass was expected. The member that returned with an old disk applied a transfer that its client had been refused. `mariadb-binlog` shows it on that member alone. The finding gave bounds, and no commit. |
+| `mariadb-member-disks` | `6`, `verdict` | [A true finding](findings-on-real-stores.md), where a pass was expected. The member that returned with an old disk applied a transfer that its client had been refused. `mariadb-binlog` shows it on that member alone. The finding gave bounds, and no commit. |
 | `failovers-with-copies-away` | `tried` | No transfer was open when the store's leader was killed, so no outcome was unknown. The pass was right. |

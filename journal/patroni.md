@@ -36,6 +36,9 @@ and `etcd_api = "v3"` brings the bug back.
 
 ## Seeds
 
+`campaign examples/postgresql-patroni.toml --set load.rate=100` ran on PostgreSQL 15.18 and Patroni 3.0.2, four to seven runs at once on six busy cores. All 51 seeds with synchronous mode passed, each with one or two elections.
+Without it, ten of ten campaigns failed within four seeds, and counted 104 to 1,539 lost transfers.
+
 With synchronous mode on, 23 seeds passed before that change to the relays, and 28 others after it. `examples/postgresql-patroni-paused-leader.toml` was run once, and lost 146 transfers at its second pause.
 
 With it off, two of ten first failures gave bounds and no commit. Both bounds hold the fork that the timeline's history file has. In one, the only member with those commits was killed just after its promotion, and was still down at the close.

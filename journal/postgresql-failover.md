@@ -42,7 +42,7 @@ All of this ran on 15.18, on 8 overloaded cores that up to five runs shared. A c
 |---|---|
 | `examples/postgresql-hour.toml`: 2,000,000 accounts, 1,000 a second | Passes: 3,530,086 transfers and 133 faults, with load paused for 405 s. |
 | its memory, at most, in each quarter of the run | The busiest auditor had 1,832, 1,847, 1,791 and 1,883 MB resident, and 394, 951, 909 and 860 MB of live heap. No other node's live heap passed 36 MB. |
-| a campaign with safe settings, 78 seeds | 77 pass and none fails. One is inconclusive: [a standby did not start](../docs/found.md#a-standby-that-does-not-start). |
+| a campaign with safe settings, 78 seeds | 77 pass and none fails. One is inconclusive: [a standby did not start](findings-on-real-stores.md#a-standby-that-does-not-start). |
 | `synchronous_commit = off`, `--jobs 1 --until-failure` | Found within 5 minutes in 8 of 9 tries, after 69 to 209 s. |
 | `fsync = off`, the same | In 5 of 9, after 72 to 283 s. Six of 20 seeds failed, and 5 minutes held only about three. |
 | `shrink --repeats 3` of a `fsync` failure, `--jobs 1 --time 10m` | 744 s, to 1 fault, 4 s and 20 accounts. |

@@ -69,7 +69,7 @@ the load average given, so these are no measure of a quiet one.
 
 In the runs with misses, the report's longest time unread was 0.6 to 2.0 s. On a starved machine that figure says what could have been missed.
 
-`tools/catch_rates` has since made that method repeatable, and [the findings page](../docs/findings.md#how-often-a-brief-fault-is-caught) has its figures.
+`tools/catch_rates` has since made that method repeatable, and [its latest figures](#catch-rates) are below.
 A run for each strike would have cost about 50 s of CPU at 500 a second, and far more at the full load. Two things went wrong with one run for all:
 
 - The audit's own snapshots met the second strike, and ended the run. A wrapper now fails each scan that meets one, so the audit still loads the store.
@@ -91,6 +91,18 @@ Its figures for 0.2.0, on cores of a busy machine; [reads are owed](reads-are-ow
 At the full load, strikes of 100 ms began after 30 s of warm-up, and those of 1 s after 60 s. Those runs averaged 54,000 to 58,000 a second, and their readers at times read slices;
 most misses were hidden commits. With the leader dying, about half of the planned rate committed.
 In whole runs of the unchanged build at 500 a second, 12 of 12 strikes of 1 s and 11 of 12 of 100 ms failed as a `wrong-read` on the right copy, with a length. The miss shared its cores with another run.
+
+## Catch rates
+
+`python3 tools/catch_rates --rate 500 --millis 100` strikes the reference store's reads 100 times, and gives snapshots no credit.
+
+| committed a second | strike | cores | caught |
+|---|---|---|---|
+| 500 | 1 s, and 100 ms | 4 | 100 of 100 each |
+| up to 500 | 1 s, leader killed every 2 s | 4 | 97 of 98 |
+| 55,000 | 1 s, two auditors and a worker node dead | 6 | 100 of 100 |
+| 96,400 | the same | 6 | 99 of 100 |
+| 2,000 to 45,000 | 1 s, no old reads, a third of the harness dead, `--one-by-one` | 8 | 88 of 88 |
 
 ## What it costs
 

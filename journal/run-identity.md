@@ -15,7 +15,9 @@ The secret was the token and a digest of part of the plan, so it was the same ev
 
 ## The fix
 
-A run has a random identity, which is in its folders, its secret and, on a real store, a marker. [The manual](../docs/fleets.md#which-run-a-host-is-in) has the rules for getting in.
+A run has a random identity, which is in its folders, its secret and, on a real store, a marker. One host, the founder, draws it, and starts once most of a panel of up to 21 hosts has taken up its offer.
+Another host starts once the run has nodes at work and holds a real store's prefix; with no such store in reach, over a third of the panel stands for that. After a loss of every host, most of the panel must be back with the run's folders.
+A node uses a real store only while the marker, or most of the panel, has confirmed its run in the last 4 s, so a host that stood still does not touch the store after the end.
 The digest now covers the whole plan.
 
 These were reasoned about, and lost:
