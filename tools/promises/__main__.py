@@ -15,7 +15,7 @@ from typing import NamedTuple
 from checks import CHECKS
 from driver import build_recorder, drive
 from run import Run
-from scenarios import ALL, QUICK, SHORT, Scenario, crash, drawn
+from scenarios import ALL, MANAGED, QUICK, SHORT, Scenario, crash, drawn
 
 ROOT = Path(__file__).resolve().parents[2]
 CORES_FOR_A_RUN = 5
@@ -40,6 +40,10 @@ def _summary(run: Run) -> str:
     if seen.went_back_at:
         text += f"; lost {run.loss.commits:,} commits, {len(run.lost):,} transfers"
         text += f", {len(run.loss.pings)} pings" if run.loss.pings else ""
+    if run.scenario.in_own_log and run.report["violations"]:
+        text += f"; at {run.report['violations'][0]['commit_label'] or 'bounds only'}"
+    if run.scenario.times_outages:
+        text += f"; {len(run.report['outages'])} outages"
     if run.scenario.overloaded:
         text += f"; {run.report['transfers']['per_second']:,}/s, lag up to {seen.longest_lag:.0f} s"
     if run.told_off_the_log:
@@ -65,6 +69,9 @@ def _try(options: argparse.Namespace, scenario: Scenario) -> Result:
     idle += [] if run.loss.commits else ["lost"]
     idle += [] if run.passed else ["reads"]
     idle += [] if scenario.overloaded else ["pace"]
+    idle += [] if run.record.totals and (run.passed or run.wrong_totals) else ["sum"]
+    idle += [] if scenario.in_own_log else ["log"]
+    idle += [] if scenario.times_outages and run.passed else ["outage"]
     cells = ["NO" if broken[column] else "-" if column in idle else "ok" for column in broken]
     return Result(scenario.name, broken, cells, _summary(run))
 
@@ -86,6 +93,9 @@ def _options() -> argparse.Namespace:
     which = parser.add_mutually_exclusive_group()
     which.add_argument("--short", action="store_true", help="only those of the test suite")
     which.add_argument("--quick", action="store_true", help="a few that cover every promise")
+    which.add_argument(
+        "--managed", action="store_true", help="elections, shards, topics and own ledgers"
+    )
     names = [scenario.name for scenario in ALL]
     which.add_argument("--only", nargs="+", choices=names, metavar="NAME", help=", ".join(names))
     which.add_argument(
@@ -125,6 +135,8 @@ def _chosen(options: argparse.Namespace) -> list[Scenario]:
     if options.only:
         by_name = {scenario.name: scenario for scenario in ALL}
         return [by_name[name] for name in dict.fromkeys(options.only)]
+    if options.managed:
+        return MANAGED
     return SHORT if options.short else QUICK if options.quick else ALL
 
 

@@ -3,15 +3,19 @@
 A deed returns the position of its commit, by the store's own tools.
 """
 
+import re
 import subprocess
 import threading
 import time
 from contextlib import suppress
+from pathlib import Path
 from typing import Any, Callable
 
+from own_logs import wal_files, wal_records
 from own_tools import (
     etcd_write,
     etcdctl,
+    lsn,
     mariadb,
     mariadb_write,
     mongodb_write,
@@ -105,6 +109,18 @@ def _move_in_a_gap(member: Any) -> int:
     return UNPLACED
 
 
+def _strike(pipeline: Any, fault: str) -> str:
+    return subprocess.check_output([*pipeline["command"], fault], text=True)
+
+
+def _drop_record(pipeline: Any) -> int:
+    """Kafka Connect prints the record that it drops, with its transaction."""
+    (dropped,) = re.findall(r"txId=(\d+)", _strike(pipeline, "drop"))
+    data = Path(pipeline["data_dir"], "source")
+    records = wal_records(data, wal_files(data / "pg_wal", 1))
+    return next(lsn(label) for tx, label, kind in records if (tx, kind) == (dropped, "COMMIT"))
+
+
 def _edit_and_mend(value: str) -> Deed:
     def deed(member: Any) -> int:
         key = f"ledgerwatch/account/{QUIET:010}"
@@ -131,6 +147,9 @@ DEEDS: dict[str, dict[str, Deed]] = {
         "move-unplaced": _running(psql, MOVE, result=UNPLACED),
         "move-in-a-gap": _move_in_a_gap,
         "revive": _revive,
+        "crash-connect": _running(_strike, "crash_connect"),
+        "crash-broker": _running(_strike, "crash_broker"),
+        "drop-record": _drop_record,
         "kill-row": _running(
             psql,
             SURGERY,

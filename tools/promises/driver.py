@@ -15,7 +15,8 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any
 
-import own_etcd
+import own_logs
+import own_servers
 import own_tools
 import small_disks
 from moments import MOMENTS, Now
@@ -29,6 +30,7 @@ COMMAND_SECONDS = 120
 BALANCES_SECONDS = 90
 ORPHAN_SECONDS = 10  # for nodes to notice that their launcher was killed
 POLL_SECONDS = 0.1
+CATCH_UP_SECONDS = 20  # for a member that has just come back
 QUIET_SECONDS = 2  # for the last commits to reach every member
 
 
@@ -74,6 +76,10 @@ class Driver:
         with ExitStack() as servers:
             if self.scenario.own_etcd:
                 plan |= self._start_etcd(servers)
+            if self.scenario.pipeline:
+                plan |= self._start_pipeline(servers)
+            if self.scenario.ledger:
+                plan |= self._write_ledger(*self.scenario.ledger)
             file.write_text("".join(f"{key} = {_toml(value)}\n" for key, value in plan.items()))
             self._run(file)
         (self.folder / "ballast").unlink(missing_ok=True)
@@ -89,10 +95,25 @@ class Driver:
         ]
         self._collect()
         self.observed.save(self.folder)
+        if self.scenario.in_own_log:
+            own_logs.save(self.folder, self.scenario.store)
+
+    def _write_ledger(self, example: str, right: str, wrong: str) -> dict[str, Any]:
+        text = (own_servers.EXAMPLES / "ledger" / example).read_text()
+        (self.folder / example).write_text(text.replace(right, wrong))
+        return {"store.options.setup": example}
+
+    def _start_pipeline(self, servers: ExitStack) -> dict[str, Any]:
+        pipeline = own_servers.kafka_pipeline(Path(f"{self.folder}.pipeline"))
+        self.own_nodes = servers.enter_context(pipeline)
+        node = self.own_nodes["pipeline"]
+        topic = {"name": "topic", "kind": "kafka", "endpoints": [node["broker"]]}
+        topic["options"] = {"topic_prefix": "bank"}
+        return {"store.endpoints": [node["address"]], "followers": [topic]}
 
     def _start_etcd(self, servers: ExitStack) -> dict[str, Any]:
         """Beside the run's folder, so that its processes are not taken for the run's."""
-        self.own_nodes = servers.enter_context(own_etcd.mirrored(Path(f"{self.folder}.etcd")))
+        self.own_nodes = servers.enter_context(own_servers.mirrored(Path(f"{self.folder}.etcd")))
         source, mirror = ([self.own_nodes[name]["address"]] for name in ("source", "mirror"))
         follower = {"name": "mirror", "kind": "etcd", "endpoints": mirror}
         return {"store.endpoints": source, "followers": [follower]}
@@ -192,16 +213,29 @@ class Driver:
         outside.resume("launcher")
 
     def _read_members(self, outside: Outside) -> None:
-        """A paused follower holds the closing open. The launcher has to run a real cluster."""
-        stop, resume = steps("0 stop follower-1; 0 resume follower-1")
-        outside.take(stop)
+        """A copy that stands still holds the closing open. The launcher has a cluster to run."""
+        has_follower = "follower" in self.scenario.copies
+        script = "0 stop follower-1; 0 resume follower-1"
+        hold, release = steps(script if has_follower else "0 lie hold; 0 retract hold")
+        outside.take(hold)
         if self._await("closing") and not self.ended.wait(QUIET_SECONDS):
-            for member in self.scenario.read_at_the_end:
-                lines = own_tools.balances(self.scenario.store, outside.nodes[member])
+            for member, lines in self._balances_once_alike(outside).items():
                 if lines:
                     (self.folder / f"record/{member}.csv").write_text("\n".join(lines))
                     self.observed.final_balances.append(member)
-        outside.take(resume)
+        outside.take(release)
+
+    def _balances_once_alike(self, outside: Outside) -> dict[str, list[str]]:
+        scenario, deadline = self.scenario, time.monotonic() + CATCH_UP_SECONDS
+        while True:
+            read = {
+                name: own_tools.balances(scenario.store, node, scenario.balances_query)
+                for name, node in outside.nodes.items()
+                if name in scenario.read_at_the_end
+            }
+            alike = all(read.values()) and len({*map(tuple, read.values())}) == 1
+            if alike or time.monotonic() > deadline or self.ended.wait(QUIET_SECONDS):
+                return read
 
     def _await(self, moment: str) -> bool:
         file = self.folder / "report.json"

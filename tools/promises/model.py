@@ -33,10 +33,11 @@ class Bank:
     def advance(self, version: int) -> None:
         while self._pending and self._pending[-1][0] <= version:
             at, sent = self._pending.pop()
-            source, target, amount = sent.intent
-            if (sent.rows[1], sent.rows[4]) != (self.balances[source], self.balances[target]):
+            if any(
+                self.balances[key] != read for key, read in zip(sent.rows[::3], sent.rows[1::3])
+            ):
                 self.stale.append((at, sent))
-            for account, change in (source, -amount), (target, amount):
+            for account, change in sent.legs.items():
                 self.balances[account] += change
                 self._sums[bisect_left(self._cuts, account + 1) - 1] += weight(account) * change
 

@@ -31,6 +31,13 @@ def _millis_left(report: Any) -> int:
     return int(report["progress"]["planned_millis"] - report["progress"]["load_millis"])
 
 
+def _faults_to_come(report: Any) -> bool:
+    """Those that wait for the store prolong the load."""
+    return report["faults_applied"] < sum(
+        "after" in one for one in report["plan"].get("faults", [])
+    )
+
+
 def _seconds_since_load_began(report: Any) -> float:
     return time.time() - instant(report["load_started_at"])
 
@@ -70,6 +77,7 @@ MOMENTS: dict[str, Callable[[Now], Any]] = {
     "new-store-leader": lambda now: len(_store_leaders(now.report)) > 1,
     "strike": lambda now: _has_lines(now.folder / "planted.jsonl"),
     "alarm": lambda now: now.report["violations"],
-    "last-seconds": lambda now: _millis_left(now.report) <= 2500,
+    "last-seconds": lambda now: _millis_left(now.report) <= 2500
+    and not _faults_to_come(now.report),
     "closing": lambda now: now.report["progress"]["phase"] == "closing",
 }

@@ -79,10 +79,10 @@ class Outside:
         self.leader = ""  # the lead auditor when a step last stopped or killed it
 
     def take(self, step: Step) -> None:
-        if step.action in ("lie", "misread", "misquote"):
+        self.nodes = self._read_nodes() | self.own_nodes
+        if step.action in ("lie", "retract", "misread", "misquote"):
             getattr(self, step.action)(step.nodes)
             return
-        self.nodes = self._read_nodes() | self.own_nodes
         if step.action == "do":
             self.do(*step.nodes.split())
             return
@@ -121,10 +121,14 @@ class Outside:
 
     def back_up(self, name: str) -> None:
         """Copies the folder of a node that is stopped or down, for `restore`."""
-        if self.nodes[name]["role"] == "member":
+        if not belongs_to(self._pid(name), self.folder):
             self._hear_out([name])
         self._copy(name)
         self.observed.backup_at = time.time()
+
+    def keep_wal(self, name: str) -> None:
+        """Before a rewind overwrites it."""
+        shutil.copytree(self._data(name) / "data/pg_wal", self.folder / f"record/{name}.wal")
 
     def drop_tail(self, names: list[str]) -> None:
         commit_log.drop_tail([self._data(name) for name in names])
@@ -219,6 +223,9 @@ class Outside:
     def lie(self, what: str) -> None:
         (self.folder / "record/lie").mkdir(exist_ok=True)
         (self.folder / "record/lie" / what).touch()
+
+    def retract(self, what: str) -> None:
+        (self.folder / "record/lie" / what).unlink()
 
     def do(self, deed: str, name: str) -> None:
         if name == "store-leader":

@@ -10,7 +10,6 @@ from typing import Any
 COMMAND_SECONDS = 30
 ETCD_ACCOUNTS = "ledgerwatch/account/"
 MONGO_ROWS = "db.getSiblingDB('ledgerwatch').getCollection('ledgerwatch/rows')"
-ALL_BALANCES = "SELECT id, balance FROM ledgerwatch.account ORDER BY id"
 
 
 def _output(member: Any, *words: str, seconds: int = COMMAND_SECONDS) -> str:
@@ -20,6 +19,22 @@ def _output(member: Any, *words: str, seconds: int = COMMAND_SECONDS) -> str:
     if done.returncode:
         raise subprocess.SubprocessError(f"{words} exits {done.returncode}: {done.stderr}")
     return done.stdout
+
+
+def beside_server(member: Any, program: str) -> str:
+    """The tool of the member's own release."""
+    server = next(w for w in member["command"] if re.fullmatch(r"\S*(mysql|mariadb|mongo)d", w))
+    beside = Path(server).with_name(program)
+    return program if server.endswith("mariadbd") else str(beside)
+
+
+def waldump_of(data: Path) -> Path:
+    return Path((data / "postmaster.opts").read_text().split()[0]).with_name("pg_waldump")
+
+
+def lsn(label: str) -> int:
+    high, low = label.split("/")
+    return int(high, 16) << 32 | int(low, 16)
 
 
 def etcdctl(member: Any, *words: str) -> str:
@@ -51,11 +66,10 @@ def postgresql_write(member: Any, statement: str) -> int:
         member, file, now, "BEGIN", statement, "SELECT txid_current()", "COMMIT", now
     )
     data = Path(member["data_dir"], "data")
-    waldump = Path((data / "postmaster.opts").read_text().split()[0]).with_name("pg_waldump")
     where = f"--path={data}/pg_wal", f"-t{int(name[:8], 16)}", f"-s{start}", f"-e{end}"
-    records = _output(member, str(waldump), *where, f"-x{transaction}")
-    ((high, low),) = re.findall(r"lsn: (\w+)/(\w+),.*desc: COMMIT", records)
-    return int(high, 16) << 32 | int(low, 16)
+    records = _output(member, str(waldump_of(data)), *where, f"-x{transaction}")
+    (label,) = re.findall(r"lsn: (\w+/\w+),.*desc: COMMIT", records)
+    return lsn(label)
 
 
 def mariadb(member: Any, *statements: str) -> list[str]:
@@ -103,11 +117,21 @@ def _mongodb_balances(member: Any) -> list[str]:
     return mongosh(member, f"print({rows}.map(r => +r._id.slice(8) + ',' + r.value).join(' '))")
 
 
-def balances(kind: str, member: Any) -> list[str]:
+def _mysql(member: Any, query: str) -> list[str]:
+    login = "-h127.0.0.1", f"-P{member['address'].partition(':')[2]}", "-uadmin"
+    words = beside_server(member, "mysql"), "--no-defaults", "-NB", *login, "-e", query
+    return _output(member, *words).replace("\t", ",").split()
+
+
+def balances(kind: str, member: Any, query: str) -> list[str]:
     """A line "ACCOUNT,BALANCE" for each account of that member; none if it does not answer."""
     try:
-        if kind == "postgresql":
-            return psql(member, ALL_BALANCES)
+        if "broker" in member:
+            words = "psql", "-XAtF,", f"postgresql://postgres@{member['address']}", "-c", query
+            return subprocess.check_output(words, text=True, timeout=COMMAND_SECONDS).split()
+        if kind in ("postgresql", "mysql", "mariadb"):
+            lines = (psql if kind == "postgresql" else _mysql)(member, query)
+            return [line.removesuffix(".00") for line in lines]
         return (_etcd_balances if kind == "etcd" else _mongodb_balances)(member)
     except subprocess.SubprocessError:
         return []

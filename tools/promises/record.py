@@ -4,7 +4,9 @@ Each line is the time in milliseconds, then one of:
 
     disk FILE LENGTH        the length of a log node's segment, seen before the next batch left
     sent BATCH WRITES...    for each transaction: key,expected,value,key,... with %XX escapes,
-                            and + before the key of a chained write
+                            and + before the key of a chained write. A call of a ledger's
+                            function comes first, as =id,from,to,amount,fee account,fee
+    total COPY ASKED_AT ACCOUNTS SUM            what the store itself added up
     told BATCH STATUS:VERSION...
     CALL COPY RESULT AFTER VERSION FROM TO ODD_PAGES ACCOUNTS WEIGHTED_SUM
     applied primary POSITION,KEY,RECEIPT...     receipts that the audit was shown in a history
@@ -16,10 +18,11 @@ of a snapshot taken now, whose VERSION is then the time at which it was asked fo
 import re
 from bisect import bisect_right
 from dataclasses import dataclass, field
+from decimal import Decimal
 from pathlib import Path
 from typing import Iterator, NamedTuple
 
-from segments import Log
+from segments import Extras, Log
 
 RECEIPTS = 1 << 56
 MARKERS = 2 << 56
@@ -35,7 +38,7 @@ class Sent:
 
     id: str
     intent: tuple[int, ...]  # from, to, amount; in a fence: what its slot had reached, a turn, 0
-    rows: tuple[int, ...]  # key, expected and new balance of the debit, then of the credit
+    rows: tuple[int, ...]  # key, expected and new balance of the debit, the credit and any fee
     logged: tuple[int, ...] | None  # the intent of that id on the log's disks
     disks: int  # how many log nodes had written it before it left
     floor: int  # the highest version that its process had been told by then
@@ -45,6 +48,18 @@ class Sent:
     status: str = "UNKNOWN"
     version: int = 0
     told_at: float = 0
+    extras: Extras = Extras()  # by its receipt
+    logged_extras: Extras = Extras()
+    payment: tuple[str, ...] = ()  # the arguments of the ledger's function, in place of `rows`
+
+    @property
+    def legs(self) -> dict[int, int]:
+        """By how much it must change each account."""
+        (source, target, amount), (collector, fee, _) = self.intent, self.extras
+        legs = {source: -amount - fee, target: amount}
+        if fee:
+            legs[collector] = legs.get(collector, 0) + fee
+        return legs
 
     @property
     def sequence(self) -> int:
@@ -76,6 +91,14 @@ class Read(NamedTuple):
     weighted_sum: int
 
 
+class Total(NamedTuple):
+    asked_at: float
+    told_at: float
+    copy: str  # "null" if the store chose one
+    accounts: int
+    sum: Decimal
+
+
 class Batch(NamedTuple):
     sent_at: float
     has_transfers: bool
@@ -98,6 +121,7 @@ class Record:
     acknowledged: list[Acknowledgement] = field(default_factory=list)
     applied: list[str] = field(default_factory=list)  # unread, as few runs need them
     reads: list[Read] = field(default_factory=list)
+    totals: list[Total] = field(default_factory=list)
     loose_links: list[str] = field(default_factory=list)  # chained writes that follow no other
     late_answers: list[LateAnswer] = field(default_factory=list)
 
@@ -136,6 +160,13 @@ def transfer_id(stream: int, sequence: int) -> str:
     return f"w{stream >> EPOCH_BITS}-{stream % (1 << EPOCH_BITS)}-{sequence}"
 
 
+def named_by(slot: int, receipt: str) -> str | None:
+    """The transfer whose receipt this is. A fence names none."""
+    sequence, *intent = receipt.split()
+    is_transfer = len(intent) > 3 or (len(intent) == 3 and intent[2] != "0")
+    return transfer_id(slot % RECEIPTS >> SLOT_BITS, int(sequence)) if is_transfer else None
+
+
 def _transaction(text: str, disks: Disks, floor: int, at: float) -> Sent | str:
     """The last write is the receipt, "SEQUENCE FROM TO AMOUNT", in a slot of its stream.
 
@@ -146,18 +177,23 @@ def _transaction(text: str, disks: Disks, floor: int, at: float) -> Sent | str:
         return receipt if int(key) == MARKERS else ""
     stream = (int(key) - RECEIPTS) >> SLOT_BITS
     sequence, *intent = map(int, receipt.split("%20"))
+    more = intent[3:]
+    payment = (rows[0][1:], *rows[1:]) if text.startswith("=") else ()
     intents = disks.log.intents.get(stream, [])
     logged = intents[sequence] if sequence < len(intents) else None
     return Sent(
         transfer_id(stream, sequence),
-        tuple(intent),
-        tuple(map(int, rows)),
+        tuple(intent[:3]),
+        () if payment else tuple(map(int, rows)),
         logged[:3] if logged else None,
         disks.holders(stream, logged.end) if logged else 0,
         floor,
         (int(key), before, receipt),
         "+" in text,
         at,
+        extras=Extras(back=more[0]) if len(more) == 1 else Extras(*more),
+        logged_extras=logged.extras if logged else Extras(),
+        payment=payment,
     )
 
 
@@ -194,7 +230,7 @@ def _read_life(file: Path, log: Log, record: Record) -> None:
             if "+" in line:
                 record.loose_links += _loose_links(words)
             for sent in _transfers_and_fences(waiting[name]):
-                (record.transfers if sent.rows else record.fences).append(sent)
+                (record.transfers if sent.rows or sent.payment else record.fences).append(sent)
         elif event == "told":
             left, now = sent_at.pop(name), int(millis) / 1000
             if now - left > LATE_SECONDS:
@@ -209,6 +245,9 @@ def _read_life(file: Path, log: Log, record: Record) -> None:
                     commit = Acknowledgement(int(version), now, heartbeat, asked == "", node)
                     record.acknowledged.append(commit)
                     floor = max(floor, int(version))
+        elif event == "total":
+            times = int(words[0]) / 1000, int(millis) / 1000
+            record.totals.append(Total(*times, name, int(words[1]), Decimal(words[2])))
         elif event == "applied":
             record.applied += words
         else:

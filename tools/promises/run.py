@@ -3,13 +3,14 @@
 import json
 from functools import cached_property
 from pathlib import Path
-from typing import Any, Iterable, NamedTuple
+from typing import Any, Callable, Iterable, NamedTuple
 
+import own_logs
 import truth
 from model import Bank
 from observed import Observed
-from record import Read, Sent, read_record
-from scenarios import Scenario
+from record import Read, Sent, Total, read_record
+from scenarios import LATE, MEMBERS, Scenario
 from segments import read_log
 from truth import Strike
 
@@ -45,17 +46,83 @@ class Run:
         self.history = {line["id"]: listed(line) for line in lines}
         nodes = {node["name"] for node in json.loads((folder / "nodes.json").read_text())}
         self.audit_reads: list[Read] = [read for read in self.record.reads if read.node in nodes]
+        self.own_logs = own_logs.read(folder) if scenario.in_own_log else {}
+        self.own_places = {k: v for log in self.own_logs.values() for k, v in log.had.items()}
         self.loss = truth.loss(self.record, self.observed)
+        if scenario.in_own_log == "undone":
+            self._learn_loss_from_own_logs()
         self.lost = {sent.id for sent in self.loss.transfers}
         self.strikes = truth.planted(folder, COPIES) + truth.lies(folder, scenario.copies)
         self.strikes += self._went_back()
         self.strikes += truth.tampered(self.observed, scenario.struck)
+        self.strikes += self._mistakes()
+
+    def _learn_loss_from_own_logs(self) -> None:
+        self.loss = truth.undone(self.record, self.own_logs)
+        if first := self.first_in_own_log:
+            self.observed.kept_version = self.position(first) - 1
+            # The loss shows once the store answers again.
+            last = max(sent.told_at for sent in self.loss.transfers)
+            later = (one.told_at for one in self.record.acknowledged if one.told_at > last)
+            self.observed.went_back_at = min(later, default=last)
+
+    @cached_property
+    def spoiled(self) -> list[Sent]:
+        """The transfers that the store undid, or that the scenario's ledger gets wrong."""
+        if self.scenario.in_own_log == "undone":
+            return self.loss.transfers
+        repeats = self.scenario.in_own_log == "repeats"
+        return [
+            sent
+            for sent in self.record.transfers
+            if sent.id in self.own_places and sent.sequence - sent.extras.back >= LATE
+            if (sent.extras.back if repeats else sent.intent[2] == 3)
+        ]
+
+    @cached_property
+    def first_in_own_log(self) -> Sent | None:
+        return min(filter(self.position, self.spoiled), key=self.position, default=None)
+
+    @property
+    def lost_unread(self) -> bool:
+        """Whether neither a reply nor a history ever gave the first lost commit's position."""
+        first = self.first_in_own_log if self.lost else None
+        return bool(first and not first.version and first.id not in self._applied)
+
+    def _copies_whose_log(self, holds: Callable[[own_logs.OwnLog, str], bool]) -> set[str]:
+        first = self.first_in_own_log if self.lost else None
+        logs = self.own_logs.items() if first else ()
+        return {MEMBERS[int(member[-1]) - 1] for member, log in logs if holds(log, first.id)}
+
+    @cached_property
+    def deposed(self) -> set[str]:
+        """Copies that kept what was lost, and dropped it later. The audit may have seen either."""
+        return self._copies_whose_log(lambda log, name: name in log.had and name not in log.has)
+
+    @cached_property
+    def wrong_totals(self) -> list[Total]:
+        """Of all accounts, under load."""
+        began = min((sent.sent_at for sent in self.record.transfers), default=FOREVER)
+        whole = (
+            t for t in self.record.totals if t.asked_at > began and t.accounts == self.accounts
+        )
+        return sorted(one for one in whole if one.sum != self.scenario.setting("bank.total"))
+
+    def _mistakes(self) -> list[Strike]:
+        if self.scenario.sums_wrongly and self.wrong_totals:
+            wrong = self.wrong_totals[0]
+            copies = () if wrong.copy == "null" else (wrong.copy,)
+            return [Strike("wrong-total", copies, None, wrong.told_at, False)]
+        if (first := self.first_in_own_log) and not self.lost:
+            return [Strike("ledger", MEMBERS, self.position(first), first.sent_at, True)]
+        return []
 
     def _went_back(self) -> list[Strike]:
         if not self.loss.commits:
             marker = Strike("marker-lost", COPIES, None, self.observed.went_back_at, False)
             return [marker] if self.loss.pings else []
-        losers = tuple(copy for copy in self.scenario.copies if copy not in self.scenario.kept_on)
+        kept_on = {*self.scenario.kept_on, *self._copies_whose_log(lambda log, n: n in log.has)}
+        losers = tuple(copy for copy in self.scenario.copies if copy not in kept_on)
         first = min(filter(None, map(self.position, self.loss.transfers)), default=None)
         return [Strike("went-back", losers, first, self.observed.went_back_at, True)]
 
@@ -96,7 +163,8 @@ class Run:
     def position(self, sent: Sent) -> int:
         """Where a committed transfer is, or 0 if nobody has said."""
         in_log = self.history[sent.id].version if sent.id in self.history else 0
-        return sent.version or in_log or self._applied.get(sent.id, 0)
+        own = self.own_places[sent.id].version if sent.id in self.own_places else 0
+        return sent.version or in_log or self._applied.get(sent.id, own)
 
     @cached_property
     def _applied(self) -> dict[str, int]:

@@ -9,8 +9,6 @@ from typing import Iterator, NamedTuple
 FORMAT = 2
 PIECE, SEAL, CLOSURE, WIPED, COPY_LOST = 0, 1, 2, 4, 5
 NUMBERS_AFTER_TAG = {SEAL: 1, WIPED: 1, COPY_LOST: 2}
-NUMBERS_IN_TRANSFER = 9
-NUMBERS_IN_INTENT = 4
 
 
 class Piece(NamedTuple):
@@ -22,10 +20,17 @@ class Piece(NamedTuple):
     end: int
 
 
+class Extras(NamedTuple):
+    fee_account: int = 0
+    fee: int = 0
+    back: int = 0  # in a repeat, the distance to its original
+
+
 class Intent(NamedTuple):
     source: int
     target: int
     amount: int
+    extras: Extras
     end: int  # the offset in its stream just after it
 
 
@@ -96,19 +101,38 @@ def _frames(data: bytes) -> Iterator[tuple[int, bytes]]:
         yield at, body
 
 
+def _intent(numbers: Numbers) -> Intent:
+    source, target, amount, extras = numbers.next(), numbers.next(), numbers.next(), Extras()
+    if not amount:
+        amount, account, fee, back = (numbers.next() for _ in range(4))
+        extras = Extras(account if fee else 0, fee, back)
+    return Intent(source, target, amount, extras, numbers.at)
+
+
+def _skip_transfer(numbers: Numbers) -> None:
+    numbers.skip(2)
+    _intent(numbers)
+    numbers.skip(4)
+
+
 def _skip_cursor(numbers: Numbers) -> None:
     numbers.skip(6)  # offset, origin and four counts
     if numbers.next():  # the acknowledged total
         numbers.take(numbers.next())
-        numbers.skip(1 + NUMBERS_IN_TRANSFER)
+        numbers.skip(1)
+        _skip_transfer(numbers)
         numbers.skip(numbers.next())
-    numbers.skip(NUMBERS_IN_INTENT * numbers.next() + 1)
+    for _ in range(numbers.next()):
+        numbers.skip(1)
+        _intent(numbers)
+    numbers.skip(1)
 
 
 def _skip_closure(numbers: Numbers) -> None:
     numbers.skip(2)
     for _ in "settlements", "replies":
-        numbers.skip(NUMBERS_IN_TRANSFER * numbers.next())
+        for _ in range(numbers.next()):
+            _skip_transfer(numbers)
     numbers.skip(2)
     if numbers.next():
         _skip_cursor(numbers)
@@ -144,7 +168,7 @@ def _intents(stream: bytes) -> list[Intent]:
     while numbers.more():
         kind = numbers.next() & 7
         if kind == 0:
-            intents.append(Intent(numbers.next(), numbers.next(), numbers.next(), numbers.at))
+            intents.append(_intent(numbers))
         elif kind in (1, 4, 6):
             numbers.skip(1)
     return intents

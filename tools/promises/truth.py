@@ -2,13 +2,15 @@
 
 import json
 import math
+from collections import Counter
 from datetime import datetime
 from pathlib import Path
 from typing import Any, NamedTuple
 
 from deeds import UNPLACED
 from observed import Observed
-from record import RECEIPTS, SLOT_BITS, Acknowledgement, Record, Sent, transfer_id
+from own_logs import OwnLog
+from record import Acknowledgement, Record, Sent, named_by
 
 
 class Strike(NamedTuple):
@@ -104,11 +106,17 @@ def loss(record: Record, seen: Observed) -> Loss:
     )
 
 
+def undone(record: Record, logs: dict[str, OwnLog]) -> Loss:
+    """What was acknowledged, or found committed by a fence, and is not in two members' logs."""
+    holders = Counter(name for log in logs.values() for name in set(log.has))
+    fences = (fence for fence in record.fences if fence.status == "COMMITTED")
+    found = {fence.id for fence in fences if fence.intent[0] > fence.sequence}
+    told = (sent for sent in record.transfers if sent.status == "COMMITTED" or sent.id in found)
+    gone = [sent for sent in told if holders[sent.id] < 2]
+    return Loss(len(gone), gone, [], set())
+
+
 def applied(record: Record) -> dict[str, int]:
     """Where the store's history showed each transfer."""
-    receipts = (text.replace("%20", ",").split(",") for text in record.applied)
-    return {
-        transfer_id((int(words[1]) - RECEIPTS) >> SLOT_BITS, int(words[2])): int(words[0])
-        for words in receipts
-        if len(words) == 6 and words[5] != "0"
-    }
+    receipts = (text.replace("%20", " ").split(",") for text in record.applied)
+    return {name: int(at) for at, key, text in receipts if (name := named_by(int(key), text))}

@@ -6,8 +6,10 @@ from run import Run
 
 from .ending import collected_alike, ends_cleanly, exercised, right_verdict
 from .findings import loss_counted, named_in_time, reproducible
+from .own_word import borne_out_by_own_log, totals_heeded
 from .pace import only_the_rate_falls
 from .reads import copies_match_model, no_blind_pass, one_version, reading_told_truly
+from .recovery import outages_told_truly
 from .transfers import nothing_lost, recorded_first, unknowns_settled
 
 # The column's heading, the promise, and its check.
@@ -22,6 +24,9 @@ CHECKS: list[tuple[str, str, Callable[[Run], Iterator[str]]]] = [
     ("lost", "what the store lost is counted exactly, and never passes", loss_counted),
     ("reads", "the report tells truly how long a copy went unread", reading_told_truly),
     ("copies", "every copy answers rightly, also on an old or empty disk", copies_match_model),
+    ("sum", "the store's own total is asked for, and heeded", totals_heeded),
+    ("log", "the store's own log has the commit that is named", borne_out_by_own_log),
+    ("outage", "outages and objectives are right to half a second", outages_told_truly),
     ("verdict", "faults cost time, never the right verdict", right_verdict),
     ("collect", "collect gives the run's verdict from its folder", collected_alike),
     ("pace", "too much load lowers the rate, and nothing else", only_the_rate_falls),

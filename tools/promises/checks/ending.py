@@ -6,6 +6,12 @@ from record import LATE_SECONDS
 from run import Run
 
 EXIT_STATUS = {"pass": 0, "fail": 1, "inconclusive": 3}
+MISSED_OBJECTIVE = 4
+
+
+def _status_for(report: Any) -> int:
+    missed = report["verdict"] == "pass" and not all(one["met"] for one in report["objectives"])
+    return MISSED_OBJECTIVE if missed else EXIT_STATUS[report["verdict"]]
 
 
 def right_verdict(run: Run) -> Iterator[str]:
@@ -19,7 +25,7 @@ def right_verdict(run: Run) -> Iterator[str]:
         yield f"the verdict does not say {' or '.join(due)}: {reasons}"
     if run.report["transfers"]["committed"] and not run.report["load_started_at"]:
         yield "the report counts commits, and says that load never started"
-    if status is not None and status != EXIT_STATUS[verdict] and not run.scenario.kills_launcher:
+    if status is not None and status != _status_for(run.report) and not run.scenario.kills_launcher:
         yield f"exit status {status} for the verdict {verdict}"
 
 
@@ -30,7 +36,7 @@ def _entries(report: Any) -> list[tuple[str, str, list[str]]]:
 
 def collected_alike(run: Run) -> Iterator[str]:
     status, report = run.observed.collected["status"], run.observed.collected["report"]
-    if report is None or status != EXIT_STATUS[report["verdict"]]:
+    if report is None or status != _status_for(report):
         yield f"collect exits {status}, with {report and report['verdict']} as its verdict"
     elif not run.scenario.kills_launcher:
         if (report["verdict"], _entries(report)) != (run.report["verdict"], _entries(run.report)):
@@ -79,6 +85,10 @@ def exercised(run: Run) -> Iterator[str]:
             yield "no read was given a wrong row"
     if scenario.needs_unknowns and all(one.status != "UNKNOWN" for one in run.record.transfers):
         yield "no outcome was unknown"
+    if "load.fee" in scenario.plan and not any(sent.extras.fee for _, sent in run.commits):
+        yield "no fee was paid"
+    if "load.repeat" in scenario.plan and not any(sent.extras.back for _, sent in run.commits):
+        yield "no repeat committed"
     if scenario.needs_chains and not any(sent.chained for _, sent in run.commits):
         yield "no chained transfer committed"
     if scenario.needs_late_answer and not _answered_late(run):

@@ -35,9 +35,12 @@ def named_in_time(run: Run) -> Iterator[str]:
     commit = strike.commit and str(strike.commit)
     if not strike.placed or (run.scenario.loses_replies and not violation["first_proven"]):
         commit = violation["first_bad_commit"]
+    if not violation["first_bad_commit"] and (kind == "failed-check" or run.lost_unread):
+        commit = None
+        yield from _bounded(strike, violation)
     if violation["first_bad_commit"] != commit:
         yield f"commit {violation['first_bad_commit']} is named, and {commit} was struck"
-    if set(violation["copies"]) != set(strike.copies):
+    if set(violation["copies"]) - run.deposed != set(strike.copies) - run.deposed:
         yield f"{violation['copies']} are blamed, and {strike.copies} were struck"
     for what, seen, limit in (
         ("reported", run.observed.reported_at, REPORT_SECONDS + run.scenario.blind_seconds),

@@ -3,7 +3,7 @@
 from collections import Counter
 from typing import Iterator
 
-from record import Sent
+from record import RECEIPTS, SLOT_BITS, Sent, transfer_id
 from run import Run
 
 
@@ -14,14 +14,9 @@ def recorded_first(run: Run) -> Iterator[str]:
     for sent in run.record.transfers:
         if sent.disks < 2:
             yield f"{sent.id} left for the store when {sent.disks} log nodes had written it"
-        elif sent.logged != sent.intent:
-            yield f"{sent.id} was logged as {sent.logged} and sent as {sent.intent}"
-        source, target, amount = sent.intent
-        debited, credited = sent.rows[1], sent.rows[4]
-        if sent.rows != (source, debited, debited - amount, target, credited, credited + amount):
-            yield f"{sent.id} is {sent.intent}, but wrote {sent.rows}"
-        if debited < amount:
-            yield f"{sent.id} overdraws its account"
+        elif (logged := (sent.logged, sent.logged_extras)) != (sent.intent, sent.extras):
+            yield f"{sent.id} was logged as {logged} and sent as {sent.intent, sent.extras}"
+        yield from _pays_as_meant(run, sent) if sent.payment else _writes_as_meant(sent)
         if sent.id in seen:
             yield f"{sent.id} was sent twice"
         seen.add(sent.id)
@@ -35,6 +30,24 @@ def recorded_first(run: Run) -> Iterator[str]:
             yield f"{name} is committed in history, and was never sent"
     if run.observed.history_status or run.history_lines != len(run.history):
         yield "history failed, or lists a transfer twice"
+
+
+def _writes_as_meant(sent: Sent) -> Iterator[str]:
+    writes = zip(sent.rows[::3], sent.rows[1::3], sent.rows[2::3])
+    if [(key, new - old) for key, old, new in writes] != [*sent.legs.items()]:
+        yield f"{sent.id} is {sent.intent}, but wrote {sent.rows}"
+    if sent.rows[2] < 0:
+        yield f"{sent.id} overdraws its account"
+
+
+def _pays_as_meant(run: Run, sent: Sent) -> Iterator[str]:
+    """A repeat has the key and all the arguments of its original."""
+    stream, sequence = sent.slot[0] % RECEIPTS >> SLOT_BITS, sent.sequence - sent.extras.back
+    if sent.logged:
+        meant = run.log.intents[stream][sequence]
+        due = (transfer_id(stream, sequence), *map(str, meant[:3] + meant.extras[:2]))
+        if sent.payment != due:
+            yield f"{sent.id} calls the function with {sent.payment}, and not {due}"
 
 
 def nothing_lost(run: Run) -> Iterator[str]:

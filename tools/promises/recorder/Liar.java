@@ -8,6 +8,7 @@ import io.ledgerwatch.api.ForwardingStore;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Longs;
+import io.ledgerwatch.api.OwnTotal;
 import io.ledgerwatch.api.RowHistory;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Snapshots;
@@ -15,9 +16,12 @@ import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.api.Values;
 import java.io.File;
+import java.math.BigDecimal;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -39,10 +43,16 @@ import java.util.stream.IntStream;
  *
  * <p>While there is a file {@code lie/tokens}, the adapter gives none, like one written before
  * them.
+ *
+ * <p>After {@code lie/total.COPY}, one of that copy's own totals is one too high.
+ *
+ * <p>While there is a file {@code lie/hold}, the history of replica-2 is late. That is legal, and
+ * holds the closing open on a store that has no follower to pause.
  */
 final class Liar extends ForwardingStore {
   private static final int ANSWERS_FOR_EACH_LOST = 5;
   private static final long MISREAD_MILLIS = 1000;
+  private static final long HOLD_POLL_MILLIS = 50;
   private static final byte[] WRONG_BALANCE = {'4', '2', '4', '2'};
 
   private final File lies;
@@ -137,12 +147,41 @@ final class Liar extends ForwardingStore {
 
   private RowHistory lying(RowHistory history) {
     return (copy, range, after, through, pages) ->
-        history.changes(
-            copy,
-            range,
-            after,
-            through,
-            Recorder.isProbe() ? pages : page -> pages.accept(shortened(page, copy)));
+        history
+            .changes(
+                copy,
+                range,
+                after,
+                through,
+                Recorder.isProbe() ? pages : page -> pages.accept(shortened(page, copy)))
+            .thenCompose(done -> released(copy));
+  }
+
+  private CompletableFuture<Void> released(String copy) {
+    if (!copy.equals("replica-2") || !new File(lies, "hold").exists()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return new CompletableFuture<String>()
+        .completeOnTimeout(copy, HOLD_POLL_MILLIS, TimeUnit.MILLISECONDS)
+        .thenCompose(this::released);
+  }
+
+  @Override
+  public List<OwnTotal> ownTotals() {
+    return super.ownTotals().stream().map(this::lying).toList();
+  }
+
+  private OwnTotal lying(OwnTotal total) {
+    File asked = new File(lies, "total." + total.copy());
+    return new OwnTotal(
+        total.copy(),
+        unwanted -> total.query().ask(unwanted).thenApply(sum -> asked.delete() ? raised(sum) : sum));
+  }
+
+  private static OwnTotal.Answer raised(OwnTotal.Answer right) {
+    BigDecimal sum = right.sum().add(BigDecimal.ONE);
+    return new OwnTotal.Answer(
+        right.query(), right.version(), right.accounts(), sum, right.marker());
   }
 
   private Rows shortened(Rows page, String copy) {

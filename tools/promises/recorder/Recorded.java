@@ -7,6 +7,8 @@ import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.ForwardingStore;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.api.OwnTotal;
+import io.ledgerwatch.api.Payment;
 import io.ledgerwatch.api.RowHistory;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Snapshots;
@@ -18,6 +20,7 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -82,6 +85,25 @@ final class Recorded extends ForwardingStore {
   @Override
   public Optional<Snapshots> snapshots() {
     return super.snapshots().map(this::recorded);
+  }
+
+  @Override
+  public List<OwnTotal> ownTotals() {
+    return super.ownTotals().stream().map(this::recorded).toList();
+  }
+
+  private OwnTotal recorded(OwnTotal total) {
+    return new OwnTotal(
+        total.copy(),
+        unwanted -> {
+          long askedAt = System.currentTimeMillis();
+          return total.query().ask(unwanted).thenApply(sum -> summed(total.copy(), askedAt, sum));
+        });
+  }
+
+  private OwnTotal.Answer summed(String copy, long askedAt, OwnTotal.Answer answer) {
+    write("total " + copy + " " + askedAt + " " + answer.accounts() + " " + answer.sum());
+    return answer;
   }
 
   private RowHistory recorded(RowHistory history) {
@@ -170,6 +192,12 @@ final class Recorded extends ForwardingStore {
     StringBuilder line = new StringBuilder("sent ").append(number);
     for (int i = 0; i < batch.size(); i++) {
       char separator = ' ';
+      if (!batch.payments().isEmpty()) {
+        Payment paid = batch.payments().get(i);
+        line.append(" =" + paid.id() + "," + paid.source() + "," + paid.target());
+        line.append("," + paid.amount() + "," + paid.feeAccount() + "," + paid.fee());
+        separator = ',';
+      }
       for (int write = batch.firstWrite(i); write < batch.endWrite(i); write++) {
         line.append(separator);
         line.append(batch.stamps().get(write) == Transactions.CHAINED ? "+" : "");

@@ -8,19 +8,21 @@ from .drawing import drawn
 from .failures import FAILURES, crash
 from .going_back import GOING_BACK
 from .hot import HOT
+from .managed import MANAGED
 from .moments import MOMENTS
 from .operators import OPERATORS
 from .overload import OVERLOAD
 from .reading import READING
 from .real import REAL
-from .shape import BASE, Scenario, Step, steps
+from .shape import BASE, LATE, MEMBERS, Scenario, Step, steps
 from .waking import WAKING
 from .witnesses import WITNESSES
 
-__all__ = ["ALL", "BASE", "QUICK", "SHORT", "Scenario", "Step", "crash", "drawn", "steps"]
+__all__ = ["ALL", "BASE", "LATE", "MANAGED", "MEMBERS", "QUICK", "SHORT"]
+__all__ += ["Scenario", "Step", "crash", "drawn", "steps"]
 
 ALL = [*HOT, *MOMENTS, *WAKING, *DISKS, *COMBINED, *CLEAN, *LOSSES, *BUGS, *PLAIN]
-ALL += [*FAILURES, *WITNESSES, *READING, *REAL, *OPERATORS, *GOING_BACK, *CELLS]
+ALL += [*FAILURES, *WITNESSES, *READING, *REAL, *OPERATORS, *GOING_BACK, *CELLS, *MANAGED]
 ALL += [FULL_LOAD, *OVERLOAD]
 
 

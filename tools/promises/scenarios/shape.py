@@ -4,6 +4,7 @@ from dataclasses import dataclass, field
 from typing import Any, NamedTuple, Sequence
 
 MEMBERS = ("primary", "replica-1", "replica-2")
+LATE = 50  # the sequence number from which a mistaken ledger goes wrong
 
 # Load is light and `min_load` low, so that a busy machine does not decide a verdict.
 BASE: dict[str, Any] = {
@@ -60,6 +61,11 @@ class Scenario:
     lies: tuple[str, ...] = ()  # those of Liar.java that are told from the start
     collects: str = ""  # the verdict due from `collect`, where the launcher is killed
     own_etcd: bool = False  # the store and a mirror are started by the check, as by a user
+    pipeline: bool = False  # likewise PostgreSQL, Debezium and a Kafka broker
+    ledger: tuple[str, ...] = ()  # a setup in examples/ledger, a text in it, and its replacement
+    in_own_log: str = ""  # which commits of the members' logs are bad: see `Run.spoiled`
+    sums_wrongly: bool = False  # the fault is the first wrong total on record
+    times_outages: bool = False
     overloaded: bool = False
     alone: bool = False  # it needs the machine to itself
 
@@ -72,26 +78,41 @@ class Scenario:
 
     @property
     def reads_the_past(self) -> bool:
-        sql = self.store in ("postgresql", "mariadb")
+        sql = self.store in ("postgresql", "mariadb", "mysql")
         return not sql and self.plan.get("store.options.old_reads", True)
 
     @property
     def copies(self) -> tuple[str, ...]:
         """Those whose reads are held against the model."""
+        if self.pipeline:
+            return "primary", "topic"
         members = MEMBERS[:1] if self.own_etcd else MEMBERS
-        return members if self.store == "mariadb" else (*members, "follower")
+        alone = self.store in ("mariadb", "mysql") or "store.options.shards" in self.plan
+        alone |= self.plan.get("store.options.subscriber") == "none"
+        return members if alone else (*members, "follower")
+
+    @property
+    def balances_query(self) -> str:
+        table, key, balance = (
+            self.plan.get(f"store.options.account_{what}", usual)
+            for what, usual in (("table", "account"), ("id", "id"), ("balance", "balance"))
+        )
+        return f"SELECT {key}, {balance} FROM ledgerwatch.{table} ORDER BY 1"
 
     @property
     def orders_commits(self) -> bool:
         """Whether each reply has a position of its own."""
-        return self.reads_the_past and "store.options.shared_versions" not in self.plan
+        shared = {"store.options.shared_versions", "store.options.shards"}
+        return self.reads_the_past and shared.isdisjoint(self.plan)
 
     @property
     def read_at_the_end(self) -> tuple[str, ...]:
         if self.store == "reference":
             return "primary", "replica-1", "replica-2", "follower"
-        if self.store == "mariadb":  # no follower could hold its closing open
-            return ()
+        if self.pipeline:
+            return ("pipeline",)
+        if "store.options.shards" in self.plan:
+            return ("router-1",)
         return ("source",) if self.own_etcd else ("member-1", "member-2", "member-3")
 
     @property

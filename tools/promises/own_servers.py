@@ -1,5 +1,6 @@
-"""A cluster that the user runs: one etcd member, and a mirror that `etcdctl make-mirror` feeds."""
+"""Servers that the check runs itself, as a user would."""
 
+import shutil
 import socket
 import subprocess
 import time
@@ -9,11 +10,12 @@ from typing import Any, Iterator
 
 from own_tools import etcdctl
 
-START_SECONDS = 30
+START_SECONDS = 150
+EXAMPLES = Path(__file__).resolve().parents[2] / "examples"
 PORT_BLOCKS = range(10_240, 16_000, 64)
 
 
-def _free_addresses(running: ExitStack, count: int) -> list[str]:
+def free_addresses(running: ExitStack, count: int) -> list[str]:
     """As `Ports` in the api's kit: a block belongs to whoever listens on its first port."""
     for first in PORT_BLOCKS:
         ports = range(first + 1, first + 1 + count)
@@ -25,42 +27,64 @@ def _free_addresses(running: ExitStack, count: int) -> list[str]:
     raise OSError(f"no block of ports is free in {PORT_BLOCKS}")
 
 
-def _start(running: ExitStack, log: Path, *words: str) -> None:
+def start(running: ExitStack, log: Path, *words: str) -> subprocess.Popen[bytes]:
     with log.open("w") as out:
         process = subprocess.Popen(words, stdin=subprocess.DEVNULL, stdout=out, stderr=out)
     running.enter_context(process)
     running.callback(process.kill)
+    return process
 
 
-def _await_start(log: Path) -> None:
+def await_words(log: Path, words: str) -> None:
     """By its own log, as whatever answers on that port may be somebody else's."""
     deadline = time.monotonic() + START_SECONDS
-    while "ready to serve client requests" not in log.read_text():
+    while words not in log.read_text():
         if time.monotonic() > deadline:
-            raise TimeoutError(f"etcd did not start; see {log}")
+            raise TimeoutError(f"a server did not start; see {log}")
         time.sleep(0.1)
 
 
 @contextmanager
 def mirrored(folder: Path) -> Iterator[dict[str, Any]]:
-    """Gives "source" and "mirror", each like an entry of nodes.json."""
+    """An etcd "source", and a "mirror" that make-mirror feeds, each like an entry of nodes.json."""
     (folder / "login").mkdir(parents=True)
     (folder / "login/env").touch()
     nodes = {}
     with ExitStack() as running:
-        addresses = iter(_free_addresses(running, 4))
+        addresses = iter(free_addresses(running, 4))
         for name in "source", "mirror":
             address, peer = next(addresses), f"http://{next(addresses)}"
             data, log = folder / name, folder / f"{name}.log"
             flags = [f"--name={name}", f"--data-dir={data}", f"--initial-cluster={name}={peer}"]
             flags += [f"--{what}-client-urls=http://{address}" for what in ("listen", "advertise")]
             flags += [f"--{what}-peer-urls={peer}" for what in ("listen", "initial-advertise")]
-            _start(running, log, "etcd", *flags)
-            _await_start(log)
+            start(running, log, "etcd", *flags)
+            await_words(log, "ready to serve client requests")
             nodes[name] = {"address": address, "data_dir": str(data), "side": "", "role": ""}
             etcdctl(nodes[name], "endpoint", "health")
         source, mirror = (node["address"] for node in nodes.values())
         words = f"--endpoints={source}", "make-mirror", "--prefix=ledgerwatch/"
         words += "--dest-prefix=ledgerwatch/", mirror
-        _start(running, folder / "make-mirror.log", "etcdctl", *words)
+        start(running, folder / "make-mirror.log", "etcdctl", *words)
         yield nodes
+
+
+@contextmanager
+def kafka_pipeline(folder: Path) -> Iterator[dict[str, Any]]:
+    """The example's PostgreSQL, Debezium and broker. Where it would make a run, it only waits."""
+    scripts = folder / "examples/followers"
+    shutil.copytree(EXAMPLES / "followers", scripts)
+    waiter, log = folder / "ledgerwatch", folder / "pipeline.log"
+    waiter.write_text('#!/bin/sh\necho "$WORK" >"$0.work"; echo it is up; exec sleep infinity\n')
+    waiter.chmod(0o755)
+    with ExitStack() as running:
+        addresses = free_addresses(running, 4)
+        ports = "PORTS=" + " ".join(address.partition(":")[2] for address in addresses)
+        script = start(running, log, "env", ports, "sh", str(scripts / "kafka.sh"), "/dev/null")
+        running.callback(script.wait)
+        running.callback(script.terminate)
+        await_words(log, "it is up")
+        work = (folder / "ledgerwatch.work").read_text().strip()
+        fault = "env", ports, f"WORK={work}", "PIPELINE=up", "sh", str(scripts / "kafka.sh")
+        node = {"address": addresses[0], "broker": addresses[1], "side": "", "role": ""}
+        yield {"pipeline": node | {"data_dir": work, "command": fault}}
