@@ -116,7 +116,9 @@ def _of_postgresql(node: Any, record: Path) -> OwnLog:
     for timeline, end in [*forks, (newest, "FFFFFFFF/0")]:
         for name, place in _timeline(data, wal_files(data / "pg_wal", int(timeline))).items():
             now.setdefault(name, place if place and place.version < lsn(end) else None)
-    earlier = _timeline(data, wal_files(record / f"{node['name']}.wal", 1))
+    earlier: dict[str, Place | None] = {}
+    for timeline in range(newest, 0, -1):
+        earlier |= _timeline(data, wal_files(record / f"{node['name']}.wal", timeline))
     return OwnLog(_committed([*earlier.items(), *now.items()]), [*_committed(now.items())])
 
 

@@ -49,7 +49,7 @@ def outages_told_truly(run: Run) -> Iterator[str]:
         return
     gaps, reported = gaps_between_transfers(run), _reported(run, "store", "harness", "unknown")
     for gap in gaps:
-        told = sum(map(gap.shared, reported)) or LEAST_SECONDS
+        told = max(sum(map(gap.shared, reported)), LEAST_SECONDS)
         if gap.length > told + EXACT_TO_SECONDS:
             yield f"no transfer was acknowledged for {gap}, and the report lacks that"
     for outage in _reported(run, "store", "harness"):
