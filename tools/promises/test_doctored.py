@@ -2,6 +2,8 @@
 
 python3 tools/promises --short --out DIR
 python3 tools/promises/test_doctored.py DIR
+
+With --managed for --short, and after DIR, it does so for the checks that only those runs meet.
 """
 
 import json
@@ -17,14 +19,16 @@ from unittest import mock
 
 import truth
 from checks import CHECKS
+from checks.recovery import gaps_between_transfers
 from observed import Observed
 from record import MARKERS, Acknowledgement, Record, Sent
 from run import COPIES, Run
-from scenarios import SHORT, Scenario, steps
+from scenarios import SHORT, Scenario, named, steps
 
 CALLS = "record/*.calls"
 HISTORY = "record/history.jsonl"
 OBSERVED = "record/observed.json"
+OWN_LOGS = "record/own-logs.json"
 REPORT = "report.json"
 RUNS = Path(sys.argv[1])
 
@@ -200,6 +204,19 @@ class Pass(Doctored):
         self.put(REPORT, "reads.longest_unread_millis", 1_000_000)
         self.breaks("reads", "no copy went unread")
 
+    def test_wrong_total_that_passes(self) -> None:
+        self.edit(CALLS, r"^\d+ total .*", r"\g<0>1")
+        self.breaks("sum", "a pass, though the store gave")
+
+    def test_total_that_nobody_asked_for(self) -> None:
+        self.edit(CALLS, r"^\d+ total replica-1 .*\n", "")
+        self.put(REPORT, "not_checked", [])
+        self.breaks("sum", "replica-1 never gave its own total")
+
+    def test_claim_lowered_with_no_finding(self) -> None:
+        self.put(OBSERVED, "verified.primary", [*self.honest.observed.verified["primary"], 1])
+        self.breaks("2", "not read whole at it")
+
     def test_hang_and_orphan(self) -> None:
         self.put(OBSERVED, "exit_status", None)
         self.put(OBSERVED, "left_behind", [12345])
@@ -299,6 +316,98 @@ class Loss(Doctored):
         self.breaks("collect", "collect exits 0")
 
 
+class Outages(Doctored):
+    (scenario,) = named("mysql-semi-sync")
+
+    def test_outage_left_out(self) -> None:
+        self.put(REPORT, "outages", [])
+        self.breaks("outage", "and the report lacks that")
+
+    def report_the_longest(self, off_by: float) -> None:
+        gap = max(gaps_between_transfers(self.honest), key=lambda gap: gap.length)
+        outage = {"at_millis": gap.start * 1000, "millis": (gap.length + off_by) * 1000}
+        self.put(REPORT, "outages", [outage | {"cause": "store"}])
+        self.breaks("outage", "is reported, and the record has" if off_by > 0 else f"for {gap}")
+
+    def test_outage_too_long(self) -> None:
+        self.report_the_longest(0.6)
+
+    def test_outage_too_short(self) -> None:
+        self.report_the_longest(-0.6)
+
+    def test_fault_given_no_outage(self) -> None:
+        self.put(REPORT, "faults.0.outage_millis", 0)
+        self.breaks("outage", "is given an outage of 0")
+
+    def test_objective_measured_too_low(self) -> None:
+        self.put(REPORT, "objectives.0.measured", 100)
+        self.breaks("outage", "is measured as 0.1 s")
+
+    def test_missed_objective_called_met(self) -> None:
+        self.put(REPORT, "objectives.0.met", True)
+        self.breaks("outage", "is judged wrongly")
+
+    def test_missed_objective_that_exits_0(self) -> None:
+        self.put(OBSERVED, "exit_status", 0)
+        self.breaks("verdict", "exit status 0")
+
+
+class OwnLedger(Doctored):
+    (scenario,) = named("ledger-under-patroni")
+
+    def test_repeat_with_a_key_of_its_own(self) -> None:
+        self.edit(CALLS, r"(=w\d+-\d+-)\d+(\S*,(\d+)%20\d+%20\d+%200%20\d+)(?= |$)", r"\g<1>\3\2")
+        self.breaks("1", "calls the function with")
+
+    def test_another_fee_than_was_logged(self) -> None:
+        self.edit(CALLS, r"((%20\d+){4}%20)2$", r"\g<1>1")
+        self.breaks("1", "was logged as")
+        self.breaks("copies", "not the model's balances")
+
+    def test_member_that_kept_a_fee(self) -> None:
+        self.edit("record/member-2.csv", r"^7,", "7,1")
+        self.breaks("copies", "its own client shows member-2")
+
+
+class Undone(Doctored):
+    (scenario,) = named("patroni-asynchronous")
+
+    def test_another_label_than_the_logs(self) -> None:
+        self.put(REPORT, "violations.0.first_bad_commit", "1")
+        self.put(REPORT, "violations.0.commit_label", "0/1")
+        self.put(REPORT, "violations.0.transfers", [])
+        self.breaks("log", "0/1 is named")
+        self.breaks("log", " first")
+        self.breaks("3", "commit 1 is named")
+
+    def test_one_more_lost_than_is_counted(self) -> None:
+        kept = next(sent for _, sent in self.honest.commits if sent.id not in self.honest.lost)
+        self.edit(OWN_LOGS, f'"{kept.id}"(?!:)', '"other"')
+        self.breaks("lost", "and the record")
+
+    def test_bounds_that_miss_an_unread_commit(self) -> None:
+        self.edit(CALLS, r"^\d+ applied .*\n", "")
+        self.put(REPORT, "violations.0.first_bad_commit", None)
+        self.put(REPORT, "violations.0.good_through", str(self.honest.strikes[0].commit))
+        self.breaks("3", "the fault is put after")
+
+    def test_member_that_never_had_them_is_not_blamed(self) -> None:
+        self.put(REPORT, "violations.0.copies", [*self.honest.deposed])
+        self.breaks("3", "are blamed")
+
+
+class FailedCheck(Doctored):
+    (scenario,) = named("ledger-books-wrongly")
+
+    def test_innocent_payment_shown(self) -> None:
+        self.put(REPORT, "violations.0.transfers.0.id", self.honest.record.transfers[0].id)
+        self.breaks("log", "not only spoiled payments")
+
+    def test_bounds_that_end_too_early(self) -> None:
+        self.put(REPORT, "violations.0.bad_at", str((self.honest.strikes[0].commit or 0) - 1))
+        self.breaks("3", "the fault is put after")
+
+
 class InFlightAtTheBackup(unittest.TestCase):
     """A transfer with no answer left at time 1. After the backup at 2, a fence found it."""
 
@@ -320,4 +429,6 @@ class InFlightAtTheBackup(unittest.TestCase):
 
 
 if __name__ == "__main__":
-    unittest.main(argv=[sys.argv[0], "Pass", "Fail", "Loss", "InFlightAtTheBackup"])
+    short = "Pass", "Fail", "Loss", "InFlightAtTheBackup"
+    managed = "Outages", "OwnLedger", "Undone", "FailedCheck"
+    unittest.main(argv=[sys.argv[0], *(managed if "--managed" in sys.argv else short)])

@@ -11,7 +11,7 @@ def totals_heeded(run: Run) -> Iterator[str]:
         yield f"a pass, though the store gave {run.wrong_totals[0]}"
     if run.passed and run.scenario.store != "etcd":
         summed = {total.copy for total in run.record.totals}
-        excuses = [text for text in run.report["not_checked"] if "own total" in text]
+        excuses = [text for text in run.report["not_checked"] if "itself gives was not" in text]
         for copy in set(MEMBERS) & set(run.scenario.copies):
             if summed.isdisjoint((copy, "null")) and not any(copy in text for text in excuses):
                 yield f"{copy} never gave its own total, and the report does not say so"

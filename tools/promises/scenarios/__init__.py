@@ -19,21 +19,21 @@ from .waking import WAKING
 from .witnesses import WITNESSES
 
 __all__ = ["ALL", "BASE", "LATE", "MANAGED", "MEMBERS", "QUICK", "SHORT"]
-__all__ += ["Scenario", "Step", "crash", "drawn", "steps"]
+__all__ += ["Scenario", "Step", "crash", "drawn", "named", "steps"]
 
 ALL = [*HOT, *MOMENTS, *WAKING, *DISKS, *COMBINED, *CLEAN, *LOSSES, *BUGS, *PLAIN]
 ALL += [*FAILURES, *WITNESSES, *READING, *REAL, *OPERATORS, *GOING_BACK, *CELLS, *MANAGED]
 ALL += [FULL_LOAD, *OVERLOAD]
 
 
-def _named(names: str) -> list[Scenario]:
+def named(names: str) -> list[Scenario]:
     by_name = {scenario.name: scenario for scenario in ALL}
     return [by_name[name] for name in names.split()]
 
 
-SHORT = _named("mixed-faults lost-update-leader-killed members-restored")
+SHORT = named("mixed-faults lost-update-leader-killed members-restored")
 
-QUICK = SHORT + _named(
+QUICK = SHORT + named(
     """
     thirds failovers log-disk-old commit-disk-empty
     copy-disks whole-harness-restarts torn-replication-no-auditors lost-acked-commit-workers-wake

@@ -203,7 +203,7 @@ _COMMIT_GROUPS = [
         _GROUPS,
         "lost-history",
         "; 0 kill store; 0.5 back_up store; 0 start store; 0 await commit;"
-        "2 kill store; 0 restore store; 0.5 survey storage; 0 start store",
+        "2 kill store; 0 restore store; 0.5 survey primary; 0 start store",
     ),
 ]
 
