@@ -238,6 +238,8 @@ def _read_life(file: Path, log: Log, record: Record) -> None:
                 record.late_answers.append(LateAnswer(left, now, late))
             for asked, answer in zip(waiting.pop(name), words, strict=True):
                 status, version = answer.split(":")
+                if status == "COMMITTED_BY" and int(version):  # a bound is no position
+                    status, version = "COMMITTED", "0"
                 if isinstance(asked, Sent):
                     asked.status, asked.version, asked.told_at = status, int(version), now
                 if status == "COMMITTED":
