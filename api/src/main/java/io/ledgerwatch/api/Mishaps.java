@@ -1,6 +1,5 @@
 package io.ledgerwatch.api;
 
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,11 +15,6 @@ import org.jspecify.annotations.Nullable;
  */
 public record Mishaps(String halt, @Nullable LocalCommit local, String unfit) {
   public static final Mishaps NONE = new Mishaps("", null);
-
-  /** An older release stored none. */
-  public Mishaps {
-    unfit = Objects.requireNonNullElse(unfit, "");
-  }
 
   /** Those of a copy whose settings are fit. */
   public Mishaps(String halt, @Nullable LocalCommit local) {

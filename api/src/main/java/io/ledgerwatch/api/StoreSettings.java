@@ -2,7 +2,6 @@ package io.ledgerwatch.api;
 
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 
 /**
@@ -24,12 +23,6 @@ public record StoreSettings(
     Map<String, String> settings,
     Style style,
     ShardLayout layout) {
-  /** A saved run may lack the last three. */
-  public StoreSettings {
-    settings = Objects.requireNonNullElse(settings, Map.of());
-    style = Objects.requireNonNullElse(style, Style.CONDITIONAL);
-    layout = Objects.requireNonNullElse(layout, ShardLayout.NONE);
-  }
 
   public StoreSettings(
       List<String> endpoints,

@@ -1,7 +1,6 @@
 package io.ledgerwatch.audit;
 
 import io.ledgerwatch.api.KeyRange;
-import java.util.Objects;
 
 /**
  * The accounts of a run and how transfers among them are drawn. An account's number is its key.
@@ -9,11 +8,6 @@ import java.util.Objects;
  * @param skew the Zipf exponent of the accounts attempted; 0 is uniform
  */
 public record Bank(long seed, long accounts, long total, double skew, long maxAmount, Terms terms) {
-
-  /** A saved bank may have no terms. */
-  public Bank {
-    terms = Objects.requireNonNullElse(terms, Terms.PLAIN);
-  }
 
   public Bank(long seed, long accounts, long total, double skew, long maxAmount) {
     this(seed, accounts, total, skew, maxAmount, Terms.PLAIN);

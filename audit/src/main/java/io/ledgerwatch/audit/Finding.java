@@ -4,7 +4,6 @@ import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,12 +49,6 @@ public record Finding(
   /** The order of a report's entries. */
   public static final Comparator<Finding> ORDER =
       Comparator.comparingLong(Finding::badAt).thenComparing(Finding::id);
-
-  /** A stored finding may lack the unexamined copies, and the checks. */
-  public Finding {
-    unexamined = Objects.requireNonNullElse(unexamined, List.of());
-    checks = Objects.requireNonNullElse(checks, List.of());
-  }
 
   /** One with which no check of the plan fails. */
   public Finding(

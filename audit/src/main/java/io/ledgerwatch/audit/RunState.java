@@ -4,7 +4,6 @@ import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -101,11 +100,6 @@ public record RunState(
       Waits waits,
       Pace pace) {
     public static final Gauges NONE = new Gauges(Map.of(), 0, 0, 0, 0, Waits.NONE, Pace.NONE);
-
-    /** What a node of an earlier release saved has no pace. */
-    public Gauges {
-      pace = Objects.requireNonNullElse(pace, Pace.NONE);
-    }
   }
 
   /** Recent times from drawing a transfer to its outcome, on the slowest worker node. */

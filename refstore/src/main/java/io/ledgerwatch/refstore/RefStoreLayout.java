@@ -5,7 +5,6 @@ import io.ledgerwatch.api.Keys;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.IntStream;
 
 /**
@@ -36,12 +35,6 @@ public record RefStoreLayout(
 
   /** The receipt slots of one worker share the bits of their index from this one up. */
   private static final int WORKER_SHIFT = 36;
-
-  /** The wiring of an earlier release has no mode, and no count of groups. */
-  public RefStoreLayout {
-    mode = Objects.requireNonNullElse(mode, Mode.PLAIN);
-    commitGroups = Math.max(1, commitGroups);
-  }
 
   /** A layout that spreads the accounts, and the workers' receipts, evenly over the shards. */
   public static RefStoreLayout of(

@@ -2,7 +2,6 @@ package io.ledgerwatch.report;
 
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Outage;
-import io.ledgerwatch.audit.Pace;
 import io.ledgerwatch.audit.ReadCounts;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.RunState;
@@ -112,47 +111,19 @@ public record Report(
       if (tree.path("format").asInt(0) != FORMAT) {
         throw new IOException(file + " is not a report of format " + FORMAT);
       }
-      addLaterFields(tree);
+      labelCommits(tree);
       return ReportJson.MAPPER.treeToValue(tree, Report.class);
     } catch (JacksonException e) {
       throw new IOException(file + " is damaged: " + e.getOriginalMessage(), e);
     }
   }
 
-  /** Fields are only ever added to a format, so a report of an earlier release lacks some. */
-  private static void addLaterFields(JsonNode report) {
-    add(report, "coverage", Coverage.UNKNOWN);
-    add(report, "reads", null);
-    add(report, "outages", null);
-    add(report, "latency", null);
-    add(report, "recovery", Recovery.NONE);
-    add(report, "objectives", List.of());
-    add(report, "story", Story.NONE);
-    report.at("/story/leaders").forEach(lead -> add(lead, "set", ""));
-    add(report.path("transfers"), "unanswered", null);
-    add(report, "warnings", List.of());
-    add(report.path("now"), "pace", Pace.NONE);
-    for (JsonNode fault : report.path("faults")) {
-      add(fault, "detail", "");
-      add(fault, "kind", "");
-      List.of("outage_millis", "recovered_millis", "latency")
-          .forEach(field -> add(fault, field, null));
-    }
+  /** Release 0.1.0 knew a commit only by its version. */
+  private static void labelCommits(JsonNode report) {
     for (JsonNode violation : report.path("violations")) {
-      add(violation, "lost", null);
-      add(violation, "checks", List.of());
-      for (JsonNode transfer : violation.path("transfers")) {
-        add(transfer, "fee_account", null);
-        add(transfer, "fee", 0);
-        add(transfer, "repeats", null);
+      if (violation instanceof ObjectNode fields) {
+        fields.putIfAbsent("commit_label", fields.get("first_bad_commit"));
       }
-      add(violation, "commit_label", violation.get("first_bad_commit"));
-    }
-  }
-
-  private static void add(JsonNode parent, String field, @Nullable Object value) {
-    if (parent instanceof ObjectNode object && !object.has(field)) {
-      object.set(field, ReportJson.MAPPER.valueToTree(value));
     }
   }
 

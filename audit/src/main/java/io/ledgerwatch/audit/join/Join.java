@@ -64,10 +64,6 @@ public final class Join {
       long transfers,
       long weight,
       SlotSum slots) {
-    /** What an older release saved has no sum of the slots. Only differences of it are used. */
-    public State {
-      slots = Objects.requireNonNullElse(slots, SlotSum.ZERO);
-    }
 
     public State(Map<Long, Floor> streams, Map<Long, Long> retired, long transfers, long weight) {
       this(streams, retired, transfers, weight, SlotSum.ZERO);

@@ -373,17 +373,10 @@ public sealed interface Exhibit {
    *
    * @param after it had gone past this position when the count had not risen
    * @param through the members had gone no further when it had
-   * @param markers whether they are writes to markers. An older release stored nothing
+   * @param markers whether they are writes to markers
    */
-  record Dropped(String copy, long was, long is, long after, long through, Boolean markers)
+  record Dropped(String copy, long was, long is, long after, long through, boolean markers)
       implements Exhibit {
-    public Dropped {
-      markers = Objects.requireNonNullElse(markers, false);
-    }
-
-    public Dropped(String copy, long was, long is, long after, long through) {
-      this(copy, was, is, after, through, false);
-    }
 
     @Override
     public String subject() {

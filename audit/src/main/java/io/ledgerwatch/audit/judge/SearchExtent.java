@@ -1,12 +1,10 @@
 package io.ledgerwatch.audit.judge;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import io.ledgerwatch.audit.Kind;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -32,21 +30,14 @@ import org.jspecify.annotations.Nullable;
 public record SearchExtent(
     Map<String, Long> examined,
     List<String> readForWriting,
-    Long accounted,
+    long accounted,
     @Nullable Map<String, Long> weighed,
     List<Long> standIns,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> owners) {
+    Map<String, String> owners) {
   public static final SearchExtent NONE = new SearchExtent(Map.of(), List.of(), 0L);
 
-  /** Older releases stored one extent for the copies and the log. */
-  public SearchExtent {
-    accounted = Objects.requireNonNullElse(accounted, Long.MAX_VALUE);
-    standIns = Objects.requireNonNullElse(standIns, List.of());
-    owners = Objects.requireNonNullElse(owners, Map.of());
-  }
-
   /** With no balances read after a loss. */
-  public SearchExtent(Map<String, Long> examined, List<String> readForWriting, Long accounted) {
+  public SearchExtent(Map<String, Long> examined, List<String> readForWriting, long accounted) {
     this(examined, readForWriting, accounted, Map.of(), List.of(), Map.of());
   }
 

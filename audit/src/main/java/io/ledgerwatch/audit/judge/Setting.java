@@ -3,7 +3,6 @@ package io.ledgerwatch.audit.judge;
 import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Streams;
 import java.util.List;
-import java.util.Objects;
 
 /**
  * What a judge knows of a run besides its exhibits.
@@ -23,11 +22,6 @@ public record Setting(
     List<String> borrowers,
     int slots,
     List<String> downstream) {
-  /** Saved evidence may have no list of borrowers. */
-  public Setting {
-    borrowers = Objects.requireNonNullElse(borrowers, List.of());
-    downstream = Objects.requireNonNullElse(downstream, List.of());
-  }
 
   public Setting(Bank bank, List<String> copies, boolean streamFed, boolean listsCommits) {
     this(bank, copies, streamFed, listsCommits, List.of());

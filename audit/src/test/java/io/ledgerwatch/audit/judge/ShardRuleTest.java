@@ -107,7 +107,7 @@ class ShardRuleTest {
             190,
             LOST,
             ALL.stream().map(copy -> new Exhibit.Slot(copy, true, null)).toList());
-    Exhibit earlier = new Exhibit.Dropped("b", 0, 1, 40, 50);
+    Exhibit earlier = new Exhibit.Dropped("b", 0, 1, 40, 50, false);
     assertThat(findings(SearchExtent.NONE, slots, loss(damaged().get(0), 101), earlier))
         .extracting(Finding::badAt)
         .containsExactly(50L, 101L);

@@ -40,20 +40,21 @@ class TwoAnswersTest {
 
   @Test
   void aFollowersCountOfWhatItLeftOutMustNotRise() {
-    assertThat(ruling(new Exhibit.Dropped("b", 3, 3, 40, 60))).isEmpty();
-    assertThat(ruling(new Exhibit.Dropped("b", 3, 4, 40, 60)))
+    assertThat(ruling(new Exhibit.Dropped("b", 3, 3, 40, 60, false))).isEmpty();
+    assertThat(ruling(new Exhibit.Dropped("b", 3, 4, 40, 60, false)))
         .isEqualTo("MISSING_LEG [b] UNPROVEN - (40,60]");
   }
 
   @Test
   void thatCountFollowsFromAStoredFaultAndExplainsAWrongRead() {
-    Event dropped = event(new Exhibit.Dropped("b", 3, 4, 40, 60));
+    Event dropped = event(new Exhibit.Dropped("b", 3, 4, 40, 60, false));
     Event damage = event(paths(new Mismatch(1, "100", "7")));
 
     assertThat(DropRule.explains(damage, dropped)).isTrue();
     assertThat(DropRule.explains(dropped, dropped)).isFalse();
     assertThat(DropRule.explains(dropped, damage)).isFalse();
-    assertThat(DropRule.explains(dropped, event(new Exhibit.Dropped("b", 4, 5, 60, 70)))).isFalse();
+    assertThat(DropRule.explains(dropped, event(new Exhibit.Dropped("b", 4, 5, 60, 70, false))))
+        .isFalse();
     assertThat(DropRule.explains(dropped, event(reads("b", 50)))).isTrue();
     assertThat(DropRule.explains(event(reads("b", 50)), dropped)).isFalse();
     assertThat(DropRule.explains(dropped, event(reads("b", 30)))).isFalse();

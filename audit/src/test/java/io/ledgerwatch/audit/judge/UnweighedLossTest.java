@@ -62,7 +62,7 @@ class UnweighedLossTest {
 
   @Test
   void whatAnOlderReleaseConcludedStands() {
-    assertThat(finding(new SearchExtent(Map.of(), List.of(), 0L, null, null, null)))
+    assertThat(finding(new SearchExtent(Map.of(), List.of(), 0L, null, List.of(), Map.of())))
         .isEqualTo(finding(SearchExtent.weighing(ALL, 9)));
   }
 

@@ -8,6 +8,7 @@ import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.harness.facts.Deeds;
+import io.ledgerwatch.harness.facts.FactFiles;
 import io.ledgerwatch.wire.Json;
 import java.io.Closeable;
 import java.io.IOException;
@@ -20,7 +21,6 @@ import java.util.stream.Collectors;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.ObjectReader;
-import tools.jackson.databind.node.ObjectNode;
 
 /**
  * A launcher's records on disk, a line of JSON each. Blank room follows the last, so that a full
@@ -29,7 +29,7 @@ import tools.jackson.databind.node.ObjectNode;
 final class DeedFile implements Closeable {
   private static final int ROOM_BYTES = 128 << 10;
   private static final ObjectReader READER =
-      Json.MAPPER
+      FactFiles.STORED
           .readerFor(Deeds.class)
           .with(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
           .with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
@@ -119,10 +119,7 @@ final class DeedFile implements Closeable {
     List<Deeds> records = new ArrayList<>();
     for (String line : new String(bytes, 0, end, UTF_8).lines().toList()) {
       try {
-        ObjectNode fields = Json.MAPPER.readValue(line, ObjectNode.class);
-        // An earlier release wrote only deeds.
-        fields.withArrayProperty("applications");
-        records.add(READER.readValue(fields));
+        records.add(READER.readValue(line));
       } catch (JacksonException damaged) {
         String text = path + " is damaged, so it is not known what its launcher did.";
         records.add(Deeds.of(new Reason(ReasonCode.INTERNAL_ERROR, text)));

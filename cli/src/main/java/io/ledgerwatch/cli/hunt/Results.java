@@ -10,7 +10,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.exc.JacksonIOException;
 import tools.jackson.databind.MappingIterator;
@@ -21,33 +20,27 @@ public final class Results {
   private Results() {}
 
   public static <T> List<T> read(Path file, Class<T> line) {
-    return read(file, tree -> ReportJson.MAPPER.treeToValue(tree, line));
-  }
-
-  public static List<RunResult> ofCampaign(Path file) {
-    return read(file, RunResult::read);
-  }
-
-  /** Those of a campaign that may have had no run yet, or been killed while it wrote a line. */
-  static <T> List<T> soFar(Path file, Class<T> line) {
-    return Files.exists(file)
-        ? lines(file, tree -> ReportJson.MAPPER.treeToValue(tree, line), true)
-        : List.of();
-  }
-
-  private static <T> List<T> read(Path file, Function<ObjectNode, T> reader) {
-    List<T> results = lines(file, reader, false);
+    List<T> results = lines(file, line, false);
     if (results.isEmpty()) {
       throw new UsageException(file + ": holds no results");
     }
     return results;
   }
 
-  private static <T> List<T> lines(Path file, Function<ObjectNode, T> reader, boolean mayBeTorn) {
+  public static List<RunResult> ofCampaign(Path file) {
+    return read(file, RunResult.class);
+  }
+
+  /** Those of a campaign that may have had no run yet, or been killed while it wrote a line. */
+  static <T> List<T> soFar(Path file, Class<T> line) {
+    return Files.exists(file) ? lines(file, line, true) : List.of();
+  }
+
+  private static <T> List<T> lines(Path file, Class<T> type, boolean mayBeTorn) {
     List<T> results = new ArrayList<>();
     try (MappingIterator<ObjectNode> lines =
         ReportJson.MAPPER.readerFor(ObjectNode.class).readValues(file)) {
-      lines.forEachRemaining(line -> results.add(reader.apply(line)));
+      lines.forEachRemaining(line -> results.add(ReportJson.MAPPER.treeToValue(line, type)));
     } catch (JacksonException e) {
       if (mayBeTorn && e.getLocation() != null && e.getLocation().getLineNr() == lastLine(file)) {
         return results;

@@ -1,6 +1,11 @@
 package io.ledgerwatch.cli.node;
 
+import io.ledgerwatch.api.ShardLayout;
 import io.ledgerwatch.api.StoreSettings;
+import io.ledgerwatch.api.Style;
+import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.Migration;
+import io.ledgerwatch.audit.Terms;
 import io.ledgerwatch.cli.adapter.AdapterLoader;
 import io.ledgerwatch.cli.plan.Address;
 import io.ledgerwatch.cli.plan.Follower;
@@ -16,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
  * All that the nodes of a run are told. It has nothing about bugs or faults, and no secret.
@@ -41,10 +47,22 @@ public record Wiring(
     @Nullable Tls tls,
     int networkThreads) {
 
-  /** A saved run may have no list of followers. */
-  public Wiring {
-    followers = Objects.requireNonNullElse(followers, List.of());
-  }
+  public static final Migration MIGRATION =
+      Migration.NONE
+          .add(Bank.class, "terms", Terms.PLAIN)
+          .add(HostedAdapter.Size.class, "commitGroups", 1)
+          .add(RunSpec.class, "checks", List.of())
+          .add(RunSpec.class, "keepsReceipts", false)
+          .add(RunSpec.class, "likelyRate", 0L)
+          .add(RunSpec.class, "readsEverySlot", false)
+          .add(RunSpec.class, "startUp", RunSpec.ONE_MACHINE_START_UP)
+          .add(StoreSettings.class, "layout", ShardLayout.NONE)
+          .add(StoreSettings.class, "settings", Map.of())
+          .add(StoreSettings.class, "style", Style.CONDITIONAL)
+          .add(Wiring.class, "followers", List.of())
+          .add(Wiring.class, "size", null);
+
+  private static final JsonMapper STORED = MIGRATION.on(Json.MAPPER.rebuild());
 
   /** The store, if its nodes are processes of this program. */
   public Optional<HostedStore> hostedStore() {
@@ -65,6 +83,6 @@ public record Wiring(
     String json =
         RunFolder.read(folder.wiring())
             .orElseThrow(() -> new UsageException(folder.root() + " is not the folder of a run"));
-    return Json.MAPPER.readValue(json, Wiring.class);
+    return STORED.readValue(json, Wiring.class);
   }
 }

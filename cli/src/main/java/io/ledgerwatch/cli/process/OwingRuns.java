@@ -2,6 +2,7 @@ package io.ledgerwatch.cli.process;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.ledgerwatch.audit.Migration;
 import io.ledgerwatch.cli.node.Life;
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.plan.Plan;
@@ -25,6 +26,7 @@ import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
  * This user's runs that hold a prefix or owe an undo. Each has a note outside its folder, with all
@@ -33,6 +35,15 @@ import org.slf4j.LoggerFactory;
 public final class OwingRuns {
   private static final Logger LOG = LoggerFactory.getLogger(OwingRuns.class);
 
+  public static final Migration MIGRATION =
+      Migration.NONE
+          .add(Note.class, "holds", false)
+          .add(Note.class, "id", "")
+          .add(Note.class, "plan", null)
+          .add(Note.class, "undos", List.of());
+
+  private static final JsonMapper STORED = MIGRATION.on(Json.MAPPER.rebuild());
+
   private OwingRuns() {}
 
   /** One of the plan's commands that has yet to be run for a node. */
@@ -40,7 +51,7 @@ public final class OwingRuns {
       String node, String command, List<String> arguments, Map<String, String> variables) {}
 
   /**
-   * Release 0.3.0 wrote none of the last four.
+   * What one run holds and owes.
    *
    * @param began of the launcher, as in {@link Life}
    * @param id the folder's
@@ -55,12 +66,11 @@ public final class OwingRuns {
       String began,
       String id,
       @Nullable String plan,
-      Boolean holds,
+      boolean holds,
       List<Undo> undos) {
-    public Note {
-      id = Objects.requireNonNullElse(id, "");
-      holds = Objects.requireNonNullElse(holds, false);
-      undos = Objects.requireNonNullElse(undos, List.of());
+
+    public static Note parse(String json) {
+      return STORED.readValue(json, Note.class);
     }
 
     public boolean launcherLives() {
@@ -184,7 +194,7 @@ public final class OwingRuns {
   }
 
   private static Optional<Note> read(Path file) {
-    return RunFolder.read(file).map(text -> Json.MAPPER.readValue(text, Note.class));
+    return RunFolder.read(file).map(Note::parse);
   }
 
   private static String name(String root, String id) {

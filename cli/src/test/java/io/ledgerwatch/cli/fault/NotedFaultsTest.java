@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.plan.PlanFile;
 import io.ledgerwatch.cli.process.OwingRuns;
-import io.ledgerwatch.wire.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -50,7 +49,7 @@ class NotedFaultsTest {
         """
         {"root": "/no/such/run", "prefix": "ledgerwatch", "endpoints": ["a:1"], "faults": true,
          "pid": 1, "began": "2026-01-01T00:00:00Z"}""";
-    OwingRuns.Note note = Json.MAPPER.readValue(json, OwingRuns.Note.class);
+    OwingRuns.Note note = OwingRuns.Note.parse(json);
     assertThat(note.launcherLives()).isFalse();
     assertThat(NotedFaults.end(note, Map.of(), said::add)).isFalse();
     assertThat(said).singleElement().asString().contains("may have left a fault in force");

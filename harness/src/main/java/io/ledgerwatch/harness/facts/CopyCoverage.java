@@ -5,7 +5,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
@@ -29,11 +28,6 @@ public record CopyCoverage(
 
   static final int MAX_TOKENS = 32;
   private static final int MAX_REFUSALS = 4;
-
-  /** Facts that were saved by release 0.3.0 have no refusals. */
-  public CopyCoverage {
-    refusals = Objects.requireNonNullElse(refusals, Map.of());
-  }
 
   private CopyCoverage(List<Stretch> covered, Map<String, Long> served, Replaced replaced) {
     this(covered, served, replaced, Map.of());

@@ -6,7 +6,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -50,11 +49,6 @@ public record Deeds(
     HOOK_ENDED,
     /** A launcher has seen the end, and has given all of its reasons. */
     FINISHED
-  }
-
-  /** The folder of an older release has only deeds. */
-  public Deeds {
-    applications = Objects.requireNonNullElse(applications, List.of());
   }
 
   public static Deeds of(List<Deed> deeds) {

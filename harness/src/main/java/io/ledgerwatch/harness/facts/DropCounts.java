@@ -1,7 +1,5 @@
 package io.ledgerwatch.harness.facts;
 
-import com.fasterxml.jackson.annotation.JsonSetter;
-import com.fasterxml.jackson.annotation.Nulls;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.judge.Setting;
@@ -20,8 +18,7 @@ public record DropCounts(Map<String, Seen> copies) implements Part<DropCounts> {
    * @param transfers it had not risen once the follower had gone past so many
    * @param position the members' position of those
    */
-  public record Seen(
-      long lowest, long transfers, @JsonSetter(nulls = Nulls.AS_EMPTY) long position) {
+  public record Seen(long lowest, long transfers, long position) {
     public static final Seen NOT_YET = new Seen(Long.MAX_VALUE, -1, 0);
 
     Seen merge(Seen other) {

@@ -3,12 +3,22 @@ package io.ledgerwatch.harness.facts;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.ledgerwatch.api.kit.AtomicFile;
+import io.ledgerwatch.audit.EpochRange;
+import io.ledgerwatch.audit.Migration;
+import io.ledgerwatch.audit.Pace;
+import io.ledgerwatch.audit.RunState;
+import io.ledgerwatch.audit.evidence.EvidenceJson;
+import io.ledgerwatch.audit.join.Join;
+import io.ledgerwatch.audit.join.SlotSum;
+import io.ledgerwatch.harness.reads.AreaReading;
 import io.ledgerwatch.wire.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -16,12 +26,32 @@ import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
  * A node's facts and evidence on disk: one JSON file, replaced whole. Facts spread to every node,
  * so its first field is a checksum of all that follows that field.
  */
 public final class FactFiles implements FactKeeper.Shelf {
+  public static final Migration MIGRATION =
+      EvidenceJson.MIGRATION
+          .add(AreaReading.class, "lateSteps", 0L)
+          .add(Chain.Term.class, "holder", null)
+          .add(Chain.Term.class, "position", null)
+          .add(CopyCoverage.class, "refusals", Map.of())
+          .add(Deeds.class, "applications", List.of())
+          .add(EpochRange.class, "seen", null)
+          .add(Join.State.class, "slots", SlotSum.ZERO)
+          .add(Progress.class, "slots", SlotTotals.UNKNOWN)
+          .add(RunClock.class, "deadMillis", 0L)
+          .add(RunClock.class, "outages", List.of())
+          .add(RunClock.class, "recent", null)
+          .add(RunState.Gauges.class, "pace", Pace.NONE)
+          .add(Witnesses.class, "deaf", List.of());
+
+  /** Reads the facts that any release has stored. */
+  public static final JsonMapper STORED = MIGRATION.on(Json.MAPPER.rebuild());
+
   private static final Logger LOG = LoggerFactory.getLogger(FactFiles.class);
 
   private static final String CHECKSUM = "{\"checksum\":\"";
@@ -42,7 +72,7 @@ public final class FactFiles implements FactKeeper.Shelf {
       if (isDamaged(bytes)) {
         throw new IOException("it does not match its checksum");
       }
-      return Optional.of(Json.MAPPER.readValue(bytes, Saved.class));
+      return Optional.of(STORED.readValue(bytes, Saved.class));
     } catch (NoSuchFileException e) {
       return Optional.empty();
     } catch (IOException | JacksonException e) {

@@ -4,7 +4,6 @@ import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Tally;
 import io.ledgerwatch.audit.join.Join;
 import java.util.Map;
-import java.util.Objects;
 
 /**
  * Every check has passed on every copy through a heartbeat. A new leader starts from here.
@@ -21,10 +20,6 @@ public record Progress(
     Tally rows,
     Join.State join,
     SlotTotals slots) {
-  /** Saved facts may have no totals of the slots. */
-  public Progress {
-    slots = Objects.requireNonNullElse(slots, SlotTotals.UNKNOWN);
-  }
 
   /** At the opening. */
   public Progress(

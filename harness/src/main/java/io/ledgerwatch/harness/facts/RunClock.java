@@ -1,7 +1,5 @@
 package io.ledgerwatch.harness.facts;
 
-import com.fasterxml.jackson.annotation.JsonSetter;
-import com.fasterxml.jackson.annotation.Nulls;
 import io.ledgerwatch.audit.Outage;
 import io.ledgerwatch.audit.RunState.Pause;
 import io.ledgerwatch.harness.time.Effort;
@@ -31,12 +29,12 @@ public record RunClock(
     long ageMillis,
     @Nullable Instant loadStartedAt,
     long elapsedMillis,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) long deadMillis,
+    long deadMillis,
     long loadMillis,
     long stalledMillis,
     long waitedMillis,
     List<Pause> pauses,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) List<Outage> outages,
+    List<Outage> outages,
     @Nullable Unsettled recent) {
   public static final RunClock ZERO =
       new RunClock(0, null, 0, 0, 0, 0, 0, List.of(), List.of(), null);

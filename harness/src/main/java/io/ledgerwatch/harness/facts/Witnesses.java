@@ -12,7 +12,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -45,11 +44,6 @@ public record Witnesses(
           .thenComparingLong(TransferId::sequence)
           .thenComparingLong(TransferId::stream)
           .reversed();
-
-  /** The folder of an older release lacks the deaf. */
-  public Witnesses {
-    deaf = Objects.requireNonNullElse(deaf, List.of());
-  }
 
   public static Facts counted(long committed) {
     return Facts.of(new Witnesses(committed, List.of(), List.of(), List.of(), List.of()));

@@ -74,7 +74,7 @@ class DeedsTest {
         "applied":[0],"reasons":[],"steps":["FINISHED"],"pulse":3}]}""";
     Facts again =
         Json.MAPPER.readValue(
-            Json.MAPPER.writeValueAsString(Json.MAPPER.readValue(stored, Facts.class)),
+            Json.MAPPER.writeValueAsString(FactFiles.STORED.readValue(stored, Facts.class)),
             Facts.class);
 
     assertThat(again.part(Deeds.NONE).inForce())

@@ -49,7 +49,7 @@ class RunClockTest {
          "barren": {"millis": 0, "committed": 5, "paused": false}}
         """;
     RunClock clock =
-        Json.MAPPER.readValue(
+        FactFiles.STORED.readValue(
             stored.formatted(Json.MAPPER.writeValueAsString(WHY)), RunClock.class);
     assertThat(clock.outages()).isEmpty();
     assertThat(Stoppages.of(Facts.of(Phase.LOAD, clock)))

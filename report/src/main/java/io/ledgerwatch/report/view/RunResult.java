@@ -3,7 +3,6 @@ package io.ledgerwatch.report.view;
 import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.report.AppliedFault;
 import io.ledgerwatch.report.Report;
-import io.ledgerwatch.report.ReportJson;
 import io.ledgerwatch.report.RunFigures;
 import io.ledgerwatch.report.Violation;
 import java.util.Comparator;
@@ -13,7 +12,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.node.ObjectNode;
 
 /**
  * One line of a campaign's {@code results.jsonl}.
@@ -86,14 +84,6 @@ public record RunResult(
       long atMillis) {
     return new RunResult(
         name, verdict, seed, failure, text, List.of(), Map.of(), 0, 0, atMillis, RunFigures.NONE);
-  }
-
-  /** Fields are only ever added, so a line of an earlier release lacks some. */
-  public static RunResult read(ObjectNode line) {
-    line.putIfAbsent("missed_objectives", line.arrayNode());
-    line.putIfAbsent("elections", line.numberNode(0));
-    line.putIfAbsent("figures", ReportJson.MAPPER.valueToTree(RunFigures.NONE));
-    return ReportJson.MAPPER.treeToValue(line, RunResult.class);
   }
 
   public int exitStatus() {
