@@ -3,10 +3,10 @@ package io.ledgerwatch.etcd;
 import io.etcd.jetcd.api.MaintenanceGrpc;
 import io.etcd.jetcd.api.MoveLeaderRequest;
 import io.etcd.jetcd.api.ResponseHeader;
-import io.ledgerwatch.api.LocalCluster;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.kit.ClusterKeys;
+import io.ledgerwatch.api.kit.ConfigurableCluster;
 import io.ledgerwatch.api.kit.Confinement;
 import io.ledgerwatch.api.kit.Pool;
 import io.ledgerwatch.api.kit.Release;
@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * for a certificate. A password would not do: etcd keeps it with the data, so a new or wiped
  * cluster has none.
  */
-final class LocalEtcd implements LocalCluster {
+final class LocalEtcd implements ConfigurableCluster {
   private static final int MEMBERS = 3;
   private static final Duration FAILOVER = Duration.ofSeconds(30);
   private static final Duration FORMING = Duration.ofSeconds(30);
@@ -69,12 +69,6 @@ final class LocalEtcd implements LocalCluster {
   static long quota(StoreSettings settings) {
     String bytes = flags(settings).getOrDefault(QUOTA, "");
     return bytes.matches("[1-9][0-9]{0,17}") ? Long.parseLong(bytes) : Quota.DEFAULT_BYTES;
-  }
-
-  @Override
-  public List<Member> members(
-      Path dir, IntSupplier freePorts, IntUnaryOperator front, Map<String, String> options) {
-    return members(dir, freePorts, front, new StoreSettings(List.of(), "", true, options));
   }
 
   @Override

@@ -1,10 +1,10 @@
 package io.ledgerwatch.mongodb;
 
-import io.ledgerwatch.api.LocalCluster;
 import io.ledgerwatch.api.ShardLayout;
 import io.ledgerwatch.api.StoreAdapter;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.kit.ClusterKeys;
+import io.ledgerwatch.api.kit.ConfigurableCluster;
 import io.ledgerwatch.api.kit.Confinement;
 import io.ledgerwatch.api.kit.Pool;
 import io.ledgerwatch.api.kit.Release;
@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A throwaway cluster on loopback: one replica set, or shards behind routers. */
-final class LocalMongo implements LocalCluster {
+final class LocalMongo implements ConfigurableCluster {
   private static final String MEMBERS_USER = "__system";
 
   private List<LocalReplicaSet> sets = List.of();
@@ -41,12 +41,6 @@ final class LocalMongo implements LocalCluster {
               + LocalReplicaSet.MEMBERS
               + " members of a throwaway cluster");
     }
-  }
-
-  @Override
-  public List<Member> members(
-      Path dir, IntSupplier freePorts, IntUnaryOperator front, Map<String, String> options) {
-    return members(dir, freePorts, front, new StoreSettings(List.of(), "", true, options));
   }
 
   @Override

@@ -1,7 +1,7 @@
 package io.ledgerwatch.remote;
 
-import io.ledgerwatch.api.LocalCluster;
 import io.ledgerwatch.api.StoreSettings;
+import io.ledgerwatch.api.kit.ConfigurableCluster;
 import io.ledgerwatch.api.kit.Member;
 import io.ledgerwatch.remote.protocol.Message;
 import java.nio.file.Path;
@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A throwaway cluster that the adapter lays out. */
-final class RemoteCluster implements LocalCluster {
+final class RemoteCluster implements ConfigurableCluster {
   private static final int MAX_PORTS = 100;
 
   private final SharedLinks links;
@@ -24,12 +24,6 @@ final class RemoteCluster implements LocalCluster {
 
   RemoteCluster(SharedLinks links) {
     this.links = links;
-  }
-
-  @Override
-  public List<Member> members(
-      Path dir, IntSupplier freePorts, IntUnaryOperator front, Map<String, String> options) {
-    return members(dir, freePorts, front, new StoreSettings(List.of(), "", true, options));
   }
 
   @Override

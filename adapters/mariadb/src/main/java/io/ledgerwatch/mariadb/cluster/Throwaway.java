@@ -5,6 +5,7 @@ import io.ledgerwatch.api.LocalCluster;
 import io.ledgerwatch.api.LocalCluster.Member;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.kit.ClusterKeys;
+import io.ledgerwatch.api.kit.ConfigurableCluster;
 import io.ledgerwatch.mariadb.server.Database;
 import io.ledgerwatch.mariadb.server.MariaOptions;
 import io.ledgerwatch.mariadb.server.MariaServer;
@@ -21,7 +22,7 @@ import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The throwaway cluster of either product, in the {@link Formation} that the plan asks for. */
-public final class Throwaway implements LocalCluster {
+public final class Throwaway implements ConfigurableCluster {
   /** A group suspects a silent member after 5 s, and by default expels it after 5 more. */
   private static final Duration GROUP_LEASE = Duration.ofSeconds(10);
 
@@ -52,13 +53,6 @@ public final class Throwaway implements LocalCluster {
           Optional.of(Electing.after(Policy.of(options, true).failoverAfter()))
               .filter(any -> isThrowaway(settings));
     };
-  }
-
-  @Override
-  public List<Member> members(
-      Path dir, IntSupplier freePorts, IntUnaryOperator front, Map<String, String> options) {
-    return members(
-        dir, freePorts, front, new StoreSettings(List.of(), "ledgerwatch/", true, options));
   }
 
   @Override

@@ -1,9 +1,9 @@
 package io.ledgerwatch.postgresql.cluster;
 
-import io.ledgerwatch.api.LocalCluster;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.kit.ClientTls;
 import io.ledgerwatch.api.kit.ClusterKeys;
+import io.ledgerwatch.api.kit.ConfigurableCluster;
 import io.ledgerwatch.api.kit.Options;
 import io.ledgerwatch.api.kit.Release;
 import io.ledgerwatch.api.kit.Retry;
@@ -27,7 +27,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Three members and a subscriber on loopback. The first member is the first primary. */
-public final class LocalPostgres implements LocalCluster {
+public final class LocalPostgres implements ConfigurableCluster {
   public static final Release LOWEST = new Release(15, 0, 0);
   private static final int MEMBERS = 3;
 
@@ -74,8 +74,8 @@ public final class LocalPostgres implements LocalCluster {
 
   @Override
   public List<Member> members(
-      Path dir, IntSupplier freePorts, IntUnaryOperator front, Map<String, String> values) {
-    PostgresOptions options = PostgresOptions.of(values);
+      Path dir, IntSupplier freePorts, IntUnaryOperator front, StoreSettings settings) {
+    PostgresOptions options = PostgresOptions.of(settings.options());
     boolean subscribes = !options.subscriber().equals("none");
     Path folder = dir.toAbsolutePath().resolve("postgresql");
     control = new Control(folder);
@@ -101,12 +101,6 @@ public final class LocalPostgres implements LocalCluster {
             .map(manager -> new Patroni(manager, dir, places.subList(0, MEMBERS), freePorts, front))
             .orElse(null);
     return members;
-  }
-
-  @Override
-  public List<Member> members(
-      Path dir, IntSupplier freePorts, IntUnaryOperator front, StoreSettings settings) {
-    return members(dir, freePorts, front, settings.options());
   }
 
   @Override
