@@ -3,7 +3,6 @@ package io.ledgerwatch.cli.doctor;
 import static io.ledgerwatch.cli.doctor.CheckSteps.ACCOUNTS;
 import static io.ledgerwatch.cli.doctor.CheckSteps.slot;
 import static io.ledgerwatch.cli.doctor.ContractBreach.require;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
@@ -22,11 +21,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 
 /** What a store declares of its copies, and promises of reads of the present. */
 final class ReadChecks {
   private static final int ROUNDS = 16;
   private static final int HALF = ACCOUNTS / 2;
+  private static final int SECOND_BALANCE = 2 * Doctor.FIRST_BALANCE;
 
   private final CheckSteps bank;
   private final CheckedStore patient;
@@ -75,7 +76,7 @@ final class ReadChecks {
 
   String fillAndScan() {
     patient.ask(() -> store.fill(new KeyRange(0, HALF), Decimal.bytes(Doctor.FIRST_BALANCE)));
-    patient.ask(() -> store.fill(new KeyRange(0, ACCOUNTS), "200".getBytes(UTF_8)));
+    patient.ask(() -> store.fill(new KeyRange(0, ACCOUNTS), Decimal.bytes(SECOND_BALANCE)));
     Commit filled = bank.now();
     bank.settle(filled);
     for (CheckedCopy copy : bank.copies()) {
@@ -89,10 +90,15 @@ final class ReadChecks {
     return ACCOUNTS + " rows on every copy; a second fill changes none";
   }
 
+  private static long filled(long account) {
+    return account < HALF ? Doctor.FIRST_BALANCE : SECOND_BALANCE;
+  }
+
   /** For the bank that {@link #fillAndScan} has left. */
   String totals(List<OwnTotal> totals) {
     Commit marked = patient.write(Heartbeat.KEY);
-    BigDecimal right = BigDecimal.valueOf(100L * HALF + 200L * (ACCOUNTS - HALF));
+    BigDecimal right =
+        BigDecimal.valueOf(LongStream.range(0, ACCOUNTS).map(ReadChecks::filled).sum());
     for (OwnTotal total : totals) {
       patient.eventually(
           () -> {
@@ -224,7 +230,7 @@ final class ReadChecks {
                 Keys.name(page.keys().get(i)),
                 next);
             require(
-                value.equals(next < HALF ? "100" : "200"),
+                value.equals(Long.toString(filled(next))),
                 "after two fills, a scan of %s has %s for account %d",
                 copy,
                 value,

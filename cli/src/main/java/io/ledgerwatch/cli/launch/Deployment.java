@@ -86,7 +86,7 @@ public final class Deployment implements AutoCloseable {
   private boolean releasing;
 
   /** Whether the rows go too when the prefix is released, as after a check that was refused. */
-  private boolean removing;
+  private boolean checksRefused;
 
   private volatile Optional<ClassArchive> learning = Optional.empty();
 
@@ -100,7 +100,7 @@ public final class Deployment implements AutoCloseable {
     Secrets.learn(plan);
     Preflight.checkPlan(plan);
     Tether.require();
-    new DiskSpace(named).requireRoom();
+    DiskSpace.requireRoom(named);
     site = Site.of(plan, host, ports);
     store = RunStore.of(plan, named, ports);
     equipment = Preflight.checkFaults(plan, store, true);
@@ -244,9 +244,12 @@ public final class Deployment implements AutoCloseable {
     if (!plan.store().endpoints().isEmpty() || !plan.followers().isEmpty()) {
       note.hold();
     }
-    removing = true;
-    store.prepareChecks();
-    removing = false;
+    try {
+      store.prepareChecks();
+    } catch (RuntimeException e) {
+      checksRefused = true;
+      throw e;
+    }
     if (plan.fleet() == null && !plan.store().endpoints().isEmpty()) {
       tryLogs(putMark(), firstBalance);
     }
@@ -416,7 +419,7 @@ public final class Deployment implements AutoCloseable {
         } else {
           note.released();
         }
-        if (released && removing && !plan.store().endpoints().isEmpty()) {
+        if (released && checksRefused && !plan.store().endpoints().isEmpty()) {
           ExternalStore.remove(plan.store());
         }
       }

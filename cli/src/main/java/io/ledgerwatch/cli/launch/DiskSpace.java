@@ -25,8 +25,8 @@ final class DiskSpace {
   }
 
   /** Refuses a disk that is full already. */
-  void requireRoom() {
-    if (freeBytes() < FULL_BYTES) {
+  static void requireRoom(RunFolder folder) {
+    if (freeBytes(folder) < FULL_BYTES) {
       throw new UsageException(
           "the disk of %s is full; make room, or name another folder with --out"
               .formatted(folder.root()));
@@ -36,13 +36,13 @@ final class DiskSpace {
   /** The bytes are random, so that a file system that compresses must still find room for them. */
   void reserve() throws IOException {
     giveBack();
-    byte[] bytes = new byte[(int) Math.min(RESERVE_BYTES, freeBytes() / 4)];
+    byte[] bytes = new byte[(int) Math.min(RESERVE_BYTES, freeBytes(folder) / 4)];
     new SplittableRandom().nextBytes(bytes);
     Files.write(folder.reserve(), bytes);
   }
 
   void look() {
-    wasFull |= freeBytes() < FULL_BYTES;
+    wasFull |= freeBytes(folder) < FULL_BYTES;
   }
 
   /** For when the nodes have stopped, and cannot take the room first. */
@@ -57,7 +57,7 @@ final class DiskSpace {
         .filter(reason -> wasFull);
   }
 
-  private long freeBytes() {
+  private static long freeBytes(RunFolder folder) {
     Path existing = folder.root();
     while (!Files.exists(existing)) {
       existing = existing.resolve("..").normalize();
