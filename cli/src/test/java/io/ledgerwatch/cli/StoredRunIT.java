@@ -26,6 +26,11 @@ class StoredRunIT {
   static void unpack() throws IOException {
     unpack("0.1.0", dir);
     unpack("0.2.0", Files.createDirectory(dir.resolve("0.2.0")));
+    // That archive was made without its pages, and a summary names only a page that is there.
+    Files.createFile(dir.resolve("0.2.0/passed/report.html"));
+    Files.createFile(dir.resolve("0.2.0/failed/report.html"));
+    unpack("0.2.0-later", Files.createDirectory(dir.resolve("0.2.0-later")));
+    unpack("0.3.0", Files.createDirectory(dir.resolve("0.3.0")));
   }
 
   private static void unpack(String release, Path into) throws IOException {
@@ -46,7 +51,15 @@ class StoredRunIT {
     "0.2.0, status passed, 0, passed.txt",
     "0.2.0, status failed, 0, failed.txt",
     "0.2.0, history failed, 0, history.txt",
-    "0.2.0, replay failed/evidence/violation-1.zip, 1, replay.txt"
+    "0.2.0, replay failed/evidence/violation-1.zip, 1, replay.txt",
+    "0.2.0-later, status passed, 0, passed.txt",
+    "0.2.0-later, status failed, 0, failed.txt",
+    "0.2.0-later, history failed, 0, history.txt",
+    "0.2.0-later, replay failed/evidence/violation-1.zip, 1, replay.txt",
+    "0.3.0, status passed, 0, passed.txt",
+    "0.3.0, status failed, 0, failed.txt",
+    "0.3.0, history failed, 0, history.txt",
+    "0.3.0, replay failed/evidence/violation-1.zip, 1, replay.txt"
   })
   void printsAllThatTheOldReleasePrinted(String folder, String command, int status, String printed)
       throws Exception {
@@ -60,9 +73,17 @@ class StoredRunIT {
   }
 
   @ParameterizedTest
-  @CsvSource({"passed, 0", "failed, 1"})
-  void collectsTheSameVerdictFromTheNodesOwnFiles(String run, int status) throws Exception {
-    Path old = dir.resolve("0.2.0");
+  @CsvSource({
+    "0.2.0, passed, 0",
+    "0.2.0, failed, 1",
+    "0.2.0-later, passed, 0",
+    "0.2.0-later, failed, 1",
+    "0.3.0, passed, 0",
+    "0.3.0, failed, 1"
+  })
+  void collectsTheSameVerdictFromTheNodesOwnFiles(String release, String run, int status)
+      throws Exception {
+    Path old = dir.resolve(release);
     Program program = Program.run(old, "collect %s --out %s-again".formatted(run, run));
 
     assertThat(program.status()).as(program.output() + program.errors()).isEqualTo(status);
@@ -72,6 +93,16 @@ class StoredRunIT {
     assertThat(again.verifiedThrough()).isEqualTo(before.verifiedThrough());
     assertThat(again.notChecked()).isEqualTo(before.notChecked());
     assertThat(again.transfers().verified()).isEqualTo(before.transfers().verified());
+  }
+
+  @Test
+  void aSummaryNamesNoPageThatIsGone() throws Exception {
+    Path bare = Files.createDirectory(dir.resolve("bare"));
+    Files.copy(dir.resolve("0.3.0/passed/report.json"), bare.resolve("report.json"));
+
+    assertThat(Program.run(dir, "status bare").output())
+        .contains("PASS")
+        .doesNotContain("report.html");
   }
 
   @Test

@@ -6,6 +6,7 @@ import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.report.Report;
 import io.ledgerwatch.report.Violation;
 import io.ledgerwatch.report.Words;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -85,7 +86,10 @@ public final class Summary {
       }
       violation.lookups().forEach(command -> lines.add(row("in the store", command)));
     }
-    lines.add(row("report", dir.resolve(ReportFiles.HTML).toString()));
+    Path page = dir.resolve(ReportFiles.HTML);
+    if (Files.exists(page)) {
+      lines.add(row("report", page.toString()));
+    }
     lines.add(report.transfers().verifiedPerSecond() + " verified transfers/s");
     return lines;
   }
