@@ -21,6 +21,12 @@ start() {
   echo $! >"$WORK/$name.pid"
 }
 
+# build PROJECT: builds a Maven project of this folder, which may be read-only, in $WORK/build.
+build() {
+  cp -R --no-preserve=mode "$here/$1" "$WORK/build"
+  mvn -B -q -f "$WORK/build/pom.xml" compile
+}
+
 signal() { kill "-$1" "$(cat "$WORK/$2.pid")"; }
 
 # A process that has ended may linger as a zombie, which holds no port and no file.

@@ -10,12 +10,12 @@ slot_is() {
 
 start_sink() {
   start sink java -Xmx256m -XX:TieredStopAtLevel=1 \
-    -cp "$here/debezium/target/classes:$here/debezium/target/dependency/*" \
+    -cp "$WORK/build/target/classes:$WORK/build/target/dependency/*" \
     Sink "$source_port" "$follower_port" "$WORK/offsets"
 }
 
 set_up() {
-  mvn -B -q -f "$here/debezium/pom.xml" compile
+  build debezium
   start_postgres source "$source_port"
   start_postgres warehouse "$follower_port"
   sql "$source_port" 'CREATE PUBLICATION sink FOR TABLES IN SCHEMA ledgerwatch'

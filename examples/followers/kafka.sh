@@ -8,7 +8,7 @@ set -eu
 . "$(dirname "$0")/common.sh"
 
 jvm="java -Xmx1g ${SERVER_FLAGS:--XX:TieredStopAtLevel=1 -XX:+UseSerialGC}"
-servers="$here/kafka/target/classes:$here/kafka/target/dependency/*"
+servers="$WORK/build/target/classes:$WORK/build/target/dependency/*"
 
 # shellcheck disable=SC2086 # $jvm is several words.
 start_broker() { start broker $jvm -cp "$servers" kafka.Kafka "$WORK/broker.properties"; }
@@ -67,7 +67,7 @@ EOF
 }
 
 set_up() {
-  mvn -B -q -f "$here/kafka/pom.xml" compile
+  build kafka
   set_up_broker
   mkdir "$WORK/drop"
   cat >"$WORK/worker.properties" <<EOF

@@ -37,9 +37,19 @@
       </includes>
       <excludes>
         <exclude>**/target/**</exclude>
+        <exclude>examples/**/*.sh</exclude>
         <exclude>examples/adapters/go/etcd-adapter</exclude>
       </excludes>
       <fileMode>0644</fileMode>
+      <directoryMode>0755</directoryMode>
+    </fileSet>
+    <fileSet>
+      <directory>../examples</directory>
+      <outputDirectory>examples</outputDirectory>
+      <includes>
+        <include>**/*.sh</include>
+      </includes>
+      <fileMode>0755</fileMode>
       <directoryMode>0755</directoryMode>
     </fileSet>
   </fileSets>
