@@ -8,14 +8,14 @@ set -eu
 . "$(dirname "$0")/common.sh"
 
 jvm="java -Xmx1g ${SERVER_FLAGS:--XX:TieredStopAtLevel=1 -XX:+UseSerialGC}"
-servers="$WORK/build/target/classes:$WORK/build/target/dependency/*"
+servers() { echo "$WORK/build/target/classes:$WORK/build/target/dependency/*"; }
 
 # shellcheck disable=SC2086 # $jvm is several words.
-start_broker() { start broker $jvm -cp "$servers" kafka.Kafka "$WORK/broker.properties"; }
+start_broker() { start broker $jvm -cp "$(servers)" kafka.Kafka "$WORK/broker.properties"; }
 
 start_connect() {
   # shellcheck disable=SC2086
-  start connect $jvm -cp "$servers" org.apache.kafka.connect.cli.ConnectStandalone \
+  start connect $jvm -cp "$(servers)" org.apache.kafka.connect.cli.ConnectStandalone \
     "$WORK/worker.properties" "$WORK/connector.properties"
 }
 
@@ -31,7 +31,7 @@ broker.heartbeat.interval.ms=500
 broker.session.timeout.ms=3000
 log.cleaner.dedupe.buffer.size=4000000
 EOF
-  $jvm -cp "$servers" kafka.tools.StorageTool format -t example -c "$WORK/broker.properties" \
+  $jvm -cp "$(servers)" kafka.tools.StorageTool format -t example -c "$WORK/broker.properties" \
     >"$WORK/broker.log" 2>&1
   start_broker
 }
