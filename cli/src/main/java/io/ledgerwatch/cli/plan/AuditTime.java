@@ -1,12 +1,13 @@
 package io.ledgerwatch.cli.plan;
 
 import io.ledgerwatch.harness.capture.Auditors;
+import io.ledgerwatch.harness.check.SnapshotPeriod;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 
 /**
- * The least time that a snapshot of all members of a SQL store takes. Damage that one snapshot just
+ * The time that a snapshot of all members of a SQL store takes. Damage that one snapshot just
  * misses waits for the whole of the next, so two must fit into the time for a report.
  *
  * @param cores of the machines that the run starts its processes on
@@ -15,12 +16,17 @@ import java.util.Set;
 public record AuditTime(long accounts, int members, int auditors, long cores, boolean ownServers) {
   private static final Set<String> MEASURED = Set.of("postgresql", "mariadb", "mysql");
   private static final int THROWAWAY_MEMBERS = 3;
-  private static final double MOST_SECONDS = 30 / 2.0;
 
-  /** CPU time for a row: the least that a server took, and half of what auditors take. */
-  private static final double SERVER_SECONDS = 0.4e-6;
+  /** The rest of the 30 s is for the search. */
+  private static final double MOST_SECONDS = SnapshotPeriod.PROMISE.toSeconds() / 2.0;
 
-  private static final double AUDITOR_SECONDS = 0.15e-6;
+  /** CPU time for a row, as measured in whole runs. See journal/large-banks.md. */
+  private static final double SERVER_SECONDS = 0.6e-6;
+
+  private static final double AUDITOR_SECONDS = 0.3e-6;
+
+  /** Scans wait for each other and for heartbeats, so they kept 20 cores of 32 busy. */
+  private static final double BUSY_SHARE = 0.625;
 
   /** Why a plan's bank is too large, after the key to change. */
   public static Optional<String> refusal(Plan plan) {
@@ -45,7 +51,7 @@ public record AuditTime(long accounts, int members, int auditors, long cores, bo
     String why =
         String.format(
             Locale.ROOT,
-            "one snapshot of %,d accounts would take at least %.0f s, so damage at rest could not be reported within 30 s",
+            "one snapshot of %,d accounts would take about %.0f s, so damage at rest could not be reported within 30 s",
             accounts,
             Math.ceil(seconds));
     for (int more = auditors + 1; more <= PlanReader.MAX_NODES; more++) {
@@ -56,7 +62,7 @@ public record AuditTime(long accounts, int members, int auditors, long cores, bo
     return Optional.of(
         String.format(
             Locale.ROOT,
-            "bank.accounts: with %d auditors on %d cores, %s; lower it to well under %,d",
+            "bank.accounts: with %d auditors on %d cores, %s; lower it to under %,d",
             auditors,
             cores,
             why,
@@ -68,6 +74,7 @@ public record AuditTime(long accounts, int members, int auditors, long cores, bo
     double here = AUDITOR_SECONDS + (ownServers ? SERVER_SECONDS : 0);
     // The leader reads nothing.
     int scans = Auditors.scansOfACopy(withAuditors - 1);
-    return Math.max(members * here / cores, (SERVER_SECONDS + AUDITOR_SECONDS) / scans);
+    return Math.max(members * here / cores, (SERVER_SECONDS + AUDITOR_SECONDS) / scans)
+        / BUSY_SHARE;
   }
 }
