@@ -43,6 +43,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
@@ -60,6 +61,7 @@ final class Opening {
   private static final long MIN_FILL_ROWS = 20_000;
   private static final int MAX_FILLS = 64;
   private static final int MAX_ROWS = 4;
+  private static final long ROWS_IN_A_STEP = 2_000_000;
 
   private final ClosableLoop scope;
   private final Store store;
@@ -98,10 +100,24 @@ final class Opening {
     this.keeper = keeper;
     bank = spec.bank();
     snapshotPieces = spec.auditors().size();
-    expected =
-        CompletableFuture.supplyAsync(() -> Tallier.opening(bank, bank.keys()), tools.slowWork());
+    expected = tally(bank, 0, scope, tools.slowWork());
     catchingUp = new CatchingUp(scope, store);
     afterHeartbeat = () -> persist(this::beginLog, begun -> fill(0));
+  }
+
+  /**
+   * The opening balances from an account on. A large bank takes many seconds of the thread that
+   * searches need too, so the work goes in steps, and ends with its scope.
+   */
+  static CompletableFuture<PieceTally> tally(Bank bank, long from, Loop scope, Executor slowWork) {
+    long to = Math.min(from + ROWS_IN_A_STEP, bank.accounts());
+    CompletableFuture<PieceTally> first =
+        CompletableFuture.supplyAsync(
+            () -> Tallier.opening(bank, new KeyRange(from, to)), slowWork);
+    return to == bank.accounts()
+        ? first
+        : first.thenComposeAsync(
+            part -> tally(bank, to, scope, slowWork).thenApply(part::plus), scope);
   }
 
   void close() {
