@@ -155,6 +155,7 @@ Unless an entry says otherwise, these were made with the audit that [one audit](
 | [Fleet scaling](fleet-scaling.md) | How does a fleet scale, and where does it stop? |
 | [A night](a-night.md) | Does anything grow over 1.7 billion transfers? |
 | [A thousand machines](thousand-machines.md) | Do the promises hold with a third of a large fleet away? Measured on 500, with the present audit. |
+| [A third cut off at speed](a-third-cut-off-at-speed.md) | History in hand has a bound, each fence reaches the leader once, and a busy leader takes no rows. | |
 | [Commit groups](commit-groups.md) | How can the reference store outgrow one commit leader? One resolver sees only keys, and several Raft groups log the rows. |
 | [The cost of ending the wrong answers](cost-of-ending-wrong-answers.md) | How much slower than 0.3.0 is the present audit? |
 

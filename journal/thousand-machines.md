@@ -45,3 +45,10 @@ But with two nodes on a core it carried 8,000 of its 20,000 transfers a second, 
 - After a finding the busiest candidate was at 80 to 100% until the run ended. No profile was taken.
 - With 200,000,000 accounts a failed check comes 4 to 6 s after the strike, and the search takes 4 to 7 s more. The 93 readers were at up to 100% then; 1,000 machines have 323.
 - Each wide fault still has up to four candidates take over at once. All but one on each side of a cut gave way within a second.
+
+## The question for 1,000, asked again
+
+It is the one at the top, and is still open. The scripts have just run on 300 machines, where the leader's core was the one that was full, and on 1,000 it hears three times as many nodes.
+
+They were refused again: no more than 500 were to be had. 500 left questions of their own, which need that many, as 160 storage nodes and 100 auditors are what a plan gives 200,000,000 accounts:
+are bugs among those named within 10 s, now that a leader no longer tallies the opening under load? What does a run wait for after a finding? Does a real cut pass with that bank, and how soon is the planned rate reached?

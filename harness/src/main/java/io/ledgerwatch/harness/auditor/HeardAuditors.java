@@ -28,6 +28,9 @@ final class HeardAuditors {
   /** Word of a relayed auditor waits at its candidate, and it may have to find another. */
   private static final long RELAYED_SILENCE_NANOS = Duration.ofMillis(1500).toNanos();
 
+  /** A leader that hears no relayed auditor is more likely too busy than left alone. */
+  private static final long ALONE_NANOS = Duration.ofSeconds(8).toNanos();
+
   /** A node is far if each of its last answers took this much longer than the nearest one's. */
   private static final long FAR_NANOS = Duration.ofMillis(400).toNanos();
 
@@ -57,12 +60,14 @@ final class HeardAuditors {
 
   private final OpenExchanges exchanges = new OpenExchanges();
   private long turn;
+  private long heardRelayedAt;
 
   HeardAuditors(Loop loop, Network network, Roster roster, Pulse pulse) {
     this.pulse = pulse;
     this.loop = loop;
     this.network = network;
     this.roster = roster;
+    heardRelayedAt = loop.nanoTime();
   }
 
   /** Sends each node that hears it directly, this one included, the facts that it lacks. */
@@ -105,10 +110,13 @@ final class HeardAuditors {
    * The nodes to hand pieces to, of those that are up: the relayed auditors, or else any auditors,
    * or else the stand-ins. The leader is one only if it is alone, since rows would fill its heap
    * and delay its beats. A node behind a slow link counts as down, or it would hold up all the
-   * rest.
+   * rest. In a large run there may be none for a while.
    */
   List<String> readers() {
     List<String> up = roster.relayed().stream().filter(this::isUp).toList();
+    if (up.isEmpty() && roster.isLarge() && loop.nanoTime() - heardRelayedAt < ALONE_NANOS) {
+      return up;
+    }
     up = up.isEmpty() ? roster.auditors().stream().filter(this::isNear).toList() : up;
     up = up.isEmpty() ? roster.standIns().stream().filter(this::isNear).toList() : up;
     List<String> others = up.stream().filter(node -> !node.equals(network.self())).toList();
@@ -161,6 +169,7 @@ final class HeardAuditors {
 
   private void hearOf(String relayed, long patienceNanos) {
     long patience = Math.min(RELAYED_SILENCE_NANOS, Math.max(patienceNanos, pulse.patienceNanos()));
+    heardRelayedAt = loop.nanoTime();
     relayedUntil.put(relayed, loop.nanoTime() + RELAYED_SILENCE_NANOS + patience);
   }
 

@@ -37,6 +37,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 
 /**
@@ -51,6 +52,9 @@ public final class Auditors {
 
   private static final int SPREAD_IN_ALL = 16;
   private static final Duration KEPT_TIMEOUT = Duration.ofSeconds(5);
+
+  /** Of one question's answers, as they travel. In the heap they take about three times that. */
+  private static final long MOST_CHANGE_BYTES = Runtime.getRuntime().maxMemory() / 24;
 
   private record Reading(String copy, boolean snapshots) {}
 
@@ -314,6 +318,7 @@ public final class Auditors {
 
   private CompletableFuture<Capture> rows(
       List<Piece> pieces, KeyRange range, boolean again, Versions versions) {
+    AtomicLong changeBytes = new AtomicLong();
     return each(
             pieces,
             range,
@@ -324,8 +329,17 @@ public final class Auditors {
                         CaptureCalls.write(
                             CaptureCalls.write(CaptureCalls.encode(piece), range).flag(again),
                             versions))
-                    .thenApply(answer -> CaptureCalls.capture(answer.body())))
+                    .thenApply(answer -> take(piece, answer.body(), changeBytes)))
         .thenApply(Capture::join);
+  }
+
+  /** A search knows how many rows it asks for, but not how much history. */
+  private static Capture take(Piece piece, In answer, AtomicLong changeBytes) {
+    if (!piece.snapshot() && changeBytes.addAndGet(answer.remaining()) > MOST_CHANGE_BYTES) {
+      throw new StoreException(
+          StoreException.Kind.UNAVAILABLE, "the leader has no room for so much history");
+    }
+    return CaptureCalls.capture(answer);
   }
 
   private static <T> CompletableFuture<List<T>> each(

@@ -67,12 +67,21 @@ final class CaptureCalls {
         (caller, body) ->
             answer
                 .apply(body)
+                .thenApply(CaptureCalls::requireItFits)
                 .exceptionally(
                     failure -> {
                       StoreException cause = StoreException.of(failure);
                       throw CallException.refusal(
                           KINDS.indexOf(cause.kind()), String.valueOf(cause.getMessage()));
                     }));
+  }
+
+  /** Any other auditor would give the same answer, so the leader is not to try them all. */
+  private static Out requireItFits(Out answer) {
+    if (answer.size() > Network.MAX_BODY_BYTES) {
+      throw new StoreException(StoreException.Kind.UNAVAILABLE, "the rows are too many to send");
+    }
+    return answer;
   }
 
   /** What the store said, or "unavailable" if the auditor did not answer. */

@@ -26,6 +26,7 @@ import io.ledgerwatch.audit.judge.Text;
 import io.ledgerwatch.harness.Cells;
 import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.RunSpec;
+import io.ledgerwatch.harness.capture.HistoryInHand.Hold;
 import io.ledgerwatch.wire.Columns;
 import io.ledgerwatch.wire.In;
 import io.ledgerwatch.wire.Network;
@@ -54,6 +55,9 @@ public final class CaptureServer {
 
   private static final int SCANS_OF_A_COPY = 4;
 
+  /** A piece whose receipts are wanted, for one cell or for all. */
+  private record Asked(Piece piece, long cell) {}
+
   private final Bank bank;
   private final Intents intents;
   private final int slots;
@@ -66,6 +70,9 @@ public final class CaptureServer {
   private final Map<String, Watched> watched;
   private final EqualHistories equal = new EqualHistories();
   private final Captures kept = new Captures(Runtime.getRuntime().maxMemory() / 3);
+  private final HistoryInHand inHand = new HistoryInHand(Runtime.getRuntime().maxMemory() / 4);
+  private final Map<Asked, CompletableFuture<Receipts>> receiptsUnderWay =
+      new ConcurrentHashMap<>();
 
   /** {@code watched} gives the accounts of a copy whose history the tallies spell out. */
   public CaptureServer(
@@ -124,12 +131,13 @@ public final class CaptureServer {
           boolean again = in.flag();
           Versions versions = CaptureCalls.versions(in);
           hearTerms(piece, in);
-          return rows(piece, range, again, versions);
+          return inHand.question(hold -> rows(piece, range, again, versions, hold));
         });
     serve(
         network,
         CaptureCalls.SLICES,
-        in -> slices(CaptureCalls.pieces(in), CaptureCalls.versions(in)));
+        in ->
+            inHand.audit(hold -> slices(CaptureCalls.pieces(in), CaptureCalls.versions(in), hold)));
   }
 
   public void release(Map<String, Released> released) {
@@ -150,8 +158,10 @@ public final class CaptureServer {
   }
 
   private CompletableFuture<Captures.Reading> readAndTally(Piece piece) {
-    return read(piece, layout.isSpread(piece))
-        .thenComposeAsync(capture -> tallied(piece, capture), tallying);
+    return inHand.audit(
+        hold ->
+            read(piece, layout.isSpread(piece), hold)
+                .thenComposeAsync(capture -> tallied(piece, capture), tallying));
   }
 
   private CompletableFuture<Captures.Reading> tallied(Piece piece, Capture capture) {
@@ -178,28 +188,44 @@ public final class CaptureServer {
   }
 
   private CompletableFuture<Out> receipts(List<Piece> pieces, long cell) {
-    LongPredicate wanted =
-        stream -> cell == ReceiptSource.EVERY_CELL || cells.ofStream(stream) == cell;
-    return Futures.all(
-            pieces.stream()
-                .map(
-                    piece ->
-                        captured(piece, KeyRange.table(Keys.RECEIPTS))
-                            .thenApplyAsync(
-                                capture ->
-                                    Receipts.of(capture, Hash.key(bank.seed()), slots, wanted),
-                                tallying))
-                .toList())
+    return Futures.all(pieces.stream().map(piece -> receipts(new Asked(piece, cell))).toList())
         .thenApply(CaptureCalls::encodeReceipts);
+  }
+
+  /** A deputy asks again when the answer is slow, which must not make it slower still. */
+  private CompletableFuture<Receipts> receipts(Asked asked) {
+    CompletableFuture<Asked> start = new CompletableFuture<>();
+    CompletableFuture<Receipts> answer =
+        receiptsUnderWay.computeIfAbsent(
+            asked,
+            none ->
+                start
+                    .thenCompose(this::readReceipts)
+                    .whenComplete((receipts, failure) -> receiptsUnderWay.remove(asked)));
+    start.complete(asked);
+    return answer;
+  }
+
+  private CompletableFuture<Receipts> readReceipts(Asked asked) {
+    LongPredicate wanted =
+        stream -> asked.cell == ReceiptSource.EVERY_CELL || cells.ofStream(stream) == asked.cell;
+    return inHand.audit(
+        hold ->
+            captured(asked.piece, KeyRange.table(Keys.RECEIPTS), hold)
+                .thenApplyAsync(
+                    capture -> Receipts.of(capture, Hash.key(bank.seed()), slots, wanted),
+                    tallying));
   }
 
   private CompletableFuture<Out> parts(Piece piece, KeyRange range, long[] starts) {
     PieceTally whole = kept.tallyOfRows(piece);
     List<Tally> known = whole == null ? List.of() : inOnePart(piece, whole, starts, range.to());
     return (known.isEmpty()
-            ? captured(piece, range)
-                .thenApplyAsync(
-                    capture -> Tallier.parts(bank, capture, starts, range.to()), tallying)
+            ? inHand.audit(
+                hold ->
+                    captured(piece, range, hold)
+                        .thenApplyAsync(
+                            capture -> Tallier.parts(bank, capture, starts, range.to()), tallying))
             : CompletableFuture.completedFuture(known))
         .thenApply(
             parts -> {
@@ -220,8 +246,8 @@ public final class CaptureServer {
         .toList();
   }
 
-  private CompletableFuture<Out> slices(List<Piece> pieces, Versions versions) {
-    return Futures.all(pieces.stream().map(piece -> captured(piece, KeyRange.ALL)).toList())
+  private CompletableFuture<Out> slices(List<Piece> pieces, Versions versions, Hold hold) {
+    return Futures.all(pieces.stream().map(piece -> captured(piece, KeyRange.ALL, hold)).toList())
         .thenApplyAsync(
             captures -> {
               Out out = new Out();
@@ -233,18 +259,18 @@ public final class CaptureServer {
   }
 
   private CompletableFuture<Out> rows(
-      Piece piece, KeyRange range, boolean again, Versions versions) {
-    return (again ? read(piece, range) : captured(piece, range))
+      Piece piece, KeyRange range, boolean again, Versions versions, Hold hold) {
+    return (again ? read(piece, range, hold) : captured(piece, range, hold))
         .thenApplyAsync(capture -> CaptureCalls.encode(capture, range, versions), tallying);
   }
 
   /** The first answer if this node has it, and otherwise a new one for the range. */
-  private CompletableFuture<Capture> captured(Piece piece, KeyRange range) {
+  private CompletableFuture<Capture> captured(Piece piece, KeyRange range, Hold hold) {
     Captures.Kept first = kept.rows(piece);
     if (first != null) {
       return CompletableFuture.supplyAsync(() -> first.including(range), tallying);
     }
-    return read(piece, range)
+    return read(piece, range, hold)
         .whenComplete(
             (capture, failure) -> {
               if (failure != null
@@ -254,30 +280,29 @@ public final class CaptureServer {
             });
   }
 
-  private CompletableFuture<Capture> read(Piece piece, KeyRange range) {
+  private CompletableFuture<Capture> read(Piece piece, KeyRange range, Hold hold) {
     return piece
         .range()
         .intersect(range)
-        .map(part -> read(piece.within(part), layout.isSpread(piece)))
+        .map(part -> read(piece.within(part), layout.isSpread(piece), hold))
         .orElseGet(() -> CompletableFuture.completedFuture(new Capture()));
   }
 
-  private CompletableFuture<Capture> read(Piece piece, boolean isSpread) {
+  private CompletableFuture<Capture> read(Piece piece, boolean isSpread, Hold hold) {
     Capture capture = new Capture();
     CompletableFuture<Void> done =
         piece.snapshot()
             ? (isSpread
                 ? spread.scan(piece, capture.rows()::add)
                 : scan(piece, capture.rows()::add))
-            : store
-                .history()
-                .orElseThrow()
-                .changes(
-                    piece.copy(),
-                    piece.range(),
-                    piece.after(),
-                    piece.through(),
-                    capture.changes()::add);
+            : hold.read(
+                    pages ->
+                        store
+                            .history()
+                            .orElseThrow()
+                            .changes(
+                                piece.copy(), piece.range(), piece.after(), piece.through(), pages))
+                .thenAccept(capture.changes()::addAll);
     return done.thenApply(
         nothing -> {
           if (capture.rows().stream().anyMatch(page -> page.version() != piece.through())) {

@@ -151,9 +151,12 @@ final class Dispatcher {
   /** If no other may have it, a slow call goes to the same node again: it may have been lost. */
   private @Nullable String choose(Job job) {
     String same = job.holders.stream().filter(up::contains).findFirst().orElse(null);
+    if (readers.isEmpty()) {
+      return null;
+    }
     Stream<String> holder = Stream.ofNullable(job.call.holder).filter(up::contains);
     String feed = job.call.feed;
-    if (feed != null && !readers.isEmpty()) {
+    if (feed != null) {
       return same != null ? same : holder.findFirst().orElseGet(() -> owners.of(feed, readers));
     }
     Stream<String> ofCell =

@@ -62,6 +62,7 @@ final class Bookkeeping {
   private final IntSupplier heartbeatsSent;
   private final int slots;
   private Map<Write, Sought> writes = Map.of();
+  private Markers markers = Markers.NONE;
   private boolean looking;
 
   Bookkeeping(
@@ -111,13 +112,15 @@ final class Bookkeeping {
 
   /** Takes the markers that the facts have, in place of the earlier ones. */
   void seekMarkers() {
-    Map<Write, Sought> now = new LinkedHashMap<>();
-    keeper
-        .facts()
-        .part(Markers.NONE)
-        .byKey()
-        .forEach((key, marker) -> seek(now, new Write(key, marker.count()), marker.after()));
-    writes = now;
+    Markers latest = keeper.facts().part(Markers.NONE);
+    if (!latest.equals(markers)) {
+      markers = latest;
+      Map<Write, Sought> now = new LinkedHashMap<>();
+      latest
+          .byKey()
+          .forEach((key, marker) -> seek(now, new Write(key, marker.count()), marker.after()));
+      writes = now;
+    }
     look();
   }
 

@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +43,9 @@ final class CellAudit {
 
   /** With many cells, orders and so polls are this far apart. */
   private static final long WIDE_PERIOD_NANOS = Duration.ofMillis(250).toNanos();
+
+  /** With many cells, a stretch that has been offered is spelled out again only this often. */
+  private static final long REPEAT_NANOS = Duration.ofMillis(1500).toNanos();
 
   private static final int FEW_CELLS = 4;
   private static final int STRETCHES = 8;
@@ -66,6 +70,7 @@ final class CellAudit {
     int settled;
     int unreached;
     long offered;
+    long repeatedAt = loop.nanoTime();
     Set<Long> streams = Set.of();
 
     Post(String deputy) {
@@ -181,7 +186,10 @@ final class CellAudit {
    * @param mayClear the last window that a poll from now on may clear
    */
   void advance(long readThrough, long mayClear) {
-    if (post == null || !auditors.readers().contains(post.deputy)) {
+    // A leader that hears no reader at all has no better deputy, and would only lose this one's
+    // work.
+    if (post == null
+        || !(auditors.readers().isEmpty() || auditors.readers().contains(post.deputy))) {
       appoint();
     }
     if (post == null || post.join == null) {
@@ -194,11 +202,25 @@ final class CellAudit {
         && cursor.next(Math.max(current.offered, joined()), readThrough).isEmpty()) {
       return;
     }
-    List<Stretch> stretches = stretches(current, readThrough);
-    if (now - orderedAt < period && (stretches.isEmpty() || last(stretches) == current.offered)) {
+    List<ReceiptCursor.Step> steps = steps(readThrough);
+    if (now - orderedAt < period && (steps.isEmpty() || endOf(steps) == current.offered)) {
       return;
     }
-    current.offered = stretches.isEmpty() ? joined() : last(stretches);
+    boolean repeats = period == PERIOD_NANOS || now - current.repeatedAt > REPEAT_NANOS;
+    long known = repeats ? joined() : current.offered;
+    current.repeatedAt = repeats ? now : current.repeatedAt;
+    current.offered = endOf(steps);
+    List<Stretch> stretches =
+        IntStream.range(0, steps.size())
+            .filter(i -> steps.get(i).end().ordinal() > known || steps.get(i).copy() == null)
+            .mapToObj(
+                i ->
+                    stretch(
+                        current,
+                        endOf(steps.subList(0, i)),
+                        steps.get(i).end(),
+                        steps.get(i).copy()))
+            .toList();
     orderedAt = now;
     current.orders.put(++orders, new Sent(now, windows.last().ordinal()));
     Order order =
@@ -224,8 +246,8 @@ final class CellAudit {
         });
   }
 
-  private static long last(List<Stretch> stretches) {
-    return stretches.get(stretches.size() - 1).window();
+  private long endOf(List<ReceiptCursor.Step> steps) {
+    return steps.isEmpty() ? joined() : steps.get(steps.size() - 1).end().ordinal();
   }
 
   private boolean holds(long stream) {
@@ -285,16 +307,16 @@ final class CellAudit {
     }
   }
 
-  private List<Stretch> stretches(Post current, long readThrough) {
-    List<Stretch> stretches = new ArrayList<>();
-    for (long after = joined(); stretches.size() < STRETCHES; after = last(stretches)) {
-      ReceiptCursor.Step step = cursor.next(after, readThrough).orElse(null);
+  private List<ReceiptCursor.Step> steps(long readThrough) {
+    List<ReceiptCursor.Step> steps = new ArrayList<>();
+    while (steps.size() < STRETCHES) {
+      ReceiptCursor.Step step = cursor.next(endOf(steps), readThrough).orElse(null);
       if (step == null) {
         break;
       }
-      stretches.add(stretch(current, after, step.end(), step.copy()));
+      steps.add(step);
     }
-    return stretches;
+    return steps;
   }
 
   private Stretch stretch(Post current, long after, Window end, @Nullable String copy) {

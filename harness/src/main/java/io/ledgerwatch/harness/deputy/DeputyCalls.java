@@ -48,7 +48,7 @@ public final class DeputyCalls {
    * All that a deputy needs for its next steps.
    *
    * @param window the last that a poll which starts now may clear
-   * @param stretches the next few, in order
+   * @param stretches the next few, in order. Those of a recent order may be left out
    * @param foundFences by stream, the settlements whose fences have been read back
    * @param joined as the leader last heard it
    * @param settled how many of {@link Report#settled} the leader has
@@ -79,7 +79,7 @@ public final class DeputyCalls {
    *
    * @param serial higher in each later report
    * @param polls how many of the log's answers it has taken
-   * @param fences by stream, the settlements that the log lists and that are not firm yet
+   * @param fences by stream, the first settlements whose fences the leader has yet to find
    * @param saved the states at windows beyond the order's {@code joined}
    * @param settled those beyond the order's {@code settled}
    */

@@ -1,6 +1,7 @@
 package io.ledgerwatch.harness.deputy;
 
 import io.ledgerwatch.audit.Ledger;
+import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.capture.Receipts;
 import io.ledgerwatch.audit.join.Join;
 import io.ledgerwatch.harness.Futures;
@@ -13,6 +14,7 @@ import io.ledgerwatch.harness.deputy.DeputyCalls.WholePoll;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -32,6 +34,9 @@ final class GroupJoin {
   /** A report waits this long for the work that its order started, and no longer. */
   private static final Duration REPORT_WAIT = Duration.ofMillis(400);
 
+  /** A third of a fast fleet's workers leave tens of thousands, which the leader takes in turns. */
+  static final int FENCES_IN_A_REPORT = 2048;
+
   /** The latest try at one stretch's receipts. */
   private record Fetch(@Nullable String copy, List<ReceiptSource> sources, long at) {}
 
@@ -44,7 +49,9 @@ final class GroupJoin {
   private final Function<Map<Long, Long>, CompletableFuture<Ledger.Page>> outcomes;
   private final Function<Stretch, CompletableFuture<List<Receipts>>> receipts;
   private final NavigableMap<Long, Join.State> saved = new TreeMap<>();
-  private final Map<Long, Set<Long>> fences = new TreeMap<>();
+
+  /** By stream, the settlements that are not firm yet, and whether the leader has found each. */
+  private final Map<Long, Map<Long, Boolean>> fences = new TreeMap<>();
 
   /** Both by the window that their stretch comes after. */
   private final NavigableMap<Long, Fetch> fetches = new TreeMap<>();
@@ -86,6 +93,7 @@ final class GroupJoin {
       lastOrder = order.number();
       orderedAt = loop.nanoTime();
       stretches = order.stretches();
+      order.foundFences().forEach(this::found);
       saved.headMap(order.joined(), true).clear();
       showAll();
       work =
@@ -110,10 +118,31 @@ final class GroupJoin {
         join.decided(),
         join.overdue(),
         join.suspects(),
-        Map.copyOf(fences),
+        sought(),
         Map.copyOf(saved),
         join.settled(order.settled()),
         failed);
+  }
+
+  private void found(long stream, Set<Long> sequences) {
+    Map<Long, Boolean> listed = fences.get(stream);
+    if (listed != null) {
+      sequences.forEach(sequence -> listed.replace(sequence, true));
+    }
+  }
+
+  private Map<Long, Set<Long>> sought() {
+    Map<Long, Set<Long>> sought = new TreeMap<>();
+    fences.entrySet().stream()
+        .flatMap(
+            stream ->
+                stream.getValue().entrySet().stream()
+                    .filter(fence -> !fence.getValue())
+                    .map(fence -> new TransferId(stream.getKey(), fence.getKey())))
+        .limit(FENCES_IN_A_REPORT)
+        .forEach(
+            id -> sought.computeIfAbsent(id.stream(), none -> new TreeSet<>()).add(id.sequence()));
+    return sought;
   }
 
   private CompletableFuture<Void> poll(Order order) {
@@ -137,23 +166,24 @@ final class GroupJoin {
   private void take(Ledger.Page page, Order order) {
     // A page that is not whole may lack streams, whose fences need not be looked for again.
     if (page.whole()) {
-      fences.clear();
+      fences.keySet().retainAll(page.streams().stream().map(Ledger.Outcomes::stream).toList());
     }
     List<Ledger.Outcomes> held = new ArrayList<>();
     Map<Long, Long> ends = new TreeMap<>();
     for (Ledger.Outcomes part : page.streams()) {
-      Set<Long> found = order.foundFences().getOrDefault(part.stream(), Set.of());
-      Set<Long> settled = new TreeSet<>();
+      Map<Long, Boolean> found = fences.getOrDefault(part.stream(), Map.of());
+      Map<Long, Boolean> settled = new LinkedHashMap<>();
       for (int i = 0; i < part.states().length; i++) {
         if (Ledger.Outcomes.isSettled(part.states()[i])) {
-          settled.add(part.first() + i);
+          settled.put(part.first() + i, found.getOrDefault(part.first() + i, false));
         }
       }
       fences.compute(part.stream(), (stream, before) -> settled.isEmpty() ? null : settled);
       held.add(
           part.firmBelow(
-              settled.stream()
-                  .filter(one -> !found.contains(one))
+              settled.entrySet().stream()
+                  .filter(one -> !one.getValue())
+                  .map(Map.Entry::getKey)
                   .findFirst()
                   .orElse(Long.MAX_VALUE)));
       ends.put(part.stream(), part.first() + part.states().length);

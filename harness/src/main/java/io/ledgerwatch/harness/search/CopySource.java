@@ -13,6 +13,7 @@ import io.ledgerwatch.audit.Kind;
 import io.ledgerwatch.audit.Ledger;
 import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.capture.Piece;
+import io.ledgerwatch.audit.capture.PieceTally;
 import io.ledgerwatch.audit.capture.Tallier;
 import io.ledgerwatch.audit.copy.Present;
 import io.ledgerwatch.audit.judge.Exhibit;
@@ -22,6 +23,7 @@ import io.ledgerwatch.audit.offchain.Unverified;
 import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.check.Audit;
+import io.ledgerwatch.harness.check.SnapshotPeriod;
 import io.ledgerwatch.harness.check.TalliedRead;
 import io.ledgerwatch.harness.check.Window;
 import io.ledgerwatch.harness.facts.FactKeeper;
@@ -52,6 +54,12 @@ record CopySource(
 
   /** A look holds every balance in memory, at about 60 bytes each. */
   private static final long MAX_ACCOUNTS = Runtime.getRuntime().maxMemory() / 200;
+
+  /** A look at each of four copies holds every unverified outcome, at 13 bytes each. */
+  private static final long MAX_UNVERIFIED = Runtime.getRuntime().maxMemory() / 100;
+
+  /** A copy as it is now, and the weight of its balances. */
+  record Weighed(Present now, long weight) {}
 
   boolean fitsInMemory() {
     return bank().accounts() <= MAX_ACCOUNTS;
@@ -141,14 +149,50 @@ record CopySource(
             audit.scope(), withAccounts ? SLOW : QUICK, Present.read(store, copy, withAccounts));
   }
 
-  /** The same with every account tallied, in a bank of any size. They are held if they fit. */
-  CompletableFuture<Optional<Present>> present(String copy, Tallier accounts) {
+  /** The same with every account weighed, in a bank of any size. They are held if they fit. */
+  CompletableFuture<Optional<Weighed>> weighed(String copy) {
+    if (!fitsInMemory() && store.kind(copy).oldReads()) {
+      return auditors
+          .patience()
+          .within(
+              audit.scope(),
+              SnapshotPeriod.PROMISE,
+              Present.read(store, copy, false)
+                  .thenComposeAsync(now -> weighedByAuditors(copy, now), audit.scope()));
+    }
+    Tallier accounts = new Tallier(bank());
     return auditors
         .patience()
-        .within(audit.scope(), SLOW, Present.scan(store, copy, accounts::add, fitsInMemory()));
+        .within(
+            audit.scope(),
+            SLOW,
+            Present.scan(store, copy, accounts::add, fitsInMemory())
+                .thenApply(now -> new Weighed(now, accounts.result().weight())));
+  }
+
+  private CompletableFuture<Weighed> weighedByAuditors(String copy, Present now) {
+    Piece all = Piece.snapshot(copy, KeyRange.table(Keys.ACCOUNTS), now.position());
+    return Futures.all(
+            auditors.sets(auditors.layout().split(all)).stream().map(auditors::tally).toList())
+        .thenApply(
+            tallies ->
+                new Weighed(
+                    now, tallies.stream().reduce(PieceTally.ZERO, PieceTally::plus).weight()));
+  }
+
+  /** How many commits the last verified snapshot lacks. */
+  long unverified() {
+    return keeper.view().counts().committed() - audit.progress().join().transfers();
+  }
+
+  boolean hasRoomForTheLog() {
+    return unverified() <= MAX_UNVERIFIED;
   }
 
   CompletableFuture<Optional<Unverified>> log(Progress verified) {
+    if (!hasRoomForTheLog()) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
     return auditors
         .patience()
         .within(audit.scope(), SLOW, Unverified.ask(ledger, bank(), slots, verified.join()))

@@ -9,7 +9,6 @@ import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
-import io.ledgerwatch.audit.capture.Tallier;
 import io.ledgerwatch.audit.copy.Present;
 import io.ledgerwatch.audit.judge.BookkeepingRule;
 import io.ledgerwatch.audit.judge.Exhibit;
@@ -25,6 +24,7 @@ import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.Progress;
 import io.ledgerwatch.harness.facts.Shown;
+import io.ledgerwatch.harness.search.CopySource.Weighed;
 import io.ledgerwatch.harness.search.LossCount.Found;
 import io.ledgerwatch.harness.search.SlotReader.Due;
 import java.util.Comparator;
@@ -292,14 +292,14 @@ final class LapseExaminer {
         return at(copy, Optional.ofNullable(all.get(copy)), all, Optional.empty());
       }
       weighings.merge(copy, 1, Integer::sum);
-      Tallier accounts = new Tallier(source.bank());
+
       return source
-          .present(copy, accounts)
+          .weighed(copy)
           .thenCompose(
               now ->
                   now.isEmpty()
                       ? at(copy, Optional.ofNullable(all.get(copy)), all, Optional.empty())
-                      : at(copy, now, all, Optional.of(accounts.result().weight())));
+                      : at(copy, now.map(Weighed::now), all, now.map(Weighed::weight)));
     }
 
     private CompletableFuture<Optional<Exhibit.Lapse>> at(

@@ -57,6 +57,9 @@ final class LossExaminer {
   private static final int MOST_OVERDUE_STREAMS = 16;
   private static final Duration IN_PART = Duration.ofSeconds(30);
 
+  /** The time that the ledger check gets to find the stream that a worker has hinted at. */
+  private static final long HINT_NANOS = Duration.ofSeconds(15).toNanos();
+
   /** What the rest of the audit knows. When it changes, the slots are looked at again. */
   record Known(
       Exhibit.@Nullable Fork fork,
@@ -86,6 +89,7 @@ final class LossExaminer {
 
   private boolean counted;
   private boolean looking;
+  private long wokenAt;
   private @Nullable Known known;
   private @Nullable Known completeFor;
 
@@ -154,6 +158,7 @@ final class LossExaminer {
   }
 
   void advance(Known now, Instant since) {
+    wokenAt = known == null ? loop.nanoTime() : wokenAt;
     known = now;
     if (!looking && !isComplete() && reader.hasSent()) {
       looking = true;
@@ -204,7 +209,9 @@ final class LossExaminer {
             && fork == null
             && !due.known().logClosed()
             && (!keeper.facts().filings().isEmpty()
-                || (due.known().contradicted() && keeper.now().isBefore(since.plus(IN_PART))));
+                || (due.known().contradicted()
+                    ? keeper.now().isBefore(since.plus(IN_PART))
+                    : loop.nanoTime() - wokenAt < HINT_NANOS));
     if (due == null || !inPart) {
       return auditors
           .patience()

@@ -149,17 +149,26 @@ final class OffChain {
           }
           boolean stalled = watch.isStalled();
           watch.unexplained = noCause || unexplained.test(copy);
-          Cause cause =
-              watch.unexplained
-                  ? Cause.FAILED_CHECK
-                  : hasNoHistory(watch)
-                      ? Cause.NO_HISTORY
-                      : stuck && stalled ? Cause.HOLDS_UP_THE_CLOSE : Cause.NONE;
+          Cause cause = cause(watch, stuck);
           if (stalled || !facts.clean()) {
             watch.looks.start(
                 watch.unexplained, () -> look(copy, watch, stalled ? read : null, cause));
           }
         });
+  }
+
+  /** A fleet that is behind on every copy alike would only be held up further by a look. */
+  private Cause cause(Watch watch, boolean stuck) {
+    if (watch.unexplained) {
+      return Cause.FAILED_CHECK;
+    }
+    if (source.auditors().cells().areMany() && isTooMuchToList() && allGoOn()) {
+      return Cause.NONE;
+    }
+    if (hasNoHistory(watch)) {
+      return Cause.NO_HISTORY;
+    }
+    return stuck && watch.isStalled() ? Cause.HOLDS_UP_THE_CLOSE : Cause.NONE;
   }
 
   /**
@@ -204,9 +213,9 @@ final class OffChain {
     return someLackAWrite() && !(isTooMuchToList() && allGoOn());
   }
 
-  /** A look for a branch goes through every unverified transfer, on the leader. */
+  /** A look goes through every unverified transfer, on the leader. */
   private boolean isTooMuchToList() {
-    return keeper.view().counts().committed() - audit.progress().join().transfers() > MOST_LISTED;
+    return source.unverified() > MOST_LISTED;
   }
 
   /** Whether every copy shows about the same heartbeats, and none of those has been lost. */

@@ -4,8 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Heartbeat;
-import io.ledgerwatch.audit.capture.Tallier;
-import io.ledgerwatch.audit.copy.Present;
 import io.ledgerwatch.audit.join.RecentReceipts;
 import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.audit.judge.SearchExtent;
@@ -69,7 +67,7 @@ final class SurvivorExaminer {
   }
 
   private Optional<Exhibit.Loss> loss() {
-    return keeper.facts().loss().filter(loss -> loss.lost().exact());
+    return keeper.facts().loss().filter(loss -> loss.lost().exact() && source.hasRoomForTheLog());
   }
 
   private List<String> owed(Exhibit.Loss loss) {
@@ -85,9 +83,9 @@ final class SurvivorExaminer {
   private CompletableFuture<Void> look(String copy, Exhibit.Loss loss) {
     Window verified = source.audit().windows().verified();
     Progress progress = source.audit().progress();
-    Tallier accounts = new Tallier(source.bank());
+
     return source
-        .present(copy, accounts)
+        .weighed(copy)
         .thenApply(now -> unlessBare(now, copy, loss))
         .thenCompose(
             now ->
@@ -100,8 +98,8 @@ final class SurvivorExaminer {
                                 weigher.search(
                                     progress.join(),
                                     log,
-                                    now.get(),
-                                    accounts.result().weight(),
+                                    now.get().now(),
+                                    now.get().weight(),
                                     loss.lost().transfers()))
                         .thenComposeAsync(
                             search ->
@@ -112,8 +110,10 @@ final class SurvivorExaminer {
   }
 
   /** A copy with no receipt left has none without its legs, however far back the log reaches. */
-  private Optional<Present> unlessBare(Optional<Present> now, String copy, Exhibit.Loss loss) {
-    if (now.isPresent() && now.get().reached().values().stream().allMatch(slot -> slot == 0)) {
+  private Optional<CopySource.Weighed> unlessBare(
+      Optional<CopySource.Weighed> now, String copy, Exhibit.Loss loss) {
+    if (now.isPresent()
+        && now.get().now().reached().values().stream().allMatch(slot -> slot == 0)) {
       weighed(copy, loss);
       return Optional.empty();
     }

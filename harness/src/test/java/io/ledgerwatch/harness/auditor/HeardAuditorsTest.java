@@ -61,6 +61,19 @@ class HeardAuditorsTest {
     assertThat(sent).containsExactly(FULL, FULL, NONE, NONE, FULL);
   }
 
+  @Test
+  void theLeaderOfALargeRunTakesOnAllTheRowsOnlyOnceItHasLongHeardNoReader() {
+    Roster large = new Roster(List.of("leader", "other"), List.of(), List.of("leader"), peers);
+    HeardAuditors heard =
+        new HeardAuditors(leader, leader, large, new Pulse(leader, leader, peers));
+
+    world.run(Duration.ofSeconds(5));
+    assertThat(heard.readers()).isEmpty();
+
+    world.run(Duration.ofSeconds(5));
+    assertThat(heard.readers()).containsExactly("leader");
+  }
+
   private void beat(int times) {
     for (int i = 0; i < times; i++) {
       auditors.send(

@@ -18,7 +18,9 @@ import io.ledgerwatch.harness.sim.SimNode;
 import io.ledgerwatch.harness.sim.SimStore;
 import io.ledgerwatch.harness.sim.Specs;
 import io.ledgerwatch.harness.sim.World;
+import io.ledgerwatch.wire.CallException;
 import io.ledgerwatch.wire.In;
+import io.ledgerwatch.wire.Network;
 import io.ledgerwatch.wire.Out;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -135,6 +137,35 @@ class CaptureServerTest {
                 .sorted()
                 .toArray())
         .isEqualTo(LongStream.range(0, changes).toArray());
+  }
+
+  @Test
+  void receiptsThatAreAskedForAgainMeanwhileAreWorkedOutOnce() {
+    commit(Streams.id(1, 1));
+    Queue<Runnable> held = new ArrayDeque<>();
+    tallying = held::add;
+
+    List<CompletableFuture<List<Receipts>>> answers = List.of(receipts(0, 1), receipts(0, 1));
+    world.run(Duration.ofSeconds(1));
+
+    assertThat(held).hasSize(1);
+    held.remove().run();
+    answers.forEach(answer -> assertThat(await(answer).get(0).size()).isOne());
+  }
+
+  @Test
+  void anAnswerThatNoFrameHoldsIsRefusedSoThatNoOtherAuditorIsTried() {
+    CaptureCalls.serve(
+        world.node("auditor"),
+        CaptureCalls.ROWS,
+        in -> CompletableFuture.completedFuture(new Out().bytes(new byte[Network.MAX_BODY_BYTES])));
+
+    CompletableFuture<CallException.Kind> failure =
+        leader
+            .call("auditor", CaptureCalls.ROWS, new Out(), Duration.ofSeconds(1))
+            .handle((answer, cause) -> CallException.of(cause).kind());
+
+    assertThat(await(failure)).isEqualTo(CallException.Kind.REFUSED);
   }
 
   private Changes between(long after, long through) {

@@ -18,6 +18,7 @@ import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.capture.PieceTally;
+import io.ledgerwatch.audit.capture.Versions;
 import io.ledgerwatch.audit.join.RecentReceipts;
 import io.ledgerwatch.harness.log.format.Codec;
 import io.ledgerwatch.harness.sim.Specs;
@@ -26,19 +27,24 @@ import io.ledgerwatch.wire.Method;
 import io.ledgerwatch.wire.Network;
 import io.ledgerwatch.wire.Out;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 
 /**
  * A program that does a lone auditor's work with all that can hold memory holding on: no capture is
  * released, every receipt is remembered, and each feed has a reader that hardly moves. Any one of
- * the three would fill its heap, but for its bound.
+ * the three would fill its heap, but for its bound. So would a backlog that is asked for all at
+ * once.
  */
 final class UnreleasedAuditor implements Network {
   static final String DONE = "every transfer was tallied";
@@ -50,6 +56,9 @@ final class UnreleasedAuditor implements Network {
   /** Just too many for a page of half the size, so that columns have the most room to spare. */
   private static final int TRANSFERS_IN_A_WINDOW = 8200;
 
+  private static final long BACKLOG = 40;
+  private static final long STRETCH = 28_000;
+
   private final Map<Method, Handler> handlers = new HashMap<>();
   private final Map<String, StreamedHistory> histories = new HashMap<>();
 
@@ -59,11 +68,12 @@ final class UnreleasedAuditor implements Network {
 
   public static void main(String[] args) {
     new UnreleasedAuditor().audit();
+    new UnreleasedAuditor().catchUp();
     System.out.println(DONE);
   }
 
   private void audit() {
-    CaptureServers.start(Specs.of(BANK, 1, 0, 1, 1, 1), store(), this, Runnable::run);
+    CaptureServers.start(Specs.of(BANK, 1, 0, 1, 1, 1), store(this::read), this, Runnable::run);
     RecentReceipts remembered = RecentReceipts.withinTheHeap(true);
     for (long window = 0; window < WINDOWS; window++) {
       long after = window * TRANSFERS_IN_A_WINDOW;
@@ -81,11 +91,61 @@ final class UnreleasedAuditor implements Network {
     }
   }
 
-  private Store store() {
+  /** Nothing is tallied until all has been read. What is refused is asked for again. */
+  private void catchUp() {
+    Queue<Runnable> tallying = new ArrayDeque<>();
+    CaptureServers.start(
+        Specs.of(BANK, 1, 0, 1, 1, 1), store(UnreleasedAuditor::list), this, tallying::add);
+    Piece all = Piece.history(COPIES.get(0), KeyRange.ALL, 0, BACKLOG * STRETCH);
+    Out question =
+        CaptureCalls.write(
+            CaptureCalls.write(CaptureCalls.encode(all), KeyRange.ALL).flag(true), Versions.ALL);
+    assertThat(call(self(), CaptureCalls.ROWS, question, Duration.ZERO)).isCompletedExceptionally();
+
+    List<Piece> unread =
+        LongStream.range(0, BACKLOG)
+            .mapToObj(i -> Piece.history(all.copy(), KeyRange.ALL, i * STRETCH, (i + 1) * STRETCH))
+            .collect(Collectors.toCollection(ArrayList::new));
+    while (!unread.isEmpty()) {
+      for (Piece piece : List.copyOf(unread)) {
+        var unused =
+            call(self(), CaptureCalls.TALLY, CaptureCalls.encode(List.of(piece)), Duration.ZERO)
+                .thenAccept(
+                    tally ->
+                        unread.removeIf(
+                            one ->
+                                one.equals(piece)
+                                    && CaptureCalls.pieceTally(tally).transfers().count()
+                                        == STRETCH));
+      }
+      int before = unread.size();
+      while (!tallying.isEmpty()) {
+        tallying.remove().run();
+      }
+      assertThat(unread).hasSizeLessThan(before);
+    }
+  }
+
+  private static CompletableFuture<Void> list(
+      String copy, KeyRange range, long after, long through, Consumer<Changes> pages) {
+    Feed feed = new Transfers().feed(after);
+    for (long reached = after; reached < through; ) {
+      Changes page = new Changes(16);
+      try {
+        reached = feed.next(page);
+      } catch (InterruptedException e) {
+        throw new IllegalStateException(e);
+      }
+      pages.accept(page);
+    }
+    return CompletableFuture.completedFuture(null);
+  }
+
+  private static Store store(RowHistory history) {
     return new ForwardingStore(null) {
       @Override
       public Optional<RowHistory> history() {
-        return Optional.of(UnreleasedAuditor.this::read);
+        return Optional.of(history);
       }
     };
   }

@@ -18,6 +18,8 @@ import io.ledgerwatch.harness.sim.Specs;
 import io.ledgerwatch.harness.sim.World;
 import io.ledgerwatch.wire.Out;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -31,6 +33,8 @@ class GroupJoinTest {
   private final World world = new World(1);
   private final SimNode node = world.start("deputy");
   private byte state = Outcomes.ACKNOWLEDGED;
+  private int transfers = 1;
+  private long firm = 1;
   private int fetches;
   private final GroupJoin join =
       new GroupJoin(
@@ -68,6 +72,24 @@ class GroupJoinTest {
   }
 
   @Test
+  void whileAGroupHasNoQuorumEachOfItsFencesGoesToTheLeaderOnceAndAFewAtATime() {
+    state = Outcomes.FENCED;
+    transfers = 10_000;
+    firm = 0;
+    List<Long> reported = new ArrayList<>();
+    Map<Long, Set<Long>> found = Map.of();
+
+    for (int order = 1; order <= 20; order++) {
+      found = obey(order, found).fences();
+      assertThat(found.getOrDefault(STREAM, Set.of()).size())
+          .isLessThanOrEqualTo(GroupJoin.FENCES_IN_A_REPORT);
+      found.values().forEach(reported::addAll);
+    }
+
+    assertThat(reported).hasSize(transfers).doesNotHaveDuplicates();
+  }
+
+  @Test
   void twoLeadersHaveTheirOwnJoinsAndALateAppointmentPassesForNone() {
     RunSpec spec = Specs.of(BANK, 1, 10, 1, 1, 1);
     new Deputy(spec, node, node, new LogKeeper(spec, node, node, open -> null), world.random());
@@ -95,9 +117,12 @@ class GroupJoinTest {
   }
 
   private Ledger.Page page() {
+    byte[] states = new byte[transfers];
+    Arrays.fill(states, state);
     return new Ledger.Page(
         true,
-        List.of(new Outcomes(STREAM, 0, 1, false, new byte[] {state}, new long[1], new int[1])));
+        List.of(
+            new Outcomes(STREAM, 0, firm, false, states, new long[transfers], new int[transfers])));
   }
 
   private static Stretch stretch(long window, int duePoll) {
