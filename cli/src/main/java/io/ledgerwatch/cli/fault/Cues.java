@@ -63,12 +63,14 @@ final class Cues {
   /**
    * While {@code busy}, some fault is still to be ended, and the cluster is not expected to be
    * well.
+   *
+   * @param begun the faults whose time has come, also those that this launcher came too late for
    */
-  void advance(long nowMillis, long committedMillis, boolean busy) {
+  void advance(long nowMillis, long committedMillis, boolean busy, Set<Integer> begun) {
     Integer next = ahead.peek();
     if (next == null
         || busy
-        || IntStream.range(0, next).anyMatch(i -> after(i) != null && !struck.contains(i))) {
+        || IntStream.range(0, next).anyMatch(i -> isYetToCome(i, begun))) {
       vigil = null;
       return;
     }
@@ -98,6 +100,13 @@ final class Cues {
     return !ahead.isEmpty()
         || IntStream.range(0, plan.faults().size())
             .anyMatch(i -> plan.faults().get(i).waitsForStore() && !struck.contains(i));
+  }
+
+  /** One that recurs is never over, so nothing waits for it. */
+  private boolean isYetToCome(int index, Set<Integer> begun) {
+    return plan.faults().get(index).every() == null
+        && !struck.contains(index)
+        && !begun.contains(index);
   }
 
   private Plan.@Nullable After after(int index) {

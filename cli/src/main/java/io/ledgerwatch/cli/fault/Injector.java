@@ -203,7 +203,7 @@ public final class Injector implements AutoCloseable {
     }
     vigils.excuse(downBy(episode -> episode.fault().until() == null && !passes(episode.fault())));
     if (runsCommands && repeats) {
-      cues.advance(nowMillis, committedMillis, isBusyWith(fault -> fault.every() == null));
+      cues.advance(nowMillis, committedMillis, isBusyWith(fault -> fault.every() == null), begun);
     }
     // A cut that could not be ended in time is ended at the first step that finds room on the disk.
     var unused = writeCuts();

@@ -215,6 +215,25 @@ class WaitingFaultsTest {
     assertThat(unwell).isEmpty();
   }
 
+  @Test
+  void afterReadyWaitsForAFaultAboveThatIsYetToComeUnlessThatRecurs() throws IOException {
+    start(
+        "",
+        "at='5s', action='kill', target='member-3', for='1s'",
+        "at='9s', every='9s', action='kill', target='member-3', for='1s'",
+        "after='ready', at='0s', action='kill', target='member-2', for='1s'");
+    for (int i = 0; i < 20; i++) {
+      step(5);
+    }
+    assertThat(applied).isEmpty();
+    now = 5000;
+    step(5);
+    assertThat(applied).containsOnlyKeys(1);
+    now = 6000;
+    until(() -> applied.containsKey(3));
+    assertThat(applied).containsOnlyKeys(1, 3);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "echo lagging; false, status 1 (\"lagging\")",
