@@ -100,13 +100,7 @@ final class FaultBook {
               .collect(Collectors.toCollection(TreeSet::new));
       List<AppliedFault> timed =
           faults.values().stream()
-              .map(
-                  fault ->
-                      fault.with(
-                          fault.kind(),
-                          longest(OutageBook.during(fault, known, starts)),
-                          recordsWhole ? measures.recoveredMillis(fault) : null,
-                          measures.during(fault)))
+              .map(fault -> timed(fault, longest(OutageBook.during(fault, known, starts))))
               .toList();
       Collection<List<AppliedFault>> kinds =
           timed.stream()
@@ -132,6 +126,19 @@ final class FaultBook {
                   measures.stretches()));
     }
     return entries;
+  }
+
+  /**
+   * An outage runs from the last commit before it, which may be earlier than its fault's time. It is
+   * all the same a part of the recovery.
+   */
+  private AppliedFault timed(AppliedFault fault, long outageMillis) {
+    Long rateBack = recordsWhole ? measures.recoveredMillis(fault) : null;
+    return fault.with(
+        fault.kind(),
+        outageMillis,
+        rateBack == null ? null : Math.max(rateBack, outageMillis),
+        measures.during(fault));
   }
 
   /** The one with the longest outage of each kind, and then the latest. */

@@ -46,6 +46,15 @@ class RecoveryTest {
   }
 
   @Test
+  void aRecoveryIncludesAllOfAnOutageThatIsDatedBeforeItsFault() {
+    run.serve(10_000, 10, 2000).stop(3400, STORE).serve(10_000, 10, 2000);
+    fault("pause", List.of("member-1"), 10_130, 13_200L);
+    assertThat(run.pass().faults())
+        .extracting(AppliedFault::outageMillis, AppliedFault::recoveredMillis)
+        .containsExactly(tuple(3400L, 3400L));
+  }
+
+  @Test
   void anOutageBelongsToTheFaultThatFollowsAnotherAtOnce() {
     run.serve(10_000, 10, 2000).stop(4000, STORE).serve(10_000, 10, 2000);
     fault("pause", List.of("member-1"), 5000, 10_200L);
