@@ -58,6 +58,8 @@ final class Client implements AutoCloseable {
   private static final Duration PATIENT = Duration.ofSeconds(10);
   static final Duration SLOW = Duration.ofSeconds(30);
 
+  private static final int READY_CONNECTIONS = 2;
+
   /** The first two are SnapshotTooOld and ChangeStreamHistoryLost. */
   private static final Set<Integer> COLLECTED = Set.of(239, 286, SNAPSHOT_DROPPED);
 
@@ -90,11 +92,12 @@ final class Client implements AutoCloseable {
       List<Endpoint> endpoints,
       ClusterConnectionMode mode,
       Duration limit,
-      boolean logsIn) {
+      boolean logsIn,
+      int ready) {
     MongoOptions options = MongoOptions.of(settings);
     rows = rows(settings);
     this.limit = limit;
-    withPatience = () -> new Client(settings, endpoints, mode, PATIENT, logsIn);
+    withPatience = () -> new Client(settings, endpoints, mode, PATIENT, logsIn, 0);
     description = "MongoDB at " + (endpoints.size() == 1 ? endpoints.get(0) : endpoints);
     MongoClientSettings.Builder builder =
         MongoClientSettings.builder()
@@ -124,7 +127,7 @@ final class Client implements AutoCloseable {
             // The threads that call are bounded, and so are the connections. The first derives the
             // login's key, and the others wait for it.
             .applyToConnectionPoolSettings(
-                pool -> pool.maxSize(0).maxConnecting(1).maxWaitTime(2, TimeUnit.SECONDS));
+                pool -> pool.minSize(ready).maxSize(Integer.MAX_VALUE).maxConnecting(1).maxWaitTime(2, TimeUnit.SECONDS));
     options
         .all()
         .login()
@@ -152,12 +155,24 @@ final class Client implements AutoCloseable {
   }
 
   static Client toPrimary(StoreSettings settings, Duration limit) {
+    return toPrimary(settings, limit, 0);
+  }
+
+  /**
+   * Stays logged in to every member. The driver would otherwise connect to a new primary only once
+   * it is elected, and that time would count as the store's outage.
+   */
+  static Client forLoad(StoreSettings settings) {
+    return toPrimary(settings, QUICK, READY_CONNECTIONS);
+  }
+
+  private static Client toPrimary(StoreSettings settings, Duration limit, int ready) {
     return new Client(
         settings,
         Endpoint.parse(settings.endpoints()),
         ClusterConnectionMode.MULTIPLE,
         limit,
-        true);
+        true, ready);
   }
 
   static List<Client> toMembers(StoreSettings settings, Duration limit) {
@@ -173,7 +188,7 @@ final class Client implements AutoCloseable {
     return Endpoint.parse(settings.endpoints()).stream()
         .map(
             member ->
-                new Client(settings, List.of(member), ClusterConnectionMode.SINGLE, limit, logsIn))
+                new Client(settings, List.of(member), ClusterConnectionMode.SINGLE, limit, logsIn, 0))
         .toList();
   }
 

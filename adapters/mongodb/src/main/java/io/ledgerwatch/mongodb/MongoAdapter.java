@@ -111,7 +111,7 @@ public final class MongoAdapter implements StoreAdapter {
     return new BlockingStore(
         members.stream().map(MongoMember::new).toList(),
         new MongoWriter(
-            Client.toPrimary(settings, Client.QUICK), members, options, settings.style()),
+            Client.forLoad(settings), members, options, settings.style()),
         options.inFlight()) {
       @Override
       public Set<Promise> promises() {
