@@ -94,6 +94,10 @@ public final class PauseFinder {
     }
     addOutages(barren.stream().filter(gap -> gap.to() <= through).toList(), effort, now, settled);
     addOutages(barren.stream().filter(gap -> gap.to() > through).toList(), effort, now, later);
+    long accounted = barren.stream().mapToLong(Gap::to).reduce(through, Math::max);
+    if (accounted < open.from() + Spans.LEAST_GAP_MILLIS) {
+      later.outages.addAll(lasting(effort, accounted));
+    }
     long told = Math.min(sight.millis, effort.end() + IDLE_MILLIS);
     long paused = recent.pausedMillis() + until(through, settled.pauses);
     return new Found(
@@ -101,6 +105,20 @@ public final class PauseFinder {
         settled,
         later,
         told - paused - until(told, later.pauses));
+  }
+
+  /**
+   * The store's outages since the last commit, as far as nodes have told of trying it. Load may end
+   * before they are a pause. In a shorter time, word of a commit may only be on its way.
+   */
+  private List<Outage> lasting(Effort effort, long fromMillis) {
+    long tried = effort.tries().end();
+    Gap open = effort.commits().openGap(tried).within(fromMillis, tried);
+    Stops stops = new Stops(List.of(), new ArrayList<>());
+    if (open.millis() - open.waitMillis() >= IDLE_MILLIS + turnsMillis) {
+      addOutages(List.of(open), effort, tried, stops);
+    }
+    return stops.outages.stream().filter(one -> one.cause() == Outage.Cause.STORE).toList();
   }
 
   /** Two gaps touch where a slow commit may have been, and only its acknowledgement parts them. */

@@ -18,9 +18,6 @@ import org.agrona.collections.Long2LongHashMap;
 
 /** Starts rounds when the pacer allows, and takes each through the log and the store. */
 final class Pipeline {
-  /** Each transfer of a trickle that has no outcome yet holds a connection or a stream. */
-  private static final int MOST_TRICKLING = 8;
-
   /** A read that fails sooner was refused, and as an answer it would flatter the store. */
   private static final long TIMED_OUT_NANOS = Duration.ofMillis(500).toNanos();
 
@@ -113,7 +110,7 @@ final class Pipeline {
                 .findFirst()
                 .orElse(now);
     if (trickle.isDue(pacer.runs(now), waited, now)
-        && trickling.size() + unknowns.since(trickle.from()) < MOST_TRICKLING) {
+        && trickle.hasRoom(trickling.size() + unknowns.since(trickle.from()))) {
       Round round = draw(1);
       if (round.size() > 0) {
         trickling.add(round);

@@ -19,6 +19,12 @@ final class Trickle {
   /** With more worker nodes than this, each tries less often than at every tick. */
   private static final int NODES_A_TICK = 8;
 
+  /** Each transfer that has no outcome yet holds a slot, and may hold a connection. */
+  private static final int FEW_OPEN = 8;
+
+  /** At half the pace, so many last until the first has timed out after five seconds. */
+  private static final int MOST_OPEN = 32;
+
   private final int ticksATry;
   private boolean leased;
   private boolean unled;
@@ -58,6 +64,11 @@ final class Trickle {
     from = flows ? from : now;
     flows = unled || (hasLease && Math.min(waitedNanos, now - committedAt) > hanging);
     return flows && ticks++ % ticksATry == 0;
+  }
+
+  /** Whether the one that is due may join so many that have no outcome yet. */
+  boolean hasRoom(long open) {
+    return open < FEW_OPEN || (open < MOST_OPEN && ticks / ticksATry % 2 == 0);
   }
 
   /** Takes a round that had a commit, and that went to the store at that moment. */

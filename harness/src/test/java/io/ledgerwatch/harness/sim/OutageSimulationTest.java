@@ -42,6 +42,11 @@ class OutageSimulationTest {
   }
 
   @Test
+  void norIfTheTricklesFirstTransfersHangToo() {
+    Schedules.requireAllHold(3, seed -> new Out(seed, Trouble.TRICKLE_HANGS));
+  }
+
+  @Test
   void workersThatAreStarvedOfCpuDoNotBlameTheStore() {
     Schedules.requireAllHold(3, seed -> new Out(seed, Trouble.WORKERS_STARVE));
   }
@@ -51,10 +56,16 @@ class OutageSimulationTest {
     WORKERS_STARVE,
     /** The store is back after 900 ms, but what was sent meanwhile fails only after 3 s. */
     ROUNDS_HANG,
+    /** The same, but it is back after 2 s. */
+    TRICKLE_HANGS,
     NONE,
     LEADER_DIES,
     WORKERS_DIE_TOO,
-    ALL_FREEZE
+    ALL_FREEZE;
+
+    boolean hangs() {
+      return this == ROUNDS_HANG || this == TRICKLE_HANGS;
+    }
   }
 
   private static final class Out extends RunSchedule {
@@ -81,7 +92,7 @@ class OutageSimulationTest {
             }
             out = true;
             String leader = leader().orElseThrow();
-            if (trouble != Trouble.ROUNDS_HANG) {
+            if (!trouble.hangs()) {
               after(6000, () -> strike(leader));
             }
             after(outMillis(), () -> out = false);
@@ -92,6 +103,7 @@ class OutageSimulationTest {
       return switch (trouble) {
         case WORKERS_STARVE -> 0;
         case ROUNDS_HANG -> 900;
+        case TRICKLE_HANGS -> 2000;
         default -> OUT_MILLIS;
       };
     }
@@ -132,7 +144,7 @@ class OutageSimulationTest {
           }
           CompletableFuture<LatestRows> failed = new CompletableFuture<>();
           after(
-              trouble == Trouble.ROUNDS_HANG ? 3000 : 0,
+              trouble.hangs() ? 3000 : 0,
               () -> failed.completeExceptionally(new IllegalStateException("no leader")));
           return failed;
         }

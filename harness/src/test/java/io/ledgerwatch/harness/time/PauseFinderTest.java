@@ -161,6 +161,30 @@ class PauseFinderTest {
   }
 
   @Test
+  void anOutageIsOnRecordBeforeItIsAPauseSinceLoadMayEndInIt() {
+    pass(2000, Workers.COMMIT).pass(3000, Workers.TRY);
+    assertThat(found.unsettled().outages())
+        .containsExactly(new Outage(2000, 3000, Outage.Cause.STORE));
+    assertThat(pauses()).isEmpty();
+
+    told = Effort.until(now);
+    pass(3000, Workers.STAND);
+    assertThat(found.unsettled().outages()).as("after late word, and then none").isEmpty();
+  }
+
+  @Test
+  void alsoForALeaderThatIsTooStarvedToTrustItsOwnClock() {
+    pass(2000, Workers.COMMIT);
+    found =
+        finder.find(
+            found.recent().plus(Effort.tried(2000, 9700)),
+            List.of(),
+            new PauseFinder.Sight(10_400, null, false));
+    assertThat(found.unsettled().outages())
+        .containsExactly(new Outage(2000, 7700, Outage.Cause.STORE));
+  }
+
+  @Test
   void theTimeThatLoadTakesToStartAgainIsNotTheStores() {
     pass(2000, Workers.COMMIT).pass(20_000, Workers.TRY).pass(700, Workers.WAIT_FOR_THE_LOG);
     pass(20_000, Workers.COMMIT);
