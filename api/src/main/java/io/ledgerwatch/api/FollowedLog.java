@@ -28,6 +28,11 @@ public interface FollowedLog extends AutoCloseable {
   /** What the next commit is waiting for, and what could be the cause, for the user. */
   String awaited();
 
+  /** Tells the user that the log leaves updates out, and what to change. */
+  default String lacksUpdates() {
+    return "new rows come, but updates do not";
+  }
+
   /**
    * How many writes to markers the log is known to have lost. The audit cannot tell, because a
    * follower that merges commits leaves heartbeats out too.

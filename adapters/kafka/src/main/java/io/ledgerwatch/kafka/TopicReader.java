@@ -116,6 +116,12 @@ final class TopicReader implements FollowedLog {
   }
 
   @Override
+  public String lacksUpdates() {
+    return FollowedLog.super.lacksUpdates()
+        + "; leave the connector's skipped.operations, and any publication's publish, at the default";
+  }
+
+  @Override
   public long lostMarkers() {
     return assembler == null ? 0 : assembler.lostMarkers();
   }

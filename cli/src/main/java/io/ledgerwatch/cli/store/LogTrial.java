@@ -1,10 +1,13 @@
 package io.ledgerwatch.cli.store;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.FollowedLog;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.api.kit.Retry;
 import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.cli.plan.Follower;
@@ -12,19 +15,26 @@ import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.Topology;
 import io.ledgerwatch.cli.plan.UsageException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 
 /**
- * Refuses a follower that is a log, unless the run's mark and its first account come through it. An
- * empty log says nothing of how its pipeline is set up, so that can be told only after the claim.
+ * Refuses a follower that is a log, unless the run's mark, an update and the first account come
+ * through it. An empty log says nothing of how its pipeline is set up, so that can be told only
+ * after the claim.
  */
 public final class LogTrial {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
   private static final Duration RETRY = Duration.ofMillis(200);
+
+  private static final byte[] INSERTED = "inserted".getBytes(UTF_8);
+  private static final byte[] UPDATED = "updated".getBytes(UTF_8);
 
   private LogTrial() {}
 
@@ -37,23 +47,58 @@ public final class LogTrial {
             Adapters.of(plan.store(), follower).openLog(follower.settings(), beginning, ""));
       }
       logs.forEach((follower, log) -> await(follower, log, beginning.markKey()));
+      long marker = beginning.markKey() + 1;
+      for (byte[] value : List.of(INSERTED, UPDATED)) {
+        Retry.within(PATIENCE, "cannot write a marker", () -> join(write(store, marker, value)));
+      }
+      byte[] balance = Decimal.bytes(beginning.firstBalance());
       Retry.within(
-          PATIENCE, "cannot open the first account", () -> fill(store, beginning.firstBalance()));
-      logs.forEach((follower, log) -> await(follower, log, 0));
+          PATIENCE,
+          "cannot open the first account",
+          () -> join(store.fill(new KeyRange(0, 1), balance)));
+      logs.forEach(
+          (follower, log) -> requireUpdate(follower, log, marker, await(follower, log, 0)));
     } finally {
       logs.values().forEach(FollowedLog::close);
     }
   }
 
-  private static void fill(Store store, long balance) {
+  private static CompletableFuture<Void> write(Store store, long key, byte[] value) {
+    return store
+        .readLatest(new long[] {key})
+        .thenCompose(
+            row -> {
+              Transactions batch = new Transactions(1);
+              batch.write(key, row, 0, value, value.length);
+              batch.end();
+              return store.commit(batch);
+            })
+        .thenAccept(
+            answer -> {
+              if (!answer.status(0).isCommitted()) {
+                throw new StoreException(
+                    StoreException.Kind.UNAVAILABLE, "it was not acknowledged");
+              }
+            });
+  }
+
+  private static void join(CompletableFuture<Void> write) {
     try {
-      store.fill(new KeyRange(0, 1), Decimal.bytes(balance)).join();
+      write.join();
     } catch (CompletionException e) {
       throw StoreException.of(e);
     }
   }
 
-  private static void await(Follower follower, FollowedLog log, long key) {
+  /** Commits come in order, so an update that has not come before the account never will. */
+  private static void requireUpdate(Follower follower, FollowedLog log, long key, Changes come) {
+    if (IntStream.range(0, come.size())
+        .noneMatch(i -> come.keys().get(i) == key && Arrays.equals(come.after().get(i), UPDATED))) {
+      throw new UsageException(Adapters.subject(follower) + ": " + log.lacksUpdates());
+    }
+  }
+
+  private static Changes await(Follower follower, FollowedLog log, long key) {
     String subject = Adapters.subject(follower);
     Changes changes = new Changes(1);
     long backlog = log.backlog();
@@ -76,5 +121,6 @@ public final class LogTrial {
         LockSupport.parkNanos(RETRY.toNanos());
       }
     }
+    return changes;
   }
 }

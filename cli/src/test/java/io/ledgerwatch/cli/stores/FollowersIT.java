@@ -108,6 +108,9 @@ class FollowersIT {
             "LEDGERWATCH_STORE_PASSWORD",
             "only-for-the-store");
     startOn("kafka", "kafka-dropped");
+    environment = Map.of("CONNECTOR", "skipped.operations=u");
+    startOn("kafka", "kafka-new-slot");
+    assertThat(runs.get("kafka-new-slot").expect(2)).contains("skipped.operations");
     assertThat(runs.get("kafka-dropped").expect(2))
         .contains("set provide.transaction.metadata=true");
 
