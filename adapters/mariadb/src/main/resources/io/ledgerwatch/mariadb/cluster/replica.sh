@@ -60,11 +60,20 @@ mysql_copy() {
 
 # The dump's last statement gives the donor's position, so the binlog can begin there. The server
 # deadlocks if the one is set straight from the other.
+# It must also name the earlier sources, or this member would count fewer commits than the others.
 mariadb_copy() {
+  sources=$(MYSQL_PWD=$(cat "$keys/password") "$tools/mariadb" --no-defaults --host=127.0.0.1 --port="$donor" \
+    --user=admin -NBe 'SELECT @@gtid_binlog_state') || return
   MYSQL_PWD=$(cat "$keys/password") "$tools/mariadb-dump" --no-defaults --host=127.0.0.1 --port="$donor" --user=admin \
     --single-transaction --master-data --gtid --routines --events --hex-blob \
     --all-databases --ignore-database=mysql --ignore-database=sys >tmp/dump.sql || return
-  echo 'SET @position = @@gtid_slave_pos; SET GLOBAL gtid_binlog_state = @position;' >>tmp/dump.sql
+  cat >>tmp/dump.sql <<END
+SET @position = @@gtid_slave_pos;
+SET @latest = REPLACE(REGEXP_REPLACE(@position, '-[0-9]+(?=,|\$)', ''), ',', '|');
+SET @earlier = REGEXP_REPLACE(',$sources', CONCAT(',(', @latest, ')-[0-9]+'), '');
+SET @state = TRIM(BOTH ',' FROM CONCAT(@earlier, ',', @position));
+SET GLOBAL gtid_binlog_state = @state;
+END
   mariadb_create
   start "$@"
   until [ -S data/server.sock ]; do require_server && sleep 0.1; done

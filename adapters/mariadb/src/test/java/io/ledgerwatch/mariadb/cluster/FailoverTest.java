@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -52,6 +53,18 @@ class FailoverTest {
       assertThat(firstAnswer(cluster, old)).containsExactly(1, 2);
       assertThat(cluster.folder(old).resolve("abandoned")).isNotEmptyDirectory();
       survivesTheRest(cluster);
+      String history = "SELECT @@" + product.either("gtid_binlog_state", "gtid_executed");
+      await(
+          "the same sources in every binlog, cloned or not",
+          () ->
+              cluster.servers().stream()
+                      .map(
+                          one ->
+                              one.once(LIMIT, on -> Sql.list(on, row -> row.getString(1), history)))
+                      .map(state -> Set.of(state.get(0).split(",")))
+                      .distinct()
+                      .count()
+                  == 1);
     }
   }
 
