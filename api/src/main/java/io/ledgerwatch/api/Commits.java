@@ -1,6 +1,7 @@
 package io.ledgerwatch.api;
 
 import java.util.Arrays;
+import java.util.OptionalLong;
 
 /** What the store said to each transaction of a batch. Each is unknown until it is set. */
 public final class Commits {
@@ -13,7 +14,11 @@ public final class Commits {
     /** Committed at the version given or before it. */
     COMMITTED_BY,
     /** Never sent, or sent once and refused with a typed, definite error. It will never commit. */
-    REFUSED
+    REFUSED;
+
+    public boolean isCommitted() {
+      return this == COMMITTED || this == COMMITTED_BY;
+    }
   }
 
   /** What {@link #member} gives if the adapter has not said. */
@@ -22,11 +27,13 @@ public final class Commits {
   private final Status[] statuses;
   private final long[] versions;
   private final short[] members;
+  private final long[] heardAt;
 
   public Commits(int transactions) {
     statuses = new Status[transactions];
     versions = new long[transactions];
     members = new short[transactions];
+    heardAt = new long[transactions];
     Arrays.fill(members, (short) NO_MEMBER);
     Arrays.fill(statuses, Status.UNKNOWN);
   }
@@ -52,6 +59,21 @@ public final class Commits {
   /** Optional. A report then names the member that acknowledged a bad commit. */
   public void sentTo(int transaction, int endpoint) {
     members[transaction] = (short) endpoint;
+  }
+
+  /**
+   * Optional, for an adapter that gets a batch's answers one by one. An outage then ends with the
+   * first commit among them, and not with the slowest answer.
+   *
+   * @param nanoTime of {@link System#nanoTime}
+   */
+  public void heard(int transaction, long nanoTime) {
+    heardAt[transaction] = nanoTime;
+  }
+
+  /** When a transaction's answer came, if the adapter has said. */
+  public OptionalLong heardAt(int transaction) {
+    return heardAt[transaction] == 0 ? OptionalLong.empty() : OptionalLong.of(heardAt[transaction]);
   }
 
   public void set(int transaction, Status status, long version) {

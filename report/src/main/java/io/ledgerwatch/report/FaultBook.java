@@ -129,8 +129,8 @@ final class FaultBook {
   }
 
   /**
-   * An outage runs from the last commit before it, which may be earlier than its fault's time. It is
-   * all the same a part of the recovery.
+   * An outage runs from the last commit before it, which may be earlier than its fault's time. It
+   * is all the same a part of the recovery.
    */
   private AppliedFault timed(AppliedFault fault, long outageMillis) {
     Long rateBack = recordsWhole ? measures.recoveredMillis(fault) : null;

@@ -108,7 +108,11 @@ final class MariaWriter implements AutoCloseable {
     CompletableFuture<?>[] tries = new CompletableFuture<?>[batch.size()];
     for (int i = 0; i < batch.size(); i++) {
       int transaction = i;
-      Consumer<Commits.Status> outcome = status -> answers.set(transaction, status, 0);
+      Consumer<Commits.Status> outcome =
+          status -> {
+            answers.set(transaction, status, 0);
+            answers.heard(transaction, System.nanoTime());
+          };
       outcome.accept(Commits.Status.REFUSED); // Stands unless a COMMIT is sent.
       tries[i] =
           route.commits.run(

@@ -127,7 +127,11 @@ final class Client implements AutoCloseable {
             // The threads that call are bounded, and so are the connections. The first derives the
             // login's key, and the others wait for it.
             .applyToConnectionPoolSettings(
-                pool -> pool.minSize(ready).maxSize(Integer.MAX_VALUE).maxConnecting(1).maxWaitTime(2, TimeUnit.SECONDS));
+                pool ->
+                    pool.minSize(ready)
+                        .maxSize(Integer.MAX_VALUE)
+                        .maxConnecting(1)
+                        .maxWaitTime(2, TimeUnit.SECONDS));
     options
         .all()
         .login()
@@ -172,7 +176,8 @@ final class Client implements AutoCloseable {
         Endpoint.parse(settings.endpoints()),
         ClusterConnectionMode.MULTIPLE,
         limit,
-        true, ready);
+        true,
+        ready);
   }
 
   static List<Client> toMembers(StoreSettings settings, Duration limit) {
@@ -188,7 +193,8 @@ final class Client implements AutoCloseable {
     return Endpoint.parse(settings.endpoints()).stream()
         .map(
             member ->
-                new Client(settings, List.of(member), ClusterConnectionMode.SINGLE, limit, logsIn, 0))
+                new Client(
+                    settings, List.of(member), ClusterConnectionMode.SINGLE, limit, logsIn, 0))
         .toList();
   }
 

@@ -110,8 +110,7 @@ public final class MongoAdapter implements StoreAdapter {
     List<Client> members = Client.toMembers(settings, Client.QUICK);
     return new BlockingStore(
         members.stream().map(MongoMember::new).toList(),
-        new MongoWriter(
-            Client.forLoad(settings), members, options, settings.style()),
+        new MongoWriter(Client.forLoad(settings), members, options, settings.style()),
         options.inFlight()) {
       @Override
       public Set<Promise> promises() {

@@ -110,7 +110,8 @@ final class RoundTrip {
       try (ResultSet result = call.executeQuery()) {
         result.next();
         Integer[] refused = (Integer[]) result.getArray(1).getArray();
-
+        long now = System.nanoTime();
+        transactions.forEach(transaction -> answers.heard(transaction, now));
         if (!isWarned(call.getWarnings()) || options.trustsWarnedCommit()) {
           setAll(answers, Status.COMMITTED);
         }

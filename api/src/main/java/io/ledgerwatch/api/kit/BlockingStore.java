@@ -109,6 +109,8 @@ public class BlockingStore implements Store {
       try {
         mark(answers, from, to, Commits.Status.UNKNOWN);
         writer.commit(batch, from, to, answers);
+        long now = System.nanoTime();
+        IntStream.range(from, to).forEach(transaction -> answers.heard(transaction, now));
       } finally {
         open.release(to - from);
       }

@@ -68,9 +68,7 @@ final class Cues {
    */
   void advance(long nowMillis, long committedMillis, boolean busy, Set<Integer> begun) {
     Integer next = ahead.peek();
-    if (next == null
-        || busy
-        || IntStream.range(0, next).anyMatch(i -> isYetToCome(i, begun))) {
+    if (next == null || busy || IntStream.range(0, next).anyMatch(i -> isYetToCome(i, begun))) {
       vigil = null;
       return;
     }

@@ -99,7 +99,7 @@ public record RunMark(Store store) {
               batch.write(KEY, row, 0, bytes, bytes.length);
               batch.end();
               Commits.Status status = store.commit(batch).join().status(0);
-              return status == Commits.Status.COMMITTED || status == Commits.Status.COMMITTED_BY;
+              return status.isCommitted();
             })
         .orElse(false);
   }

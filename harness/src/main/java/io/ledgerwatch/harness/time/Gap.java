@@ -1,6 +1,7 @@
 package io.ledgerwatch.harness.time;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -45,13 +46,13 @@ record Gap(long from, long to, long waitMillis) {
     return apart;
   }
 
-  /** With those that touch as one. */
-  static List<Gap> joined(List<Gap> inOrder) {
+  /** In order, and with those that touch or overlap as one. */
+  static List<Gap> joined(List<Gap> gaps) {
     List<Gap> joined = new ArrayList<>();
-    for (Gap gap : inOrder) {
-      boolean touches = !joined.isEmpty() && joined.get(joined.size() - 1).to == gap.from;
-      long from = touches ? joined.remove(joined.size() - 1).from : gap.from;
-      joined.add(new Gap(from, gap.to, gap.waitMillis));
+    for (Gap gap : gaps.stream().sorted(Comparator.comparingLong(Gap::from)).toList()) {
+      boolean touches = !joined.isEmpty() && joined.get(joined.size() - 1).to >= gap.from;
+      Gap first = touches ? joined.remove(joined.size() - 1) : gap;
+      joined.add(new Gap(first.from, Math.max(first.to, gap.to), gap.waitMillis));
     }
     return joined;
   }

@@ -87,17 +87,24 @@ public final class PauseFinder {
       List<Pause> pauses = in(gap, idle, before, isOpen ? sight.hindrance : null, isOpen).toList();
       Stops into = gap.to() <= through ? settled : later;
       into.pauses.addAll(pauses);
-      boolean plain = !isOpen && gap.millis() >= Spans.LEAST_GAP_MILLIS + turnsMillis;
-      if (plain || !pauses.isEmpty()) {
+      if (!pauses.isEmpty()) {
         barren.add(gap);
       }
     }
-    addOutages(barren.stream().filter(gap -> gap.to() <= through).toList(), effort, now, settled);
-    addOutages(barren.stream().filter(gap -> gap.to() > through).toList(), effort, now, later);
+    effort.commits().gaps().stream()
+        .filter(gap -> gap.millis() >= Spans.LEAST_GAP_MILLIS + turnsMillis)
+        .forEach(barren::add);
     long accounted = barren.stream().mapToLong(Gap::to).reduce(through, Math::max);
-    if (accounted < open.from() + Spans.LEAST_GAP_MILLIS) {
-      later.outages.addAll(lasting(effort, accounted));
+    // Load may end before this is a pause. In less time, word of a commit may only be on its way.
+    Gap lasting = effort.commits().openGap(effort.tries().end());
+    if (lasting.millis() - lasting.waitMillis() >= IDLE_MILLIS + turnsMillis) {
+      barren.add(lasting);
     }
+    for (Gap gap : Gap.joined(barren)) {
+      addOutages(gap.within(recent.settledMillis(), through), effort, settled);
+      addOutages(gap.within(through, gap.to()), effort, later);
+    }
+    later.outages.removeIf(one -> one.cause() != Outage.Cause.STORE && one.atMillis() >= accounted);
     long told = Math.min(sight.millis, effort.end() + IDLE_MILLIS);
     long paused = recent.pausedMillis() + until(through, settled.pauses);
     return new Found(
@@ -107,31 +114,15 @@ public final class PauseFinder {
         told - paused - until(told, later.pauses));
   }
 
-  /**
-   * The store's outages since the last commit, as far as nodes have told of trying it. Load may end
-   * before they are a pause. In a shorter time, word of a commit may only be on its way.
-   */
-  private List<Outage> lasting(Effort effort, long fromMillis) {
-    long tried = effort.tries().end();
-    Gap open = effort.commits().openGap(tried).within(fromMillis, tried);
-    Stops stops = new Stops(List.of(), new ArrayList<>());
-    if (open.millis() - open.waitMillis() >= IDLE_MILLIS + turnsMillis) {
-      addOutages(List.of(open), effort, tried, stops);
-    }
-    return stops.outages.stream().filter(one -> one.cause() == Outage.Cause.STORE).toList();
-  }
-
-  /** Two gaps touch where a slow commit may have been, and only its acknowledgement parts them. */
-  private static void addOutages(List<Gap> barren, Effort effort, long now, Stops into) {
-    for (Gap gap : Gap.joined(barren)) {
-      for (Gap out :
-          Gap.apart(gap.parts(effort.answers().gapsUntil(now), Spans.LEAST_GAP_MILLIS))) {
-        boolean withheld =
-            into.pauses.stream()
-                .filter(pause -> pause.atMillis() < out.to() && out.from() < end(pause))
-                .anyMatch(PauseFinder::wasOrdered);
-        into.outages.addAll(Causes.of(out, effort, now, withheld));
-      }
+  /** Only an acknowledgement parts two outages, wherever a slow commit may have been. */
+  private static void addOutages(Gap barren, Effort effort, Stops into) {
+    List<Gap> silent = effort.answers().gapsUntil(barren.to());
+    for (Gap out : Gap.apart(barren.parts(silent, Spans.LEAST_GAP_MILLIS))) {
+      boolean withheld =
+          into.pauses.stream()
+              .filter(pause -> pause.atMillis() < out.to() && out.from() < end(pause))
+              .anyMatch(PauseFinder::wasOrdered);
+      into.outages.addAll(Causes.of(out, effort, barren.to(), withheld));
     }
   }
 

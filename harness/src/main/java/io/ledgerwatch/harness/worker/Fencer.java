@@ -111,7 +111,7 @@ public final class Fencer implements Settler {
             answers -> {
               for (int i = 0; i < fenced.size(); i++) {
                 Commits.Status status = answers.status(i);
-                if (status == Commits.Status.COMMITTED || status == Commits.Status.COMMITTED_BY) {
+                if (status.isCommitted()) {
                   settled.put(fenced.get(i).open(), fenced.get(i).settlement());
                 }
               }

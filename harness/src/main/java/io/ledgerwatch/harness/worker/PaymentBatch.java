@@ -129,6 +129,8 @@ final class PaymentBatch extends Batch {
     for (int i = 0; i < places.length; i++) {
       into.set(places[i], some.status(i), some.version(i));
       into.sentTo(places[i], some.member(i));
+      int place = places[i];
+      some.heardAt(i).ifPresent(nanos -> into.heard(place, nanos));
     }
   }
 

@@ -229,6 +229,7 @@ final class Pipeline {
           if (round.committed() == 0) {
             health.askedInVain();
           }
+          health.acknowledged(sentAt, answers.join(), answeredAt.join());
           reads.answered(batch, answers.join(), sentAt);
           finish(round, replies, readAt, sentAt);
         });
@@ -250,7 +251,7 @@ final class Pipeline {
     }
     if (round.committed() > 0) {
       trickle.committed(ofTrickle, readAt, now);
-      health.acknowledged(sentAt, round.committed(), round.inDoubt() == 0);
+      health.count(round.committed());
       if (!ofTrickle) {
         health.committed(sentAt);
       }

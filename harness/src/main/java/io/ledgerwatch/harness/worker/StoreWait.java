@@ -16,8 +16,6 @@ final class StoreWait {
   private int ticksLeft = TICKS_AT_FIRST;
   private boolean inVain;
   private boolean waiting;
-  private boolean blamed;
-  private long blamedAt;
   private long since;
   private long tickedAt;
 
@@ -36,7 +34,6 @@ final class StoreWait {
     ticksLeft = TICKS;
     inVain = false;
     waiting = false;
-    blamed = false;
   }
 
   /**
@@ -53,14 +50,7 @@ final class StoreWait {
     waiting = true;
     tickedAt = now;
     ticksLeft = Math.max(0, ticksLeft - 1);
-    blamedAt = blamed ? blamedAt : now;
-    blamed = ticksLeft == 0;
-    return blamed;
-  }
-
-  /** Whether the store was to blame at that moment already, and has committed nothing since. */
-  boolean wasOutAt(long nanos) {
-    return blamed && nanos - blamedAt >= 0;
+    return ticksLeft == 0;
   }
 
   long since() {

@@ -125,8 +125,7 @@ final class UnknownOutcomes {
     if (settlement.outcome() == Outcome.ABORTED) {
       pacer.abortedAfterAll();
     } else {
-      health.committed(unknown.drawnAt());
-      health.acknowledged(unknown.drawnAt(), 1, false);
+      health.settled(unknown.drawnAt());
     }
   }
 }

@@ -1,11 +1,15 @@
 package io.ledgerwatch.harness.worker;
 
+import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.audit.RunState;
+import io.ledgerwatch.audit.Tenth;
 import io.ledgerwatch.harness.time.Effort;
 import io.ledgerwatch.harness.time.RunTime;
 import io.ledgerwatch.harness.time.Tenths;
 import io.ledgerwatch.wire.Loop;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 
 /** What a worker node has seen that the lead auditor asks about. */
@@ -87,16 +91,37 @@ final class WorkerHealth {
     note(Effort.committed(time.at(sentAt), time.now()));
   }
 
-  /**
-   * Notes word of any commits. Those that were sent into an outage have only now committed, however
-   * long they took.
-   *
-   * @param alone whether no transfer that was sent with them held up their word by timing out
-   */
-  void acknowledged(long sentAt, int transfers, boolean alone) {
+  /** Dates the commits among some answers, which ends an outage. */
+  void acknowledged(long sentAt, Commits answers, long answerAt) {
     awake();
-    boolean fresh = alone && wait.wasOutAt(sentAt) && sentAt - wokeAt >= 0;
-    note(Effort.acknowledged(fresh ? time.now() : time.at(sentAt), time.now()));
+    boolean slept = sentAt - wokeAt < 0;
+    // One that timed out has held up word of the others.
+    boolean heldUp =
+        IntStream.range(0, answers.size())
+            .anyMatch(t -> answers.status(t) == Commits.Status.UNKNOWN);
+    long noted = Long.MIN_VALUE;
+    for (int t = 0; t < answers.size(); t++) {
+      if (answers.status(t).isCommitted()) {
+        OptionalLong own = answers.heardAt(t);
+        long heard = time.at(own.orElse(answerAt));
+        if (heard / Tenth.MILLIS != noted) {
+          noted = heard / Tenth.MILLIS;
+          boolean late = slept || (heldUp && own.isEmpty());
+          note(Effort.acknowledged(late ? time.at(sentAt) : heard, heard));
+        }
+      }
+    }
+  }
+
+  /** Notes that a transfer with no reply has turned out to be committed. */
+  void settled(long drawnAt) {
+    committed(drawnAt);
+    note(Effort.acknowledged(time.at(drawnAt), time.now()));
+    count(1);
+  }
+
+  /** Counts commits, of the load or not. */
+  void count(int transfers) {
     wait.committed();
     tenths.committed(time.now(), transfers);
   }

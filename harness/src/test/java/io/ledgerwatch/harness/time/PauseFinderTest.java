@@ -90,12 +90,16 @@ class PauseFinderTest {
   @Test
   void aStoreThatAlwaysTakesSecondsToAnswerIsNotPaused() {
     for (int i = 0; i < 20; i++) {
-      pass(7000, Workers.TRY).commit(now - 7000);
+      pass(7000, Workers.TRY);
+      told = Effort.acknowledged(now, now);
+      look();
+      commit(now - 7000);
     }
 
     assertThat(pauses()).as("until its pace is known").containsExactly("0+14000");
     assertThat(found.loadMillis()).isEqualTo(now - 14_000);
-    assertThat(outages).hasSize(1);
+    outages.addAll(found.unsettled().outages());
+    assertThat(outages).extracting(Outage::millis).hasSize(20).containsOnly(7000L);
   }
 
   @Test

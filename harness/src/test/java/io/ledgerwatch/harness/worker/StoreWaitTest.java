@@ -26,14 +26,12 @@ class StoreWaitTest {
   }
 
   @Test
-  void onlyWhatIsSentAfterARefusalGoesIntoAnOutage() {
+  void aRefusalBlamesTheStoreAtOnceAndUntilItsNextCommit() {
     wait.refused();
     assertThat(wait.isTheStores(false, TICK)).isTrue();
     assertThat(wait.isTheStores(true, 2 * TICK)).isTrue();
-    assertThat(wait.wasOutAt(0)).isFalse();
-    assertThat(wait.wasOutAt(TICK)).isTrue();
     wait.committed();
-    assertThat(wait.wasOutAt(TICK)).isFalse();
+    assertThat(wait.isTheStores(true, 3 * TICK)).isFalse();
   }
 
   private int ticksUntilBlamed(long apartNanos) {

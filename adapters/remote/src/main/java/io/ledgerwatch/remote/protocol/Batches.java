@@ -76,8 +76,7 @@ public final class Batches {
       if (status == null) {
         throw Message.garbled("an outcome is none of " + new TreeSet<>(STATUSES.keySet()));
       }
-      boolean committed =
-          status == Commits.Status.COMMITTED || status == Commits.Status.COMMITTED_BY;
+      boolean committed = status.isCommitted();
       if (committed && positioned && positions.get(i) <= 0) {
         throw Message.garbled("a committed transaction has no position");
       }
