@@ -38,6 +38,22 @@ The client was wrong twice. On the reference store it stayed with a leader that 
 In a second run on etcd it saw 2.8 s and the report 1.6 s; etcd's own log has the new leader after 1.5 s.
 MongoDB ran at 20 transfers a second. At 100 those cores took a second for each of the client's writes, and nothing could be compared.
 
+### On starved cores
+
+That +0.56 s was first put down to the driver's minimum heartbeat of 500 ms. Its source says otherwise: with a streaming monitor it hears of an election at once.
+A trace of every command, and runs on other stores, showed these causes.
+
+| cause | seen | now |
+|---|---|---|
+| An answer that took over a second counted from its sending | 9.1 s where the client saw 5.5 s; on MySQL, an outage of 2.8 s that had 22 acknowledged batches | it counts when it came, unless the worker slept meanwhile |
+| A batch was acknowledged with its slowest transfer | the first commit came 0.6 and 0.8 s before the outage's end | adapters say when each answer came |
+| The driver logs in to a new primary at its first use, one connection at a time | about 55 ms for each, on cores that were not starved | two connections to every member stay open |
+| Eight tries that hung stopped the trickle | simulated: an outage of 2 s was off by over 0.5 s in 3 of 3 | it goes on at half the pace, up to 32 |
+| A gap was listed only once it was over, or a pause | a run that ended in a failover of 7 s gave that fault no outage | the store's part is listed after a second |
+| Recovery counted from the fault, and the outage from the last commit before it | 3.3 s beside 3.4 s | recovery is at least the outage. Moving its start to the last commit would have changed every figure |
+
+The first form of the second fix dated no answer at all, as it read a count before that was made. Its unit tests passed, and the simulation caught it.
+
 ## Keeping a night
 
 Putting every outage into the facts would make what each node hears and saves grow with the night. The facts keep the latest 400 and the longest 100, and launchers keep all.
