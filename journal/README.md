@@ -159,6 +159,7 @@ Unless an entry says otherwise, these were made with the audit that [one audit](
 | [A third cut off at speed](a-third-cut-off-at-speed.md) | History in hand has a bound, each fence reaches the leader once, and a busy leader takes no rows. | |
 | [Commit groups](commit-groups.md) | How can the reference store outgrow one commit leader? One resolver sees only keys, and several Raft groups log the rows. |
 | [The cost of ending the wrong answers](cost-of-ending-wrong-answers.md) | How much slower than 0.3.0 is the present audit? |
+| [One migration for old files](one-migration.md) | Where do the fields that an earlier release lacks get their values? In a table by record, which a test holds against every release. |
 
 ## Bugs
 
