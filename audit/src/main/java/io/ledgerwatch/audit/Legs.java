@@ -28,6 +28,11 @@ public interface Legs {
   /** In a repeat, how many sequence numbers before it its original is; otherwise 0. */
   long back();
 
+  /** The money that it moves, with its fee. */
+  default long moved() {
+    return amount() + fee();
+  }
+
   default boolean repeats() {
     return back() != 0;
   }

@@ -7,7 +7,7 @@ public final class LostAmounts {
   private LostAmounts() {}
 
   public static long of(Stream<Transfer> lost) {
-    return lost.mapToLong(Transfer::amount)
+    return lost.mapToLong(Transfer::moved)
         .reduce(0, (sum, one) -> sum + Math.min(one, Long.MAX_VALUE - sum));
   }
 

@@ -99,7 +99,7 @@ final class LossRule {
             named ? exhibit.position() : Math.max(1, exhibit.through()),
             List.of(told, settled),
             List.of(),
-            lost ? new Finding.Lost(1, told.amount(), false) : null,
+            lost ? new Finding.Lost(1, told.moved(), false) : null,
             "Its worker handed that reply in after the transfer had been settled."));
   }
 

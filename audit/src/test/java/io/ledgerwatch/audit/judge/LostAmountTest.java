@@ -13,6 +13,13 @@ import org.junit.jupiter.api.Test;
 
 class LostAmountTest {
   @Test
+  void aFeeIsMoneyThatWasMoved() {
+    Transfer paid = new Transfer(1, 0, 0, 1, 5, Outcome.COMMITTED, 9, false, 2, 3, 0);
+
+    assertThat(LostAmounts.of(Collections.nCopies(2, paid).stream())).isEqualTo(16);
+  }
+
+  @Test
   void anAmountThatIsTooLargeIsALowerBoundAndItsFirstCommitIsStillKnown() {
     Transfer first = new Transfer(1, 0, 0, 1, 1L << 60, Outcome.COMMITTED, 9, false);
     long amount = LostAmounts.of(Collections.nCopies(20, first).stream());

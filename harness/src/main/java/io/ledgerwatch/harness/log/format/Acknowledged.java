@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * The running total of the commits that the store acknowledged in one stream. The difference of two
  * totals counts a loss without reading the records between them.
  *
+ * @param amount the money that they moved, with their fees
  * @param highest the highest position in any reply
  * @param earliest the one with the lowest position, or the first logged if replies carry none
  * @param latest the sequence numbers of those that may have committed last. Each of the others had
@@ -94,12 +95,12 @@ public record Acknowledged(
 
     /** Adds a commit whose outcome comes before the intent with a sequence number. */
     public void add(Transfer commit, long nextSequence) {
-      if (amount > Long.MAX_VALUE - commit.amount()) {
+      if (amount > Long.MAX_VALUE - commit.moved()) {
         carried = carried.add(BigInteger.valueOf(amount));
         amount = 0;
       }
       transfers++;
-      amount += commit.amount();
+      amount += commit.moved();
       highest = Math.max(highest, commit.version());
       if (earliest == null || BY_POSITION.compare(commit, earliest) < 0) {
         earliest = commit;

@@ -167,7 +167,7 @@ public final class LossSearch extends Search {
         && transfer.sequence() < due
         && lacks(transfer.sequence())) {
       read++;
-      count(1, BigInteger.valueOf(transfer.amount()), transfer.version());
+      count(1, BigInteger.valueOf(transfer.moved()), transfer.version());
       earliest.add(transfer);
     }
   }

@@ -67,7 +67,7 @@ public final class Commit {
   }
 
   public long amount() {
-    return receipt.amount();
+    return receipt.amount() + receipt.fee();
   }
 
   public boolean isAcknowledged() {
