@@ -90,6 +90,7 @@ final class LossExaminer {
   private boolean counted;
   private boolean looking;
   private long wokenAt;
+  private long headway;
   private @Nullable Known known;
   private @Nullable Known completeFor;
 
@@ -140,6 +141,11 @@ final class LossExaminer {
   /** Whether the last look was made after the log had closed, and left no copy out. */
   boolean isComplete() {
     return known != null && known.equals(completeFor);
+  }
+
+  /** Grows with the first look that comes to a result on each state of what is known. */
+  long headway() {
+    return headway;
   }
 
   Consumer<Heartbeat> sending() {
@@ -377,6 +383,7 @@ final class LossExaminer {
     // A count may be a bound only because a log node's answer was lost, so it gets a second try.
     boolean last = exact || then.equals(lookedFor);
     counted = exact || (counted && then.equals(lookedFor));
+    headway += then.equals(lookedFor) ? 0 : 1;
     lookedFor = then;
     completeFor = then.logClosed && everyCopy && last ? then : null;
   }

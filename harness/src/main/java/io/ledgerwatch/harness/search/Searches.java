@@ -183,7 +183,7 @@ public final class Searches {
 
   /** Grows while the searches make headway. */
   public long finished() {
-    return finished + offChain.headway();
+    return finished + losses.headway() + offChain.headway();
   }
 
   /**

@@ -7,9 +7,17 @@ import org.junit.jupiter.api.Test;
 class OpenSeedsSimulationTest {
   @Test
   @KnownIssue(
-      value = "the count is right, but stays a lower bound",
-      failsWith = "wrong count; lost [1-9].*FAIL.*exact=false")
-  void aLossBehindSlowLinksIsCountedExactly() {
-    Schedules.requireStillHold(SlowLinkSimulationTest::loss, 9600061);
+      value = "the rate is halved for slow scans, to find out that less load does not quicken them",
+      failsWith = "SETTLES: [0-9.]+ a second, not 160.*PASS")
+  void scansThatAreSlowAtAnyRateCostUnderAFifthOfTheLoad() {
+    Schedules.requireStillHold(SlowingSchedule::new, 38);
+  }
+
+  @Test
+  @KnownIssue(
+      value = "only a snapshot that every copy has finished verifies anything",
+      failsWith = "SETTLES: lag [0-9]+.*PASS")
+  void andKeepTheAuditWithinAMinute() {
+    Schedules.requireStillHold(SlowingSchedule::new, 8);
   }
 }

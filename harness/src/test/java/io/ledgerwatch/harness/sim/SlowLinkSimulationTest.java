@@ -55,7 +55,7 @@ class SlowLinkSimulationTest {
   void aLossIsCountedAndBlamedOnEveryCopyThatHasIt() {
     assertThat(Schedules.requireAllHold(SCHEDULES, SlowLinkSimulationTest::loss))
         .containsKeys("loss named", "loss counted exactly");
-    Schedules.requireStillHold(SlowLinkSimulationTest::loss, 9600005);
+    Schedules.requireStillHold(SlowLinkSimulationTest::loss, 9600005, 9600061);
   }
 
   static Schedule loss(long seed) {
