@@ -35,7 +35,7 @@ record DamageAtRest(Set<String> cutShort) {
     return new DamageAtRest(copies);
   }
 
-  private static boolean mayBeShownBy(Setting setting, Anomaly anomaly) {
+  static boolean mayBeShownBy(Setting setting, Anomaly anomaly) {
     return anomaly.isDamageAtRest()
         || (!setting.listsCommits()
             && (anomaly.kind() == Kind.WRONG_BALANCE

@@ -14,6 +14,7 @@ import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.WrongReads;
+import io.ledgerwatch.audit.ZeroIfAbsent;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -58,6 +59,11 @@ public sealed interface Exhibit {
   /** Whether it shows an acknowledged write to be gone. */
   default boolean showsALoss() {
     return this instanceof Loss || this instanceof ShardLoss || this instanceof Unkept;
+  }
+
+  /** How many aborted transfers were counted on its copies. */
+  default long aborted() {
+    return 0;
   }
 
   /** A row just before one of the copy's own positions, and at it. */
@@ -149,9 +155,16 @@ public sealed interface Exhibit {
    * later.
    *
    * @param logged null if the log has no record within reach
+   * @param aborted how many aborted transfers of that window are on just the same copies; 0 if they
+   *     were not counted
    */
-  record Placement(TransferId id, @Nullable Transfer logged, List<Shown> copies)
+  record Placement(
+      TransferId id, @Nullable Transfer logged, List<Shown> copies, long aborted)
       implements Exhibit {
+    public Placement(TransferId id, @Nullable Transfer logged, List<Shown> copies) {
+      this(id, logged, copies, 0);
+    }
+
     @Override
     public String subject() {
       return "transfer " + id;
@@ -160,9 +173,11 @@ public sealed interface Exhibit {
     @Override
     public long fullness() {
       long showing = copies.stream().filter(shown -> !shown.receipts().isEmpty()).count();
-      return 256L * copies.size()
-          + 2 * showing
-          + (logged != null && logged.outcome() != Outcome.UNKNOWN ? 1 : 0);
+      long known =
+          256L * copies.size()
+              + 2 * showing
+              + (logged != null && logged.outcome() != Outcome.UNKNOWN ? 1 : 0);
+      return (known << 32) + aborted;
     }
   }
 
@@ -735,6 +750,11 @@ public sealed interface Exhibit {
       @Nullable Kept kept,
       List<Balance> balances)
       implements Exhibit {
+    @Override
+    public long aborted() {
+      return kept == null ? 0 : kept.transfers();
+    }
+
     @Override
     public String subject() {
       return "remains of " + copy;

@@ -32,6 +32,19 @@ public final class Grouping {
   /** A finding, and the exhibits that it was made from. */
   public record Entry(Finding finding, List<Filing> filings) {}
 
+  /** An event, and its place among those with the same last right version. */
+  private record Ranked(Event event, int turn, boolean metDamage) {
+    static final Comparator<Ranked> ORDER =
+        Comparator.comparingLong((Ranked one) -> one.event.anomaly().goodThrough())
+            .thenComparingInt(Ranked::turn)
+            .thenComparing(Ranked::metDamage);
+
+    static Ranked among(List<Event> all, Set<String> diverged, Event event) {
+      return new Ranked(
+          event, event.turn(diverged, all), all.stream().anyMatch(row -> Effects.met(event, row)));
+    }
+  }
+
   private Grouping() {}
 
   public static List<Entry> entries(Judge judge, List<Filing> filings, SearchExtent coverage) {
@@ -46,16 +59,21 @@ public final class Grouping {
   }
 
   static List<Entry> entries(Setting setting, List<Event> events, SearchExtent coverage) {
+    return groups(setting, events, coverage).stream()
+        .map(group -> new Entry(Writeup.finding(group), filings(group)))
+        .sorted(Comparator.comparing(Entry::finding, Finding.ORDER))
+        .toList();
+  }
+
+  private static List<Group> groups(Setting setting, List<Event> events, SearchExtent coverage) {
     Set<String> diverged = diverged(events);
     // On such a copy the next commit takes the version of a skipped one, which is the cause. An
     // event that may sort before its cause waits until every cause has its entry.
     Map<Boolean, List<Event>> waits =
         events.stream()
-            .sorted(
-                Comparator.comparingLong((Event event) -> event.anomaly().goodThrough())
-                    .thenComparingInt(event -> event.turn(diverged, events))
-                    .thenComparing(
-                        event -> events.stream().anyMatch(row -> Effects.met(event, row))))
+            .map(event -> Ranked.among(events, diverged, event))
+            .sorted(Ranked.ORDER)
+            .map(Ranked::event)
             .collect(Collectors.partitioningBy(event -> Effects.followAny(setting, events, event)));
     List<Group> groups = new ArrayList<>();
     for (boolean waited : List.of(false, true)) {
@@ -68,9 +86,14 @@ public final class Grouping {
     }
     DamageAtRest damage =
         DamageAtRest.in(setting, events.stream().flatMap(event -> event.anomalies().stream()));
-    return merged(groups, damage).stream()
-        .map(group -> new Entry(Writeup.finding(group), filings(group)))
-        .sorted(Comparator.comparing(Entry::finding, Finding.ORDER))
+    List<Group> entries = merged(groups, damage);
+    if (entries.size() == groups.size() || entries.size() == 1) {
+      return entries;
+    }
+    // Each must replay from its own evidence, so another's rows may not be what holds it together.
+    return entries.stream()
+        .map(entry -> events.stream().filter(entry.events()::contains).toList())
+        .flatMap(own -> groups(setting, own, coverage).stream())
         .toList();
   }
 

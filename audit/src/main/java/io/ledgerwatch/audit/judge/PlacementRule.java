@@ -63,7 +63,9 @@ final class PlacementRule {
     Map.Entry<Shown, Write> right = believed(sound);
     Write place = right.getValue();
     // If it belongs after the heartbeat, a copy that was read only that far is right to lack it.
-    boolean due = right.getKey().heartbeatAt() == 0 || !isLate(right.getKey(), place);
+    boolean due =
+        (right.getKey().heartbeatAt() == 0 && right.getKey().numbered())
+            || !isLate(right.getKey(), place);
     // Reads show a receipt again once a slot that was set back is right. It was due before.
     due &=
         setting.listsCommits() || transfer.version() == 0 || transfer.version() >= place.position();

@@ -93,10 +93,10 @@ final class Writeup {
             anomaly,
             copies,
             mayBeTorn,
-            ((remark + " " + ShardRule.whereabouts(cause.anomaly(), coverage)).strip()
-                    + " "
-                    + presumed(entry))
-                .strip()),
+            Stream.concat(
+                    Stream.of(remark, ShardRule.whereabouts(cause.anomaly(), coverage)),
+                    Caveats.of(entry))
+                .toList()),
         copies,
         commit,
         commit != null
@@ -112,9 +112,7 @@ final class Writeup {
             ? 0
             : Math.min(beforeASwap, knownRight),
         unbounded ? Finding.UNBOUNDED : anomaly.badAt(),
-        bySlots && anomaly.kind() == Kind.LOST_HISTORY
-            ? 1
-            : group.stream().filter(event -> event.anomaly().kind() == anomaly.kind()).count(),
+        bySlots && anomaly.kind() == Kind.LOST_HISTORY ? 1 : count(group, anomaly.kind()),
         cause.anomalies().stream()
             .flatMap(one -> one.transfers().stream())
             .distinct()
@@ -139,6 +137,16 @@ final class Writeup {
                     .thenComparing(Finding.Lost::exact))
             .orElse(null),
         RemainsRule.label(cause.filings()));
+  }
+
+  /** A search keeps only the first few aborted transfers, and counts them all. */
+  private static long count(List<Event> group, Kind kind) {
+    List<Event> alike = group.stream().filter(event -> event.is(kind)).toList();
+    return alike.stream()
+        .filter(event -> event.is(Kind.ABORTED_COMMIT))
+        .flatMap(event -> event.filings().stream())
+        .mapToLong(filing -> filing.exhibit().aborted())
+        .reduce(alike.size(), Math::max);
   }
 
   /** Whether a copy may have the cause's commit, and its history did not say where. */
@@ -174,21 +182,12 @@ final class Writeup {
     return lost != null && mayBeTorn ? lost.inexact() : lost;
   }
 
-  private static String presumed(Group entry) {
-    List<Event> events = entry.presumed();
-    List<String> copies =
-        entry.setting.copies().stream()
-            .filter(copy -> !entry.blamed().contains(copy))
-            .filter(copy -> events.stream().anyMatch(event -> event.copies().contains(copy)))
-            .toList();
-    return events.isEmpty()
-        ? ""
-        : "Later amounts are wrong on %s too, first at version %d. Transfers may have carried them there, so they are counted as its effects; nothing rules out a second fault."
-            .formatted(Explanation.names(copies), events.get(0).anomaly().badAt());
-  }
-
   private static String summary(
-      Setting setting, Anomaly anomaly, List<String> copies, boolean mayBeTorn, String remark) {
+      Setting setting,
+      Anomaly anomaly,
+      List<String> copies,
+      boolean mayBeTorn,
+      List<String> remarks) {
     List<String> sentences = new ArrayList<>();
     sentences.add(
         "On %s, %s, %s."
@@ -218,7 +217,7 @@ final class Writeup {
               lost.transfers(),
               lost.amount()));
     }
-    sentences.add(remark);
+    sentences.addAll(remarks);
     if (mayBeTorn) {
       sentences.add(
           "Not all the balances that survived have been checked, so more may be lost, and earlier.");

@@ -21,8 +21,7 @@ final class SkippedBookkeeping {
         .filter(side -> side.numbered() && side.only().isEmpty())
         .forEach(side -> byCopy.put(side.copy(), side.history().bookkeeping()));
     // A copy that went on without the last heartbeat may have the others' later writes before it.
-    List<String> witnesses =
-        sides.stream().filter(SkippedBookkeeping::showsTheEnd).map(Side::copy).toList();
+    List<String> witnesses = sides.stream().filter(Side::showsTheEnd).map(Side::copy).toList();
     List<Exhibit.Step> steps = new ArrayList<>();
     byCopy.forEach(
         (copy, own) ->
@@ -34,10 +33,6 @@ final class SkippedBookkeeping {
                 .limit(most)
                 .forEach(write -> steps.add(step(copy, write, byCopy))));
     return steps;
-  }
-
-  private static boolean showsTheEnd(Side side) {
-    return WindowSearch.isHeartbeat(side, side.heartbeatAt());
   }
 
   private static Exhibit.Step step(

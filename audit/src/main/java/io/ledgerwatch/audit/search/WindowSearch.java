@@ -36,6 +36,7 @@ public final class WindowSearch {
   private static final int MAX_STEPS = 6;
   private static final int MAX_TRANSFERS = 8;
   private static final int MAX_KEYS = 8;
+  private static final int MAX_COUNTED = 20_000;
 
   /**
    * One copy's part.
@@ -54,6 +55,10 @@ public final class WindowSearch {
       boolean borrowed,
       long heartbeatAt,
       List<Piece> only) {
+    boolean showsTheEnd() {
+      return isHeartbeat(this, heartbeatAt);
+    }
+
     /** Whether it has a transfer, or is known to be missing it from a part that it serves. */
     boolean speaksOf(TransferId id, List<Side> all) {
       return only.isEmpty()
@@ -419,12 +424,13 @@ public final class WindowSearch {
         .collect(Collectors.toSet());
   }
 
-  static boolean isHeartbeat(Side side, long own) {
+  private static boolean isHeartbeat(Side side, long own) {
     return !rows(side, own, List.of(Heartbeat.KEY)).isEmpty();
   }
 
   private Exhibit.Placement exhibit(TransferId id, @Nullable Transfer logged) {
     List<Exhibit.Shown> shown = new ArrayList<>();
+    boolean mayBeLater = mayFollowTheWindow(id);
     for (Side side : sides.stream().filter(one -> one.speaksOf(id, sides)).toList()) {
       List<Exhibit.Write> writes = new ArrayList<>();
       List<Change> rows = new ArrayList<>();
@@ -447,9 +453,32 @@ public final class WindowSearch {
         Receipt receipt = Objects.requireNonNull(side.history.receipt(i));
         rows = rows(side, own, receipt.accounts());
       }
-      shown.add(new Exhibit.Shown(side.copy, side.numbered, side.heartbeatAt, writes, rows));
+      long heartbeatAt = (mayBeLater && !writes.isEmpty()) ? 0 : side.heartbeatAt;
+      shown.add(new Exhibit.Shown(side.copy, side.numbered, heartbeatAt, writes, rows));
     }
     return new Exhibit.Placement(id, logged, shown);
+  }
+
+  /**
+   * Whether only copies that have positions of their own, and went on without the heartbeat, show
+   * it.
+   */
+  private boolean mayFollowTheWindow(TransferId id) {
+    return showing(id).stream().noneMatch(side -> side.numbered || side.showsTheEnd())
+        && sides.stream().anyMatch(Side::showsTheEnd);
+  }
+
+  /** The transfers on which the copies differ, and that are on just the same ones as this. */
+  public List<TransferId> shownLike(TransferId id) {
+    List<Side> showing = showing(id);
+    return differing.stream()
+        .filter(other -> showing(other).equals(showing))
+        .limit(MAX_COUNTED)
+        .toList();
+  }
+
+  private List<Side> showing(TransferId id) {
+    return sides.stream().filter(side -> !side.history.writes(id).isEmpty()).toList();
   }
 
   /** A transfer, and a few others that a copy shows at the same position. */

@@ -49,6 +49,26 @@ class PlacementRuleTest {
   }
 
   @Test
+  void withNoHeartbeatOnlyTheMembersPositionsSayThatATransferWasDue() {
+    List<Exhibit.Write> receipts = having("c").receipts();
+
+    assertThat(
+            judged(
+                Outcome.COMMITTED,
+                false,
+                lacking("a", "100"),
+                new Shown("c", true, 0, receipts, List.of())))
+        .containsExactly("missing-commit [a] OWN");
+    assertThat(
+            judged(
+                Outcome.COMMITTED,
+                false,
+                lacking("a", "100"),
+                new Shown("c", false, 0, receipts, List.of())))
+        .isEmpty();
+  }
+
+  @Test
   void twoTransfersAtOneVersionOfDivergedCopiesAreTwoEvents() {
     List<Filing> filings =
         Stream.of(

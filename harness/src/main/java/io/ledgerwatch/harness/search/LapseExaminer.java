@@ -424,7 +424,8 @@ final class LapseExaminer {
       reached.put(copy, own.reached(first, source.slots()));
       long before = seen ? had.ordinal() : windowOf(found.position());
       // A new leader does not know what came after a heartbeat, but positions order what most hold.
-      boolean byPositions = !seen && (due.known().fork() == null || lackedFirst);
+      boolean byPositions = due.known().fork() == null || (!seen && lackedFirst);
+      long after = seen ? had.position() : found.position();
       boolean wentBackFromMost = wentBackAlone && mostHold(lacked, all);
       Transfer later =
           log.stream()
@@ -433,7 +434,7 @@ final class LapseExaminer {
                   one ->
                       wasVerified
                           || audit.ledger().cameAfter(TransferId.of(one), before)
-                          || (byPositions && position(one, order) > found.position()))
+                          || (byPositions && position(one, order) > after && mostHold(one, all)))
               .filter(one -> seen || mostHold(one, all))
               .findFirst()
               // Its backup was of their history, so it took what they lack after it went back.

@@ -7,6 +7,7 @@ import io.ledgerwatch.audit.Explanation;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Ledger;
 import io.ledgerwatch.audit.Outcome;
+import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.capture.Layout;
@@ -254,8 +255,7 @@ final class WindowExaminer {
             .map(Side::copy)
             .map(copy -> Piece.history(copy, KeyRange.ALL, served.applyAsLong(copy), end.own(copy)))
             .toList();
-    return ledger
-        .transfers(TransferId.byStream(search.involved()))
+    return logged(search.involved())
         .thenCombineAsync(positions.ofSteps(search), search::exhibits, slowWork)
         .thenComposeAsync(positions::refine, loop)
         .thenComposeAsync(
@@ -265,6 +265,7 @@ final class WindowExaminer {
         .thenComposeAsync(
             new HeldRows(loop, auditors, slowWork, search, served, () -> placed.set(false))::add,
             loop)
+        .thenCompose(new AppliedAborts(this::logged, search, slowWork)::count)
         .thenComposeAsync(
             all -> {
               differing.put(end.ordinal(), search.differing());
@@ -277,6 +278,10 @@ final class WindowExaminer {
                       again -> file(start, end, sides, failure, faulty, again) && placed.get());
             },
             loop);
+  }
+
+  private CompletableFuture<List<Transfer>> logged(List<TransferId> ids) {
+    return ledger.transfers(TransferId.byStream(ids));
   }
 
   /** The exhibits of earlier windows whose transfers this one shows too. */

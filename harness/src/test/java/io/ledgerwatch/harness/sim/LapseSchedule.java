@@ -113,6 +113,11 @@ final class LapseSchedule extends RunSchedule {
     if (unseen && !entry.kind().equals(Kind.LOST_HISTORY.label())) {
       // For all that the audit knows, it has skipped commits or left the others.
       require(entry.goodThrough() < first, Invariant.RIGHT_FINDING, "it lost " + first, report);
+      require(
+          entry.summary().contains("or was lost again before it was read"),
+          Invariant.RIGHT_FINDING,
+          "too sure of the kind",
+          report);
       return;
     }
     world.mark(unseen ? "lost before it was read" : "lost after it was read");

@@ -11,6 +11,7 @@ import io.ledgerwatch.harness.sim.Broken.Invariant;
 import io.ledgerwatch.harness.sim.store.Cluster;
 import io.ledgerwatch.harness.sim.store.Commit;
 import io.ledgerwatch.harness.sim.store.Mode;
+import io.ledgerwatch.testing.KnownIssue;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -96,6 +97,35 @@ class NoMoreHistorySimulationTest {
                     report);
               }
             });
+  }
+
+  @Test
+  @KnownIssue(
+      value = "a follower may be reloading, so it is not read as it is",
+      failsWith = "the follower is wrong.*INCONCLUSIVE")
+  void aWrongBalanceOnAFollowerIsFound() {
+    Schedules.requireStillHold(
+        Schedules.withModes(
+            seed ->
+                new Gone(seed) {
+                  @Override
+                  void strike() {
+                    world.after(
+                        Specs.LOAD.toNanos(), () -> cluster.copy("follower").rot(0, "123456"));
+                  }
+
+                  @Override
+                  void judge(RunState report) {
+                    require(
+                        !report.findings().isEmpty(),
+                        Invariant.RIGHT_FINDING,
+                        "the follower is wrong",
+                        report);
+                  }
+                },
+            Mode.NO_OLD_READS,
+            Mode.DOWNSTREAM),
+        1);
   }
 
   @Test

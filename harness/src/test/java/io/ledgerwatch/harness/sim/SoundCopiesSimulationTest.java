@@ -67,6 +67,26 @@ class SoundCopiesSimulationTest {
     Schedules.requireStillHold(seed -> new LapseSchedule(seed, Sequel.DIVERGES_AND_ANSWERS), 70083);
   }
 
+  /** Its window has no heartbeat to end it, and so takes in some of their later transfers. */
+  @Test
+  void norForALaterTransferThatItHasAtAPositionOfItsOwn() {
+    Schedules.requireStillHold(
+        Schedules.where(
+            seed -> new LapseSchedule(seed, Sequel.DIVERGES),
+            one -> one.troubled && one.modes.contains(Mode.OWN_POSITIONS)),
+        128);
+  }
+
+  @Test
+  void aNewLeaderSeesByAnotherMembersHistoryThatItHasGoneOn() {
+    Schedules.requireStillHold(
+        Schedules.withModes(
+            seed -> new LapseSchedule(seed, Sequel.DIVERGES).underANewLeader(), Mode.OWN_POSITIONS),
+        100,
+        107,
+        115);
+  }
+
   @Test
   void aMemberThatGoesBackAndCatchesUpIsSound() {
     Schedules.requireAllHold(8, seed -> new LapseSchedule(seed, Sequel.CATCHES_UP));

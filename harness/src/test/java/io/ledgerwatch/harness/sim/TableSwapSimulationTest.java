@@ -1,5 +1,7 @@
 package io.ledgerwatch.harness.sim;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.judge.Exhibit;
@@ -40,6 +42,14 @@ class TableSwapSimulationTest {
   @Test
   void aSwapOnOneCopyAndDamageOnAnotherStayApart() {
     Schedules.requireAllHold(6, Schedules.withModes(TwoFaults::new, Mode.NO_HISTORY));
+  }
+
+  /** A swap on all three, which each was read at another time, would give the same answers. */
+  @Test
+  void twoSwapsThatShareACopyAreNotPassedOffAsOneFault() {
+    assertThat(Schedules.requireAllHold(2, Schedules.withModes(TwoSwaps::new, Mode.NO_HISTORY)))
+        .containsKey("one entry");
+    Schedules.requireStillHold(Schedules.withModes(TwoSwaps::new, Mode.NO_HISTORY), 12);
   }
 
   private static class Swap extends RunSchedule {
@@ -101,6 +111,34 @@ class TableSwapSimulationTest {
           entry.goodThrough() <= swappedAt,
           Invariant.RIGHT_FINDING,
           "swapped at " + swappedAt,
+          report);
+    }
+  }
+
+  private static final class TwoSwaps extends Swap {
+    TwoSwaps(long seed) {
+      super(seed);
+    }
+
+    @Override
+    void swap(List<String> balances) {
+      for (int account = 0; account < balances.size(); account++) {
+        for (String copy : List.of("replica-2", account % 2 == 0 ? "replica-1" : "follower")) {
+          cluster.copy(copy).rot(account, balances.get(account));
+        }
+      }
+    }
+
+    @Override
+    void judge(RunState report) {
+      List<Finding> entries = report.findings();
+      world.mark(entries.size() == 1 ? "one entry" : "not one entry");
+      require(
+          entries.size() > 1
+              || entries.stream()
+                  .anyMatch(one -> one.summary().contains("one fault left them or several")),
+          Invariant.RIGHT_FINDING,
+          "too sure of one fault",
           report);
     }
   }
