@@ -44,7 +44,7 @@ Doing that at once would have renamed every skipped commit on etcd, which the wi
 - The close waited 60 s for the count of the whole store, which a member on a heartbeat of its own keeps open. It ends once a minority's loss is counted.
 
 **Not covered.** A member that goes back and then takes no write cannot be told from one that is about to catch up. The run waits for it, and is inconclusive.
-Two of 180 fresh simulated seeds are still inconclusive: both have positions of their own and a new leader (`-Dsim.first=1005 -Dsim.count=1`).
+Two further cases with positions of their own are [mended since](bugs/blame-only-what-was-read.md).
 
 **Cost.** One read of a row on each member every 0.7 s while some copy's history stands still. Slots are read only if a heartbeat has gone back.
 

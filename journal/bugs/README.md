@@ -147,6 +147,7 @@ A guess was taken for a fact:
 - [A split brain was called a missing marker on every copy](split-behind-shared-markers.md)
 - [A sound borrower was blamed for its lender's fault](borrower-blamed-for-its-lender.md)
 - [Wrong entries: lost receipts, table swaps, and a heartbeat in no log](damage-at-rest-in-one-entry.md)
+- [Wrong entries: copies that nobody read, and entries that were too sure](blame-only-what-was-read.md)
 
 Nothing looked there:
 
