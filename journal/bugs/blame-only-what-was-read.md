@@ -21,7 +21,7 @@ All have members with positions of their own, or no row history.
 |---|---|---|
 | 1 of 100 with a restored member and faults of the harness | The three sound copies had a `missing-commit`. | The member went on without a heartbeat, so its window took in later transfers. That had been mended only for markers, and where a lapse was filed. Such a copy alone no longer shows that a transfer was due. |
 | 7 of 30 with a restored member and a new leader; now 0 of 40 | inconclusive | A new leader does not know which transfers followed a heartbeat. Another member's history does, but was believed only if the member had gone back unseen. |
-| 1 of 24 with two table swaps | An entry replayed as two. | Rows of another entry had made its copies count as cut short. Each merged entry is now grouped again by itself. The first guess, an effect of two entries that was in neither, changed nothing. |
+| 1 of 24 with two table swaps | An entry replayed as two. | Still open. A row joined it because of an event in the other entry. Two guesses changed nothing: an effect that was in neither entry, and copies cut short by the other's rows. Grouping every entry again by itself would turn effects into entries, which is worse. |
 | one seed behind slow links | The count stayed a lower bound. | The first result took over 50 s, and the close gives up after 60 s with no headway. A result now counts as headway. Links on which one look takes over `max_pause` still give bounds. |
 
 A sound run with one auditor dead and one far away, on a store with no old reads, had been seen to end inconclusive. It passed in 480 of 480, of which 400 had the auditor 1 to 1.5 s away. What mended it is not known.

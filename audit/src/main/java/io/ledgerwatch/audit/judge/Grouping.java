@@ -59,13 +59,6 @@ public final class Grouping {
   }
 
   static List<Entry> entries(Setting setting, List<Event> events, SearchExtent coverage) {
-    return groups(setting, events, coverage).stream()
-        .map(group -> new Entry(Writeup.finding(group), filings(group)))
-        .sorted(Comparator.comparing(Entry::finding, Finding.ORDER))
-        .toList();
-  }
-
-  private static List<Group> groups(Setting setting, List<Event> events, SearchExtent coverage) {
     Set<String> diverged = diverged(events);
     // On such a copy the next commit takes the version of a skipped one, which is the cause. An
     // event that may sort before its cause waits until every cause has its entry.
@@ -86,14 +79,9 @@ public final class Grouping {
     }
     DamageAtRest damage =
         DamageAtRest.in(setting, events.stream().flatMap(event -> event.anomalies().stream()));
-    List<Group> entries = merged(groups, damage);
-    if (entries.size() == groups.size() || entries.size() == 1) {
-      return entries;
-    }
-    // Each must replay from its own evidence, so another's rows may not be what holds it together.
-    return entries.stream()
-        .map(entry -> events.stream().filter(entry.events()::contains).toList())
-        .flatMap(own -> groups(setting, own, coverage).stream())
+    return merged(groups, damage).stream()
+        .map(group -> new Entry(Writeup.finding(group), filings(group)))
+        .sorted(Comparator.comparing(Entry::finding, Finding.ORDER))
         .toList();
   }
 
