@@ -28,7 +28,7 @@ public final class EvidenceJson {
           .add(Exhibit.Dropped.class, "markers", false)
           .add(Exhibit.Loss.class, "mayBeginEarlier", null)
           .add(Exhibit.Placement.class, "aborted", 0L)
-.add(Exhibit.Row.class, "readBy", null)
+          .add(Exhibit.Row.class, "readBy", null)
           .add(Exhibit.Step.class, "held", null)
           .add(Exhibit.Write.class, "after", null)
           .add(Finding.class, "checks", List.of())

@@ -14,7 +14,6 @@ import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.WrongReads;
-import io.ledgerwatch.audit.ZeroIfAbsent;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -158,8 +157,7 @@ public sealed interface Exhibit {
    * @param aborted how many aborted transfers of that window are on just the same copies; 0 if they
    *     were not counted
    */
-  record Placement(
-      TransferId id, @Nullable Transfer logged, List<Shown> copies, long aborted)
+  record Placement(TransferId id, @Nullable Transfer logged, List<Shown> copies, long aborted)
       implements Exhibit {
     public Placement(TransferId id, @Nullable Transfer logged, List<Shown> copies) {
       this(id, logged, copies, 0);
