@@ -52,6 +52,9 @@ A trace of every command, and runs on other stores, showed these causes.
 | A gap was listed only once it was over, or a pause | a run that ended in a failover of 7 s gave that fault no outage | the store's part is listed after a second |
 | Recovery counted from the fault, and the outage from the last commit before it | 3.3 s beside 3.4 s | recovery is at least the outage. Moving its start to the last commit would have changed every figure |
 
+With all six, six kills of MongoDB's primary at 100 transfers a second were within 0.11 s of the client, on six cores that two PostgreSQL clusters shared for part of the run.
+What each gains by itself was not measured.
+
 The first form of the second fix dated no answer at all, as it read a count before that was made. Its unit tests passed, and the simulation caught it.
 
 ## Keeping a night
