@@ -235,8 +235,12 @@ public record BranchSearch(
     return acknowledged().filter(one -> most(other -> log.isIn(snapshot(other), one)));
   }
 
+  /** The slots show whether there can be any, and are far fewer than the transfers. */
   private List<Unverified.Logged> stranded(String copy) {
     Present own = snapshot(copy);
+    if (present.values().stream().noneMatch(other -> other.isBehind(own))) {
+      return List.of();
+    }
     return acknowledged()
         .filter(one -> log.isIn(own, one) && most(other -> !log.isIn(snapshot(other), one)))
         .toList();

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.mockito.ArgumentMatchers.any;
 import static org.mockito.Mockito.mock;
+import static org.mockito.Mockito.verifyNoInteractions;
 import static org.mockito.Mockito.when;
 
 import io.ledgerwatch.api.Keys;
@@ -48,6 +49,19 @@ class BranchSearchTest {
   @Test
   void oneThatHasAppliedTheirTransferSinceItStalledMayOnlyBeBehind() {
     assertThat(stalledAt(11).wentOn()).isFalse();
+  }
+
+  @Test
+  void membersWhoseSlotsAreAlikeAreClearedWithoutGoingThroughTheLog() {
+    Present same = new Present(LAST, 0, Map.of(SLOT, 1L), List.of());
+    Unverified log = mock(Unverified.class);
+
+    assertThat(
+            new BranchSearch(
+                    3, log, Map.of("a", same, "b", same, "c", same), "a", Map.of(), null, Map.of())
+                .suspects())
+        .isEmpty();
+    verifyNoInteractions(log);
   }
 
   private Exhibit.Branch stalledAt(long position) {
