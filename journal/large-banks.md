@@ -70,3 +70,8 @@ Building the index afterwards would lift the ceiling, but the primary key is wha
 Only the adapter knows that a fill made rows, and so that no leader can have opened the bank before. A pin by the opening would not do: a second leader could move it past the first one's progress.
 
 A quicker fill leaves a subscriber further behind, so the opening now counts the old heartbeats that a copy shows as headway.
+
+## What `check` refuses
+
+It first reckoned with the least that a row ever cost, 0.55 µs, on every core, and allowed 15 s. That gave 5.5 s for three Galera nodes with 20,000,000 accounts on six cores, which took 16 s and were inconclusive.
+It now takes the measured 0.9 µs on five cores of eight, and allows the 12 s beyond which a run lowers its load. That gives 14.4 s there, and 6.8 s for the 50,000,000 on 32 cores to which it was fitted.

@@ -52,3 +52,16 @@ It is the one at the top, and is still open. The scripts have just run on 300 ma
 
 They were refused again: no more than 500 were to be had. 500 left questions of their own, which need that many, as 160 storage nodes and 100 auditors are what a plan gives 200,000,000 accounts:
 are bugs among those named within 10 s, now that a leader no longer tallies the opening under load? What does a run wait for after a finding? Does a real cut pass with that bank, and how soon is the planned rate reached?
+
+Two runs were made, each with two bugs. The visit took 311 core-hours, most of them while the machines stood idle by mistake. The real cut and a sound run were not reached.
+
+| a third and the leader are | `lost-acked-commit`: reported, named | `skipped-stream-entry` | the run ends |
+|---|---|---|---|
+| paused | 5.1 s, 10.4 s | 8.3 s, 12.4 s | 85 s after the fault |
+| killed | 3.7 s, 7.5 s | 7.7 s, 12.5 s | 86 s after it |
+
+So the guess about the opening was wrong. The time goes to the successor, which goes through 12 s of windows again with a full core. Load had its rate after 3 s, and kept it through the takeover.
+
+All four commits were the planted ones, but none was proven first: both closes gave up as `closing-incomplete`, after waiting a minute for the looks at the members' sides.
+One report therefore withdrew its count of verified transfers. The look for a branch went through 1,500,000 transfers for each member, on the leader.
+It now ends at once if no member's slots are behind another's. That is the likely cause, not a proven one, and the change has not run on a fleet.
