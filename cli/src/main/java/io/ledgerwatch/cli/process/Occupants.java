@@ -51,8 +51,16 @@ public final class Occupants {
     return ProcessHandle.allProcesses()
         .flatMap(process -> Life.of(process.pid()).stream())
         .filter(life -> paths(life).anyMatch(path::equals))
-        .filter(life -> proc(life, "mountinfo").equals(mounts))
+        .filter(life -> shareAMount(mounts, proc(life, "mountinfo")))
         .toList();
+  }
+
+  /**
+   * A mount's line has a number that no other namespace has. Whole lists cannot be compared, as any
+   * program may mount something between two reads.
+   */
+  static boolean shareAMount(String mountinfo, String other) {
+    return other.lines().anyMatch(mountinfo.lines().toList()::contains);
   }
 
   private static Stream<File> paths(Life life) {
