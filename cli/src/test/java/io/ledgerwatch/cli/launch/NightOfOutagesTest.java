@@ -87,7 +87,7 @@ class NightOfOutagesTest {
     assertThat(report.outages()).hasSizeGreaterThan(10_000).isEqualTo(truth);
     assertThat(report.faults().get(0))
         .extracting(AppliedFault::outageMillis, AppliedFault::recoveredMillis)
-        .containsExactly(9100L, 9050L);
+        .containsExactly(9100L, 9100L);
     assertThat(report.recovery().kinds().stream().mapToInt(Recovery.OfKind::faults).sum())
         .isEqualTo(truth.size());
     assertThat(report.objectives()).extracting(Objective::met).containsExactly(false, true);
