@@ -146,10 +146,9 @@ public record Violation(
             + firstBadCommit
             + (firstBadCommit.equals(commitLabel) ? "" : " (" + commitLabel + ")")
         : (commitLabel == null ? "" : "at commit " + commitLabel + ", ")
-            + "between versions "
-            + goodThrough
-            + " and "
-            + badAt;
+            + (Long.parseLong(badAt) == Finding.UNBOUNDED
+                ? "after version " + goodThrough
+                : "between versions " + goodThrough + " and " + badAt);
   }
 
   /** The id of the transfer that is the bad commit, or the first that was lost. */
