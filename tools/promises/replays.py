@@ -25,7 +25,8 @@ def _hollow(text: str) -> str:
 
 
 def _words(text: str) -> list[str]:
-    return sorted(re.findall(r"[\w-]+", text))
+    """Of copies that gave a failed check the same rows, any one may be quoted."""
+    return sorted(re.findall(r"[\w-]+", re.sub(r"On \S+, (?=the check .* rows?:)", "", text)))
 
 
 def replay(
