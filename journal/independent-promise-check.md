@@ -222,3 +222,29 @@ The median fault was named in 2.3 s, and the slowest in 19.0 s, apart from the o
 |---|---|---|
 | `mariadb-member-disks` | `6`, `verdict` | [A true finding](findings-on-real-stores.md), where a pass was expected. The member that returned with an old disk applied a transfer that its client had been refused. `mariadb-binlog` shows it on that member alone. The finding gave bounds, and no commit. |
 | `failovers-with-copies-away` | `tried` | No transfer was open when the store's leader was killed, so no outcome was unknown. The pass was right. |
+
+## Stores that elect, own ledgers and outages
+
+Until now the check had caused each loss itself, with the store down, so a reply's time told whether it was lost. In a failover the store chooses what to undo, and two leaders can answer at once.
+
+| way to know the loss | result |
+|---|---|
+| By time and by the member that answered | Reasoned only. The last commits before the cut can be on either side. |
+| Read the receipts at the end | Reasoned only. Slots are written again, and give no position. |
+| Each member's log, after the run: a transfer is lost unless two have it | Chosen. One rule serves `mysqlbinlog`, `pg_waldump` and the oplog, and also places a ledger's first wrong payment. |
+
+`pg_waldump` prints no rows, so receipts are found in the WAL's bytes, and it gives their transaction and its commit. These stores have no follower to pause, so the recorder holds
+the closing open by delaying one copy's history while the store's own client reads every balance. Galera gained that check too.
+
+### What it found
+
+| finding | how it showed |
+|---|---|
+| A sound run on MariaDB with replicas ended inconclusive. | A replica was wiped after two failovers. The throwaway cluster reloaded it without the earlier sources' GTIDs, so its positions fell. The first guess, a retry loop in the audit, was wrong. |
+| Outages were misdated when answers took over a second or so. | On loaded cores, 2.8 s of outage were reported for a time with no gap over 0.47 s, and 5.7 s for 2.8 s. On shards, gaps of up to 2.9 s were missing. Four of the first eight sound passes showed it. |
+
+### Where the check was wrong
+
+- It took Patroni's first timeline to be 1, and a sharded MongoDB's "committed by" for no answer.
+- It wanted a snapshot at every `verified_through`. A finding with bounds takes that back to `good_through`, as documented. Only such a lowered claim is now exempt.
+- It wanted a replay to be the same word for word with two copies' names swapped. Two copies gave a failed check the same rows, and only a name can choose which to quote. That one name is now ignored.
