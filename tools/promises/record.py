@@ -7,7 +7,7 @@ Each line is the time in milliseconds, then one of:
                             and + before the key of a chained write. A call of a ledger's
                             function comes first, as =id,from,to,amount,fee account,fee
     total COPY ASKED_AT ACCOUNTS SUM            what the store itself added up
-    told BATCH STATUS:VERSION...
+    told BATCH STATUS:VERSION:MILLIS...         with the time at which the adapter had each answer
     CALL COPY RESULT AFTER VERSION FROM TO ODD_PAGES ACCOUNTS WEIGHTED_SUM
     applied primary POSITION,KEY,RECEIPT...     receipts that the audit was shown in a history
 
@@ -47,7 +47,8 @@ class Sent:
     sent_at: float
     status: str = "UNKNOWN"
     version: int = 0
-    told_at: float = 0
+    told_at: float = 0  # with the rest of its batch
+    heard_at: float = 0  # by itself
     extras: Extras = Extras()  # by its receipt
     logged_extras: Extras = Extras()
     payment: tuple[str, ...] = ()  # the arguments of the ledger's function, in place of `rows`
@@ -74,6 +75,7 @@ class Acknowledgement(NamedTuple):
     heartbeat: str  # the text that it wrote, if it is one
     is_ping: bool  # a marker that a node wrote only to see whether the store answers
     node: str
+    heard_at: float = 0
 
 
 class Read(NamedTuple):
@@ -237,14 +239,16 @@ def _read_life(file: Path, log: Log, record: Record) -> None:
                 late = _transfers_and_fences(waiting[name])
                 record.late_answers.append(LateAnswer(left, now, late))
             for asked, answer in zip(waiting.pop(name), words, strict=True):
-                status, version = answer.split(":")
+                status, version, heard_millis = answer.split(":")
+                heard = max(left, int(heard_millis) / 1000)
                 if status == "COMMITTED_BY" and int(version):  # a bound is no position
                     status, version = "COMMITTED", "0"
                 if isinstance(asked, Sent):
                     asked.status, asked.version, asked.told_at = status, int(version), now
+                    asked.heard_at = heard
                 if status == "COMMITTED":
                     heartbeat = asked if isinstance(asked, str) else ""
-                    commit = Acknowledgement(int(version), now, heartbeat, asked == "", node)
+                    commit = Acknowledgement(int(version), now, heartbeat, asked == "", node, heard)
                     record.acknowledged.append(commit)
                     floor = max(floor, int(version))
         elif event == "total":

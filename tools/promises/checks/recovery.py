@@ -33,7 +33,7 @@ def _gaps(run: Run, times: Iterable[float]) -> list[Span]:
 
 
 def gaps_between_transfers(run: Run) -> list[Span]:
-    return _gaps(run, (t.told_at for t in run.record.transfers if t.status == "COMMITTED"))
+    return _gaps(run, (t.heard_at for t in run.record.transfers if t.status == "COMMITTED"))
 
 
 def _reported(run: Run, *causes: str) -> list[Span]:
@@ -66,7 +66,7 @@ def _store_was_out(run: Run) -> list[Span]:
     struck = [_lasted(one) for one in run.report["faults"] if one["kind"].endswith("-leader")]
     return [
         gap
-        for gap in _gaps(run, (one.told_at for one in run.record.acknowledged))
+        for gap in _gaps(run, (one.heard_at for one in run.record.acknowledged))
         if any(_began_in(gap, fault) for fault in struck)
     ]
 

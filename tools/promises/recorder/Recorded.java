@@ -181,8 +181,11 @@ final class Recorded extends ForwardingStore {
 
   private Commits told(long number, Commits commits) {
     StringBuilder line = new StringBuilder("told ").append(number);
+    long nanos = System.nanoTime();
+    long millis = System.currentTimeMillis();
     for (int i = 0; i < commits.size(); i++) {
       line.append(' ').append(commits.status(i)).append(':').append(commits.version(i));
+      line.append(':').append(millis - (nanos - commits.heardAt(i).orElse(nanos)) / 1_000_000);
     }
     write(line.toString());
     return commits;
