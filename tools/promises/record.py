@@ -54,6 +54,10 @@ class Sent:
     payment: tuple[str, ...] = ()  # the arguments of the ledger's function, in place of `rows`
 
     @property
+    def moved(self) -> int:
+        return self.intent[2] + self.extras.fee
+
+    @property
     def legs(self) -> dict[int, int]:
         """By how much it must change each account."""
         (source, target, amount), (collector, fee, _) = self.intent, self.extras

@@ -91,9 +91,9 @@ def loss_counted(run: Run) -> Iterator[str]:
     if run.passed:
         yield f"a pass, with {run.loss.commits} commits lost, {len(transfers)} of them transfers"
     # The figures that may be right, for each choice among what was in flight at the backup.
-    sums = {(len(transfers), sum(sent.intent[2] for sent in transfers))}
+    sums = {(len(transfers), sum(sent.moved for sent in transfers))}
     for sent in run.loss.in_flight:
-        sums |= {(count + 1, amount + sent.intent[2]) for count, amount in sums}
+        sums |= {(count + 1, amount + sent.moved) for count, amount in sums}
     rights = [{"transfers": n, "amount": amount, "exact": True} for n, amount in sorted(sums)]
     due = rights[-1]
     for violation in run.report["violations"][:1]:

@@ -85,7 +85,7 @@ _MYSQL = [
     _sound("mysql-group", _GROUP, *_ELECTIONS),
     _sound("mariadb-semi-sync", _SEMI_SYNC | _MARIADB | _FEES, *_ELECTIONS),
     _loses("mysql-async", _ASYNC, _CUT_OFF),
-    _loses("mariadb-async", _ASYNC | _MARIADB, _CUT_OFF),
+    _loses("mariadb-async", _ASYNC | _MARIADB | _FEES, _CUT_OFF),
     _unsound("mysql-wrong-total", _SEMI_SYNC, "wrong-read", _ONE_WRONG_TOTAL, sums_wrongly=True),
 ]
 
