@@ -87,3 +87,33 @@ These are transfers a second over 25 s, on 32 AMD EPYC cores with a throwaway 8.
 python3 tools/bench/bare.py examples/mysql.toml --seconds 25 --shape 12x32 --set load.skew=0.6 --set load.workers=64 \
   --set bank.accounts=200000 --set bank.total=200000000
 ```
+
+### Settings for the replicas
+
+No setting that was tried closes the gap. That plan ran for 25 s on d048de5b, three at a time on 10 cores each, with `store.settings` as below. Median and range of three runs, which all passed.
+Every commit was still synced, and the replicas still ended 4 to 6 s behind.
+
+| setting | verified a second |
+|---|---|
+| none, so 16 appliers | 1,384 (1,375 to 1,408) |
+| `replica_parallel_workers = 64` | **1,556** (1,519 to 1,629) |
+| that, with `binlog_group_commit_sync_delay = 1000` and `binlog_transaction_dependency_history_size = 250000` | 1,459 (1,458 to 1,484) |
+| `performance_schema = OFF` | 1,433 (1,397 to 1,480) |
+| `replica_checkpoint_group = 8192` and `innodb_redo_log_capacity = 512M` | 1,373 (1,354 to 1,376) |
+| `binlog_transaction_compression = ON` | 1,369 (1,360 to 1,378) |
+
+Commit 4a4ed96e makes 64 appliers the default, for their 12%. **It is not in the product**: it is untested under faults, in a group and on a small machine.
+
+## PostgreSQL beside pgbench
+
+`python3 tools/bench/postgresql.py` at `"max"`, on 32 AMD EPYC cores. Median and range of three runs in turn, which all passed. The aims of 120,000 in batches, and of 95% of pgbench, are **missed**.
+
+| a second | committed | verified |
+|---|---|---|
+| 0.3.0, `wait_for = "batch"`, 24 s | 92,182 (83,118 to 98,344) | 79,208 (68,260 to 84,019) |
+| 96f8d217, the same | 93,621 (91,204 to 97,671) | 79,548 (78,901 to 86,237) |
+| 96f8d217, `"transaction"`, 20 s | 21,887 (21,587 to 23,345) | 18,865 (18,464 to 20,449), or 69% |
+| `pgbench --depth 1 --clients 128 --seconds 8` | 27,171 (26,093 to 29,605) | |
+
+The audit never set the pace. Runs this short lose an eighth to the close, of 3 to 4 s, and more to their first 4 s. Once warm, batches commit about 105,000 a second, with 15 cores in the primary's backends.
+With `"transaction"` half the cores are idle, and most writers wait for a standby.

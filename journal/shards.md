@@ -47,5 +47,14 @@ Under a weak write concern the writer looks the entry up on the shards; otherwis
 ## The rate
 
 A run [verifies 71% of a bare client's rate on two shards, and 69% on four](../docs/performance.md#real-stores); the aim was 70%. By count, over half of the audit's commands read a commit's rows just before it, once on each member.
-Commit de52ffca takes those from a throwaway member's own pre-images, with one read for many commits. It gave the right findings in four runs and passed three seeds. It was not timed, so it is not merged:
-it adds a write for each row, and an insert has no pre-image, while at `"max"` nearly every receipt is one.
+Commit de52ffca takes those from a throwaway member's own pre-images, with one read for many commits. It gave the right findings in four runs and passed three seeds.
+**It is not merged**, as its gain is within the noise. The likely reason: it adds a write for each row, and an insert has no pre-image, while in a short run at `"max"` nearly every receipt is one.
+A run long enough to reuse its slots was not timed.
+
+Verified a second at `"max"`: median and range of three runs in turn, which all passed. The three rows ran side by side on 32 AMD EPYC cores.
+
+| | 46b84866 | with pre-images (d57acc1e) |
+|---|---|---|
+| a replica set, 8 cores, 35 s | 601 (509 to 668) | 628 (525 to 655) |
+| two shards, 10 cores, 30 s | 190 (184 to 206) | 207 (175 to 222) |
+| four shards, 14 cores, 25 s | 171 (157 to 188) | 190 (160 to 200) |
