@@ -19,7 +19,7 @@ Thousands of verified transfers a second, for 30 s of `benchmark.toml`. Each fig
 | for all nodes | | 214; 307 in the last second | from 8 million |
 | that, with one shard and two worker nodes | | 231 | no: plans name the second shard |
 
-In turn with 0.3.0, what was kept [doubles the rate on six cores](../docs/performance.md#top-speed). On 32 it saves 12% of the harness's CPU, and the gain in rate is within the noise.
+In turn with 0.3.0, what was kept [doubles the rate on six cores](figures-before-0.4.0.md#top-speed). On 32 it saves 12% of the harness's CPU, and the gain in rate is within the noise.
 
 **A wrong guess.** I doubled every node's limit. Six cores, with busy neighbours, then gave 121 to 176. The limit now grows only for a node that may carry over 200,000 a second.
 

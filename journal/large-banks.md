@@ -10,7 +10,7 @@ On PostgreSQL with 20,000,000 accounts, a sound run on six cores ended as `closi
 - Nothing cancelled that comparison when its leader stepped down.
 - The run's slot kept the WAL of the whole fill.
 
-[The manual](../docs/performance.md#large-banks) has the figures of the result.
+[Another entry](figures-before-0.4.0.md#large-banks) has the figures of the result.
 
 ## Who scans
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-The aims on etcd, MongoDB and Galera are 90% of a bare client's rate, and a fifth of the CPU in the harness. [Runs of 25 s](../docs/performance.md#real-stores) miss both. Could any harness that makes these checks meet them?
+The aims on etcd, MongoDB and Galera are 90% of a bare client's rate, and a fifth of the CPU in the harness. [Runs of 25 s](figures-before-0.4.0.md#real-stores) miss both. Could any harness that makes these checks meet them?
 
 ## What a transfer costs
 

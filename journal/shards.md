@@ -46,7 +46,7 @@ Under a weak write concern the writer looks the entry up on the shards; otherwis
 
 ## The rate
 
-A run [verifies 71% of a bare client's rate on two shards, and 69% on four](../docs/performance.md#real-stores); the aim was 70%. By count, over half of the audit's commands read a commit's rows just before it, once on each member.
+A run [verifies 71% of a bare client's rate on two shards, and 69% on four](figures-before-0.4.0.md#real-stores); the aim was 70%. By count, over half of the audit's commands read a commit's rows just before it, once on each member.
 Commit de52ffca takes those from a throwaway member's own pre-images, with one read for many commits. It gave the right findings in four runs and passed three seeds.
 **It is not merged**, as its gain is within the noise. The likely reason: it adds a write for each row, and an insert has no pre-image, while in a short run at `"max"` nearly every receipt is one.
 A run long enough to reuse its slots was not timed.

@@ -19,7 +19,7 @@ through faults on 150 nodes, whether bugs are named within 10 s at the full rate
 
 ## What 500 machines showed
 
-Eight runs took 22 minutes, and with both rehearsals and the start 248 core-hours. [Performance](../docs/performance.md#the-largest-fleets) has the tables.
+Eight runs took 22 minutes, and with both rehearsals and the start 248 core-hours. [Performance](figures-before-0.4.0.md#the-largest-fleets) has the tables.
 Each machine ran the plans one after another, sampled `/proc/stat` every 3 s, and kept a summary of its report. Times of strikes come from the store's own `planted.jsonl`; the machines' clocks agree within tens of milliseconds.
 
 | asked | answer |
