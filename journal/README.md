@@ -145,6 +145,8 @@ Unless an entry says otherwise, these were made with the audit that [one audit](
 |---|---|
 | [Compilers](compilers.md) | What do thirty JVMs spend on compiling? |
 | [Small machines](small-machines.md) | Why did real stores collapse on two cores? |
+| [What is left of speed](what-is-left-of-speed.md) | Where do a short run, an idle harness and six cores still spend their time? Measured with the present audit. |
+| [Figures before 0.4.0](figures-before-0.4.0.md) | What did real stores, large banks and fleets measure on the builds around 0.3.0? |
 | [Figures of 0.2.0](figures-of-0.2.0.md) | What did the full load, overload, stalls and a night measure? |
 | [Ceilings of real stores](real-store-ceilings.md) | How near to a bare client can a run on etcd, MongoDB or Galera get? |
 | [Findings on SQL stores](findings-on-real-stores.md) | Does the commit that is named match the store's own log, and how soon is it named? Measured with the present audit. |

@@ -6,7 +6,7 @@ The manual had these until 0.4.0. [Performance](../docs/performance.md) has thos
 
 Unless a section says otherwise, figures come from one otherwise idle virtual machine with 32 AMD EPYC cores and OpenJDK 17. The store runs on
 the same machine, and every fsync is real. A verified rate includes warm-up and the closing audit, and CPU time includes start-up.
-Figures that name no build are of those between 0.2.0 and 0.3.0, up to 93db462a, but for your own ledger, large banks and the largest fleets, which are later. [The changelog](../CHANGELOG.md#what-the-fixes-cost) has what the fixes since then cost.
+Figures that name no build are of those between 0.2.0 and 0.3.0, up to 93db462a, but for your own ledger, large banks and the largest fleets, which are later. [Another entry](cost-of-ending-wrong-answers.md) has what the fixes since then cost.
 
 The **full load** is [full.toml](../examples/full.toml): 400 workers, 2,000,000 accounts, skew 0.9, and 60,000 committed transfers a second.
 
@@ -75,7 +75,7 @@ python3 tools/bench/bare.py examples/mongodb.toml --cores 16-31 --seconds 25 --s
 | verified | **379** (325 to 385) | **264** (221 to 267) |
 | share of the bare rate; in the worst pair | 71%; 69% | 69%; 68% |
 
-[MariaDB Galera](../docs/mariadb.md) has its own on its page, and the journal has [the ceilings](real-store-ceilings.md). [Hunting](../docs/nightly.md) has the campaigns on etcd and MongoDB.
+Another entry has [Galera, MySQL and the ceilings](real-store-ceilings.md).
 
 ## PostgreSQL
 
@@ -138,7 +138,7 @@ After a pause of 37 s, the reader and the audit caught up at about 40,000 transf
 | `damage --store mariadb --kill auditor-2` | 78 s | 6.5 s | after 6.1 s | 1.01 GB |
 
 Damage that a snapshot has just missed waits for the rest of it and the whole of the next, which would be about 20 s. When load starts, the run's slot holds under 90 MB of WAL.
-The snapshots keep 20 cores busy: a row costs 0.6 µs in PostgreSQL and 0.3 in an auditor. [`check`](../docs/plan.md#counts-of-nodes) reckons with 0.4, the least that a server took, and 0.15.
+The snapshots keep 20 cores busy: a row costs 0.6 µs in PostgreSQL and 0.3 in an auditor. [`check`](../docs/plan.md#counts-of-nodes) then reckoned with 0.4, the least that a server took, and 0.15.
 
 With 7,000,000 accounts, in three runs each, taken in turns. Here the standby is stopped for the change.
 
@@ -171,7 +171,7 @@ Give a fleet a rate. At `"max"` the load is cut whenever any reader of single ro
 | the resolver is killed | no commits for 0.9 s and 0.8 s |
 | a carrier is killed | no gap of half a second, in three losses |
 | a third of the harness is killed, and a bug strikes 5 s later | `lost-acked-commit` reported in 4.3 s and named in 17 s; `torn-across-groups` in 0.5 s and 3.0 s. The load had fallen by up to half |
-| a third is cut off instead | `lost-acked-commit` reported only after **74 s**, and named after 89 s: a [known issue](../docs/known-issues.md) |
+| a third is cut off instead | `lost-acked-commit` reported only after **74 s**, and named after 89 s, before [its fix](a-third-cut-off-at-speed.md) |
 
 The [journal](commit-groups.md) has every run.
 
