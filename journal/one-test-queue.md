@@ -31,6 +31,9 @@ On 32 cores of a Xeon whose host took 0 to 25% of the time, from a fresh clone w
 So the order is no longer the limit: 416 CPU-minutes are 13 minutes of 32 cores. Much of it seems to be in the hundreds of whole runs, each of which starts ten to fifteen JVMs
 that had used about 3 CPU-seconds apiece when sampled. A cheaper start is the next step, and it is the product's.
 
+With 2,400 tests the suite took 14 min 59 s and 391 CPU-minutes, of which 283 JVMs for single unit test classes took 26. Four changes together, not timed apart, gave 13 min 10 s and 334:
+a dozen quick classes share a JVM; those JVMs, the `IT` classes' and the archive's builds use only the quick compiler; a share of own cores takes its next job at once; and the durations were recorded anew. Each figure is one run, on a shared host.
+
 ## Nothing was dropped
 
 `TrialsIT` ran 8 of its 50 trials below 16 cores, without saying so. It now runs all on any machine. `OverloadIT`'s four stores became four methods, so that each can have its
@@ -58,3 +61,4 @@ own cores. No other test, seed or trial was changed for the queue. A test that w
 - The kept folders explained two rare failures of `EtcdHistoryIT`. A member that skipped entries was reported for the refused transfer that it applied at the skipped version; the skip now comes first.
   And the test of a power loss synced its members one after another under load, so one kept 20 entries more than the new leader and never served again. The report rightly called it not examined. The test now stops all three while it syncs.
 - The trial in all modes at once got too little load beside full lanes. Three such runs on four cores fail in the same way, so it now has cores of its own. The likely cause: Linux shares the cores equally among sessions, so a job with three lanes gets no more than a job with one.
+- A second run once got the path of a live one. Whole lists of mounts were compared to tell containers apart, and other tests mount disks at any time. One shared mount now decides. The cause is from reading; the race was not reproduced.
