@@ -1,6 +1,8 @@
 package io.ledgerwatch.harness.lead;
 
 import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Lowers the load while readers of single rows fall behind it, which they report well before they
@@ -14,6 +16,10 @@ final class ReadPace {
   /** The readers' word takes a second or two. */
   private static final Duration PERIOD = Duration.ofSeconds(2);
 
+  /** Of a hundred readers, some are always slow for a second. Those read less, on their own. */
+  private static final double LATE_SHARE = 0.2;
+
+  private static final int FEW_AREAS = 8;
   private static final double CUT = 0.7;
   private static final double RISE = 1.1;
 
@@ -29,7 +35,7 @@ final class ReadPace {
   private final CommitCurve commits;
   private boolean looked;
   private long nextAt;
-  private long seen = Long.MAX_VALUE;
+  private List<Long> seen = List.of();
   private int inVain;
   private double loadBefore;
   private double uncut;
@@ -45,16 +51,17 @@ final class ReadPace {
   }
 
   /**
-   * @param lateSteps a count that grows while some reader is behind
+   * @param lateSteps for each area, a count that grows while its reader is behind
    * @param maySpare whether the run can lose load and still pass
    */
-  void see(long now, long lateSteps, boolean maySpare) {
+  void see(long now, List<Long> lateSteps, boolean maySpare) {
     if (looked && now - nextAt < 0) {
       return;
     }
     looked = true;
     nextAt = now + PERIOD.toNanos();
-    boolean behind = lateSteps > seen;
+    long late = IntStream.range(0, seen.size()).filter(i -> lateSteps.get(i) > seen.get(i)).count();
+    boolean behind = late > (seen.size() > FEW_AREAS ? LATE_SHARE * seen.size() : 0);
     seen = lateSteps;
     double load = commits.perSecond(PERIOD);
     boolean steady = load < RISING * loadBefore;
@@ -73,7 +80,7 @@ final class ReadPace {
     } else {
       allowed = UNLIMITED;
       nextAt = now + GIVEN_BACK.toNanos();
-      seen = Long.MAX_VALUE;
+      seen = List.of();
     }
   }
 }

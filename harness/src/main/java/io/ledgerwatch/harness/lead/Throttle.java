@@ -180,7 +180,7 @@ final class Throttle {
   }
 
   /** Takes the readers of single rows, as {@link ReadPace#see} does. */
-  void seeReaders(long now, long lateSteps, boolean maySpare) {
+  void seeReaders(long now, List<Long> lateSteps, boolean maySpare) {
     reads.see(now, lateSteps, maySpare);
   }
 

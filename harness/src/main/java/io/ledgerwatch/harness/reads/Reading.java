@@ -66,9 +66,9 @@ public record Reading(List<AreaReading> areas, long judged) implements Part<Read
     return areas.stream().mapToLong(area -> Math.min(area.sweeps(), needed(facts))).sum();
   }
 
-  /** A number that grows while some reader is behind the load. */
-  public long lateSteps() {
-    return areas.stream().mapToLong(AreaReading::lateSteps).sum();
+  /** For each area, a number that grows while its reader is behind the load. */
+  public List<Long> lateSteps() {
+    return areas.stream().map(AreaReading::lateSteps).toList();
   }
 
   /** Adds changes that the audit has judged. */

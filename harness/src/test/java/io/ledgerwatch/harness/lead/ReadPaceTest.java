@@ -7,6 +7,7 @@ import io.ledgerwatch.audit.Pace;
 import io.ledgerwatch.harness.check.Stage;
 import io.ledgerwatch.harness.sim.Specs;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A store that takes 30,000 a second, an audit that takes no time, and readers with a limit. */
@@ -16,6 +17,8 @@ class ReadPaceTest {
 
   private final Throttle throttle =
       new Throttle(Specs.of(new Bank(1, 100, 1000, 0, 5), 2, 0, 2, 1, 3), Pace.NONE);
+  private int readers = 4;
+  private int slowReaders = 1;
   private long millis;
   private double committed;
   private long lateSteps;
@@ -56,6 +59,17 @@ class ReadPaceTest {
     assertThat(run(60, 18_000, false)).isGreaterThan(0.99 * STORE_RATE);
   }
 
+  @Test
+  void aFleetsLoadIsLoweredForAShareOfItsReadersAndNotForAFew() {
+    readers = 96;
+    slowReaders = 5;
+    run(20, STORE_RATE, true);
+    assertThat(run(60, 18_000, true)).isGreaterThan(0.99 * STORE_RATE);
+
+    slowReaders = 24;
+    assertThat(run(120, 18_000, true)).isBetween(14_000.0, 18_000.0);
+  }
+
   /** The mean rate of the load. */
   private double run(int seconds, double readersRate, boolean maySpare) {
     double before = committed;
@@ -68,7 +82,10 @@ class ReadPaceTest {
       long nanos = millis * 1_000_000;
       Stage history = new Stage("history", false, nanos, 0, 0, false);
       throttle.see(nanos, Math.round(committed), List.of(history), TICK_MILLIS);
-      throttle.seeReaders(nanos, lateSteps, maySpare);
+      throttle.seeReaders(
+          nanos,
+          IntStream.range(0, readers).mapToObj(i -> i < slowReaders ? lateSteps : 0).toList(),
+          maySpare);
     }
     return (committed - before) / seconds;
   }

@@ -448,10 +448,10 @@ class ReadersTest {
     start(1, CopyKind.MEMBER, false);
     store.slowness = Duration.ofMillis(100);
     run(2000);
-    assertThat(facts.lateSteps()).as("under a light load").isZero();
+    assertThat(facts.lateSteps()).as("under a light load").containsOnly(0L);
     world.start("more load").every(Duration.ofMillis(20), () -> transfer(300));
     run(2000);
-    assertThat(facts.lateSteps()).isPositive();
+    assertThat(facts.lateSteps()).anyMatch(steps -> steps > 0);
   }
 
   @Test
