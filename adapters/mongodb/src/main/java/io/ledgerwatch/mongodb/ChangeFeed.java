@@ -33,6 +33,7 @@ final class ChangeFeed implements Feed {
   private final Client client;
   private final MongoMember member;
   private final boolean withBefore;
+  private final PreImages images;
   private final ClientSession session;
   private final Pool reads = new Pool("images", READ_THREADS, Duration.ofMinutes(1));
   private final Map<String, Images.Write> held = new LinkedHashMap<>();
@@ -45,6 +46,7 @@ final class ChangeFeed implements Feed {
     this.client = client;
     this.member = member;
     this.withBefore = withBefore;
+    images = new PreImages(client);
     session = client.session();
     complete = after;
     heldVersion = after;
@@ -59,7 +61,7 @@ final class ChangeFeed implements Feed {
     } else {
       poll(commits);
     }
-    Images.add(member, reads, commits, withBefore, into);
+    Images.add(member, reads, withBefore ? images.addTo(commits) : commits, withBefore, into);
     return complete;
   }
 
@@ -148,12 +150,13 @@ final class ChangeFeed implements Feed {
         if (event.getDocument("documentKey").get(Documents.ID) instanceof BsonString name) {
           hold(
               new Images.Write(
-                  name.getValue(),
-                  event.get("fullDocument") instanceof BsonDocument row
-                      ? Documents.value(row)
-                      : null,
-                  operation.equals("update")
-                      || (operation.equals("replace") && !event.containsKey("txnNumber"))));
+                      name.getValue(),
+                      event.get("fullDocument") instanceof BsonDocument row
+                          ? Documents.value(row)
+                          : null,
+                      operation.equals("update")
+                          || (operation.equals("replace") && !event.containsKey("txnNumber")))
+                  .loggedAt(heldVersion));
         }
       }
       // One event stands for every row that went or came, and then the server ends the stream.

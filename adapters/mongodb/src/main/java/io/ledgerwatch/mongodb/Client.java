@@ -81,6 +81,7 @@ final class Client implements AutoCloseable {
   private final String description;
   private final Duration limit;
   private final MongoNamespace rows;
+  private final boolean owned;
   private final Supplier<Client> withPatience;
   private @Nullable Client patient;
   private boolean closed;
@@ -94,6 +95,7 @@ final class Client implements AutoCloseable {
     MongoOptions options = MongoOptions.of(settings);
     rows = rows(settings);
     this.limit = limit;
+    owned = settings.owned();
     withPatience = () -> new Client(settings, endpoints, mode, PATIENT, logsIn);
     description = "MongoDB at " + (endpoints.size() == 1 ? endpoints.get(0) : endpoints);
     MongoClientSettings.Builder builder =
@@ -205,6 +207,11 @@ final class Client implements AutoCloseable {
       patient = withPatience.get();
     }
     return patient == null ? this : patient;
+  }
+
+  /** Whether the server is of a throwaway cluster. */
+  boolean owned() {
+    return owned;
   }
 
   /** The collection that holds the run's rows. */
@@ -325,7 +332,9 @@ final class Client implements AutoCloseable {
       String database, String collection, BsonDocument filter, BsonDocument readConcern) {
     return read(
         database,
-        new BsonDocument("find", new BsonString(collection)).append("filter", filter),
+        new BsonDocument("find", new BsonString(collection))
+            .append("filter", filter)
+            .append("batchSize", new BsonInt32(Integer.MAX_VALUE)),
         readConcern);
   }
 

@@ -17,9 +17,8 @@ import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Completes a change stream's events with what the rows held, from the member's own snapshots.
- * MongoDB can store such images itself, but they outlive the collection, and its owner cannot
- * delete them.
+ * Completes a change stream's events with what the rows held, from the member's own snapshots,
+ * where it has no {@link PreImages}.
  */
 final class Images {
   private static final int MAX_NAMES = 1000;
@@ -31,21 +30,36 @@ final class Images {
    *     difference, so {@code after} must be read
    * @param reinserted whether the commit deleted the row first. With its old value, it has not
    *     changed
+   * @param loggedAt the time of its oplog entry; 0 if it stands for several writes
    */
   @SuppressWarnings("ArrayRecordComponent") // Passed along, never compared.
-  record Write(String name, byte @Nullable [] after, boolean patched, boolean reinserted) {
+  record Write(
+      String name, byte @Nullable [] after, boolean patched, boolean reinserted, long loggedAt) {
     Write(String name, byte @Nullable [] after, boolean patched) {
-      this(name, after, patched, false);
+      this(name, after, patched, false, 0);
+    }
+
+    Write loggedAt(long time) {
+      return new Write(name, after, patched, reinserted, time);
     }
 
     /** This write and a later one of the same commit, as one. */
     Write then(Write later) {
-      return new Write(name, later.after, later.patched, reinserted || (after == null && !patched));
+      return new Write(
+          name, later.after, later.patched, reinserted || (after == null && !patched), 0);
     }
   }
 
-  /** The writes of one commit, each to another row. */
-  record Commit(long version, List<Write> writes) {}
+  /** The writes of one commit, each to another row, and what is known of the rows before it. */
+  record Commit(long version, List<Write> writes, Map<String, byte[]> before) {
+    Commit(long version, List<Write> writes) {
+      this(version, writes, Map.of());
+    }
+
+    boolean needsNoRead() {
+      return writes.stream().allMatch(write -> !write.patched && before.containsKey(write.name));
+    }
+  }
 
   private Images() {}
 
@@ -81,7 +95,11 @@ final class Images {
       Member member, Pool reads, List<Commit> commits, boolean withBefore, Changes into) {
     List<CompletableFuture<Changes>> asked =
         commits.stream()
-            .map(commit -> reads.call(() -> changes(member, commit, withBefore)))
+            .map(
+                commit ->
+                    commit.needsNoRead()
+                        ? CompletableFuture.completedFuture(changes(member, commit, withBefore))
+                        : reads.call(() -> changes(member, commit, withBefore)))
             .toList();
     try {
       for (CompletableFuture<Changes> answer : asked) {
@@ -103,7 +121,13 @@ final class Images {
                 write -> write.patched && Keys.table(Keys.parse(write.name)) == Keys.ACCOUNTS);
     Map<String, byte[]> before =
         withBefore || editsAccounts
-            ? read(member, commit.version - 1, commit.writes.stream().map(Write::name).toList())
+            ? read(
+                member,
+                commit.version - 1,
+                commit.writes.stream()
+                    .map(Write::name)
+                    .filter(name -> !commit.before.containsKey(name))
+                    .toList())
             : Map.of();
     Map<String, byte[]> patched =
         read(
@@ -112,7 +136,7 @@ final class Images {
             commit.writes.stream().filter(Write::patched).map(Write::name).toList());
     Changes changes = new Changes(commit.writes.size());
     for (Write write : commit.writes) {
-      byte[] was = before.get(write.name);
+      byte[] was = commit.before.getOrDefault(write.name, before.get(write.name));
       byte[] is = write.patched ? patched.get(write.name) : write.after;
       if (!(write.reinserted || editsAccounts) || was == null || !Arrays.equals(was, is)) {
         changes.add(commit.version, Keys.parse(write.name), was, is);

@@ -19,7 +19,7 @@ final class MongoPrefix extends Prefix {
   private final StoreSettings settings;
 
   /** Whether this claim, which may be tried again, has begun to make the collection. */
-  private boolean sharding;
+  private boolean making;
 
   MongoPrefix(Client primary, StoreSettings settings) {
     super(
@@ -61,14 +61,20 @@ final class MongoPrefix extends Prefix {
             .append(
                 "filter",
                 new BsonDocument("name", new BsonString(primary.rows().getCollectionName())));
-    if (!sharding && !Client.batch(primary.run(list).getDocument("cursor")).isEmpty()) {
+    if (!making && !Client.batch(primary.run(list).getDocument("cursor")).isEmpty()) {
       throw new IllegalArgumentException(
           "someone else made the MongoDB collection \""
               + primary.rows()
               + "\"; choose another store.prefix");
     }
-    sharding = settings.layout().sharded();
-    if (sharding) {
+    making = settings.owned() || settings.layout().sharded();
+    if (settings.owned()) {
+      write(
+          primary
+              .command("create")
+              .append("changeStreamPreAndPostImages", BsonDocument.parse("{enabled: true}")));
+    }
+    if (settings.layout().sharded()) {
       BsonString rows = new BsonString(primary.rows().getFullName());
       primary.run(
           Client.ADMIN, new BsonDocument("shardCollection", rows).append("key", ChunkMap.KEY));

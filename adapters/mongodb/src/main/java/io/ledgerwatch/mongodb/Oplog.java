@@ -119,7 +119,7 @@ record Oplog(Client member) implements WithApplyOps.Entries, DroppedSnapshots.Lo
   }
 
   /** The fields by which an entry names the run's collection. Its id counts before its name. */
-  private BsonDocument collection() {
+  BsonDocument collection() {
     BsonDocument named =
         new BsonDocument("name", new BsonString(member.rows().getCollectionName()));
     BsonDocument list = BsonDocument.parse("{listCollections: 1}").append("filter", named);

@@ -16,12 +16,14 @@ final class ShardFeed implements Feed {
   private final MongoMember member;
   private final ShardOplog oplog;
   private final Decisions decisions;
+  private final PreImages images;
   private final Pool reads = new Pool("images", READ_THREADS, Duration.ofMinutes(1));
   private long scanned;
 
   ShardFeed(MongoMember member, ShardOplog oplog, long after) {
     this.member = member;
     this.oplog = oplog;
+    images = new PreImages(oplog.member());
     decisions = new Decisions(after, entry -> oplog.writes(entry, member));
     oplog.undecidedAt(after).forEach(decisions::add);
     scanned = oplog.lastEntry(after);
@@ -33,7 +35,7 @@ final class ShardFeed implements Feed {
       Thread.sleep(GATHER.toMillis());
     }
     long complete = decisions.completeThrough(scanned);
-    Images.add(member, reads, decisions.take(complete), true, into);
+    Images.add(member, reads, images.addTo(decisions.take(complete)), true, into);
     return complete;
   }
 

@@ -113,7 +113,9 @@ record ShardOplog(Client member) {
       parts.addFirst(entry(previous(parts.getFirst())));
     }
     boolean transaction = entry.containsKey("txnNumber");
-    return parts.stream().flatMap(part -> writes(part, rows, transaction)).toList();
+    return parts.stream()
+        .flatMap(part -> writes(part, rows, transaction).map(write -> write.loggedAt(time(part))))
+        .toList();
   }
 
   private static Stream<Images.Write> writes(
