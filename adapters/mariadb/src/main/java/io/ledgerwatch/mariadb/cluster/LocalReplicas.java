@@ -112,7 +112,7 @@ final class LocalReplicas implements Formation {
     all.put("innodb_log_writer_threads", "OFF"); // They spin, on cores that the harness shares.
     all.put("character_set_server", "utf8mb4");
     all.put("collation_server", "utf8mb4_0900_ai_ci");
-    all.put("replica_parallel_workers", "16");
+    all.put("replica_parallel_workers", "64");
     if (replication == ReplicationMode.GROUP) {
       all.put("group_replication_gtid_assignment_block_size", "1");
       all.put("group_replication_member_expel_timeout", "0");
