@@ -8,8 +8,10 @@ import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.WrongReads;
 import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.harness.RunSpec;
+import io.ledgerwatch.harness.facts.Duty;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
+import io.ledgerwatch.harness.facts.Owed;
 import io.ledgerwatch.harness.facts.Progress;
 import io.ledgerwatch.harness.facts.Witnesses;
 import io.ledgerwatch.harness.reads.BalanceChange;
@@ -63,6 +65,7 @@ final class ReadLink implements Readers.Listener {
 
   /** Starts this node's readers, on a loop that nothing else holds up. */
   void start(RunSpec spec, Network network, Loop own, Clock wallClock) {
+    keeper.learn(Facts.of(Owed.duty(Duty.READS, store.copies())));
     keeper.learn(Facts.of(Reading.NONE));
     loop.every(
         PERIOD, () -> due = Optional.of(keeper.facts().part(Reading.NONE)).filter(any -> isDue()));

@@ -2,7 +2,6 @@ package io.ledgerwatch.harness.facts;
 
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
-import io.ledgerwatch.audit.judge.Setting;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -36,17 +35,15 @@ public record DropCounts(Map<String, Seen> copies) implements Part<DropCounts> {
     return new DropCounts(both);
   }
 
-  @Override
-  public List<Reason> doubts(Setting setting, Facts facts) {
+  /** See {@link Duty#DROPS}. */
+  List<Reason> undone(String copy, Facts facts) {
     Progress progress = facts.progress();
     long verified = progress == null ? 0 : progress.join().transfers();
-    return copies.entrySet().stream()
-        .filter(copy -> copy.getValue().transfers < verified)
-        .map(
-            copy ->
-                new Reason(
-                    ReasonCode.CLOSING_INCOMPLETE,
-                    copy.getKey() + " has not said whether it left out any of the last changes."))
-        .toList();
+    return copies.getOrDefault(copy, Seen.NOT_YET).transfers >= verified
+        ? List.of()
+        : List.of(
+            new Reason(
+                ReasonCode.CLOSING_INCOMPLETE,
+                copy + " has not said whether it left out any of the last changes."));
   }
 }

@@ -146,6 +146,11 @@ public final class Facts {
     return (P) parts.like(none).orElse(none);
   }
 
+  /** The sum of every part's {@link Part#headway}. */
+  public long headway() {
+    return parts().stream().mapToLong(part -> part.headway(this)).sum();
+  }
+
   List<Part<?>> parts() {
     return parts.all();
   }
@@ -304,6 +309,7 @@ public final class Facts {
         notes -> {
           notes.obstacles = obstacles;
           notes.suspicion = suspicion;
+          notes.parts = parts.objecting().beyond(theirs.hashes);
           notes.skipped = Encoded.beyond(skipped, theirs.hashes);
           notes.filings =
               Encoded.beyond(filings, theirs.hashes).stream()

@@ -44,6 +44,14 @@ public record HistoryCoverage(Map<String, CopyCoverage> copies) implements Part<
     return new HistoryCoverage(both);
   }
 
+  /** See {@link Duty#HISTORY}. */
+  List<Reason> undone(String copy, Facts facts) {
+    Progress progress = facts.progress();
+    return progress != null && progress.positions().containsKey(copy) && copies.containsKey(copy)
+        ? List.of()
+        : List.of(new Reason(ReasonCode.CLOSING_INCOMPLETE, copy + " was never audited."));
+  }
+
   /** Each copy's first gap, and each copy that was replaced so often that it was hardly read. */
   @Override
   public List<Reason> doubts(Setting setting, Facts facts) {

@@ -15,6 +15,7 @@ import java.util.List;
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "part")
 @JsonSubTypes({
+  @JsonSubTypes.Type(value = Owed.class, name = "owed"),
   @JsonSubTypes.Type(value = Markers.class, name = "markers"),
   @JsonSubTypes.Type(value = Reading.class, name = "reading"),
   @JsonSubTypes.Type(value = Proof.class, name = "proof"),
@@ -44,6 +45,16 @@ public interface Part<P extends Part<P>> {
    */
   default List<Reason> doubts(Setting setting, Facts facts) {
     return List.of();
+  }
+
+  /** Whether it can speak against a pass, and is small enough to go with {@link Facts#notes}. */
+  default boolean objects() {
+    return false;
+  }
+
+  /** A number that changes while its doubts are being cleared up, and that keeps a close going. */
+  default long headway(Facts facts) {
+    return 0;
   }
 
   /**

@@ -67,8 +67,15 @@ final class Parts {
   /** Less those that {@link Part#canWait}. */
   Parts urgent() {
     SortedMap<String, Sliced> urgent = new TreeMap<>(byType);
-    urgent.values().removeIf(Sliced::canWait);
+    urgent.values().removeIf(part -> part.any().canWait());
     return new Parts(urgent);
+  }
+
+  /** Only those that {@link Part#objects}. */
+  Parts objecting() {
+    SortedMap<String, Sliced> objecting = new TreeMap<>(byType);
+    objecting.values().removeIf(part -> !part.any().objects());
+    return new Parts(objecting);
   }
 
   @SuppressWarnings("unchecked")
@@ -126,8 +133,9 @@ final class Parts {
       return slices;
     }
 
-    synchronized boolean canWait() {
-      return (whole == null ? slices.get(0).value() : whole).canWait();
+    /** The part or one slice of it, whichever is at hand. */
+    synchronized Part<?> any() {
+      return whole == null ? slices.get(0).value() : whole;
     }
 
     Sliced merge(Sliced other) {

@@ -21,16 +21,11 @@ public final class Verdicts {
     Stream<Reason> obstacles =
         facts.obstacles().stream().filter(one -> !(facts.proven() && one.code().yieldsToProof()));
     // Without a proof much is owed as a matter of course, and the leader has said why it gave up.
-    List<Reason> open = facts.proven() ? owed(setting, facts) : ending.reasons();
+    List<Reason> open = facts.proven() ? Owed.undone(setting, facts) : ending.reasons();
     Stream<Reason> suspicion = Stream.ofNullable(findings.isEmpty() ? facts.suspicion() : null);
     return Ending.of(
         findings,
         Stream.of(obstacles, open.stream(), suspicion).flatMap(some -> some).toList(),
         facts.proven());
-  }
-
-  /** What a closing proof would have to discharge besides, for the run to pass. */
-  public static List<Reason> owed(Setting setting, Facts facts) {
-    return facts.parts().stream().flatMap(part -> part.doubts(setting, facts).stream()).toList();
   }
 }

@@ -10,7 +10,6 @@ import io.ledgerwatch.harness.check.Audit;
 import io.ledgerwatch.harness.check.AuditStatus;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
-import io.ledgerwatch.harness.reads.Reading;
 import io.ledgerwatch.harness.search.Searches;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
@@ -103,7 +102,7 @@ final class Closing {
         + searches.finished()
         + faults.pulse()
         + auditors.headway()
-        + keeper.facts().part(Reading.NONE).headway(keeper.facts());
+        + keeper.facts().headway();
   }
 
   /** The ending, if the time has come for one. */

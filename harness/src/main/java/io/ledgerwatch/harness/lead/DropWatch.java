@@ -50,7 +50,7 @@ record DropWatch(
   }
 
   void start() {
-    learn(Seen.NOT_YET);
+
     loop.every(PERIOD, this::readOnceCounted);
     loop.every(PERIOD, this::askForBlindSpot);
     read(null);

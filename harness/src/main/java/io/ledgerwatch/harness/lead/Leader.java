@@ -113,6 +113,7 @@ public final class Leader {
     this.auditors = auditors;
     this.lastCall = lastCall;
     this.inherited = inherited;
+    keeper.learn(Facts.of(Duties.of(auditors.layout().store())));
     workers = new HeardWorkers(scope, tools.patienceNanos());
     log =
         new LogWatch(

@@ -8,9 +8,9 @@ import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
+import io.ledgerwatch.harness.facts.Owed;
 import io.ledgerwatch.harness.facts.Progress;
 import io.ledgerwatch.harness.facts.Proof;
-import io.ledgerwatch.harness.facts.Verdicts;
 import io.ledgerwatch.harness.log.LedgerKeeper.LogStatus;
 import io.ledgerwatch.wire.Loop;
 import java.util.ArrayList;
@@ -111,7 +111,7 @@ final class Prover {
     List<Transfer> unheard =
         status.unheard().stream().flatMap(closure -> closure.unheard().stream()).toList();
     Facts proof = Facts.of(new Proof(progress.position(), status.ends(), unheard));
-    owed = Verdicts.owed(keeper.judge().setting(), keeper.all().learn(proof).facts());
+    owed = Owed.undone(keeper.judge().setting(), keeper.all().learn(proof).facts());
     if (gaps.isEmpty() && !(owed.isEmpty() && auditors.isOver(last))) {
       return Optional.empty();
     }

@@ -3,7 +3,6 @@ package io.ledgerwatch.harness.lead;
 import io.ledgerwatch.audit.ReadCounts;
 import io.ledgerwatch.audit.RunState.Gauges;
 import io.ledgerwatch.audit.capture.Layout;
-import io.ledgerwatch.audit.copy.BlindSpots;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.check.AuditStatus;
 import io.ledgerwatch.harness.facts.LeaderView;
@@ -19,7 +18,7 @@ record Viewer(
   LeaderView view(
       String self, LeaderView before, @Nullable Progress progress, @Nullable AuditStatus audit) {
     long verified = progress == null ? 0 : progress.join().transfers();
-    List<String> gaps = BlindSpots.of(layout.store(), log.status().fenced());
+    List<String> gaps = Exclusions.of(spec, layout.store(), log.status().fenced());
     if (audit == null) {
       return new LeaderView(
           self,

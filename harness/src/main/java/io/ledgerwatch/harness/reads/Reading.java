@@ -62,6 +62,7 @@ public record Reading(List<AreaReading> areas, long judged) implements Part<Read
   }
 
   /** A number that grows while the reading that is owed is made up. */
+  @Override
   public long headway(Facts facts) {
     return areas.stream().mapToLong(area -> Math.min(area.sweeps(), needed(facts))).sum();
   }

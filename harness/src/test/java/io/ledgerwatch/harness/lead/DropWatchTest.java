@@ -7,6 +7,9 @@ import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.judge.Grouping;
 import io.ledgerwatch.audit.judge.SearchExtent;
+import io.ledgerwatch.harness.facts.Duty;
+import io.ledgerwatch.harness.facts.Facts;
+import io.ledgerwatch.harness.facts.Owed;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -120,6 +123,7 @@ class DropWatchTest {
   }
 
   private void watch() {
+    close.keeper.learn(Facts.of(Owed.duty(Duty.DROPS, List.of("b"))));
     Drops drops =
         new Drops() {
           @Override

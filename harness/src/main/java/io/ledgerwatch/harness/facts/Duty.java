@@ -1,0 +1,25 @@
+package io.ledgerwatch.harness.facts;
+
+import io.ledgerwatch.audit.Reason;
+import io.ledgerwatch.audit.judge.Setting;
+import io.ledgerwatch.harness.reads.Reading;
+import java.util.List;
+
+/** A check that a run owes on some of its copies. Run folders store these names. */
+public enum Duty {
+  /** Every window of the copy's history, and its snapshots, through the last heartbeat. */
+  HISTORY,
+  /** Reads of single rows. Every auditor lists this one as it starts its readers. */
+  READS,
+  /** A follower's own count of the changes that it left out. */
+  DROPS;
+
+  /** Why the facts do not show this check as done on a copy. No facts at all is such a reason. */
+  List<Reason> undone(String copy, Setting setting, Facts facts) {
+    return switch (this) {
+      case HISTORY -> facts.part(HistoryCoverage.NONE).undone(copy, facts);
+      case READS -> facts.part(Reading.NONE).doubts(setting, facts);
+      case DROPS -> facts.part(DropCounts.NONE).undone(copy, facts);
+    };
+  }
+}

@@ -1,0 +1,24 @@
+package io.ledgerwatch.harness.lead;
+
+import io.ledgerwatch.api.Store;
+import io.ledgerwatch.audit.copy.BlindSpots;
+import io.ledgerwatch.harness.RunSpec;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * What a run does not check, as sentences for its report. All of it is known before the load, from
+ * the plan, the store's declared abilities and the opening. Everything else is {@link Owed}.
+ */
+final class Exclusions {
+  private Exclusions() {}
+
+  static List<String> of(RunSpec spec, Store store, long fenced) {
+    List<String> all = new ArrayList<>(BlindSpots.of(store, fenced));
+    if (!spec.checks().isEmpty()) {
+      all.add(
+          "The plan's checks ran now and then, and only on the members. Rows that came and went between two runs of one can have been missed.");
+    }
+    return all;
+  }
+}
