@@ -113,7 +113,7 @@ final class ReplicaArrangement implements Arrangement {
 
   @Override
   public GtidLog binlog(String copy, MariaServer server, Connections connections) {
-    return new GtidLog(copy, server, connections, database, reigns);
+    return new GtidLog(copy, server, servers, connections, database, reigns);
   }
 
   @Override

@@ -59,6 +59,20 @@ class MysqlReplicasTest extends ReplicatedServers {
   }
 
   @Test
+  void aStatementThatOpenedOnlyOtherDatabasesIsPassedOver() {
+    auditTheSourceAlone();
+    long before = newest(0);
+    sql(
+        0,
+        "SET SESSION binlog_format = STATEMENT, auto_increment_increment = 2, lc_time_names = de_DE",
+        "CREATE TABLE mysql.beats (id serial PRIMARY KEY, at datetime)",
+        "INSERT INTO mysql.beats (at) VALUES (now())");
+    String gtid = sql(0, EDIT);
+
+    assertThat(history(0, before)).containsExactly(gtid + " 100 101");
+  }
+
+  @Test
   void aSetupFromMysqldumpReachesTheReplicas(@TempDir Path dir) throws IOException {
     String dump =
         """

@@ -112,6 +112,35 @@ abstract class ReplicatedServers {
   }
 
   @Test
+  void aStatementThroughAViewIsPassedOverOnlyIfAnotherMemberLogsItsRows() {
+    sql(0, "CREATE OR REPLACE VIEW mysql.balances AS SELECT * FROM ledgerwatch.account");
+    String[] edit = {
+      "SET SESSION binlog_format = STATEMENT", EDIT.replace("ledgerwatch.account", "mysql.balances")
+    };
+    long before = newest(2);
+    String replicated = sql(0, edit);
+
+    assertThat(history(2, before)).containsExactly(replicated + " 100 101");
+    assertThat(history(0, before)).isEmpty();
+
+    auditTheSourceAlone();
+    assertThatThrownBy(() -> history(0, before)).hasMessageContaining(replicated);
+    sql(0, "DROP VIEW mysql.balances");
+  }
+
+  @Test
+  void aTableThatIsMadeFromAQueryIsPassedOver() {
+    auditTheSourceAlone();
+    long before = newest(0);
+    sql(
+        0,
+        "CREATE TABLE mysql.copied (PRIMARY KEY (id)) ENGINE = InnoDB SELECT * FROM ledgerwatch.account");
+    String gtid = sql(0, EDIT);
+
+    assertThat(history(0, before)).containsExactly(gtid + " 100 101");
+  }
+
+  @Test
   void anotherTenantsRowThatNeedsSeveralPacketsIsPassedOver() {
     long before = newest(0);
     String blob = "repeat('x', 15000000)";
@@ -202,6 +231,12 @@ abstract class ReplicatedServers {
     Optional<String> table =
         cluster.admin(0).once(LIMIT, on -> Sql.text(on, "SHOW TABLES FROM other"));
     assertThat(table).isEmpty();
+  }
+
+  void auditTheSourceAlone() {
+    store.close();
+    List<String> source = settings.endpoints().subList(0, 1);
+    store = adapter.open(new StoreSettings(source, settings.prefix(), true, settings.options()));
   }
 
   StoreSettings asAdmin(String prefix, Path dir) throws IOException {

@@ -188,6 +188,17 @@ class GaleraNeighboursIT {
   }
 
   @Test
+  void aStatementThroughAViewOutsideTheClusterIsNotPassedOver() throws Exception {
+    String local =
+        sql(
+            "CREATE VIEW balances AS SELECT * FROM account; SET wsrep_on = OFF, binlog_format = STATEMENT;"
+                + (EDIT.formatted(5) + "SELECT @@last_gtid;" + EDIT.formatted(-5))
+                    .replace("account", "balances"));
+    long end = beat();
+    patiently(() -> assertThatThrownBy(() -> history("primary", end)).hasMessageContaining(local));
+  }
+
+  @Test
   void anEditThatIsInNoBinlogAndIsUndoneLeavesNoTraceAsTheReportSays() throws Exception {
     sql("SET wsrep_on = OFF, sql_log_bin = 0;" + EDIT.formatted(5) + EDIT.formatted(-5));
     long end = beat();

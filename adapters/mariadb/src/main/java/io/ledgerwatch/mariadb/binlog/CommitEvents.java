@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 public final class CommitEvents {
   private static final Pattern CONTROL = Pattern.compile("(SAVEPOINT|ROLLBACK TO|XA) ");
 
+  /** Text that a commit of rows may have too, as that of {@code CREATE TABLE ... SELECT} does. */
+  private static final Pattern DEFINITION = Pattern.compile("(CREATE|DROP|TRUNCATE) ");
+
   private final Database database;
   private final Function<TableMapEventData, List<String>> presentColumns;
   private final Map<Long, RowShape> tables = new HashMap<>();
@@ -34,6 +38,7 @@ public final class CommitEvents {
   private final Writes writes = new Writes();
   private boolean lacksRows;
   private boolean hasStatements;
+  private boolean writesByText;
   private boolean undecoded;
 
   public CommitEvents(Database database, Function<TableMapEventData, List<String>> presentColumns) {
@@ -53,7 +58,7 @@ public final class CommitEvents {
     return () -> new CommitEvents(database, present);
   }
 
-  void accept(@Nullable EventData data) {
+  void accept(@Nullable EventData data, Predicate<String> opened) {
     if (data instanceof TableMapEventData map && map.getDatabase().equals(database.name())) {
       database.table(map.getTable()).ifPresent(table -> map(table, map));
     } else if (data instanceof WriteRowsEventData write) {
@@ -71,12 +76,20 @@ public final class CommitEvents {
         add(update.getTableId(), row.getValue(), update.getIncludedColumns(), false);
       }
     } else if (data instanceof QueryEventData query
+        && opened.test(database.name())
         && !CONTROL.matcher(query.getSql()).lookingAt()) {
       LoggedStatement statement = LoggedStatement.of(database, query.getDatabase(), query.getSql());
       writes.statement(statement);
       hasStatements = true;
+      writesByText |= !DEFINITION.matcher(query.getSql()).lookingAt();
       lacksRows |= statement.mayWrite() || !statement.written().isEmpty();
     }
+  }
+
+  /** Takes a {@code LOAD DATA} that is logged as a statement. */
+  void loadsAFile() {
+    writesByText = true;
+    hasStatements = true;
   }
 
   /** Takes an event that cannot be decoded, and so may be anything. */
@@ -104,6 +117,11 @@ public final class CommitEvents {
    */
   public boolean isOthersText() {
     return (hasStatements || undecoded) && writes.reach().isEmpty();
+  }
+
+  /** Whether it logged a write as text, which may have reached the run's tables by any way. */
+  public boolean writesByText() {
+    return writesByText;
   }
 
   /** Whether it surely changes no balance and no receipt. */

@@ -13,6 +13,7 @@ import com.github.shyiko.mysql.binlog.event.RotateEventData;
 import com.github.shyiko.mysql.binlog.event.XidEventData;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -66,6 +67,11 @@ public final class CommitReader {
 
   /** The commits that this event completes. */
   public List<Commit> accept(Event event) {
+    return accept(event, OpenedDatabases.ANY);
+  }
+
+  /** The same, with the databases that the event's statement may have opened. */
+  List<Commit> accept(Event event, Predicate<String> opened) {
     EventHeaderV4 header = event.getHeader();
     switch (header.getEventType()) {
       case ROTATE -> {
@@ -89,7 +95,7 @@ public final class CommitReader {
         return order.idles();
       }
       default -> {
-        return open == null ? List.of() : within(open, event);
+        return open == null ? List.of() : within(open, event, opened);
       }
     }
     return List.of();
@@ -118,7 +124,7 @@ public final class CommitReader {
     open = order.begins(gtid, header.getPosition()) ? new Open(gtid, gatherers.get()) : null;
   }
 
-  private List<Commit> within(Open commit, Event event) {
+  private List<Commit> within(Open commit, Event event, Predicate<String> opened) {
     EventData data = event.getData();
     boolean ends =
         data instanceof XidEventData || event.getHeader().getEventType() == EventType.XA_PREPARE;
@@ -130,8 +136,11 @@ public final class CommitReader {
       }
       ends = standalone || sql.equals("COMMIT") || sql.equals("ROLLBACK");
     }
+    if (event.getHeader().getEventType() == EventType.EXECUTE_LOAD_QUERY) {
+      commit.events.loadsAFile();
+    }
     if (!ends) {
-      commit.events.accept(data);
+      commit.events.accept(data, opened);
       return List.of();
     }
     open = null;

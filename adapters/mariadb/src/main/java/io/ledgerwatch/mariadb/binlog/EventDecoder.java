@@ -15,12 +15,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 
 /** Decodes events for a reader, also those inside one of MySQL's compressed transactions. */
 final class EventDecoder {
   private static final int HEADER_BYTES = 19;
   private static final int TYPE_AT = 4;
   private static final int LENGTH_AT = 9;
+  private static final int QUERY = 2;
   private static final int FORMAT_DESCRIPTION = 15;
   private static final int PAYLOAD = 40;
 
@@ -58,13 +60,15 @@ final class EventDecoder {
 
   private List<Commit> decode(EventDeserializer events, byte[] bytes) {
     Event event;
+    Predicate<String> opened;
     try {
       event = events.nextEvent(new ByteArrayInputStream(bytes));
+      opened = bytes[TYPE_AT] == QUERY ? OpenedDatabases.of(bytes) : OpenedDatabases.ANY;
     } catch (IOException | RuntimeException e) {
       reader.unreadable();
       return List.of();
     }
-    return reader.accept(event);
+    return reader.accept(event, opened);
   }
 
   /** One event at a time: the library would decode and keep every row of another's commit. */

@@ -5,7 +5,8 @@ import io.ledgerwatch.mariadb.binlog.CommitEvents;
 import io.ledgerwatch.mariadb.binlog.CommitOrder;
 import io.ledgerwatch.mariadb.binlog.CommitReader.Commit;
 import io.ledgerwatch.mariadb.binlog.Gtid;
-import io.ledgerwatch.mariadb.binlog.Writes;
+import io.ledgerwatch.sql.SqlTable;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -89,7 +90,7 @@ final class GaleraOrder implements CommitOrder {
 
   @Override
   public List<Commit> ends(Gtid gtid, CommitEvents events) {
-    return gtid.isIn(domain) ? end(gtid.number(), events) : endLocal(gtid, events.writes());
+    return gtid.isIn(domain) ? end(gtid.number(), events) : endLocal(gtid, events);
   }
 
   /** A stream that broke before its first commit may have begun at a place that is no more. */
@@ -183,10 +184,15 @@ final class GaleraOrder implements CommitOrder {
     return List.of(commit);
   }
 
-  private List<Commit> endLocal(Gtid gtid, Writes writes) {
-    if (writes.mayBeLocal(!restarted)) {
+  private List<Commit> endLocal(Gtid gtid, CommitEvents events) {
+    // No other node has its rows, so a statement may have reached any table.
+    boolean unknown = events.writesByText() && events.writes().reach().isEmpty();
+    if (unknown || events.writes().mayBeLocal(!restarted)) {
       long after = previous >= 0 ? previous : Math.min(expected - 1, delivered);
-      omissions.addLocal(after, gtid.toString(), writes.reach());
+      omissions.addLocal(
+          after,
+          gtid.toString(),
+          unknown ? EnumSet.allOf(SqlTable.class) : events.writes().reach());
     }
     return List.of();
   }

@@ -5,6 +5,7 @@ import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Mishaps;
 import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.api.kit.Pool;
 import io.ledgerwatch.api.kit.StreamedHistory;
 import io.ledgerwatch.mariadb.binlog.Binlog;
 import io.ledgerwatch.mariadb.binlog.BinlogFeed;
@@ -32,8 +33,10 @@ import org.jspecify.annotations.Nullable;
 /** One member's changes, from its own binlog. {@link Reign} says what a position is. */
 public final class GtidLog implements Binlog {
   private static final Duration LONGEST_SEARCH = Duration.ofSeconds(30);
+  private static final Duration ASK_LIMIT = Duration.ofSeconds(1);
 
   private final MariaServer server;
+  private final List<MariaServer> others;
   private final Connections connections;
   private final Database database;
   private final Reigns reigns;
@@ -52,7 +55,13 @@ public final class GtidLog implements Binlog {
   private record Beginning(String life, long start, long seeded, long began) {}
 
   public GtidLog(
-      String copy, MariaServer server, Connections connections, Database database, Reigns reigns) {
+      String copy,
+      MariaServer server,
+      List<MariaServer> members,
+      Connections connections,
+      Database database,
+      Reigns reigns) {
+    others = members.stream().filter(member -> !member.equals(server)).toList();
     this.server = server;
     this.connections = connections;
     this.database = database;
@@ -207,6 +216,31 @@ public final class GtidLog implements Binlog {
               throw new StoreException(
                   StoreException.Kind.UNAVAILABLE,
                   "its binlog does not give the rows of commit " + commit.label());
+            });
+    requireStatementsElsewhere(after, through);
+  }
+
+  /**
+   * A statement that names none of the run's tables may still write to them. A member that applies
+   * it logs its rows, so its history will show that. Until one has, nothing can tell.
+   */
+  private void requireStatementsElsewhere(long after, long through) {
+    GtidNotes known = notes();
+    if (known.firstWithStatements(after, through).isEmpty()) {
+      return;
+    }
+    Pool.askEach(
+            others, other -> other.once(ASK_LIMIT, on -> GtidSet.executed(on, other.product())))
+        .values()
+        .forEach(known::appliedElsewhere);
+    known
+        .firstWithStatements(after, through)
+        .ifPresent(
+            gtid -> {
+              throw new StoreException(
+                  StoreException.Kind.UNAVAILABLE,
+                  "its commit %s is logged as a statement, which may have reached the run's tables, and no other member has its rows"
+                      .formatted(gtid));
             });
   }
 

@@ -20,6 +20,9 @@ final class GtidNotes implements GtidOrder.Notes {
 
   private final NavigableMap<Long, Gtid> withoutRows = new TreeMap<>();
 
+  /** The commits with statements for which no other member has answered yet. */
+  private final NavigableMap<Long, Gtid> statements = new TreeMap<>();
+
   GtidNotes(Function<String, GtidPlace> heads, Reigns reigns) {
     this.heads = heads;
     this.reigns = reigns;
@@ -46,6 +49,21 @@ final class GtidNotes implements GtidOrder.Notes {
   @Override
   public synchronized void lacksRows(long position, Gtid gtid) {
     withoutRows.put(position, gtid);
+  }
+
+  @Override
+  public synchronized void hasStatements(long position, Gtid gtid) {
+    statements.put(position, gtid);
+  }
+
+  synchronized Optional<Gtid> firstWithStatements(long after, long through) {
+    return Optional.ofNullable(statements.higherEntry(after))
+        .filter(commit -> commit.getKey() <= through)
+        .map(Map.Entry::getValue);
+  }
+
+  synchronized void appliedElsewhere(GtidSet executed) {
+    statements.values().removeIf(executed::contains);
   }
 
   /** The last known place in a file that has at most this many commits before it. */

@@ -41,9 +41,13 @@ final class GtidOrder implements CommitOrder {
 
     /** A commit that may write to the run's tables, and whose rows the binlog does not give. */
     void lacksRows(long position, Gtid gtid);
+
+    /** A commit with a statement that a view, trigger or function may have led to those tables. */
+    void hasStatements(long position, Gtid gtid);
   }
 
-  private record Logged(Gtid gtid, List<Change> changes, boolean lacksRows) {}
+  private record Logged(
+      Gtid gtid, List<Change> changes, boolean lacksRows, boolean hasStatements) {}
 
   GtidOrder(GtidPlace start, long after, GroupNumbers group, Notes notes, LongSupplier nanoTime) {
     this.after = after;
@@ -108,7 +112,7 @@ final class GtidOrder implements CommitOrder {
       notes.place(new GtidPlace(file, offset, counted.copy(), false));
     }
     if (!isGroups(gtid) && Reign.end(counted.sizeWith(gtid)) < after) {
-      var unused = count(new Logged(gtid, List.of(), false));
+      var unused = count(new Logged(gtid, List.of(), false, false));
       passingOver = true;
       return false;
     }
@@ -121,7 +125,11 @@ final class GtidOrder implements CommitOrder {
   @Override
   public List<Commit> ends(Gtid gtid, CommitEvents events) {
     Logged commit =
-        new Logged(gtid, events.lacksRows() ? List.of() : events.changes(), events.lacksRows());
+        new Logged(
+            gtid,
+            events.lacksRows() ? List.of() : events.changes(),
+            events.lacksRows(),
+            events.writesByText());
     if (!isGroups(gtid)) {
       return count(commit);
     }
@@ -143,7 +151,7 @@ final class GtidOrder implements CommitOrder {
   private List<Commit> count(Logged commit) {
     if (counted.contains(commit.gtid)) {
       // MariaDB can log a GTID twice. The second has no count, so it bars what follows.
-      if (commit.lacksRows || !commit.changes.isEmpty()) {
+      if (commit.lacksRows || commit.hasStatements || !commit.changes.isEmpty()) {
         notes.lacksRows(Reign.end(counted.size()) + 1, commit.gtid);
       }
       return List.of();
@@ -157,6 +165,8 @@ final class GtidOrder implements CommitOrder {
     long position = its.position(counted.size());
     if (commit.lacksRows) {
       notes.lacksRows(position, commit.gtid);
+    } else if (commit.hasStatements) {
+      notes.hasStatements(position, commit.gtid);
     }
     return completeThrough(position) <= after
         ? List.of()
