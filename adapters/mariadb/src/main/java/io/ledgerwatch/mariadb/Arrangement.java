@@ -18,6 +18,9 @@ interface Arrangement {
 
   OptionalInt leader();
 
+  /** The members that take writes. */
+  List<MariaServer> writers();
+
   Optional<String> ailment();
 
   /** Refuses members that cannot be audited together, and gives the warnings for those that can. */

@@ -40,6 +40,8 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** What the adapters for MariaDB and MySQL share, which is all but their names. */
 abstract class BinlogAdapter implements StoreAdapter {
@@ -150,17 +152,18 @@ abstract class BinlogAdapter implements StoreAdapter {
     database.columns().requireMaker();
     Optional<MariaSetup> setup = MariaSetup.of(database);
     Set<String> warnings = new TreeSet<>();
-    List<NodeSettings> nodes = new ArrayList<>();
-    for (MariaServer server : MariaServer.all(product, settings)) {
-      NodeSettings node = refusing(() -> NodeSettings.of(server, DDL_LIMIT));
+    List<MariaServer> servers = MariaServer.all(product, settings);
+    List<NodeSettings> nodes =
+        servers.stream().map(server -> refusing(() -> NodeSettings.of(server, DDL_LIMIT))).toList();
+    for (MariaServer server : servers) {
+      NodeSettings node = nodes.get(servers.indexOf(server));
       warnings.addAll(node.check(needs));
-      nodes.add(node);
       refusing(
           () ->
               server.once(
                   DDL_LIMIT,
                   connection -> {
-                    node.requireReplicated(connection, Database.of(product, settings));
+                    node.requireReplicated(connection, database, nodes);
                     return MariaRoom.require(
                         server, connection, MariaRoom.neededOnNode(server, needs));
                   }));
@@ -168,30 +171,68 @@ abstract class BinlogAdapter implements StoreAdapter {
     }
     warnings.addAll(refusing(() -> arrangement(settings).check(nodes)));
     first(settings).pooler().ifPresent(pooler -> requireLeadsHere(settings, pooler));
-    onSchema(settings, (schema, on) -> schema.dropLedger(on, false));
+    boolean ownLogin = setup.isPresent() && needsSetupLogin(settings);
+    dropLedger(settings, false);
     Contents contents = contents(settings);
     onSchema(settings, (schema, on) -> schema.claim(on, contents));
-    setup.ifPresent(own -> runSetup(settings, own, needs));
+    setup.ifPresent(own -> runSetup(settings, own, needs, ownLogin));
     onSchema(
         settings,
         (plain, on) -> new MariaSchema(database).create(on, OptionalLong.of(needs.accounts())));
     return List.copyOf(warnings);
   }
 
-  /** No transaction can undo a setup, so what it has made is listed even if it fails. */
-  private void runSetup(StoreSettings settings, MariaSetup setup, Needs needs) {
+  /** Whether the plan's login may change more than the run's database, on any member. */
+  private boolean needsSetupLogin(StoreSettings settings) {
+    Optional<String> beyond =
+        MariaServer.all(product, settings).stream()
+            .flatMap(
+                server ->
+                    onMember(settings, server, new Grants(plain(settings))::beyondTheRun).stream())
+            .findFirst();
+    beyond.ifPresent(
+        grant ->
+            onSchema(
+                settings,
+                (schema, on) -> new SetupLogin(schema.database()).requireMaker(on, grant)));
+    return beyond.isPresent();
+  }
+
+  /** No transaction can undo a setup, so what a faulty one has made is removed. */
+  private void runSetup(StoreSettings settings, MariaSetup setup, Needs needs, boolean ownLogin) {
+    MariaServer source = first(settings);
+    SetupLogin login = new SetupLogin(plain(settings));
     try {
-      onSchema(settings, MariaSchema::expectSetup);
-      try {
-        onSchema(settings, (schema, on) -> setup.run(on));
-      } finally {
-        onSchema(settings, (schema, on) -> new MariaInventory(schema.database()).take(on));
-      }
-      onSchema(settings, (schema, on) -> setup.rehearse(on, needs, settings.style()));
+      onSchema(
+          settings,
+          (schema, on) -> {
+            schema.expectSetup(on);
+            MariaServer confined = ownLogin ? source.as(login.create(on)) : source;
+            try (Connections sessions = forSchema(settings, confined);
+                Connection script = sessions.take();
+                Connection keeper = sessions.take()) {
+              if (ownLogin) {
+                login.lock(on);
+                login.requireConfined(script);
+              }
+              setup.run(script, keeper);
+              if (ownLogin) {
+                login.confineRoutines(keeper);
+              }
+              setup.rehearse(keeper, needs, settings.style());
+            }
+          });
     } catch (IllegalArgumentException e) {
       remove(settings);
       throw e;
     }
+  }
+
+  private void dropLedger(StoreSettings settings, boolean evenIfHeld) {
+    LedgerRemoval removal = new LedgerRemoval(plain(settings));
+    Supplier<Set<Catalog.Item>> others =
+        () -> onEach(settings, removal::others).flatMap(Set::stream).collect(Collectors.toSet());
+    onSchema(settings, (schema, on) -> schema.dropLedger(on, evenIfHeld, others));
   }
 
   private void requireLeadsHere(StoreSettings settings, MariaServer pooler) {
@@ -203,7 +244,7 @@ abstract class BinlogAdapter implements StoreAdapter {
           through,
           place,
           () ->
-              MariaServer.all(product, settings).stream()
+              arrangement(settings).writers().stream()
                   .map(node -> node.once(QUICK, place))
                   .toList());
     }
@@ -234,7 +275,7 @@ abstract class BinlogAdapter implements StoreAdapter {
 
   @Override
   public void remove(StoreSettings settings) {
-    onSchema(settings, (schema, on) -> schema.dropLedger(on, true));
+    dropLedger(settings, true);
     Contents contents = contents(settings);
     onSchema(settings, (schema, on) -> schema.remove(on, contents));
   }
@@ -285,12 +326,16 @@ abstract class BinlogAdapter implements StoreAdapter {
   }
 
   private Contents contents(StoreSettings settings) {
+    return onEach(settings, on -> Contents.of(on, plain(settings)))
+        .reduce(Contents::and)
+        .orElseThrow();
+  }
+
+  /** The answers of the members that have caught up. */
+  private <T> Stream<T> onEach(StoreSettings settings, Connections.Work<T> question) {
     List<MariaServer> synced = arrangement(settings).caughtUp();
     return (synced.isEmpty() ? List.of(first(settings)) : synced)
-        .stream()
-            .map(server -> onMember(settings, server, on -> Contents.of(on, plain(settings))))
-            .reduce(Contents::and)
-            .orElseThrow();
+        .stream().map(server -> onMember(settings, server, question));
   }
 
   /** A change to the schema that a replica took would be its alone. */
@@ -309,10 +354,14 @@ abstract class BinlogAdapter implements StoreAdapter {
   }
 
   private <T> T onMember(StoreSettings settings, MariaServer server, Connections.Work<T> work) {
-    List<String> session = arrangement(settings).session(Arrangement.Purpose.SCHEMA);
-    try (Connections connections = server.connections(DDL_LIMIT, session.toArray(String[]::new))) {
+    try (Connections connections = forSchema(settings, server)) {
       return refusing(() -> connections.call(work));
     }
+  }
+
+  private Connections forSchema(StoreSettings settings, MariaServer server) {
+    List<String> session = arrangement(settings).session(Arrangement.Purpose.SCHEMA);
+    return server.connections(DDL_LIMIT, session.toArray(String[]::new));
   }
 
   /** Fails unless the login may list a member's binlog and stream it. */

@@ -37,6 +37,9 @@ record Contents(Set<String> marked, Map<String, String> others, boolean hasNoPro
   /** MySQL's databases have no comment, so this empty table says that Ledgerwatch made one. */
   static final String OWN_DATABASE = "made_by_ledgerwatch";
 
+  /** The comment of this empty table has the bank's size, if an earlier run made the accounts'. */
+  static final String BANK_SIZE = "bank_size";
+
   private static final Pattern SIZE = Pattern.compile("(?: for ([0-9]{1,18}) accounts)?");
   private static final int NO_SUCH_ROUTINE = 1305;
   private static final Set<Integer> DENIED = Set.of(1044, 1370);
@@ -55,14 +58,16 @@ record Contents(Set<String> marked, Map<String, String> others, boolean hasNoPro
   static Contents of(Connection connection, Database database) throws SQLException {
     Set<String> marked = new TreeSet<>();
     Map<String, String> others = new TreeMap<>();
-    for (Map.Entry<String, String> table : comments(connection, database).entrySet()) {
+    Map<String, String> comments = comments(connection, database);
+    Optional<Matcher> size = mark(database, BANK_SIZE, comments.getOrDefault(BANK_SIZE, ""));
+    for (Map.Entry<String, String> table : comments.entrySet()) {
       String name = table.getKey();
       Optional<Matcher> mark = mark(database, name, table.getValue());
       if (mark.isEmpty()) {
         others.put(name, "the table " + name.replaceAll("\\p{Cntrl}", "?"));
       } else {
         marked.add(name);
-        addition(connection, database, name, mark.get().group(1))
+        addition(connection, database, name, size.orElse(mark.get()).group(1))
             .ifPresent(what -> others.put(name, what + " in the table " + name));
       }
     }
@@ -105,6 +110,7 @@ record Contents(Set<String> marked, Map<String, String> others, boolean hasNoPro
     boolean known =
         table.equals(IN_USE)
             || table.equals(OWN_DATABASE)
+            || table.equals(BANK_SIZE)
             || table.equals(MariaInventory.TABLE)
             || database.table(table).isPresent();
     return known && comment.startsWith(start)

@@ -11,6 +11,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -19,9 +21,16 @@ import java.util.stream.Stream;
  * out would stay on the node that took them, and a node that then misses a row is evicted.
  */
 record Filters(Map<String, String> settings) {
-  /** MySQL has no filter among its variables, and MariaDB before 11.2 not the binlog's. */
-  static Filters on(Connection connection, Product product, Map<String, String> variables)
+  /**
+   * The setting by which a node leaves out one of the run's tables, if any does. MySQL has no
+   * filter among its variables, and MariaDB before 11.2 not the binlog's.
+   *
+   * @param members the {@code server_uuid} of each member, as far as they are known
+   */
+  static Optional<String> excluding(
+      Connection connection, Database database, Map<String, String> variables, Set<String> members)
       throws SQLException {
+    Product product = database.product();
     Map<String, String> all = new HashMap<>(variables);
     Sql.list(
             connection,
@@ -31,18 +40,32 @@ record Filters(Map<String, String> settings) {
                     "binlog_ignore_db", row.getString("Binlog_Ignore_DB")),
             product.either("SHOW MASTER STATUS", "SHOW BINARY LOG STATUS"))
         .forEach(all::putAll);
-    if (product == Product.MYSQL) {
-      // Of several channels, any may be the one that brings the run's commits.
-      List<ReplicaChannel> channels = ReplicaChannel.all(connection, product);
-      channels.stream()
-          .filter(any -> channels.size() == 1)
-          .forEach(only -> all.putAll(only.columns()));
-    }
-    return new Filters(all);
+    return new Filters(all)
+        .excluding(
+            database,
+            product == Product.MYSQL ? ReplicaChannel.all(connection, product) : List.of(),
+            members);
   }
 
-  /** The setting that leaves out one of the run's tables, if any does. */
-  Optional<String> excluding(Database names) {
+  /**
+   * Each of MySQL's channels has filters of its own. Every channel from a member brings the run's
+   * commits, and the first to bring one decides. Of channels from elsewhere, one must let them in.
+   */
+  private Optional<String> excluding(
+      Database names, List<ReplicaChannel> channels, Set<String> members) {
+    Function<ReplicaChannel, Optional<String>> filter =
+        channel -> new Filters(channel.columns()).excluding(names);
+    boolean noWayIn = channels.stream().map(filter).allMatch(Optional::isPresent);
+    return excluding(names)
+        .or(
+            () ->
+                channels.stream()
+                    .filter(channel -> noWayIn || members.contains(channel.get("source_uuid")))
+                    .flatMap(channel -> filter.apply(channel).stream())
+                    .findFirst());
+  }
+
+  private Optional<String> excluding(Database names) {
     String database = names.name();
     return Stream.of(
             byDatabase("binlog", database),

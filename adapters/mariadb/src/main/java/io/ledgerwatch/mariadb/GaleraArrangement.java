@@ -40,6 +40,11 @@ final class GaleraArrangement implements Arrangement {
   }
 
   @Override
+  public List<MariaServer> writers() {
+    return servers;
+  }
+
+  @Override
   public Optional<String> ailment() {
     return servers.stream()
         .filter(node -> !isSynced(node))

@@ -1,86 +1,131 @@
 package io.ledgerwatch.mariadb;
 
+import io.ledgerwatch.mariadb.Catalog.Entry;
+import io.ledgerwatch.mariadb.Catalog.Item;
 import io.ledgerwatch.mariadb.server.Database;
 import io.ledgerwatch.sql.Sql;
+import io.ledgerwatch.sql.SqlTable;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
-/** What a setup has made in the run's database. The list is a table there. */
+/**
+ * What a setup has made in the run's database. The list is a table there. Someone may later make an
+ * object under a listed name, so each has a stamp too: a mark at the end of the comment of a table
+ * or routine, and the hash of any other's definition.
+ */
 record MariaInventory(Database database) {
   static final String TABLE = "made_by_setup";
+  static final String COLUMNS =
+      ", kind text, name text CHARSET utf8mb4, stamp text CHARSET utf8mb4";
 
-  private static final String PRESENT =
-      """
-      SELECT if(table_type = 'VIEW', 'VIEW', 'TABLE'), table_name FROM information_schema.tables
-        WHERE table_schema = ? AND table_name NOT IN ('%s', '%s', '%s')
-      UNION SELECT routine_type, routine_name FROM information_schema.routines WHERE routine_schema = ?
-      UNION SELECT 'EVENT', event_name FROM information_schema.events WHERE event_schema = ?"""
-          .formatted(Contents.IN_USE, Contents.OWN_DATABASE, TABLE);
+  /** The kind of a {@link SetupLogin}, which is listed by its host. */
+  static final String LOGIN = "LOGIN";
 
-  private static final Set<String> KINDS =
-      Set.of("VIEW", "TABLE", "FUNCTION", "PROCEDURE", "EVENT");
+  private static final Set<String> BOOKKEEPING =
+      Set.of(Contents.IN_USE, Contents.OWN_DATABASE, TABLE);
+  private static final Set<String> COMMENTED = Set.of("TABLE", "FUNCTION", "PROCEDURE");
+  private static final int MAX_COMMENT = 2048;
 
-  record Item(String kind, String name) {}
+  /** The lists of release 0.4.0 have no stamps. */
+  private record Row(Item item, @Nullable String stamp) {}
 
   /** All that the database holds now. */
-  List<Item> present(Connection connection) throws SQLException {
-    return items(connection, PRESENT, database.name(), database.name(), database.name());
+  List<Entry> present(Connection connection) throws SQLException {
+    return new Catalog(database)
+        .entries(connection).stream()
+            .filter(entry -> !(entry.item().isTable() && BOOKKEEPING.contains(entry.item().name())))
+            .toList();
   }
 
-  /** Lists all that as the setup's. */
+  /** Stamps and lists all that as the setup's. */
   void take(Connection connection) throws SQLException {
-    int number = 0;
-    for (Item item : present(connection)) {
-      Sql.update(
-          connection,
-          "INSERT INTO " + name(TABLE) + " VALUES (?, ?, ?)",
-          number++,
-          item.kind,
-          item.name);
+    Set<Row> listed = rows(connection);
+    for (Entry entry : present(connection)) {
+      Item item = entry.item();
+      String stamp = stamp(entry);
+      if (!listed.contains(new Row(item, stamp))) {
+        add(connection, item, stamp);
+      }
+      if (!entry.text().endsWith(stamp)) {
+        int kept = Math.min(entry.text().length(), MAX_COMMENT - stamp.length() - 1);
+        Sql.execute(connection, "USE " + database.quoted());
+        Sql.update(
+            connection,
+            "ALTER " + item.kind() + " " + database.identifier(item.name()) + " COMMENT ?",
+            (entry.text().substring(0, kept) + " " + stamp).stripLeading());
+      }
     }
   }
 
-  /** Drops all that is listed, and the list. Refuses if another table refers to any of it. */
-  void drop(Connection connection) throws SQLException {
-    List<Item> listed = items(connection, "SELECT kind, name FROM " + name(TABLE));
-    String keys =
-        "SELECT referenced_table_name, if(constraint_schema = unique_constraint_schema, table_name,"
-            + " concat(constraint_schema, '.', table_name)) FROM information_schema.referential_constraints"
-            + " WHERE unique_constraint_schema = ?";
-    for (List<String> key :
+  void addLogin(Connection connection, String host) throws SQLException {
+    add(connection, new Item(LOGIN, host), "");
+  }
+
+  /** All that the setup has made, whatever has become of it. */
+  Set<Item> listed(Connection connection) throws SQLException {
+    return rows(connection).stream().map(Row::item).collect(Collectors.toSet());
+  }
+
+  /**
+   * What a member has that is the setup's. With no stamp, that is a trigger or a listed object
+   * which is no younger than the table of markers, since that was made after the setup.
+   */
+  Set<Item> own(Connection connection) throws SQLException {
+    Set<Row> rows = rows(connection);
+    boolean unstamped = rows.stream().anyMatch(row -> row.stamp == null);
+    List<Entry> present = present(connection);
+    long setupEnded =
+        present.stream()
+            .filter(entry -> entry.item().equals(new Item("TABLE", SqlTable.MARKER.label())))
+            .mapToLong(Entry::createdSecond)
+            .findAny()
+            .orElse(0);
+    return present.stream()
+        .filter(
+            entry ->
+                unstamped
+                    ? entry.createdSecond() <= setupEnded
+                        && (entry.item().kind().equals("TRIGGER")
+                            || rows.contains(new Row(entry.item(), null)))
+                    : entry.text().endsWith(stamp(entry))
+                        && rows.contains(new Row(entry.item(), stamp(entry))))
+        .map(Entry::item)
+        .collect(Collectors.toSet());
+  }
+
+  /** The mark has the name, since {@code CREATE TABLE ... LIKE} and {@code RENAME} keep it. */
+  private String stamp(Entry entry) {
+    return COMMENTED.contains(entry.item().kind())
+        ? "(set up by Ledgerwatch as " + database.name() + "." + entry.item().name() + ")"
+        : entry.text();
+  }
+
+  private void add(Connection connection, Item item, String stamp) throws SQLException {
+    Sql.update(
+        connection,
+        "INSERT INTO %s SELECT count(*), ?, ?, ? FROM %1$s".formatted(table()),
+        item.kind(),
+        item.name(),
+        stamp);
+  }
+
+  private Set<Row> rows(Connection connection) throws SQLException {
+    return new HashSet<>(
         Sql.list(
             connection,
-            row -> List.of(row.getString(1), row.getString(2)),
-            keys,
-            database.name())) {
-      if (listed.contains(new Item("TABLE", key.get(0)))
-          && !listed.contains(new Item("TABLE", key.get(1)))) {
-        throw new IllegalArgumentException(
-            "table %s, which the setup of the last run made, stays: %s refers to it"
-                .formatted(key.get(0), key.get(1))
-                .replaceAll("\\p{Cntrl}", "?"));
-      }
-    }
-    MariaSchema schema = new MariaSchema(database);
-    Sql.execute(connection, "SET SESSION foreign_key_checks = OFF");
-    for (Item item : listed) {
-      if (KINDS.contains(item.kind)) {
-        schema.alterTables(connection, "DROP " + item.kind + " IF EXISTS " + name(item.name));
-      }
-    }
-    Sql.execute(connection, "SET SESSION foreign_key_checks = ON");
-    schema.alterTables(connection, "DROP TABLE " + name(TABLE));
+            row ->
+                new Row(
+                    new Item(row.getString("kind"), row.getString("name")),
+                    row.getMetaData().getColumnCount() > 3 ? row.getString("stamp") : null),
+            "SELECT * FROM " + table()));
   }
 
-  private String name(String object) {
-    return database.quoted() + "." + database.identifier(object);
-  }
-
-  private static List<Item> items(Connection connection, String query, Object... parameters)
-      throws SQLException {
-    return Sql.list(
-        connection, row -> new Item(row.getString(1), row.getString(2)), query, parameters);
+  private String table() {
+    return database.quoted() + "." + TABLE;
   }
 }

@@ -8,9 +8,12 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * The run's tables, and the rules for taking and clearing them. Only what {@link Contents} knows to
@@ -19,15 +22,24 @@ import java.util.OptionalLong;
  */
 record MariaSchema(Database database) {
   private static final int EXISTS = 1050;
-  private static final int REFERENCED = 1451;
+
+  /** A foreign key bars MariaDB's DROP, MySQL's DROP, or a TRUNCATE. */
+  private static final Set<Integer> REFERENCED = Set.of(1451, 3730, 1701);
 
   /** Long enough for several heartbeats of a live run. */
   private static final Duration QUIET = Duration.ofMillis(1500);
 
-  /** Leaves the database held, and with none of the three tables. */
+  /** Leaves the database held. The three tables are gone, or else empty. */
   void claim(Connection connection, Contents contents) throws SQLException {
     if (!contents.others().isEmpty()) {
       throw foreign(contents.others().values().iterator().next());
+    }
+    HiddenTriggers hidden = new HiddenTriggers(database);
+    for (SqlTable table : SqlTable.values()) {
+      if (isOnlyEmptied(connection, contents, table.label())
+          && hidden.leadOutOf(connection, table)) {
+        throw foreign("a trigger in the table " + table.label());
+      }
     }
     createDatabase(connection);
     try {
@@ -38,14 +50,19 @@ record MariaSchema(Database database) {
       }
       throw held();
     }
-    if (!dropTables(connection, contents)) {
+    if (!clearTables(connection, contents)) {
       release(connection);
       throw foreign("a foreign key that refers to a table of the last run");
     }
   }
 
-  /** Drops what the last run's setup made, if it had one. */
-  void dropLedger(Connection connection, boolean evenIfHeld) throws SQLException {
+  /**
+   * Drops what the last run's setup made, if it had one.
+   *
+   * @param others gives {@link LedgerRemoval#others} of all members
+   */
+  void dropLedger(Connection connection, boolean evenIfHeld, Supplier<Set<Catalog.Item>> others)
+      throws SQLException {
     if (Contents.isMarked(connection, database, MariaInventory.TABLE)) {
       if (!evenIfHeld && Contents.isMarked(connection, database, Contents.IN_USE)) {
         throw held();
@@ -53,22 +70,20 @@ record MariaSchema(Database database) {
       if (evenIfHeld && Contents.isMarked(connection, database, SqlTable.MARKER.label())) {
         requireQuiet(connection);
       }
-      new MariaInventory(database).drop(connection);
+      requireTriggersShown(connection);
+      new LedgerRemoval(database).drop(connection, others.get());
     }
   }
 
   /** Makes the list for a setup, in a database that has just been claimed. */
   void expectSetup(Connection connection) throws SQLException {
-    List<MariaInventory.Item> present = new MariaInventory(database).present(connection);
+    requireTriggersShown(connection);
+    List<Catalog.Entry> present = new MariaInventory(database).present(connection);
     if (!present.isEmpty()) {
-      throw foreign(present.get(0).name().replaceAll("\\p{Cntrl}", "?"));
+      throw foreign(present.get(0).item().name().replaceAll("\\p{Cntrl}", "?"));
     }
     createTable(
-        connection,
-        "TABLE",
-        MariaInventory.TABLE,
-        ", kind text, name text CHARSET utf8mb4",
-        OptionalLong.empty());
+        connection, "TABLE", MariaInventory.TABLE, MariaInventory.COLUMNS, OptionalLong.empty());
   }
 
   void release(Connection connection) throws SQLException {
@@ -81,10 +96,12 @@ record MariaSchema(Database database) {
     if (contents.marked().contains(SqlTable.MARKER.label())) {
       requireQuiet(connection);
     }
-    boolean dropped = dropTables(connection, contents);
+    var unused = clearTables(connection, contents);
     release(connection);
     // Others have had time to add something since the contents were read.
-    Contents left = contents.and(Contents.of(connection, database));
+    Contents now = Contents.of(connection, database);
+    Contents left = contents.and(now);
+    boolean dropped = Set.of(Contents.OWN_DATABASE).containsAll(now.marked());
     if (dropped && left.others().isEmpty() && left.hasNoPrograms() && madeDatabase(connection)) {
       Sql.execute(connection, "DROP DATABASE " + database.quoted());
     } else if (!left.others().isEmpty() && left.mayDrop(Contents.OWN_DATABASE)) {
@@ -97,11 +114,16 @@ record MariaSchema(Database database) {
   List<String> remains(Connection connection) throws SQLException {
     Contents left = Contents.of(connection, database);
     List<String> stays = new ArrayList<>();
-    for (String table :
-        left.marked().stream().filter(name -> !name.equals(Contents.OWN_DATABASE)).toList()) {
-      stays.add(
-          "But the table %s stays, for %s."
-              .formatted(table, left.others().getOrDefault(table, "a foreign key onto it")));
+    for (String table : left.marked()) {
+      if (isOnlyEmptied(connection, left, table)) {
+        stays.add(
+            "But the table %s stays, as it may have a trigger. A login needs TRIGGER on %s to see that it has none."
+                .formatted(table, database.quoted()));
+      } else if (!Set.of(Contents.OWN_DATABASE, Contents.BANK_SIZE).contains(table)) {
+        stays.add(
+            "But the table %s stays, for %s."
+                .formatted(table, left.others().getOrDefault(table, "a foreign key onto it")));
+      }
     }
     if (stays.isEmpty() && left.others().isEmpty() && madeDatabase(connection)) {
       stays.add(
@@ -113,17 +135,36 @@ record MariaSchema(Database database) {
 
   void create(Connection connection, OptionalLong accounts) throws SQLException {
     createDatabase(connection);
+    boolean hasSetup = database.columns().setup().isPresent();
+    if (accounts.isPresent()
+        && !hasSetup
+        && Contents.isMarked(connection, database, SqlTable.ACCOUNT.label())) {
+      createTable(connection, "TABLE IF NOT EXISTS", Contents.BANK_SIZE, "", accounts);
+    }
     for (SqlTable table : SqlTable.values()) {
-      boolean account = table == SqlTable.ACCOUNT;
-      if (account && database.columns().setup().isPresent()) {
-        continue;
+      if (table != SqlTable.ACCOUNT || !hasSetup) {
+        create(connection, table, accounts);
       }
-      createTable(
-          connection,
-          "TABLE IF NOT EXISTS",
-          table.label(),
-          ", " + table.column() + (account ? " bigint" : " varbinary(255)"),
-          account ? accounts : OptionalLong.empty());
+    }
+  }
+
+  private void create(Connection connection, SqlTable table, OptionalLong accounts)
+      throws SQLException {
+    boolean account = table == SqlTable.ACCOUNT;
+    createTable(
+        connection,
+        "TABLE IF NOT EXISTS",
+        table.label(),
+        ", " + table.column() + (account ? " bigint" : " varbinary(255)"),
+        account ? accounts : OptionalLong.empty());
+  }
+
+  private void requireTriggersShown(Connection connection) throws SQLException {
+    if (new HiddenTriggers(database).arePossible(connection)) {
+      throw new IllegalArgumentException(
+          "to make or remove a setup's tables, the login needs GRANT ALL ON "
+              + database.quoted()
+              + ".*");
     }
   }
 
@@ -176,22 +217,49 @@ record MariaSchema(Database database) {
                 comment.replace("\\", "\\\\").replace("'", "''")));
   }
 
-  /** False if the server kept one, because someone's table refers to it. */
-  private boolean dropTables(Connection connection, Contents contents) throws SQLException {
-    boolean all = true;
+  /** Whether it is a table of the last run's that may have a trigger, and so is not dropped. */
+  private boolean isOnlyEmptied(Connection connection, Contents contents, String table)
+      throws SQLException {
+    return database.table(table).isPresent()
+        && contents.mayDrop(table)
+        && new HiddenTriggers(database).arePossible(connection);
+  }
+
+  /** False if the server kept one as it was, because someone's table refers to it. */
+  private boolean clearTables(Connection connection, Contents contents) throws SQLException {
+    Set<String> referenced = new HashSet<>();
     for (SqlTable table : SqlTable.values()) {
-      try {
-        if (contents.mayDrop(table.label())) {
-          alterTables(connection, "DROP TABLE IF EXISTS " + database.name(table));
-        }
-      } catch (SQLException e) {
-        if (e.getErrorCode() != REFERENCED) {
-          throw e;
-        }
-        all = false;
+      String how = "DROP TABLE IF EXISTS ";
+      if (isOnlyEmptied(connection, contents, table.label())) {
+        // A replica that lacks the table would stop at TRUNCATE.
+        create(connection, table, OptionalLong.empty());
+        how = "TRUNCATE TABLE ";
+      }
+      if (contents.mayDrop(table.label())
+          && !unlessReferenced(connection, how + database.name(table))) {
+        referenced.add(table.label());
       }
     }
-    return all;
+    String accounts = SqlTable.ACCOUNT.label();
+    if (contents.mayDrop(Contents.BANK_SIZE)
+        && !referenced.contains(accounts)
+        && !contents.others().containsKey(accounts)) {
+      alterTables(connection, "DROP TABLE IF EXISTS " + Contents.BANK_SIZE);
+    }
+    return referenced.isEmpty();
+  }
+
+  /** Drops or empties a table. False if the server refuses, because another table refers to it. */
+  boolean unlessReferenced(Connection connection, String ddl) throws SQLException {
+    try {
+      alterTables(connection, ddl);
+      return true;
+    } catch (SQLException e) {
+      if (!REFERENCED.contains(e.getErrorCode())) {
+        throw e;
+      }
+      return false;
+    }
   }
 
   /**

@@ -7,6 +7,7 @@ import io.ledgerwatch.api.StoreAdapter.Needs;
 import io.ledgerwatch.api.Style;
 import io.ledgerwatch.mariadb.server.Database;
 import io.ledgerwatch.mariadb.server.MariaServer;
+import io.ledgerwatch.mariadb.server.MariaSplitter;
 import io.ledgerwatch.sql.Script;
 import io.ledgerwatch.sql.Script.Command;
 import io.ledgerwatch.sql.Sql;
@@ -19,14 +20,31 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Runs a user's setup in the run's empty database, and tries what it has made. */
+/**
+ * Runs a user's setup in the run's empty database, and tries what it has made. Its login's
+ * privileges keep it there. The patterns here guard nothing: they let a dump run as it is.
+ */
 record MariaSetup(Database database, Script script) {
   private static final String INTEGERS = "tinyint|smallint|mediumint|int|bigint";
-  private static final String ON_DATABASE = "(/\\*!\\d* )?(use|(create|drop) (database|schema))";
+  private static final String ON_DATABASE =
+      "(/\\*!\\d* )?(use|(create( or replace)?|drop) (database|schema))";
 
   /** A dump has these. They would keep its tables from the other members, which would then halt. */
   private static final String ON_REPLICATION =
       "(/\\*!\\d* )?set [@\\w.\\s]*?(?<![\\w])(sql_log_bin|gtid_purged|gtid_slave_pos)";
+
+  /** A dump names each object's definer, whose privileges that would have. */
+  private static final Pattern DEFINER =
+      Pattern.compile(
+          "(?i)\\A((?:/\\*M?!\\d*|\\*/|\\s|create|alter|or\\s+replace|algorithm\\s*=\\s*\\w+)++)definer *= *(?:%s)(?:@(?:%1$s)|\\(\\))?"
+              .formatted("`[^`]*+`|'[^']*+'|\"[^\"]*+\"|[\\w.$]++"));
+
+  /** The errors for a privilege that is lacking. */
+  static final Set<Integer> DENIED = Set.of(1044, 1142, 1143, 1227, 1370);
+
+  /** With another value of one of these, a replica could miss a statement that others need. */
+  private static final String PLACE =
+      "SELECT concat_ws(' ', hex(database()) /*M! , @@wsrep_on, @@wsrep_OSU_method, @@skip_replication */) LIMIT 1";
 
   private static final Pattern LINE = Pattern.compile(" at line ([0-9]{1,9})\\z");
 
@@ -41,8 +59,19 @@ record MariaSetup(Database database, Script script) {
         .map(file -> new MariaSetup(database, Script.read(file, MariaSplitter::split)));
   }
 
-  /** The connection is of no use afterwards, as the setup may have set anything. */
-  void run(Connection connection) throws SQLException {
+  /**
+   * Closes the first connection, as the setup may have set or locked anything. The second lists
+   * what the setup makes as it goes, so that a run which fails or is killed leaves that known.
+   */
+  void run(Connection connection, Connection keeper) throws SQLException {
+    try (connection) {
+      runCommands(connection, keeper);
+    } finally {
+      new MariaInventory(database).take(keeper);
+    }
+  }
+
+  private void runCommands(Connection connection, Connection keeper) throws SQLException {
     // A routine keeps the mode in which it was made.
     new MariaSchema(database).alterTables(connection, "SET SESSION sql_mode = DEFAULT");
     String own =
@@ -50,25 +79,31 @@ record MariaSetup(Database database, Script script) {
             + " (/\\*.*?\\*/ |if (not )?exists )?`?(?-i:"
             + Pattern.quote(database.name())
             + ")";
+    Optional<String> place = Sql.text(connection, PLACE);
     for (Command command : script.commands()) {
-      if (command.is(ON_REPLICATION)) {
+      if (command.is(ON_REPLICATION) || command.is(own)) {
         continue;
       }
-      if (!command.is(ON_DATABASE)) {
-        execute(connection, command);
-      } else if (!command.is(own)) {
-        throw script.refusal(
-            command.offset(),
-            "a setup stays in the run's database, "
-                + database.quoted()
-                + ", which store.prefix names");
+      execute(connection, command);
+      if (!Sql.text(connection, PLACE).equals(place)) {
+        throw script.refusal(command.offset(), staysInside() + ", and on every member");
+      }
+      if (command.is("(/\\*!\\d* )?create")) {
+        new MariaInventory(database).take(keeper);
       }
     }
+  }
+
+  private String staysInside() {
+    return "a setup stays in the run's database, "
+        + database.quoted()
+        + ", which store.prefix names";
   }
 
   /** Refuses a ledger that a run cannot use. It opens a few accounts, pays once, and rolls back. */
   void rehearse(Connection connection, Needs needs, Style style) throws SQLException {
     requireTable(connection);
+    requireNoKeyOutwards(connection);
     script.requireEmpty(connection, database);
     Statements statements = new Statements(database, style);
     long end = Keys.of(Keys.ACCOUNTS, needs.accounts());
@@ -84,8 +119,41 @@ record MariaSetup(Database database, Script script) {
     }
     if (style == Style.CUSTOM) {
       pay(connection, statements, needs.fees());
+    } else {
+      move(connection);
     }
     Sql.execute(connection, "ROLLBACK");
+  }
+
+  /**
+   * MariaDB lets a login refer to a table that it can only read, which bars its owner's deletes.
+   */
+  private void requireNoKeyOutwards(Connection connection) throws SQLException {
+    String outwards =
+        "SELECT concat(table_name, ' refers to a table of ', unique_constraint_schema)"
+            + " FROM information_schema.referential_constraints"
+            + " WHERE constraint_schema = ? AND unique_constraint_schema <> constraint_schema";
+    Optional<String> key = Sql.text(connection, outwards, database.name());
+    if (key.isPresent()) {
+      throw script.refusal(key.get() + "; " + staysInside());
+    }
+  }
+
+  /** Fires the accounts' triggers. They may refuse these made-up amounts. */
+  private void move(Connection connection) throws SQLException {
+    SqlTable table = SqlTable.ACCOUNT;
+    try {
+      Sql.execute(
+          connection,
+          "UPDATE %s SET %s = %2$s + if(%s = 0, -1, 1) WHERE %3$s < 2"
+              .formatted(
+                  database.name(table), database.quotedColumn(table), database.quotedId(table)));
+    } catch (SQLException e) {
+      String said = said(connection, e);
+      if (DENIED.contains(e.getErrorCode())) {
+        throw script.refusal("a balance cannot be changed: " + said);
+      }
+    }
   }
 
   private void requireTable(Connection connection) throws SQLException {
@@ -146,7 +214,7 @@ record MariaSetup(Database database, Script script) {
 
   private void execute(Connection connection, Command command) throws SQLException {
     try {
-      Sql.execute(connection, command.sql());
+      Sql.execute(connection, DEFINER.matcher(command.sql()).replaceFirst("$1"));
     } catch (SQLException e) {
       Matcher line = LINE.matcher(said(connection, e));
       long before = line.find() ? Math.max(0, Long.parseLong(line.group(1)) - 1) : 0;
@@ -156,10 +224,11 @@ record MariaSetup(Database database, Script script) {
   }
 
   /** The server's own words, unless it is the connection that has failed. */
-  private static String said(Connection connection, SQLException failure) throws SQLException {
+  private String said(Connection connection, SQLException failure) throws SQLException {
     if (connection.isClosed()) {
       throw failure;
     }
-    return MariaServer.withoutUser(failure).replaceFirst("^\\(conn=[0-9]+\\) ", "");
+    return MariaServer.withoutUser(failure).replaceFirst("^\\(conn=[0-9]+\\) ", "")
+        + (DENIED.contains(failure.getErrorCode()) ? "; " + staysInside() : "");
   }
 }

@@ -10,11 +10,13 @@ import io.ledgerwatch.api.kit.Pool;
 import io.ledgerwatch.mariadb.server.Database;
 import io.ledgerwatch.mariadb.server.MariaOptions;
 import io.ledgerwatch.mariadb.server.MariaServer;
+import io.ledgerwatch.mariadb.server.ReplicationMode;
 import io.ledgerwatch.sql.Reads;
 import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlTable;
 import io.ledgerwatch.sql.WriteEndpoint;
 import io.ledgerwatch.sql.Writers;
+import java.lang.System.Logger.Level;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -24,11 +26,13 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 
 /** Writes, and the reads that prepare them, spread over the members that take them. */
 final class MariaWriter implements AutoCloseable {
+  private static final System.Logger LOG = System.getLogger(MariaWriter.class.getName());
   private static final int FILL_ROWS = 5000;
   private static final int FILLERS = 4;
   private static final int FILL_TRIES = 5;
@@ -48,11 +52,16 @@ final class MariaWriter implements AutoCloseable {
   private final Database database;
   private final Statements statements;
   private final boolean oneString;
+
+  /** Whether a commit on a read-only member would be that member's alone. */
+  private final boolean hasReplicas;
+
   private final Route own;
 
   /** Heartbeats and fences must not wait behind transfers that a pooler holds up. */
   private final Route transfers;
 
+  private final AtomicBoolean toldOfDenial = new AtomicBoolean();
   private final Pool reads = new Pool("read-latest", 8, Duration.ofSeconds(2));
   private final Pool fills = new Pool("fill", FILLERS, Duration.ofMinutes(2));
 
@@ -66,6 +75,7 @@ final class MariaWriter implements AutoCloseable {
     nodes = new Nodes(servers, cluster.writeTargets(), session);
     statements = new Statements(database, style);
     oneString = options.oneString();
+    hasReplicas = options.replication() != ReplicationMode.GALERA;
     own = route(nodes, options);
     transfers =
         servers
@@ -117,7 +127,8 @@ final class MariaWriter implements AutoCloseable {
       tries[i] =
           route.commits.run(
               () -> {
-                List<Statements.Step> steps = statements.of(batch, transaction);
+                List<Statements.Step> writes = statements.of(batch, transaction);
+                List<Statements.Step> steps = hasReplicas ? Statements.ifWritable(writes) : writes;
                 boolean marker =
                     SqlTable.of(batch.keys().get(batch.firstWrite(transaction))) == SqlTable.MARKER;
                 Nodes.Node node = route.nodes.next();
@@ -179,18 +190,42 @@ final class MariaWriter implements AutoCloseable {
         return false;
       }
       boolean lacksTable = database.lacksTable(connection, e);
-      if (!lacksTable && !REFUSALS.contains(e.getErrorCode())) {
+      if (!lacksTable && !REFUSALS.contains(e.getErrorCode()) && !isConfined(e)) {
         throw e;
       }
       outcome.accept(Commits.Status.REFUSED);
       if (lacksTable && marker) {
         // A cluster that lost everything must take a heartbeat, which is what proves the loss.
         Sql.execute(connection, "ROLLBACK");
+        requireWritable(connection);
         new MariaSchema(database).create(connection, OptionalLong.empty());
       }
     }
     Sql.execute(connection, "ROLLBACK");
+    requireWritable(connection);
     return false;
+  }
+
+  /** Whether the server has kept a ledger from leaving the run's database. */
+  private boolean isConfined(SQLException failure) {
+    boolean is =
+        database.columns().setup().isPresent()
+            && MariaSetup.DENIED.contains(failure.getErrorCode());
+    if (is && !toldOfDenial.getAndSet(true)) {
+      LOG.log(
+          Level.WARNING,
+          "The ledger lacks a privilege, so a transfer was refused: {0}",
+          MariaServer.withoutUser(failure));
+    }
+    return is;
+  }
+
+  /** Failing gives the connection up, and a pooler may lead the next one to the source. */
+  private void requireWritable(Connection connection) throws SQLException {
+    if (hasReplicas
+        && Sql.text(connection, "SELECT 1 FROM dual WHERE " + Statements.WRITABLE).isEmpty()) {
+      throw new SQLException("it is read-only");
+    }
   }
 
   private static boolean prepared(Statement statement, List<Statements.Step> steps)
@@ -213,7 +248,8 @@ final class MariaWriter implements AutoCloseable {
   }
 
   /** Two nodes that fill the same rows at once conflict, and the second try finds them there. */
-  private static boolean insert(Connection connection, String sql) throws SQLException {
+  private boolean insert(Connection connection, String sql) throws SQLException {
+    requireWritable(connection);
     for (int tries = 1; ; tries++) {
       try {
         Sql.execute(connection, sql);

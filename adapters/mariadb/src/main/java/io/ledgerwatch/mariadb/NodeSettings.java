@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** What one node says of itself, and whether a run can be audited on it. */
@@ -117,13 +118,16 @@ record NodeSettings(
   }
 
   /** Refuses a database whose rows would not be in every node's binlog, under that name. */
-  void requireReplicated(Connection connection, Database database) throws SQLException {
+  void requireReplicated(Connection connection, Database database, List<NodeSettings> members)
+      throws SQLException {
     String name = database.name();
     if (!get("lower_case_table_names").equals("0") && !name.equals(name.toLowerCase(Locale.ROOT))) {
       throw new IllegalArgumentException(
           endpoint + " has lower_case_table_names, so write store.prefix in lower case");
     }
-    Optional<String> filter = Filters.on(connection, product(), variables).excluding(database);
+    Set<String> ids =
+        members.stream().map(member -> member.get("server_uuid")).collect(Collectors.toSet());
+    Optional<String> filter = Filters.excluding(connection, database, variables, ids);
     if (filter.isPresent()) {
       throw new IllegalArgumentException(
           "%s would leave the database %s out of replication, by its %s; change that, or choose a store.prefix that it lets through"
@@ -156,7 +160,7 @@ record NodeSettings(
   Optional<String> unfit(Connection connection, Database database) throws SQLException {
     return Stream.concat(
             amiss().keySet().stream().map(name -> name + " = " + get(name)),
-            Filters.on(connection, product(), variables).excluding(database).stream()
+            Filters.excluding(connection, database, variables, Set.of()).stream()
                 .map(filter -> "a " + filter + " that leaves out " + database.quoted()))
         .findFirst();
   }

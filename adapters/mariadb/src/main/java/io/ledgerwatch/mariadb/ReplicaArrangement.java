@@ -50,6 +50,11 @@ final class ReplicaArrangement implements Arrangement {
   }
 
   @Override
+  public List<MariaServer> writers() {
+    return servers.stream().filter(server -> role(server).writable()).toList();
+  }
+
+  @Override
   public Optional<String> ailment() {
     List<Optional<MemberRole>> roles = roles();
     OptionalInt leader = leader(roles);

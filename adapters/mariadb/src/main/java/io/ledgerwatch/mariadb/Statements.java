@@ -9,6 +9,7 @@ import io.ledgerwatch.api.Style;
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.mariadb.server.Database;
 import io.ledgerwatch.sql.SqlTable;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HexFormat;
@@ -34,6 +35,9 @@ record Statements(Database database, Style style) {
 
   private static final String ASK = "SELECT ";
 
+  /** From MariaDB 12, the setting is a word. */
+  static final String WRITABLE = "concat(@@read_only) IN ('0', 'OFF')";
+
   /** Rows go in key order, so that transfers on one node never deadlock. */
   List<Step> of(Transactions batch, int transaction) {
     Stream<Step> writes =
@@ -58,17 +62,37 @@ record Statements(Database database, Style style) {
                 payment.target(),
                 payment.amount(),
                 payment.fee() == 0 ? "" : ", " + payment.feeAccount() + ", " + payment.fee());
-    Stream<String> original =
-        Stream.ofNullable(payment.original())
-            .map(
-                row ->
-                    "EXISTS (SELECT 1 FROM %s WHERE id = %d AND body = %s)"
-                        .formatted(
-                            database.name(SqlTable.RECEIPT),
-                            Keys.index(row.key()),
-                            literal(SqlTable.RECEIPT, row.value().getBytes(UTF_8))));
+    Stream<String> original = Stream.ofNullable(payment.original()).map(this::hasCommitted);
     return Stream.concat(Stream.of(call), original)
         .map(condition -> new Step(ASK + condition, true));
+  }
+
+  /**
+   * At repeatable read, the transaction's snapshot may be older than the original's commit. A read
+   * with a lock sees that commit. It must not wait, since the original may be waiting for us.
+   */
+  private String hasCommitted(Payment.Original original) {
+    String receipt =
+        "SELECT 1 FROM %s WHERE id = %d AND body = %s"
+            .formatted(
+                database.name(SqlTable.RECEIPT),
+                Keys.index(original.key()),
+                literal(SqlTable.RECEIPT, original.value().getBytes(UTF_8)));
+    return "(EXISTS (%s) OR EXISTS (%1$s %s SKIP LOCKED))"
+        .formatted(receipt, database.product().either("LOCK IN SHARE MODE", "FOR SHARE"));
+  }
+
+  /** The same steps, which fail on a read-only member even for a login that may write there. */
+  static List<Step> ifWritable(List<Step> steps) {
+    List<Step> guarded = new ArrayList<>(steps);
+    int last = steps.size() - 1;
+    if (steps.get(last).mustMatch()) {
+      // Such a step ends in a condition, so this takes no round trip.
+      guarded.set(last, new Step(steps.get(last).sql() + " AND " + WRITABLE, true));
+    } else {
+      guarded.add(new Step(ASK + WRITABLE, true));
+    }
+    return guarded;
   }
 
   /** The whole transaction. An error stops the string, so the server itself tests each match. */

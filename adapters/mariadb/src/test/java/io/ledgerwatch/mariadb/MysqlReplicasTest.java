@@ -17,7 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class MysqlReplicasTest extends ReplicatedServers {
+class MysqlReplicasTest extends LedgersOnServers {
   MysqlReplicasTest() {
     super(Product.MYSQL, new MysqlAdapter());
   }
@@ -70,6 +70,31 @@ class MysqlReplicasTest extends ReplicatedServers {
     String gtid = sql(0, EDIT);
 
     assertThat(history(0, before)).containsExactly(gtid + " 100 101");
+  }
+
+  @Test
+  void ofSeveralChannelsTheFiltersOfThatFromAMemberCount() {
+    String ignore = "CHANGE REPLICATION FILTER REPLICATE_IGNORE_DB = (%s) FOR CHANNEL '%s'";
+    adapter.release(settings);
+    sql(
+        2,
+        "CHANGE REPLICATION SOURCE TO SOURCE_HOST = '127.0.0.1', SOURCE_PORT = %d FOR CHANNEL 'idle'"
+            .formatted(cluster.admin(1).endpoint().port()),
+        ignore.formatted("ledgerwatch", "idle"));
+    try {
+      assertThat(adapter.claim(settings, NEEDS)).isEmpty();
+      newest(2);
+      sql(2, "STOP REPLICA SQL_THREAD", ignore.formatted("ledgerwatch", ""));
+      assertThatThrownBy(() -> adapter.claim(settings, NEEDS))
+          .hasMessageContaining("by its replicate_ignore_db");
+    } finally {
+      sql(
+          2,
+          "STOP REPLICA",
+          "RESET REPLICA ALL FOR CHANNEL 'idle'",
+          ignore.formatted("", ""),
+          "START REPLICA");
+    }
   }
 
   @Test

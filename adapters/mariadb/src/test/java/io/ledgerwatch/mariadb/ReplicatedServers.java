@@ -60,7 +60,12 @@ abstract class ReplicatedServers {
 
   @BeforeAll
   void start(@TempDir Path dir) throws IOException {
-    cluster = new TendedCluster(dir, product, Map.of("replication", "semi-sync"), Map.of());
+    cluster =
+        new TendedCluster(
+            dir,
+            product,
+            Map.of("replication", "semi-sync"),
+            Map.of("log_bin_trust_function_creators", "ON"));
     settings = cluster.settings;
   }
 

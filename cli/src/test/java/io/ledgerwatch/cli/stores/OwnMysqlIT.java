@@ -40,7 +40,7 @@ class OwnMysqlIT {
         sql(
             """
             CREATE USER '%1$s' IDENTIFIED BY '%2$s' REQUIRE X509;
-            GRANT SELECT, INSERT, UPDATE, CREATE, DROP ON ledgerwatch.* TO '%1$s';
+            GRANT SELECT, INSERT, UPDATE, CREATE, DROP, TRIGGER ON ledgerwatch.* TO '%1$s';
             GRANT REPLICATION SLAVE, REPLICATION CLIENT ON *.* TO '%1$s'"""
                 .formatted(Secured.USER, Secured.PASSWORD));
         Secured secured = new Secured(dir, "mysql", "127.0.0.1:" + port);
@@ -103,7 +103,7 @@ class OwnMysqlIT {
   }
 
   /** MariaDB has programs of the same names, but none for the keyring. */
-  private static Path tool(String name) {
+  static Path tool(String name) {
     Program.assumeInstalled("mysql_migrate_keyring");
     return Options.onPath("mysql_migrate_keyring").orElseThrow().resolveSibling(name);
   }

@@ -37,6 +37,11 @@ public final class LocalGalera implements Formation {
 
   LocalGalera(ClusterSite site) {
     this.site = site;
+    if (site.folder(0).toString().matches("(?s).*['`\\\\].*")) {
+      throw new IllegalArgumentException(
+          "Galera hands its folder's path to a shell, so that can have no apostrophe, backquote or"
+              + " backslash; choose another --out");
+    }
     installation = ServerProgram.find(site.options());
     String provider =
         site.options().all().text("provider").orElse("/usr/lib/galera/libgalera_smm.so");

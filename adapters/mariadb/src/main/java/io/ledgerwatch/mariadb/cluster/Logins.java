@@ -46,7 +46,7 @@ final class Logins {
         .formatted(
             user,
             password,
-            hasSetup ? "ALL" : "SELECT, INSERT, UPDATE, DELETE, CREATE, DROP",
+            hasSetup ? "ALL" : "SELECT, INSERT, UPDATE, DELETE, CREATE, DROP, TRIGGER",
             database.quoted(),
             monitor);
   }

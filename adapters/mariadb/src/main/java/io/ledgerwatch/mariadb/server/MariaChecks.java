@@ -2,19 +2,29 @@ package io.ledgerwatch.mariadb.server;
 
 import io.ledgerwatch.api.CheckQuery;
 import io.ledgerwatch.api.CheckRows;
+import io.ledgerwatch.sql.Script.Command;
 import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlChecks;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 
-/** Runs a check as a prepared statement of the server's, which cannot be more than one. */
+/**
+ * Runs a check as a prepared statement of the server's, which cannot be more than one. Its text
+ * means what it would to any other client of that server.
+ */
 record MariaChecks(Database database) implements SqlChecks {
+  private static final int SYNTAX = 1064;
+
+  /** The server's mode, less a part that only refuses queries. */
+  private static final String USUAL_MODE = "replace(@@global.sql_mode, 'ONLY_FULL_GROUP_BY', '')";
 
   @Override
   public void prepare(Connection connection, CheckQuery query) throws SQLException {
-    load(connection, query);
+    set(connection, USUAL_MODE, Duration.ZERO);
+    load(connection, query.text());
     try (PreparedStatement described = connection.prepareStatement(query.text())) {
       if (described.getMetaData().getColumnCount() == 0) {
         throw new SQLException("it is no query");
@@ -27,27 +37,51 @@ record MariaChecks(Database database) implements SqlChecks {
 
   @Override
   public CheckRows run(Connection snapshot, CheckQuery query) throws SQLException {
-    load(snapshot, query);
-    limit(snapshot, Integer.toString(CheckRows.MAX_ROWS + 1), query.limit());
+    // MariaDB's OPTIMIZE and its like give rows, and first end the read-only transaction.
+    Sql.execute(snapshot, "SET SESSION TRANSACTION READ ONLY");
+    set(snapshot, USUAL_MODE, query.limit());
     try {
-      return SqlChecks.firstRows(snapshot, "EXECUTE ledgerwatch", query.limit());
+      loadWithLimit(snapshot, query.text());
+      CheckRows rows = SqlChecks.firstRows(snapshot, "EXECUTE ledgerwatch", query.limit());
+      if (Sql.text(snapshot, "SELECT 1 FROM dual /*M! WHERE @@in_transaction */").isEmpty()) {
+        throw new SQLException("it is no query");
+      }
+      return rows;
     } finally {
       if (!snapshot.isClosed()) {
-        limit(snapshot, Long.toUnsignedString(-1), Duration.ZERO);
+        set(snapshot, MariaServer.SQL_MODE, Duration.ZERO);
       }
     }
   }
 
-  private void limit(Connection session, String rows, Duration time) throws SQLException {
+  private void set(Connection session, String mode, Duration time) throws SQLException {
     String timeLimit =
         database.product().either("max_statement_time = 0.001 * ", "max_execution_time = ")
             + time.toMillis();
-    Sql.execute(session, "SET SESSION sql_select_limit = " + rows + ", " + timeLimit);
+    Sql.execute(session, "SET SESSION sql_mode = " + mode + ", " + timeLimit);
   }
 
-  private void load(Connection connection, CheckQuery query) throws SQLException {
+  /**
+   * The setting {@code sql_select_limit} would also cut the cursors of the functions that a check
+   * calls. A query that takes no {@code LIMIT}, as one that has its own, stays as it is.
+   */
+  private void loadWithLimit(Connection connection, String text) throws SQLException {
+    List<Command> bare = MariaSplitter.statements(text);
+    try {
+      load(
+          connection,
+          bare.size() == 1 ? bare.get(0).sql() + " LIMIT " + (CheckRows.MAX_ROWS + 1) : text);
+    } catch (SQLException e) {
+      if (e.getErrorCode() != SYNTAX) {
+        throw e;
+      }
+      load(connection, text);
+    }
+  }
+
+  private void load(Connection connection, String text) throws SQLException {
     Sql.execute(connection, "USE " + database.quoted());
-    Sql.update(connection, "SET @ledgerwatch_query = ?", query.text());
+    Sql.update(connection, "SET @ledgerwatch_query = ?", text);
     try {
       Sql.execute(connection, "PREPARE ledgerwatch FROM @ledgerwatch_query");
     } catch (SQLException e) {

@@ -35,6 +35,8 @@ public record MariaServer(
     boolean prefersTls,
     MariaOptions options) {
 
+  static final String SQL_MODE = "'STRICT_ALL_TABLES,NO_ENGINE_SUBSTITUTION,NO_AUTO_VALUE_ON_ZERO'";
+
   /**
    * Undoes each default of a server's that would cut an answer short, refuse or end a statement or
    * a session, or change what a statement means. What is in a comment runs only on a release that
@@ -43,8 +45,7 @@ public record MariaServer(
   public static final List<String> SESSION =
       List.of(
           """
-      SET SESSION sql_mode = 'STRICT_ALL_TABLES,NO_ENGINE_SUBSTITUTION,NO_AUTO_VALUE_ON_ZERO',
-        autocommit = ON,
+      SET SESSION sql_mode = %s, autocommit = ON,
         sql_select_limit = 18446744073709551615, max_join_size = 18446744073709551615,
         sql_big_selects = ON, sql_safe_updates = OFF, completion_type = NO_CHAIN,
         unique_checks = ON, foreign_key_checks = ON, group_concat_max_len = 1048576,
@@ -54,7 +55,8 @@ public record MariaServer(
         idle_transaction_timeout = 0, idle_readonly_transaction_timeout = 0,
         idle_write_transaction_timeout = 0, max_session_mem_used = 9223372036854775807,
         tmp_disk_table_size = 18446744073709551615, sql_buffer_result = OFF */
-        /*!80400 , max_execution_time = 0, sql_buffer_result = OFF */""",
+        /*!80400 , max_execution_time = 0, sql_buffer_result = OFF */"""
+              .formatted(SQL_MODE),
           "SET SESSION TRANSACTION READ WRITE");
 
   /** It needs no table, so a node that is not ready answers too. */
@@ -139,6 +141,10 @@ public record MariaServer(
         .all()
         .writeEndpoint()
         .map(other -> new MariaServer(other, login, tls, prefersTls, options));
+  }
+
+  public MariaServer as(Options.Login other) {
+    return new MariaServer(endpoint, other, tls, prefersTls, options);
   }
 
   /** Does some work on a connection of its own. */

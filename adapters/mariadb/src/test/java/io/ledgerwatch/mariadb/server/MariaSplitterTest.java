@@ -1,4 +1,4 @@
-package io.ledgerwatch.mariadb;
+package io.ledgerwatch.mariadb.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

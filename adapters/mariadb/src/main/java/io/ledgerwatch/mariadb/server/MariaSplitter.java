@@ -1,4 +1,4 @@
-package io.ledgerwatch.mariadb;
+package io.ledgerwatch.mariadb.server;
 
 import io.ledgerwatch.sql.Script;
 import io.ledgerwatch.sql.Script.Command;
@@ -8,7 +8,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Splits a script where the {@code mariadb} client would. */
-final class MariaSplitter {
+public final class MariaSplitter {
   /** A comment that starts with an exclamation mark is code. */
   private static final Pattern TOKEN =
       Pattern.compile(
@@ -25,8 +25,11 @@ final class MariaSplitter {
 
   private MariaSplitter() {}
 
-  static List<Command> split(Script script) {
-    String text = script.text();
+  public static List<Command> split(Script script) {
+    return statements(script.text());
+  }
+
+  static List<Command> statements(String text) {
     List<Command> commands = new ArrayList<>();
     Matcher token = TOKEN.matcher(text);
     Matcher change = DELIMITER.matcher(text);

@@ -1,0 +1,391 @@
+package io.ledgerwatch.mariadb;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.ledgerwatch.api.CheckQuery;
+import io.ledgerwatch.api.CheckRows;
+import io.ledgerwatch.api.Commits;
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.api.Payment;
+import io.ledgerwatch.api.Snapshots;
+import io.ledgerwatch.api.Store;
+import io.ledgerwatch.api.StoreAdapter;
+import io.ledgerwatch.api.StoreSettings;
+import io.ledgerwatch.api.Style;
+import io.ledgerwatch.api.Transactions;
+import io.ledgerwatch.api.kit.Options;
+import io.ledgerwatch.mariadb.cluster.TendedCluster;
+import io.ledgerwatch.mariadb.server.Database;
+import io.ledgerwatch.mariadb.server.Product;
+import io.ledgerwatch.sql.Sql;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What holds for setups, ledgers and checks in the database {@code our_run}, beside a shop's. */
+abstract class LedgersOnServers extends ReplicatedServers {
+  private static final String ACCOUNTS =
+      "CREATE TABLE account (id bigint PRIMARY KEY, balance bigint);\nDELIMITER //\n";
+  private static final String TESTER = "tester@'127.0.0.1'";
+
+  private Path dir;
+
+  LedgersOnServers(Product product, StoreAdapter adapter) {
+    super(product, adapter);
+  }
+
+  @BeforeEach
+  void openShop(@TempDir Path folder) {
+    dir = folder;
+    change(
+        "CREATE DATABASE shop",
+        "CREATE TABLE shop.outbox (id bigint PRIMARY KEY)",
+        "INSERT INTO shop.outbox VALUES (-1)",
+        "CREATE USER " + TESTER + " IDENTIFIED BY '" + cluster.admin(0).login().password() + "'",
+        "GRANT REPLICATION SLAVE, REPLICATION CLIENT%s ON *.* TO %s"
+            .formatted(product.either(", SLAVE MONITOR", ""), TESTER));
+  }
+
+  @AfterEach
+  void closeShop() {
+    change(
+        "DROP DATABASE IF EXISTS shop",
+        "DROP DATABASE IF EXISTS our_run",
+        "DROP ROLE IF EXISTS clerk",
+        "DROP USER IF EXISTS " + TESTER);
+  }
+
+  @Test
+  void aSuperusersSetupChangesNothingOutsideTheRun() throws IOException {
+    for (String careless :
+        List.of(
+            product.either("CREATE OR REPLACE DATABASE shop", "DROP /* old */ DATABASE shop"),
+            "DELETE FROM shop.outbox",
+            "RENAME TABLE shop.outbox TO outbox",
+            "PREPARE s FROM 'DROP TABLE shop.outbox'// EXECUTE s",
+            "USE shop",
+            "SET GLOBAL max_error_count = 7",
+            "CREATE USER app",
+            "CREATE TABLE note (id bigint PRIMARY KEY, FOREIGN KEY (id) REFERENCES shop.outbox (id))",
+            "CREATE TRIGGER t AFTER UPDATE ON account FOR EACH ROW DELETE FROM shop.outbox")) {
+      StoreSettings plan = withSetup("admin", ACCOUNTS + careless);
+
+      assertThatThrownBy(() -> adapter.claim(plan, NEEDS), careless)
+          .hasMessageContaining("a setup stays in the run's database");
+      assertThat(ask("SELECT id FROM shop.outbox")).containsExactly("-1");
+      assertNothingIsLeft();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SQL SECURITY INVOKER", "SQL SECURITY DEFINER"})
+  void aSuperusersLedgerReadsOutsideTheRunAndCannotWriteThere(String security) throws IOException {
+    String transfer =
+        """
+        /*!50003 CREATE*/ /*!50020 DEFINER=`admin`@`127.0.0.1`*/
+        FUNCTION transfer(k text, payer bigint, payee bigint, amount bigint) RETURNS boolean %s
+        BEGIN
+          IF amount > 5 THEN INSERT INTO shop.outbox VALUES (amount); END IF;
+          RETURN EXISTS (SELECT 1 FROM shop.outbox);
+        END""";
+    StoreSettings plan = withSetup("admin", ACCOUNTS + transfer.formatted(security));
+    adapter.claim(plan, NEEDS);
+    try (Store ledger = adapter.open(plan)) {
+      assertThat(pay(ledger, 5)).isEqualTo(Commits.Status.COMMITTED);
+      assertThat(pay(ledger, 6)).isEqualTo(Commits.Status.REFUSED);
+    }
+    adapter.remove(plan);
+
+    assertThat(ask("SELECT id FROM shop.outbox")).containsExactly("-1");
+    assertNothingIsLeft();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DROP ON *.*",
+        "DELETE ON `shop`.*",
+        "UPDATE ON `shop`.`outbox`",
+        "INSERT ON `%`.*"
+      })
+  void aLoginThatReachesFurtherAndCannotMakeAnotherIsRefusedBeforeAnyChange(String grant)
+      throws IOException {
+    change(
+        "GRANT ALL ON our_run.* TO " + TESTER,
+        "CREATE ROLE clerk",
+        "GRANT " + grant + " TO clerk",
+        "GRANT clerk TO " + TESTER);
+    StoreSettings plan = withSetup("tester", ACCOUNTS);
+    long before = newest(0);
+
+    assertThatThrownBy(() -> adapter.claim(plan, NEEDS))
+        .hasMessageContainingAll("the login has " + grant, "GRANT CREATE USER");
+    assertThat(newest(0)).isEqualTo(before);
+  }
+
+  @Test
+  void allThatASetupMadeGoesAndWhatLaterTookItsNamesStays() throws IOException {
+    change("GRANT ALL ON our_run.* TO " + TESTER);
+    String more =
+        """
+        CREATE TABLE a (id int PRIMARY KEY) COMMENT 'it''s first'//
+        CREATE TABLE b (id int PRIMARY KEY, FOREIGN KEY (id) REFERENCES a (id))//
+        ALTER TABLE a ADD FOREIGN KEY (id) REFERENCES b (id)//
+        CREATE TRIGGER t AFTER UPDATE ON a FOR EACH ROW DO 0//
+        CREATE EVENT e ON SCHEDULE EVERY 1 DAY DO DO 0//
+        CREATE TABLE notes (id int PRIMARY KEY)//
+        CREATE VIEW of_notes AS SELECT * FROM notes//
+        CREATE VIEW report AS SELECT 1 AS n//
+        CREATE FUNCTION rate() RETURNS int RETURN 1""";
+    StoreSettings plan = withSetup("tester", ACCOUNTS + more);
+    adapter.claim(plan, NEEDS);
+    change(
+        "USE our_run",
+        "DROP TABLE notes",
+        "CREATE TABLE notes (n int PRIMARY KEY)",
+        "CREATE OR REPLACE VIEW report AS SELECT 2 AS n",
+        "DROP FUNCTION rate",
+        "CREATE FUNCTION rate() RETURNS int RETURN 3");
+
+    adapter.remove(plan);
+
+    assertThat(ask("SHOW TABLES FROM our_run")).containsExactly("notes", "report");
+    assertThat(ask("SELECT our_run.rate()")).containsExactly("3");
+  }
+
+  @Test
+  void aSetupThatIsStillRunningHasListedWhatItMade() throws IOException {
+    StoreSettings plan = withSetup("admin", ACCOUNTS + "SELECT sleep(50)");
+    CompletableFuture<?> claim = CompletableFuture.runAsync(() -> adapter.claim(plan, NEEDS));
+    String sleeper =
+        "SELECT id FROM information_schema.processlist WHERE info = 'SELECT sleep(50)'";
+    TendedCluster.await("the setup", () -> !ask(sleeper).isEmpty());
+    List<String> listed = ask("SELECT name FROM our_run.made_by_setup");
+    change("KILL " + ask(sleeper).get(0));
+
+    assertThatThrownBy(claim::join).hasMessageContaining("cannot use");
+    assertThat(listed).contains("account");
+    assertNothingIsLeft();
+  }
+
+  @Test
+  void aListWithNoStampsIsStillRemoved() throws IOException {
+    StoreSettings plan = as("admin");
+    adapter.claim(plan, NEEDS);
+    change(
+        "USE our_run",
+        "CREATE VIEW report AS SELECT * FROM account",
+        "CREATE TABLE made_by_setup (id bigint PRIMARY KEY, kind text, name text) COMMENT 'made by Ledgerwatch as our_run.made_by_setup'",
+        "INSERT INTO made_by_setup VALUES (0, 'TABLE', 'account'), (1, 'VIEW', 'report'), (2, 'TABLE', 'notes')",
+        "INSERT INTO account VALUES (-1, 0)",
+        "DO sleep(1.1)",
+        "CREATE TABLE notes (id int PRIMARY KEY)");
+
+    adapter.remove(plan);
+
+    assertThat(ask("SHOW TABLES FROM our_run")).containsExactly("notes");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE VIEW shop.theirs AS SELECT * FROM our_run.account",
+        "CREATE TRIGGER our_run.theirs AFTER DELETE ON our_run.account FOR EACH ROW DO 0"
+      })
+  void aSetupsTableStaysWhileAnothersObjectNeedsIt(String theirs) throws IOException {
+    StoreSettings plan = finished(withSetup("admin", ACCOUNTS));
+    change(theirs);
+
+    assertThatThrownBy(() -> adapter.claim(plan, NEEDS))
+        .hasMessageContaining("theirs refers to it");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aForeignKeyThatTheLoginCannotSeeRefusesRunsOnlyWhileItIsThere(boolean hasSetup)
+      throws IOException {
+    change("GRANT ALL ON our_run.* TO " + TESTER);
+    StoreSettings plan = finished(hasSetup ? withSetup("tester", ACCOUNTS) : as("tester"));
+    change(
+        "ALTER TABLE shop.outbox ADD payer bigint, ADD FOREIGN KEY (payer) REFERENCES our_run.account (id)");
+
+    assertThatThrownBy(() -> adapter.claim(plan, NEEDS)).hasMessageContaining("refers to");
+    change("DROP TABLE shop.outbox");
+    assertThat(adapter.claim(plan, NEEDS)).isEmpty();
+  }
+
+  @Test
+  void aLoginWithNoRightToTriggersRunsAgainAndDropsNone() throws IOException {
+    change("GRANT SELECT, INSERT, UPDATE, CREATE, DROP, EXECUTE, EVENT ON our_run.* TO " + TESTER);
+    StoreSettings plan = finished(as("tester"));
+    adapter.claim(plan, NEEDS.withAccounts(100));
+    adapter.release(plan);
+    change("INSERT INTO our_run.account VALUES (99, 1)");
+    finished(plan);
+    assertThat(ask("SELECT id FROM our_run.account")).isEmpty();
+
+    change(
+        "CREATE TRIGGER our_run.theirs AFTER UPDATE ON our_run.account FOR EACH ROW INSERT INTO shop.outbox VALUES (NEW.id)");
+    assertThatThrownBy(() -> adapter.claim(plan, NEEDS))
+        .hasMessageContaining("a trigger in the table account");
+    change("SET GLOBAL log_bin_trust_function_creators = DEFAULT");
+    try {
+      adapter.remove(plan);
+    } finally {
+      change("SET GLOBAL log_bin_trust_function_creators = ON");
+    }
+
+    assertThat(ask("SHOW TRIGGERS FROM our_run")).containsExactly("theirs");
+    assertThat(adapter.remains(plan).get(0)).contains("account stays", "a trigger");
+  }
+
+  @Test
+  void aWriteEndpointThatIsAReplicaIsRefusedAndTakesNoCommitOfASuperusers() throws IOException {
+    StoreSettings plan =
+        as("admin").withOptions(Map.of(Options.WRITE_ENDPOINT, settings.endpoints().get(1)));
+    assertThatThrownBy(() -> adapter.claim(plan, NEEDS))
+        .hasMessageContaining("write_endpoint does not lead");
+
+    // A pooler may turn to a replica once the run has begun.
+    try (Store pooled =
+        adapter.open(
+            new StoreSettings(plan.endpoints(), settings.prefix(), true, plan.options()))) {
+      Transactions edit = write(pooled, ACCOUNT);
+      edit.end();
+      assertThat(pooled.commit(edit).join().status(0)).isEqualTo(Commits.Status.REFUSED);
+    }
+  }
+
+  @Test
+  void aCheckMeansWhatItDoesToAnyOtherClient() throws IOException {
+    String lastId =
+        """
+        CREATE FUNCTION last_id() RETURNS bigint READS SQL DATA
+        BEGIN
+          DECLARE seen bigint;
+          DECLARE ids CURSOR FOR SELECT id FROM account ORDER BY id;
+          DECLARE EXIT HANDLER FOR NOT FOUND RETURN seen;
+          OPEN ids;
+          LOOP FETCH ids INTO seen; END LOOP;
+        END""";
+    StoreSettings plan = finished(withSetup("admin", ACCOUNTS + lastId));
+    String mode = ask("SELECT @@global.sql_mode").get(0);
+    change("SET GLOBAL sql_mode = 'ANSI_QUOTES,PIPES_AS_CONCAT'");
+    try (Store ledger = adapter.open(plan)) {
+      ledger.fill(new KeyRange(0, 50), "2".getBytes(UTF_8)).join();
+
+      assertThat(
+              check(plan, ledger, "SELECT last_id(), sum(\"balance\"), 1 || 2 FROM account").rows())
+          .containsExactly(List.of("49", "100", "12"));
+      assertThat(check(plan, ledger, "SELECT id FROM account LIMIT 2; -- some").rows()).hasSize(2);
+      String endless =
+          "SELECT 1 FROM account a, account b, account c, account d, account e, account f; # all";
+      assertThat(check(plan, ledger, endless).more()).isTrue();
+      for (String other : List.of("OPTIMIZE TABLE shop.outbox", "CHECK TABLE account")) {
+        assertThatThrownBy(() -> check(plan, ledger, other), other)
+            .hasMessageFindingMatch("it is no query|READ ONLY|not supported");
+      }
+    } finally {
+      change("SET GLOBAL sql_mode = '" + mode + "'");
+    }
+  }
+
+  @Test
+  void aRepeatAtRepeatableReadSeesItsOriginalOnceThatHasCommitted() {
+    Payment repeat =
+        new Payment("k", 0, 1, 1, 0, 0, new Payment.Original(Keys.of(Keys.RECEIPTS, 1), "7"));
+    Statements statements = new Statements(Database.of(product, settings), Style.CUSTOM);
+    String hasCommitted = statements.pay(repeat).toList().get(1).sql();
+    change("INSERT INTO ledgerwatch.receipt VALUES (1, '6')");
+
+    List<Optional<String>> answers =
+        cluster
+            .admin(0)
+            .once(
+                LIMIT,
+                second ->
+                    cluster
+                        .admin(0)
+                        .once(
+                            LIMIT,
+                            first -> {
+                              Sql.execute(
+                                  second, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ");
+                              Sql.execute(second, "START TRANSACTION WITH CONSISTENT SNAPSHOT");
+                              Sql.execute(first, "START TRANSACTION");
+                              Sql.execute(
+                                  first, "UPDATE ledgerwatch.receipt SET body = '7' WHERE id = 1");
+                              Optional<String> early = Sql.text(second, hasCommitted);
+                              Sql.execute(first, "COMMIT");
+                              return List.of(early, Sql.text(second, hasCommitted));
+                            }));
+
+    assertThat(answers).containsExactly(Optional.of("0"), Optional.of("1"));
+  }
+
+  private CheckRows check(StoreSettings plan, Store ledger, String text) {
+    CheckQuery query = new CheckQuery("check", text, LIMIT);
+    adapter.prepareCheck(plan, query);
+    try (Snapshots.Snapshot snapshot = ledger.snapshots().orElseThrow().open("primary").join()) {
+      return snapshot.check(query).join();
+    }
+  }
+
+  private static Commits.Status pay(Store ledger, long amount) {
+    Transactions batch = write(ledger, Keys.of(Keys.RECEIPTS, amount));
+    batch.end(new Payment("k" + amount, 0, 1, amount, 0, 0, null));
+    return ledger.commit(batch).join().status(0);
+  }
+
+  private static Transactions write(Store store, long key) {
+    Transactions batch = new Transactions(1);
+    batch.write(key, store.readLatest(new long[] {key}).join(), 0, "7".getBytes(UTF_8), 1);
+    return batch;
+  }
+
+  private StoreSettings finished(StoreSettings plan) {
+    adapter.claim(plan, NEEDS);
+    adapter.release(plan);
+    return plan;
+  }
+
+  private StoreSettings withSetup(String user, String setup) throws IOException {
+    Path file = Files.writeString(dir.resolve("bank.sql"), setup);
+    return as(user).withOptions(Map.of("setup", file.toString()));
+  }
+
+  /** Once every member knows the login's privileges. */
+  private StoreSettings as(String user) throws IOException {
+    newest(1);
+    newest(2);
+    StoreSettings plan = asAdmin("our_run", dir);
+    return plan.withOptions(
+        Map.of("user_file", Files.writeString(dir.resolve(user), user).toString()));
+  }
+
+  private static void assertNothingIsLeft() {
+    assertThat(ask("SHOW DATABASES")).doesNotContain("our_run");
+    assertThat(ask("SELECT user FROM mysql.db WHERE db LIKE 'our%'")).isEmpty();
+  }
+
+  private static List<String> ask(String query) {
+    return cluster.admin(0).once(LIMIT, on -> Sql.list(on, row -> row.getString(1), query));
+  }
+
+  private void change(String... statements) {
+    sql(0, statements);
+  }
+}

@@ -1,0 +1,21 @@
+# Confining a setup on MySQL and MariaDB
+
+A setup [dropped a user's database](bugs/mysql-setup-changed-other-databases.md). These servers cannot roll DDL back, so nothing can be tried first and judged afterwards. A session cannot give up its login's own privileges either.
+
+| option | why not, or why |
+|---|---|
+| a longer list of statements | a comment, `PREPARE` or a procedure gets past any list, and no list sees a trigger's writes |
+| a procedure with a weak definer, which prepares each statement | MySQL cannot prepare `CREATE FUNCTION` or `CREATE TRIGGER` |
+| always make a login | the manual's login cannot, and needs none |
+| refuse every login with further privileges | root is the default |
+| use the plan's login if it can change nothing else, and otherwise make one | chosen |
+
+Only the last was built. `Grants` reads `SHOW GRANTS` in every role, and knows the privileges that only read; any other counts as a change.
+
+The load keeps the plan's login. Triggers and routines run with their definer's privileges, so the new login needs no password after the setup has connected, and is locked then. No node or file ever has that password. A routine with `SQL SECURITY INVOKER` is changed to `DEFINER`.
+
+The login stays until `clean`. Dropping it when the run ends would leave routines that nobody can call while looking into a finding, and views that fail.
+
+Two things were not as expected. MariaDB lets a login add a foreign key to a table that it can only read, so the rehearsal looks for those. And a new MariaDB opens the databases named `test` to every login, which counts only while they hold something.
+
+Any login may change its own password, and no privilege governs that. A setup that runs as the plan's login still can.
