@@ -156,6 +156,7 @@ final class Effects {
   private static boolean ofDamagedSlots(Event cause, Event effect) {
     return cause.isDamageAtRest()
         && cause.exhibit() instanceof Exhibit.Row
+        && !cause.outlastedWrongReads()
         && effect.exhibit() instanceof Exhibit.Reads read
         && ReadRule.isOfASlot(read.reads())
         && cause.copies().equals(effect.copies());

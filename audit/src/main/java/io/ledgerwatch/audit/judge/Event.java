@@ -205,6 +205,13 @@ record Event(
                             > step.position());
   }
 
+  /** Whether its row was still wrong when the copy's wrong reads had ended. */
+  boolean outlastedWrongReads() {
+    return filings.stream()
+        .anyMatch(
+            filing -> filing.exhibit() instanceof Exhibit.Row row && row.outlastedWrongReads());
+  }
+
   /** Whether only another copy tells what its row should be. */
   boolean isHeldAgainstAnotherCopy() {
     return exhibit() instanceof Exhibit.Row row

@@ -45,6 +45,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Exhibit.ShardLoss.class, name = "shards"),
   @JsonSubTypes.Type(value = Exhibit.Lapse.class, name = "lapse"),
   @JsonSubTypes.Type(value = Exhibit.Survivor.class, name = "survivor"),
+  @JsonSubTypes.Type(value = Exhibit.Retraction.class, name = "retraction"),
   @JsonSubTypes.Type(value = Exhibit.Unkept.class, name = "bookkeeping"),
   @JsonSubTypes.Type(value = Exhibit.Disputed.class, name = "dispute")
 })
@@ -63,6 +64,35 @@ public sealed interface Exhibit {
   /** How many aborted transfers were counted on its copies. */
   default long aborted() {
     return 0;
+  }
+
+  /** The plain reads on which it rests. It falls if a {@link Retraction} takes any of them back. */
+  default List<Lack> restsOn() {
+    return List.of();
+  }
+
+  /** A read of a copy's slots that did not show a committed transfer. */
+  record Lack(String copy, TransferId transfer) {}
+
+  /**
+   * Shows that a read which lacked a transfer was wrong, so that the transfer was not lost.
+   *
+   * @param later what the slot gave afterwards, with no restart in between; null if the copy's
+   *     history shows it instead
+   * @param after a position before that read
+   * @param through a position after it
+   */
+  record Retraction(Lack read, @Nullable String later, long after, long through)
+      implements Exhibit {
+    @Override
+    public String subject() {
+      return "retraction of " + read.transfer() + " on " + read.copy();
+    }
+
+    @Override
+    public long fullness() {
+      return 0;
+    }
   }
 
   /** A row just before one of the copy's own positions, and at it. */
@@ -224,6 +254,11 @@ public sealed interface Exhibit {
           copy, key, Stream.concat(observations.stream(), later.stream()).toList(), readBy);
     }
 
+    /** Whether it was still wrong when the copy's wrong reads had ended. */
+    public boolean outlastedWrongReads() {
+      return observations.stream().anyMatch(one -> one.source() == Source.RECOVERED_READ);
+    }
+
     @Override
     public String subject() {
       return "row " + key + " of " + copy;
@@ -268,6 +303,8 @@ public sealed interface Exhibit {
     READ,
     /** A read that was made seconds after a wrong one, to see if the row is still wrong. */
     LATER_READ,
+    /** A read that was made once the rows which the copy had misread were right again. */
+    RECOVERED_READ,
     /** What a change replaced, by the copy's history. */
     BEFORE,
     /** What that change left. */
@@ -605,6 +642,18 @@ public sealed interface Exhibit {
           fork, first, position, after, through, lost.inexact(), slots, mayBeginEarlier);
     }
 
+    /** A fork rests on writes that the store accepted, and on no read. */
+    @Override
+    public List<Lack> restsOn() {
+      Transfer lacked = first;
+      return fork != null || lacked == null
+          ? List.of()
+          : slots.stream()
+              .filter(Slot::current)
+              .map(slot -> new Lack(slot.copy(), TransferId.of(lacked)))
+              .toList();
+    }
+
     @Override
     public String subject() {
       return "loss";
@@ -648,6 +697,11 @@ public sealed interface Exhibit {
       Finding.Lost lost,
       boolean whole)
       implements Exhibit {
+    @Override
+    public List<Lack> restsOn() {
+      return List.of(new Lack(copy, TransferId.of(first)));
+    }
+
     @Override
     public String subject() {
       return "lapse of " + copy;

@@ -36,10 +36,13 @@ public final class Filings {
 
   private Filings() {}
 
-  /** Joins two sets, and leaves out exhibits that show no anomaly. */
+  /** Joins two sets, and leaves out exhibits that show no anomaly or rest on a retracted read. */
   public static List<Filing> merge(Judge judge, List<Filing> some, List<Filing> others) {
     Map<String, Filing> bySubject = new TreeMap<>();
-    Stream.concat(some.stream(), others.stream())
+    List<Filing> all = Stream.concat(some.stream(), others.stream()).toList();
+    List<Exhibit.Lack> retracted = ReadRule.retracted(all);
+    all.stream()
+        .filter(filing -> Collections.disjoint(filing.exhibit().restsOn(), retracted))
         .filter(filing -> !judge.anomalies(filing.exhibit()).isEmpty())
         .forEach(
             filing ->
@@ -55,6 +58,7 @@ public final class Filings {
               // What has no place on the members yet sorts early, and may belong anywhere later.
               List<Object> kind = List.of(first.kind(), first.copies(), first.isPlaced());
               if (isExtended(entry.getValue().exhibit())
+                  || entry.getValue().exhibit() instanceof Exhibit.Retraction
                   || counts.merge(kind, 1, Integer::sum) <= MAX_OF_A_KIND) {
                 kept.add(entry.getValue());
               }

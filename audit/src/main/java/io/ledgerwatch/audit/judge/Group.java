@@ -57,6 +57,12 @@ final class Group {
         && !Collections.disjoint(blamed, later.blamed);
   }
 
+  /** Wrong reads that ended, and a row that stayed wrong, are two faults. */
+  boolean isShownApartFrom(Event later) {
+    return (cause().is(Kind.WRONG_READ) && later.outlastedWrongReads())
+        || (cause().outlastedWrongReads() && later.exhibit() instanceof Exhibit.Reads);
+  }
+
   void addAll(Group later) {
     blamed.addAll(later.blamed);
     events.addAll(later.events);

@@ -97,7 +97,8 @@ public final class Grouping {
     return merged.size() < groups.size() ? merged(merged, damage) : merged;
   }
 
-  private static boolean joins(List<Group> groups, Event event, List<Relation> relations) {
+  private static boolean joins(List<Group> all, Event event, List<Relation> relations) {
+    List<Group> groups = all.stream().filter(group -> !group.isShownApartFrom(event)).toList();
     // That an entry has the same account explains nothing if its error cannot have got here.
     List<Group> sources =
         groups.stream()

@@ -41,6 +41,8 @@ public final class Judge {
       return NumberingRule.anomalies(setting, numbering);
     } else if (exhibit instanceof Exhibit.Reads reads) {
       return ReadRule.anomalies(reads);
+    } else if (exhibit instanceof Exhibit.Retraction retraction) {
+      return ReadRule.anomalies(retraction);
     } else if (exhibit instanceof Exhibit.Sum sum) {
       return SumRule.anomalies(setting.bank(), sum);
     } else if (exhibit instanceof Exhibit.Remains remains) {

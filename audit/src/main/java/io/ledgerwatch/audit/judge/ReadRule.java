@@ -4,6 +4,7 @@ import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Kind;
 import io.ledgerwatch.audit.WrongReads;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -47,21 +48,60 @@ final class ReadRule {
                 : ""));
   }
 
+  static List<Anomaly> anomalies(Exhibit.Retraction exhibit) {
+    String remark =
+        "A read lacked the transfer %s, %s."
+            .formatted(
+                exhibit.read().transfer(),
+                exhibit.later() == null
+                    ? "while the copy's own history went on with all commits"
+                    : "and a later one gave "
+                        + WrongReads.Row.quote(exhibit.later())
+                        + " for its slot");
+    return List.of(
+        Anomaly.between(
+            Kind.WRONG_READ,
+            exhibit.read().copy(),
+            exhibit.after(),
+            exhibit.through(),
+            List.of(),
+            remark));
+  }
+
   static boolean isOfASlot(WrongReads reads) {
     return reads.rows().stream().anyMatch(row -> row.holds() && Text.isSlot(row.key()));
   }
 
   /** Tests for what was worked out from the reads of a copy that is shown to misread. */
   static BiPredicate<Exhibit, Anomaly> misread(Setting setting, List<Filing> filings) {
-    List<@Nullable String> misreading =
+    List<@Nullable String> placed =
         wrongReads(filings.stream()).filter(WrongReads::holds).map(WrongReads::copy).toList();
+    List<@Nullable String> misreading = new ArrayList<>(placed);
+    retracted(filings).forEach(read -> misreading.add(read.copy()));
+    // A retraction has only wide bounds, so it yields to wrong reads that have a place.
     return (exhibit, anomaly) ->
-        exhibit instanceof Exhibit.Step step
-            ? step.grain() == Exhibit.Grain.READS && misreading.contains(step.copy())
-            : (exhibit instanceof Exhibit.Placement || exhibit instanceof Exhibit.Numbering)
-                && !setting.listsCommits()
-                && !anomaly.copies().isEmpty()
-                && misreading.containsAll(anomaly.copies());
+        exhibit instanceof Exhibit.Retraction
+            ? placed.containsAll(anomaly.copies())
+            : exhibit instanceof Exhibit.Step step
+                ? step.grain() == Exhibit.Grain.READS && misreading.contains(step.copy())
+                : restsOnHistory(exhibit, anomaly)
+                    && !setting.listsCommits()
+                    && !anomaly.copies().isEmpty()
+                    && misreading.containsAll(anomaly.copies());
+  }
+
+  static List<Exhibit.Lack> retracted(List<Filing> filings) {
+    return filings.stream()
+        .map(Filing::exhibit)
+        .filter(Exhibit.Retraction.class::isInstance)
+        .map(one -> ((Exhibit.Retraction) one).read())
+        .toList();
+  }
+
+  private static boolean restsOnHistory(Exhibit exhibit, Anomaly anomaly) {
+    return exhibit instanceof Exhibit.Row row
+        ? anomaly.isDamageAtRest() && !row.outlastedWrongReads()
+        : exhibit instanceof Exhibit.Placement || exhibit instanceof Exhibit.Numbering;
   }
 
   /**

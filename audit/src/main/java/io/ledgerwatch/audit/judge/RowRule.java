@@ -88,7 +88,7 @@ final class RowRule {
   private static Anomaly anomaly(Row row, boolean borrowed, int rightAt, int wrongAt) {
     List<Observation> all = row.observations();
     Set<Source> confirming = confirming(all, wrongAt);
-    if (confirming.contains(Source.BEFORE)) {
+    if (confirming.contains(Source.BEFORE) || confirming.contains(Source.RECOVERED_READ)) {
       return stored(row, borrowed, rightAt, wrongAt);
     }
     Observation wrong = all.get(wrongAt);

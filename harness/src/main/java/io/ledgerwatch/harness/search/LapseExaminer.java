@@ -36,6 +36,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +67,10 @@ final class LapseExaminer {
   private final Weigher weigher;
   private Set<String> unconfirmed = Set.of();
   private final Map<String, Integer> weighings = new HashMap<>();
+
+  /** For each member that lacks a heartbeat which it had shown, the last one sent before it did. */
+  private final Map<String, Heartbeat> lacksSince = new HashMap<>();
+
   private boolean inDoubt;
   private boolean complete;
   private Shown noted = Shown.NONE;
@@ -144,6 +149,7 @@ final class LapseExaminer {
         .thenApply(
             shown ->
                 shown.entrySet().stream()
+                    .filter(one -> !look.isMisread(one.getKey(), Heartbeat.read(one.getValue(), 0)))
                     .filter(
                         one ->
                             look.mayHaveGoneBack(one.getKey(), Heartbeat.read(one.getValue(), 0))
@@ -186,6 +192,7 @@ final class LapseExaminer {
     private final Map<String, Shown.Through> shown = new TreeMap<>();
     private final Map<String, Long> passedByUnkept = new HashMap<>();
     private final List<Exhibit.Branch> branches = source.filed(Exhibit.Branch.class).toList();
+    private final Map<String, Predicate<Heartbeat>> frozen = new HashMap<>();
     private final Due due;
     private final List<String> spared;
 
@@ -195,10 +202,24 @@ final class LapseExaminer {
     Look(LossExaminer.Known known) {
       due = new Due(audit.ledger().decided(), audit.ledger().overdue(), known);
       source.writers().forEach(copy -> shown.put(copy, shownToAnyLeader(copy)));
+      lacksSince.forEach(
+          (copy, last) -> frozen.put(copy, new FrozenRows(source).since(copy, last)));
       spared =
           shown.keySet().stream()
               .filter(copy -> known.logClosed() && source.mayKeepALoss(copy))
               .toList();
+    }
+
+    /**
+     * Notes the heartbeat that a member shows, and says whether its own history contradicts that.
+     */
+    boolean isMisread(String copy, Heartbeat shows) {
+      if (shows.lacks(had(copy).heartbeat())) {
+        lacksSince.putIfAbsent(copy, keeper.facts().heartbeat());
+      } else {
+        lacksSince.remove(copy);
+      }
+      return frozen.getOrDefault(copy, any -> false).test(shows);
     }
 
     /** After a fork it may show a later ordinal, of a heartbeat that was built on its old one. */

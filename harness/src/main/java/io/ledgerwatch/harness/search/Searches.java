@@ -82,6 +82,7 @@ public final class Searches {
   private final MissedCommits missed;
   private final SecondAnswers secondAnswers;
   private final OffChain offChain;
+  private final Rereads rereads;
   private final Optional<ShardExaminer> shards;
   private final List<SpareReading> spares;
   private final Map<Subject, Done> done = new HashMap<>();
@@ -123,6 +124,7 @@ public final class Searches {
     secondAnswers = new SecondAnswers(loop, auditors, keeper);
     CopySource source = new CopySource(store, auditors, ledger, audit, keeper, slots, slowWork);
     offChain = new OffChain(source);
+    rereads = new Rereads(source);
     shards = store.shards().map(logs -> new ShardExaminer(source, logs));
     spares = SpareReading.ofBorrowers(source);
   }
@@ -134,6 +136,10 @@ public final class Searches {
 
   /** Whether nothing is left to examine, for now. */
   public boolean idle() {
+    return hasExamined() && rereads.idle();
+  }
+
+  private boolean hasExamined() {
     return running.isEmpty()
         && missed.idle()
         && spares.stream().allMatch(SpareReading::idle)
@@ -174,6 +180,7 @@ public final class Searches {
     return hasLostAShard()
         || ((losses.isComplete() || offChain.hasCountedAMinority())
             && offChain.knowsSides()
+            && rereads.idle()
             && shards.stream().allMatch(ShardExaminer::idle));
   }
 
@@ -207,6 +214,7 @@ public final class Searches {
         new LossExaminer.Known(
             fork, disputes, keeper.facts().part(Witnesses.NONE).marks(), logClosed(), contradicted);
     spares.forEach(SpareReading::advance);
+    rereads.advance();
     shards.ifPresent(ShardExaminer::advance);
     boolean unseen = audit.windows().failedUnseenByMembers();
     offChain.advance(known, copy -> unseen || unexplained(copy).isPresent());
@@ -228,7 +236,7 @@ public final class Searches {
     } else {
       kept.narrowTheLoss();
     }
-    if (idle() && losses.hasLooked() && !keeper.facts().filings().isEmpty()) {
+    if (hasExamined() && losses.hasLooked() && !keeper.facts().filings().isEmpty()) {
       Map<String, Long> examined = new TreeMap<>();
       layout.copies().forEach(copy -> examined.put(copy, position(examinedThrough(copy))));
       long accounted = position(audit.standing().accounted(losses.hasCounted()));
@@ -322,15 +330,25 @@ public final class Searches {
         .distinct();
   }
 
+  /** Wrong reads can spoil the first few, so a copy that misreads has its latest searched too. */
+  private Stream<Window> failedSnapshots(String copy) {
+    List<Window> failed =
+        audit.windows().unverified().stream()
+            .filter(end -> end.failedSnapshots().containsKey(copy))
+            .toList();
+    boolean latestToo = failed.size() > MAX_SNAPSHOTS_EACH && rereads.misreads(copy);
+    return Stream.concat(
+        failed.stream().limit(MAX_SNAPSHOTS_EACH),
+        latestToo ? Stream.of(failed.get(failed.size() - 1)) : Stream.empty());
+  }
+
   private List<Subject> owed() {
     Windows windows = audit.windows();
     Stream<Subject> ofSnapshots =
         layout.copies().stream()
             .flatMap(
                 copy ->
-                    windows.unverified().stream()
-                        .filter(end -> end.failedSnapshots().containsKey(copy))
-                        .limit(MAX_SNAPSHOTS_EACH)
+                    failedSnapshots(copy)
                         .filter(
                             end ->
                                 !histories.isWithdrawn(

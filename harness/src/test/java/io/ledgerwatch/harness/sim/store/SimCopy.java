@@ -44,6 +44,13 @@ public final class SimCopy {
   /** The commits of one version, and when this copy may apply them. */
   private record Due(long at, long version, long slip, List<Commit> commits) {}
 
+  /** What reads give while the stored rows and the history stay right. */
+  public enum ReadFault {
+    NO_ROWS,
+    /** But for some accounts, so that it cannot pass for a copy that is behind. */
+    OLD_ROWS
+  }
+
   private final World world;
   private final String name;
   private final boolean ownPositions;
@@ -66,6 +73,8 @@ public final class SimCopy {
   private long began;
   private long lostThrough;
   private boolean listsEveryWrite = true;
+  private long misreadsUntil;
+  private long misreadsAt;
 
   SimCopy(World world, String name, boolean ownPositions) {
     this.world = world;
@@ -106,6 +115,12 @@ public final class SimCopy {
     long position = newest();
     commit.writes.forEach(
         write -> rows.compute(write.key(), (key, previous) -> new Cell(position, write, previous)));
+  }
+
+  /** Answers reads wrongly for a time. */
+  public void misread(ReadFault fault, long nanos) {
+    misreadsAt = fault == ReadFault.NO_ROWS ? -1 : newest();
+    misreadsUntil = world.nowNanos() + nanos;
   }
 
   /** Applies nothing for a time. */
@@ -266,6 +281,13 @@ public final class SimCopy {
     return cell == null ? null : cell.stored;
   }
 
+  private String answer(long key, long position) {
+    boolean spared = misreadsAt >= 0 && Keys.table(key) == Keys.ACCOUNTS && key % 4 == 1;
+    return value(
+        key,
+        world.nowNanos() < misreadsUntil && !spared ? Math.min(position, misreadsAt) : position);
+  }
+
   long writtenAt(long key, long position) {
     Cell cell = cellAt(key, position);
     return cell == null ? 0 : cell.position;
@@ -274,7 +296,7 @@ public final class SimCopy {
   Rows read(long position, long[] keys) {
     Rows page = new Rows(position, keys.length);
     for (long key : keys) {
-      page.add(key, bytes(value(key, position)));
+      page.add(key, bytes(answer(key, position)));
     }
     return page;
   }
@@ -286,7 +308,7 @@ public final class SimCopy {
   long[] keys(long position, KeyRange range) {
     accountScans += range.contains(0) ? 1 : 0;
     return rows.subMap(range.from(), range.to()).keySet().stream()
-        .filter(key -> value(key, position) != null)
+        .filter(key -> answer(key, position) != null)
         .mapToLong(key -> key)
         .toArray();
   }

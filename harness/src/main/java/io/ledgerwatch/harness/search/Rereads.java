@@ -1,0 +1,93 @@
+package io.ledgerwatch.harness.search;
+
+import io.ledgerwatch.audit.Kind;
+import io.ledgerwatch.audit.judge.Anomaly;
+import io.ledgerwatch.audit.judge.Exhibit;
+import io.ledgerwatch.wire.Loop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Keeps asking about what only plain reads say of stored rows, as a copy may answer wrongly for
+ * seconds. A loss falls if the copy turns out to have the transfer. A wrong row on a copy that
+ * misreads counts only once it has outlasted those reads.
+ */
+final class Rereads {
+  /** How long the close waits for reads that may be wrong to come right. */
+  private static final long PATIENCE_NANOS = Duration.ofSeconds(10).toNanos();
+
+  /** One thing that reads have said, and the way to ask again. */
+  interface Claim {
+    /** Asks once more, and files what that shows. Completes on the loop. */
+    CompletableFuture<?> ask();
+
+    /** Whether the close should wait for another answer. */
+    boolean isInDoubt();
+  }
+
+  private record Watch(Claim claim, Looks looks, long since) {}
+
+  private final CopySource source;
+  private final Loop loop;
+  private final Map<Object, Watch> watches = new HashMap<>();
+
+  Rereads(CopySource source) {
+    this.source = source;
+    loop = source.audit().scope();
+  }
+
+  boolean idle() {
+    return open().stream()
+        .noneMatch(
+            watch -> loop.nanoTime() - watch.since < PATIENCE_NANOS && watch.claim.isInDoubt());
+  }
+
+  void advance() {
+    open().forEach(watch -> watch.looks.start(true, watch.claim::ask));
+  }
+
+  boolean misreads(String copy) {
+    return !wrongReads(source, copy).isEmpty();
+  }
+
+  private List<Watch> open() {
+    List<Watch> open = new ArrayList<>();
+    for (Exhibit exhibit : source.filed(Exhibit.class).toList()) {
+      for (Exhibit.Lack lack : exhibit.restsOn()) {
+        if (source.writers().contains(lack.copy())) {
+          open.add(
+              watch(
+                  List.of(exhibit.subject(), lack),
+                  () -> new LackedTransfer(source, exhibit, lack)));
+        }
+      }
+      if (exhibit instanceof Exhibit.Row row
+          && source.keeper().judge().anomalies(row).stream()
+              .anyMatch(one -> one.blame() == Anomaly.Blame.BY_READS)) {
+        open.add(watch(row, () -> new LastingRow(source, row)));
+      }
+    }
+    return open;
+  }
+
+  private Watch watch(Object key, Supplier<Claim> claim) {
+    return watches.computeIfAbsent(
+        key, none -> new Watch(claim.get(), new Looks(loop), loop.nanoTime()));
+  }
+
+  /** The exhibits that show a wrong read of a copy. */
+  static List<Exhibit> wrongReads(CopySource source, String copy) {
+    return source
+        .filed(Exhibit.class)
+        .filter(
+            exhibit ->
+                source.keeper().judge().anomalies(exhibit).stream()
+                    .anyMatch(one -> one.kind() == Kind.WRONG_READ && one.copies().contains(copy)))
+        .toList();
+  }
+}
