@@ -66,6 +66,31 @@ public sealed interface Exhibit {
     return 0;
   }
 
+  /**
+   * Whether it was seen at a time for which no position is known yet. Whoever files it gives {@link
+   * Finding#UNBOUNDED} as its upper bound, and the lead auditor then supplies one.
+   */
+  default boolean awaitsABound() {
+    return !boundedBy(0).equals(this);
+  }
+
+  /**
+   * The same, with a position that came after it was seen, if it {@linkplain #awaitsABound awaits
+   * one}.
+   */
+  default Exhibit boundedBy(long position) {
+    return this;
+  }
+
+  /** The same for all exhibits that began with one observation, and so share an upper bound. */
+  default String observation() {
+    return subject();
+  }
+
+  private static long bound(long known, long position) {
+    return known == Finding.UNBOUNDED ? position : known;
+  }
+
   /** The plain reads on which it rests. It falls if a {@link Retraction} takes any of them back. */
   default List<Lack> restsOn() {
     return List.of();
@@ -84,6 +109,11 @@ public sealed interface Exhibit {
    */
   record Retraction(Lack read, @Nullable String later, long after, long through)
       implements Exhibit {
+    @Override
+    public Exhibit boundedBy(long position) {
+      return new Retraction(read, later, after, bound(through, position));
+    }
+
     @Override
     public String subject() {
       return "retraction of " + read.transfer() + " on " + read.copy();
@@ -240,8 +270,9 @@ public sealed interface Exhibit {
   /**
    * What one copy said of one account over time, in the order of its history.
    *
-   * @param readBy on a copy with no old reads, a position that came after the row was first read
-   *     wrong, or {@link Finding#UNBOUNDED}. Otherwise null, as when an older release stored it
+   * @param readBy if its read has no place on the members, as on a copy with no old reads, a
+   *     position that came after the row was first read wrong, or {@link Finding#UNBOUNDED}.
+   *     Otherwise null, as when an older release stored it
    */
   record Row(String copy, long key, List<Observation> observations, @Nullable Long readBy)
       implements Exhibit {
@@ -252,6 +283,11 @@ public sealed interface Exhibit {
     public Row with(List<Observation> later) {
       return new Row(
           copy, key, Stream.concat(observations.stream(), later.stream()).toList(), readBy);
+    }
+
+    @Override
+    public Exhibit boundedBy(long position) {
+      return readBy == null ? this : new Row(copy, key, observations, bound(readBy, position));
     }
 
     /** Whether it was still wrong when the copy's wrong reads had ended. */
@@ -318,6 +354,11 @@ public sealed interface Exhibit {
    */
   record Paths(String copy, long after, long through, List<Snapshots.Mismatch> rows)
       implements Exhibit {
+    @Override
+    public Exhibit boundedBy(long position) {
+      return new Paths(copy, after, bound(through, position), rows);
+    }
+
     @Override
     public String subject() {
       return "paths of " + copy;
@@ -458,13 +499,24 @@ public sealed interface Exhibit {
       long through)
       implements Exhibit {
     @Override
+    public Exhibit boundedBy(long position) {
+      return new Stored(
+          copy, key, held, lasted, witness, witnessed, after, bound(through, position));
+    }
+
+    @Override
+    public String observation() {
+      return subject() + " at " + key;
+    }
+
+    @Override
     public String subject() {
       return "slots of " + copy;
     }
 
     @Override
     public long fullness() {
-      return (lasted ? Long.MAX_VALUE : 0) - through;
+      return lasted ? Math.max(1, Long.MAX_VALUE - through) : -through;
     }
   }
 
@@ -477,6 +529,11 @@ public sealed interface Exhibit {
    */
   record Slots(String copy, long expected, long fingerprint, long after, long through)
       implements Exhibit {
+    @Override
+    public Exhibit boundedBy(long position) {
+      return new Slots(copy, expected, fingerprint, after, bound(through, position));
+    }
+
     @Override
     public String subject() {
       return "slots of " + copy;
@@ -491,6 +548,11 @@ public sealed interface Exhibit {
   /** The changes that only one of a copy's two answers about a stretch of history has. */
   record Listing(String copy, long after, long through, List<Change> first, List<Change> second)
       implements Exhibit {
+    @Override
+    public Exhibit boundedBy(long position) {
+      return new Listing(copy, after, bound(through, position), first, second);
+    }
+
     @Override
     public String subject() {
       return "listing " + through + " of " + copy;
@@ -532,6 +594,11 @@ public sealed interface Exhibit {
       implements Exhibit {
     public Reads(WrongReads reads, long after, long through) {
       this(reads, after, through, null);
+    }
+
+    @Override
+    public Exhibit boundedBy(long position) {
+      return new Reads(reads, after, bound(through, position), missed);
     }
 
     @Override
@@ -748,6 +815,16 @@ public sealed interface Exhibit {
   record Unkept(long key, long written, long after, long through, List<Slot> rows)
       implements Exhibit {
     @Override
+    public Exhibit boundedBy(long position) {
+      return new Unkept(key, written, after, bound(through, position), rows);
+    }
+
+    @Override
+    public String observation() {
+      return "write " + written + " to " + key;
+    }
+
+    @Override
     public String subject() {
       return "loss";
     }
@@ -802,6 +879,11 @@ public sealed interface Exhibit {
       @Nullable Kept kept,
       List<Balance> balances)
       implements Exhibit {
+    @Override
+    public Exhibit boundedBy(long position) {
+      return new Remains(copy, after, bound(through, position), mishaps, kept, balances);
+    }
+
     @Override
     public long aborted() {
       return kept == null ? 0 : kept.transfers();
@@ -882,6 +964,15 @@ public sealed interface Exhibit {
           missed,
           wentOn,
           why);
+    }
+
+    @Override
+    public Exhibit boundedBy(long position) {
+      return unlisted == null
+          ? this
+          : with(
+              new Unlisted(
+                  unlisted.setting(), unlisted.after(), bound(unlisted.through(), position)));
     }
 
     @Override

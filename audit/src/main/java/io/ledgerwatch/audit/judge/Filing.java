@@ -12,4 +12,9 @@ import java.util.List;
  * @param steps the search, one line a step
  */
 public record Filing(
-    Exhibit exhibit, Check check, Instant reportedAt, Instant namedAt, List<String> steps) {}
+    Exhibit exhibit, Check check, Instant reportedAt, Instant namedAt, List<String> steps) {
+  /** The same search, with a fuller exhibit. */
+  public Filing with(Exhibit fuller) {
+    return new Filing(fuller, check, reportedAt, namedAt, steps);
+  }
+}

@@ -21,6 +21,7 @@ public final class Filings {
 
   private static final Comparator<Filing> FULLEST =
       Comparator.<Filing>comparingLong(filing -> -filing.exhibit().fullness())
+          .thenComparing(filing -> filing.exhibit().awaitsABound())
           // A step that no member shows is placed after all that is known to precede it.
           .thenComparingLong(
               filing -> filing.exhibit() instanceof Exhibit.Step step ? -step.position() : 0)
@@ -127,12 +128,7 @@ public final class Filings {
         && other.exhibit() instanceof Exhibit.Loss theirs
         && theirs.fork() != null
         && EARLIER.compare(theirs.fork().builtOn(), loss.fork().builtOn()) < 0) {
-      return new Filing(
-          loss.with(theirs.fork()).after(theirs.after()),
-          filing.check(),
-          filing.reportedAt(),
-          filing.namedAt(),
-          filing.steps());
+      return filing.with(loss.with(theirs.fork()).after(theirs.after()));
     }
     return filing;
   }

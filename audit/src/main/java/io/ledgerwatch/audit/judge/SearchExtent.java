@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param weighed for each copy, the size in transfers of the largest loss after which its balances
  *     were held against its receipts. A member's balances speak for the followers. Null if an older
  *     release stored it, whose conclusions stand
- * @param standIns upper bounds that were taken while no member was there to give positions. Each is
- *     only where the last one left off
+ * @param standIns upper bounds that an older release took while no member was there to give
+ *     positions. Each is only where the last one left off
  * @param owners on a sharded store, the shard of each account that an anomaly names
  */
 public record SearchExtent(
@@ -54,11 +54,6 @@ public record SearchExtent(
   /** The balances that a loss of so many transfers left on these copies have been read. */
   public static SearchExtent weighing(Collection<String> copies, long lost) {
     return new SearchExtent(Map.of(), List.of(), 0L, each(copies, lost), List.of(), Map.of());
-  }
-
-  /** These upper bounds are none. */
-  public static SearchExtent withStandIns(List<Long> positions) {
-    return new SearchExtent(Map.of(), List.of(), 0L, Map.of(), positions, Map.of());
   }
 
   /** This shard had an account then. */

@@ -31,7 +31,8 @@ final class StandIns {
           anomaly.remark());
     }
     if (commit == null) {
-      return anomaly.lost() == null && extent.standIns().contains(anomaly.badAt())
+      return hasNoPlace(event.exhibit())
+              || (anomaly.lost() == null && extent.standIns().contains(anomaly.badAt()))
           ? bounded(anomaly, anomaly.goodThrough(), Finding.UNBOUNDED, anomaly.remark())
           : anomaly;
     }
@@ -55,6 +56,13 @@ final class StandIns {
         Objects.requireNonNull(writes.get(0).after()),
         anomaly.isPlaced() ? anomaly.badAt() : Finding.UNBOUNDED,
         UNPLACED);
+  }
+
+  /** Whether it is known only to follow some position. */
+  private static boolean hasNoPlace(Exhibit exhibit) {
+    return exhibit instanceof Exhibit.Step step
+        ? step.grain() == Exhibit.Grain.READS && step.position() != step.commit()
+        : exhibit instanceof Exhibit.Branch branch && branch.unlisted() == null;
   }
 
   private static boolean isDatedByHistory(Exhibit.Row row, long position) {

@@ -88,7 +88,7 @@ public final class Audit {
     windows = new Windows(layout, from, loop.nanoTime());
     reads = new ReadAudit(from.window(), copy -> layout.kind(copy).downstream());
     doubts = new DoubtAudit(scope, auditors, windows, keeper);
-    paths = new PathAudit(scope, store, keeper, windows::latestPosition);
+    paths = new PathAudit(scope, store, keeper);
     PartAudit parts = new PartAudit(windows, this::advance);
     ledger =
         new LedgerAudit(

@@ -4,6 +4,7 @@ import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.LatestRows;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.audit.Check;
+import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.capture.Piece;
@@ -211,11 +212,7 @@ final class Bookkeeping {
                 keeper.file(
                     List.of(
                         new Exhibit.Unkept(
-                            write.key,
-                            write.written,
-                            sought.after,
-                            windows.latestPosition(),
-                            lacking)),
+                            write.key, write.written, sought.after, Finding.UNBOUNDED, lacking)),
                     Check.LEDGER,
                     keeper.now(),
                     List.of("Read the row on each copy that shows a later heartbeat."));

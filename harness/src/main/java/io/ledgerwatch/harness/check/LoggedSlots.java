@@ -2,6 +2,7 @@ package io.ledgerwatch.harness.check;
 
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.audit.Check;
+import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Ledger;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
@@ -207,10 +208,12 @@ final class LoggedSlots {
     long key = Streams.slotKey(lost.stream(), lost.sequence(), ring());
     String held = RowSearch.values(scan).get(key);
     String due = lost.receipt().text();
-    long through = windows.latestPosition();
+
     return window.slots.keySet().stream()
         .<Exhibit>map(
-            copy -> new Exhibit.Stored(copy, key, held, true, StoredRule.LOG, due, since, through))
+            copy ->
+                new Exhibit.Stored(
+                    copy, key, held, true, StoredRule.LOG, due, since, Finding.UNBOUNDED))
         .toList();
   }
 

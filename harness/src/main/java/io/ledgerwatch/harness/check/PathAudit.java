@@ -5,6 +5,7 @@ import io.ledgerwatch.api.Snapshots.Mismatch;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.audit.Check;
+import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.harness.facts.FactKeeper;
@@ -12,7 +13,6 @@ import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +29,7 @@ final class PathAudit {
   private final Loop loop;
   private final Store store;
   private final FactKeeper keeper;
-  private final LongSupplier latestPosition;
+
   private final List<Copy> copies;
 
   /** The heartbeat at or after which every copy must be compared; 0 until the close. */
@@ -38,11 +38,11 @@ final class PathAudit {
   /** The mismatches in a snapshot, and the heartbeat that it shows. */
   private record Comparison(Heartbeat shown, List<Mismatch> rows) {}
 
-  PathAudit(Loop loop, Store store, FactKeeper keeper, LongSupplier latestPosition) {
+  PathAudit(Loop loop, Store store, FactKeeper keeper) {
     this.loop = loop;
     this.store = store;
     this.keeper = keeper;
-    this.latestPosition = latestPosition;
+
     copies =
         store.copies().stream()
             .filter(copy -> !store.kind(copy).oldReads())
@@ -154,9 +154,9 @@ final class PathAudit {
       if (comparison.rows.isEmpty()) {
         agreedAfter = comparison.shown.floor();
       } else {
-        long through = Math.max(agreedAfter + 1, latestPosition.getAsLong());
+
         keeper.file(
-            List.of(new Exhibit.Paths(name, agreedAfter, through, comparison.rows)),
+            List.of(new Exhibit.Paths(name, agreedAfter, Finding.UNBOUNDED, comparison.rows)),
             Check.TOTAL,
             keeper.now(),
             List.of(

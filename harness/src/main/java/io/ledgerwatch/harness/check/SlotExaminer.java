@@ -4,6 +4,7 @@ import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.audit.Check;
+import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.capture.Layout;
@@ -78,7 +79,7 @@ final class SlotExaminer {
   /** Searches what some histories replaced, up to a window. All was right at {@code after}. */
   void replaced(Map<String, TalliedRead> histories, long after, Window end) {
     Instant seenAt = keeper.now();
-    long through = windows.latestPosition();
+    long through = windows.upperBound(end);
     KeyRange range = new KeyRange(KeyRange.table(Keys.RECEIPTS).from(), KeyRange.ALL.to());
     attempt(
         end,
@@ -135,7 +136,7 @@ final class SlotExaminer {
               if (right != null && scan.reached() != right && scan.equals(later.get(copy))) {
                 wrong.add(
                     new Exhibit.Slots(
-                        copy, right, scan.reached(), due.scannedAt(), windows.latestPosition()));
+                        copy, right, scan.reached(), due.scannedAt(), Finding.UNBOUNDED));
               }
             });
     if (wrong.isEmpty()) {
@@ -195,13 +196,13 @@ final class SlotExaminer {
     Map<String, Map<Long, String>> later = values(again);
     Map<String, SlotTally> tallies = tallies(first);
     // Damage in place also shows in a read at an earlier position.
-    long through = windows.latestPosition();
+
     return file(
         search
             .scanned(values(first), sums.sound(tallies, due), sums.receipted(tallies, due))
             .stream()
             .filter(one -> !mayHaveBeenLate(one, later))
-            .map(one -> one.stored(due.scannedAt(), through, lasts(one, later))),
+            .map(one -> one.stored(due.scannedAt(), Finding.UNBOUNDED, lasts(one, later))),
         seenAt,
         "Read every slot and marker of each copy at one heartbeat, twice.");
   }

@@ -2,6 +2,7 @@ package io.ledgerwatch.harness.check;
 
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Tally;
 import io.ledgerwatch.audit.capture.Layout;
@@ -10,7 +11,6 @@ import io.ledgerwatch.audit.capture.PieceTally;
 import io.ledgerwatch.audit.capture.SlotTally;
 import io.ledgerwatch.audit.search.RowSearch;
 import io.ledgerwatch.harness.facts.Progress;
-import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -24,8 +24,6 @@ import java.util.stream.Collectors;
 
 /** The last verified heartbeat, and the windows after it. */
 public final class Windows {
-  /** Copies show a heartbeat within this time of each other, unless one is away or behind. */
-  private static final long STILL_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final Layout layout;
   private final NavigableMap<Long, Window> all = new TreeMap<>();
@@ -165,21 +163,18 @@ public final class Windows {
     return Map.of();
   }
 
-  /**
-   * Whether {@link #latestPosition} stands still though the store goes on: some copy was read, a
-   * while ago, at a heartbeat that has no position yet.
-   */
-  public boolean standsStill(long now) {
-    return unverified().stream()
-        .filter(window -> !window.readOn().isEmpty() && now - window.readAt > STILL_NANOS)
-        .reduce((one, later) -> later)
-        .filter(window -> !isPlaced(window))
-        .isPresent();
+  /** A position that is not before a window's heartbeat, or else {@link Finding#UNBOUNDED}. */
+  public long upperBound(Window window) {
+    return shownAt(window).or(() -> firstPositionFrom(window.ordinal())).orElse(Finding.UNBOUNDED);
   }
 
-  /** The ordinal of a heartbeat that has yet to be sent. The one before it may be on its way. */
-  public long unsent() {
-    return last().ordinal() + 2;
+  /** Whether the members have placed a heartbeat that a copy shows at or after its own position. */
+  public boolean isPlaced(String copy, long own) {
+    return all.values().stream()
+        .filter(window -> window.positions.getOrDefault(copy, -1L) >= own)
+        .findFirst()
+        .filter(this::isPlaced)
+        .isPresent();
   }
 
   /** The position of the first heartbeat, from an ordinal on, that the members have shown. */
@@ -191,6 +186,7 @@ public final class Windows {
         .findFirst();
   }
 
+  /** How far the audit has read. The store is further, so this bounds nothing that is seen now. */
   public long latestPosition() {
     return position(last());
   }
@@ -292,7 +288,9 @@ public final class Windows {
         .filter(window -> window.positions.containsKey(copy))
         .forEach(
             window ->
-                heartbeats.put(window.own(copy), position(window) + (isPlaced(window) ? 0 : 1)));
+                heartbeats.put(
+                    window.own(copy),
+                    isPlaced(window) ? upperBound(window) : position(window) + 1));
     return new RowSearch.Scale(
         copy, layout.hasMembersPositions(copy) && layout.listsCommits(copy), heartbeats);
   }

@@ -79,7 +79,7 @@ public final class Facts {
     return NONE.with(facts -> facts.phase = Phase.ENDED).with(facts -> facts.ending = ending);
   }
 
-  static Facts filed(List<Filing> filings) {
+  public static Facts filed(List<Filing> filings) {
     return NONE.with(facts -> facts.file(filings));
   }
 

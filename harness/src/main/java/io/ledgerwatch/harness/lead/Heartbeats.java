@@ -7,6 +7,7 @@ import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Decimal;
+import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.audit.judge.SearchExtent;
@@ -138,7 +139,8 @@ public final class Heartbeats {
             Exhibit.Slot row = new Exhibit.Slot("", true, Long.toString(replaced[0]));
             keeper.file(
                 List.of(
-                    new Exhibit.Unkept(key, before.count(), before.after(), after, List.of(row))),
+                    new Exhibit.Unkept(
+                        key, before.count(), before.after(), Finding.UNBOUNDED, List.of(row))),
                 Check.HEARTBEAT,
                 keeper.now(),
                 List.of(

@@ -92,7 +92,7 @@ final class RemainsExaminer {
                     .thenCompose(
                         wanted ->
                             wanted
-                                ? read(mishaps, progress, verified, stalledAt, cause)
+                                ? read(mishaps, progress, verified, stalledAt)
                                 : CompletableFuture.completedFuture(List.of())))
         .thenAcceptAsync(this::take, source.audit().scope());
   }
@@ -139,11 +139,7 @@ final class RemainsExaminer {
   }
 
   private CompletableFuture<List<Exhibit>> read(
-      Mishaps mishaps,
-      Progress progress,
-      Window verified,
-      @Nullable Window stalledAt,
-      Cause cause) {
+      Mishaps mishaps, Progress progress, Window verified, @Nullable Window stalledAt) {
     boolean withAccounts = source.fitsInMemory();
     long placed = Math.max(progress.position() + 1, windows.latestPosition());
     CompletableFuture<HistoryTail> tail =
@@ -167,12 +163,7 @@ final class RemainsExaminer {
                         .thenApplyAsync(this::haveRead, source.audit().scope())
                     : CompletableFuture.completedFuture(List.of()));
     CompletableFuture<Long> bound =
-        balances.thenComposeAsync(
-            read ->
-                cause == Cause.NO_HISTORY
-                    ? newest(placed)
-                    : CompletableFuture.completedFuture(placed),
-            source.audit().scope());
+        balances.thenComposeAsync(read -> newest(placed), source.audit().scope());
     return bound.thenCombineAsync(
         tail,
         (through, end) -> {
@@ -187,7 +178,7 @@ final class RemainsExaminer {
         source.slowWork());
   }
 
-  /** With no history, the last heartbeat that has a position may be older than the damage. */
+  /** A copy with the members' positions gives its own bound, also if no history has heartbeats. */
   private CompletableFuture<Long> newest(long placed) {
     return source.auditors().layout().hasMembersPositions(copy)
         ? source

@@ -29,11 +29,6 @@ record RowWatcher(Loop loop, Auditors auditors, Windows windows, Reader reader, 
   /** The later read is tried this often while the copy is out of reach. */
   private static final int LATER_LOOKS = 3;
 
-  /** How often, and how many times, it looks for the position of a heartbeat that is due. */
-  private static final Duration POLL = Duration.ofMillis(100);
-
-  private static final int POLLS = 30;
-
   /** Reads copies at their own positions. Its answers come on the loop. */
   interface Reader {
     CompletableFuture<Long> newest(String copy);
@@ -70,39 +65,27 @@ record RowWatcher(Loop loop, Auditors auditors, Windows windows, Reader reader, 
 
   /** Hands over the row after each look, so that nothing is lost if this node is. */
   CompletableFuture<Void> watch(Exhibit.Row row, long own, Consumer<Exhibit.Row> file) {
-    if (auditors.layout().kind(row.copy()).oldReads()) {
-      return follow(row, own, CompletableFuture.completedFuture(null), file);
-    }
-    long later = windows.unsent();
+    boolean placed =
+        auditors.layout().kind(row.copy()).oldReads() && windows.isPlaced(row.copy(), own);
     return follow(
         row,
         own,
-        placed(later, POLLS),
-        seen ->
-            file.accept(
-                new Exhibit.Row(
-                    seen.copy(),
-                    seen.key(),
-                    seen.observations(),
-                    windows.firstPositionFrom(later).orElse(Finding.UNBOUNDED))));
+        placed
+            ? file
+            : seen ->
+                file.accept(
+                    new Exhibit.Row(
+                        seen.copy(), seen.key(), seen.observations(), Finding.UNBOUNDED)));
   }
 
-  private CompletableFuture<Void> placed(long heartbeat, int polls) {
-    return polls == 0 || windows.firstPositionFrom(heartbeat).isPresent()
-        ? CompletableFuture.completedFuture(null)
-        : Futures.after(loop, POLL).thenCompose(due -> placed(heartbeat, polls - 1));
-  }
-
-  /** Nothing is handed over until the row is {@code dated}. */
-  private CompletableFuture<Void> follow(
-      Exhibit.Row row, long own, CompletableFuture<Void> dated, Consumer<Exhibit.Row> file) {
+  private CompletableFuture<Void> follow(Exhibit.Row row, long own, Consumer<Exhibit.Row> file) {
     if (!isOpen(row)) {
-      return dated.thenRun(() -> file.accept(row));
+      file.accept(row);
+      return CompletableFuture.completedFuture(null);
     }
     // An earlier leader may have begun the wait.
     boolean waited = keeper.hasKnownFor(LASTING, row);
     return look(new Seen(row, own), waited ? Source.LATER_READ : Source.READ)
-        .thenCombine(dated, (first, done) -> first)
         .thenCompose(
             first -> {
               file.accept(first.row);

@@ -8,7 +8,6 @@ import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.capture.Layout;
-import io.ledgerwatch.audit.judge.Anomaly;
 import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.audit.judge.SearchExtent;
 import io.ledgerwatch.harness.Futures;
@@ -83,6 +82,7 @@ public final class Searches {
   private final SecondAnswers secondAnswers;
   private final OffChain offChain;
   private final Rereads rereads;
+  private final UpperBounds bounds;
   private final Optional<ShardExaminer> shards;
   private final List<SpareReading> spares;
   private final Map<Subject, Done> done = new HashMap<>();
@@ -125,18 +125,19 @@ public final class Searches {
     CopySource source = new CopySource(store, auditors, ledger, audit, keeper, slots, slowWork);
     offChain = new OffChain(source);
     rereads = new Rereads(source);
+    bounds = new UpperBounds(source);
     shards = store.shards().map(logs -> new ShardExaminer(source, logs));
     spares = SpareReading.ofBorrowers(source);
   }
 
   /** To be called as a heartbeat is about to be sent. The result takes it once it has its value. */
   public Consumer<Heartbeat> sending() {
-    return losses.sending().andThen(offChain::sent);
+    return losses.sending().andThen(offChain::sent).andThen(bounds.sending());
   }
 
   /** Whether nothing is left to examine, for now. */
   public boolean idle() {
-    return hasExamined() && rereads.idle();
+    return hasExamined() && rereads.idle() && bounds.idle();
   }
 
   private boolean hasExamined() {
@@ -181,6 +182,7 @@ public final class Searches {
         || ((losses.isComplete() || offChain.hasCountedAMinority())
             && offChain.knowsSides()
             && rereads.idle()
+            && bounds.idle()
             && shards.stream().allMatch(ShardExaminer::idle));
   }
 
@@ -215,6 +217,7 @@ public final class Searches {
             fork, disputes, keeper.facts().part(Witnesses.NONE).marks(), logClosed(), contradicted);
     spares.forEach(SpareReading::advance);
     rereads.advance();
+    bounds.advance();
     shards.ifPresent(ShardExaminer::advance);
     boolean unseen = audit.windows().failedUnseenByMembers();
     offChain.advance(known, copy -> unseen || unexplained(copy).isPresent());
@@ -230,7 +233,7 @@ public final class Searches {
     owed().stream().filter(this::mayStart).forEachOrdered(this::start);
     secondAnswers.advance();
     tellOfLostHistory();
-    markStandIns();
+
     if (kept == null) {
       missed.advance();
     } else {
@@ -257,24 +260,6 @@ public final class Searches {
                 "The log and the store's history differ after version %d, and no rows show that the store is wrong."
                     .formatted(audit.progress().position())));
       }
-    }
-  }
-
-  /** Any check may take its upper bound from the latest heartbeat that the members have shown. */
-  private void markStandIns() {
-    Windows windows = audit.windows();
-    if (!windows.standsStill(loop.nanoTime())) {
-      return;
-    }
-    long last = windows.latestPosition();
-    List<Long> standIns =
-        keeper.facts().filings().stream()
-            .flatMap(filing -> keeper.judge().anomalies(filing.exhibit()).stream())
-            .filter(anomaly -> anomaly.commit() == null && anomaly.badAt() >= last)
-            .map(Anomaly::badAt)
-            .toList();
-    if (!keeper.facts().coverage().standIns().containsAll(standIns)) {
-      keeper.learn(Facts.of(Heartbeat.NONE, SearchExtent.withStandIns(standIns)));
     }
   }
 

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Mishaps;
+import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
@@ -86,6 +87,6 @@ record UnlistedCommits(CopySource source) {
     var windows = source.audit().windows();
     return Optional.of(
         new Exhibit.Unlisted(
-            told.unfit(), windows.position(windows.lastAgreed(copy)), windows.latestPosition()));
+            told.unfit(), windows.position(windows.lastAgreed(copy)), Finding.UNBOUNDED));
   }
 }

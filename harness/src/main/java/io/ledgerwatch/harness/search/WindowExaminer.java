@@ -423,7 +423,7 @@ final class WindowExaminer {
             new Exhibit.Listing(
                 side.copy(),
                 windows.position(start),
-                windows.position(end),
+                windows.upperBound(end),
                 onlyFirst,
                 onlySecond));
   }

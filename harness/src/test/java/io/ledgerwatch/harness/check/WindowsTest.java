@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Tally;
 import io.ledgerwatch.audit.capture.Layout;
@@ -17,7 +18,6 @@ import io.ledgerwatch.harness.sim.store.Mode;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class WindowsTest {
@@ -56,17 +56,15 @@ class WindowsTest {
   }
 
   @Test
-  void positionsStandStillOnceACopyHasBeenAheadOfThemForASecond() {
+  void aHeartbeatThatTheFirstMemberHasNotShownHasNoUpperBound() {
     Windows windows = verifiedAt(90, 100);
     Window window = shownAt(windows, 150, 150, 150);
-    assertThat(windows.standsStill(TimeUnit.SECONDS.toNanos(2))).isFalse();
-
-    read(window, "replica-1");
-    assertThat(windows.standsStill(TimeUnit.MILLISECONDS.toNanos(500))).isFalse();
-    assertThat(windows.standsStill(TimeUnit.SECONDS.toNanos(2))).isTrue();
+    assertThat(windows.upperBound(window)).isEqualTo(Finding.UNBOUNDED);
+    assertThat(windows.isPlaced("replica-1", 150)).isFalse();
 
     window.positions.put("primary", 140L);
-    assertThat(windows.standsStill(TimeUnit.SECONDS.toNanos(2))).isFalse();
+    assertThat(windows.upperBound(window)).isEqualTo(140);
+    assertThat(windows.isPlaced("replica-1", 150)).isTrue();
   }
 
   @Test

@@ -6,6 +6,7 @@ import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.harness.sim.Broken.Invariant;
 import io.ledgerwatch.harness.sim.store.Cluster;
 import io.ledgerwatch.harness.sim.store.Commit;
+import java.time.Duration;
 import java.util.List;
 
 /** The store acknowledges fences or markers and drops them: one, or all from some time on. */
@@ -14,7 +15,11 @@ final class BookkeepingSchedule extends RunSchedule {
   private final int strikes = world.chance(0.5) ? 1 : Integer.MAX_VALUE;
 
   BookkeepingSchedule(long seed) {
-    super(seed, false);
+    this(seed, Duration.ZERO);
+  }
+
+  BookkeepingSchedule(long seed, Duration auditDelay) {
+    super(seed, false, spec -> Specs.delayed(spec, auditDelay));
     troubled = false;
   }
 
@@ -49,7 +54,9 @@ final class BookkeepingSchedule extends RunSchedule {
           entry.kind().equals(Kind.MISSING_COMMIT.label())
               && entry.lost() == null
               && entry.copies().containsAll(Cluster.COPIES.subList(0, 3))
-              && told.stream().anyMatch(one -> entry.goodThrough() < one.version()),
+              && told.stream()
+                  .anyMatch(
+                      one -> entry.goodThrough() < one.version() && one.version() <= entry.badAt()),
           Invariant.RIGHT_FINDING,
           "wrong entry",
           report);
