@@ -1,6 +1,7 @@
 package io.ledgerwatch.audit.copy;
 
 import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.Hash;
 import io.ledgerwatch.audit.Receipt;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -10,16 +11,19 @@ import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.BitSet;
 import java.util.zip.Deflater;
 import java.util.zip.DeflaterInputStream;
 import java.util.zip.InflaterInputStream;
+import org.agrona.collections.Long2LongHashMap;
 
 /**
  * A summary of every balance that each account has had. It may say yes of a balance that an account
  * never had, and never says no of one that it had. Not thread-safe.
  *
  * <p>A cell has an account's lowest and highest distance from its opening balance, and one bit for
- * each distance modulo 64. That is exact until the account has moved by 64.
+ * each distance modulo 64. That alone decides only for an account whose past was not all read here,
+ * or did not fit in memory. For the others, each balance is kept.
  */
 final class PastBalances {
   /** 24 MiB. In a larger bank, accounts share cells. */
@@ -29,6 +33,15 @@ final class PastBalances {
   private static final int MAX_HANDED_ON = 1 << 15;
 
   private static final String UNBOUNDED = "any";
+
+  /** Their table takes up to an eighth of the heap, while it grows for the last time. */
+  private static final long MAX_WORDS = Runtime.getRuntime().maxMemory() / 600;
+
+  /** By a hash of an account and of 64 neighbouring distances, a bit for each that it has had. */
+  private final Long2LongHashMap words = new Long2LongHashMap(0);
+
+  /** The cells of the accounts that may have had a balance which is not among those. */
+  private final BitSet inexact = new BitSet();
 
   private final Bank bank;
   private final long[] lows;
@@ -52,6 +65,19 @@ final class PastBalances {
     lows[cell] = Math.min(lows[cell], distance);
     highs[cell] = Math.max(highs[cell], distance);
     bits[cell] |= 1L << distance;
+    if (!inexact.get(cell)) {
+      long key = wordKey(account, distance);
+      long word = words.get(key);
+      if (word != 0 || words.size() < MAX_WORDS) {
+        words.put(key, word | 1L << distance);
+      } else {
+        inexact.set(cell);
+      }
+    }
+  }
+
+  private static long wordKey(long account, long distance) {
+    return Hash.mix(Hash.mix(0, account), Math.floorDiv(distance, Long.SIZE));
   }
 
   /** Allows for a transfer that nobody has read, which may or may not have committed. */
@@ -61,6 +87,7 @@ final class PastBalances {
 
   private void widen(long account, long by) {
     int cell = (int) (account % lows.length);
+    inexact.set(cell);
     lows[cell] -= Math.max(0, Math.min(-by, bank.total() + lows[cell]));
     highs[cell] += Math.max(0, Math.min(by, bank.total() - highs[cell]));
     bits[cell] |= Long.rotateLeft(bits[cell], (int) by);
@@ -74,8 +101,11 @@ final class PastBalances {
   boolean mayHaveHad(long account, long balance) {
     int cell = (int) (account % lows.length);
     long distance = balance - bank.openingBalance(account);
-    return (unbounded && balance <= bank.total())
-        || (distance >= lows[cell] && distance <= highs[cell] && (bits[cell] >> distance & 1) == 1);
+    if (distance == 0 || (unbounded && balance <= bank.total())) {
+      return true;
+    }
+    long word = inexact.get(cell) ? bits[cell] : words.get(wordKey(account, distance));
+    return distance >= lows[cell] && distance <= highs[cell] && (word >> distance & 1) == 1;
   }
 
   /** Each account's lowest and highest as text, or nothing if no balance has moved. */
@@ -112,6 +142,9 @@ final class PastBalances {
     for (int cell = 0; cell < lows.length; cell++) {
       long below = pairs.get(2 * (cell % handedOn));
       long above = pairs.get(2 * (cell % handedOn) + 1);
+      if (below != 0 || above != 0) {
+        inexact.set(cell);
+      }
       lows[cell] = Math.min(lows[cell], -below);
       highs[cell] = Math.max(highs[cell], above);
       bits[cell] |=

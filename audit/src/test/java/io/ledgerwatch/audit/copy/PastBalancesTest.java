@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.Receipt;
+import io.ledgerwatch.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -72,5 +73,31 @@ class PastBalancesTest {
     next.mayHaveBeen(past.bounds());
     assertThat(LongStream.range(0, highs.length))
         .noneMatch(account -> next.mayHaveHad(account, highs[Math.toIntExact(account)] + 1));
+  }
+
+  @Test
+  void aBalanceBetweenRealOnesIsDeniedWhateverItsDistance() {
+    PastBalances past = afterTwoTransfers();
+
+    assertThat(LongStream.range(0, 2000).filter(balance -> past.mayHaveHad(0, balance)))
+        .containsExactly(500L, 1000L, 1500L);
+  }
+
+  @Test
+  @KnownIssue(
+      value = "an auditor hands on only each account's lowest and highest balance",
+      failsWith = "a made-up balance passes after a handover")
+  void soItIsByTheNextAuditor() {
+    PastBalances next = new PastBalances(new Bank(1, 2, 2000, 0, 1000));
+    next.mayHaveBeen(afterTwoTransfers().bounds());
+
+    assertThat(next.mayHaveHad(0, 564)).as("a made-up balance passes after a handover").isFalse();
+  }
+
+  private static PastBalances afterTwoTransfers() {
+    PastBalances past = new PastBalances(new Bank(1, 2, 2000, 0, 1000));
+    past.had(0, 500);
+    past.had(0, 1500);
+    return past;
   }
 }
