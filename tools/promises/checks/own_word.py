@@ -11,10 +11,9 @@ def totals_heeded(run: Run) -> Iterator[str]:
         yield f"a pass, though the store gave {run.wrong_totals[0]}"
     if run.passed and run.scenario.store != "etcd":
         summed = {total.copy for total in run.record.totals}
-        excuses = [text for text in run.report["not_checked"] if "itself gives was not" in text]
         for copy in set(MEMBERS) & set(run.scenario.copies):
-            if summed.isdisjoint((copy, "null")) and not any(copy in text for text in excuses):
-                yield f"{copy} never gave its own total, and the report does not say so"
+            if summed.isdisjoint((copy, "null")):
+                yield f"a pass, though {copy} never gave its own total"
 
 
 def borne_out_by_own_log(run: Run) -> Iterator[str]:

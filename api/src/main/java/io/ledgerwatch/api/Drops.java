@@ -25,7 +25,15 @@ public interface Drops {
     return false;
   }
 
-  /** A way in which it can leave changes out uncounted, as words after the follower's name. */
+  /** What it leaves out by design in every run, as words after its name, for the report. */
+  default Optional<String> excluded() {
+    return Optional.empty();
+  }
+
+  /**
+   * How it may have left changes of this run out uncounted, as words after its name. That bars a
+   * pass.
+   */
   default CompletableFuture<Optional<String>> blindSpot() {
     return CompletableFuture.completedFuture(Optional.empty());
   }

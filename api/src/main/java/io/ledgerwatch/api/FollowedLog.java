@@ -39,7 +39,10 @@ public interface FollowedLog extends AutoCloseable {
    */
   long lostMarkers();
 
-  /** What it has met and could not judge, as words after the follower's name; or else nothing. */
+  /**
+   * What it has met and could not judge, as words after the follower's name; or else nothing.
+   * Anything bars a pass.
+   */
   String unjudged();
 
   @Override

@@ -1,6 +1,7 @@
 package io.ledgerwatch.harness;
 
 import io.ledgerwatch.api.Store;
+import io.ledgerwatch.audit.copy.KeptReceipts;
 import io.ledgerwatch.harness.auditor.AuditorNode;
 import io.ledgerwatch.harness.auditor.WorkerLink;
 import io.ledgerwatch.harness.deputy.Deputy;
@@ -92,7 +93,15 @@ public final class HarnessNode implements AutoCloseable {
     FactFiles shelf = new FactFiles(dataDir, loop("facts"));
     LogKeeper ledger =
         new LogKeeper(spec, network, ledgerLoop, new Fencer(spec, store, ledgerLoop));
-    ledgerLoop.execute(() -> new Deputy(spec, network, ledgerLoop, ledger, new SecureRandom()));
+    ledgerLoop.execute(
+        () ->
+            new Deputy(
+                spec,
+                network,
+                ledgerLoop,
+                ledger,
+                KeptReceipts.areUsedOn(store),
+                new SecureRandom()));
     AuditorNode.Tools tools =
         new AuditorNode.Tools(
             store,

@@ -75,6 +75,12 @@ public final class ReaderCopy implements Store {
           }
 
           @Override
+          public Optional<String> excluded() {
+            return Optional.of(
+                "may carry the rows of a snapshot. They belong to no commit, and are not judged.");
+          }
+
+          @Override
           public CompletableFuture<Optional<String>> blindSpot() {
             return trouble()
                 .thenApply(told -> Optional.of(told.unjudged).filter(words -> !words.isEmpty()));

@@ -1,25 +1,20 @@
 package io.ledgerwatch.kafka;
 
 import java.util.Set;
-import java.util.stream.Collectors;
 
-/** What a reader has met that holds no wrong money, or none that it can see. */
+/** What a reader has met besides whole commits. Its log names the first of each kind. */
 enum Unjudged {
-  BOUNDARY("lacks the END record of a commit, which was rebuilt from its rows"),
-  SNAPSHOT("had rows of a Debezium snapshot, which belong to no commit and were not judged"),
-  UNREADABLE("had records that are none of Debezium's changes, which were passed over");
+  /** A commit with no END record. It is rebuilt from its rows, which are judged. */
+  BOUNDARY,
+  /** Rows of a Debezium snapshot, which every run on a topic leaves out. */
+  SNAPSHOT,
+  /** A record that is none of Debezium's changes. It may have been meant as one. */
+  UNREADABLE;
 
-  private final String words;
-
-  Unjudged(String words) {
-    this.words = words;
-  }
-
+  /** Why the run cannot pass, or nothing. */
   static String sentence(Set<Unjudged> all) {
-    return all.isEmpty()
-        ? ""
-        : all.stream()
-            .map(one -> one.words)
-            .collect(Collectors.joining("; and ", "", ". Its reader's log names the first."));
+    return all.contains(UNREADABLE)
+        ? "had records that are none of Debezium's changes, and could not be judged. Its reader's log names the first."
+        : "";
   }
 }

@@ -8,7 +8,6 @@ import io.ledgerwatch.api.CopyKind.History;
 import io.ledgerwatch.api.Store;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 
@@ -16,8 +15,7 @@ import java.util.function.Predicate;
 public final class BlindSpots {
   private BlindSpots() {}
 
-  /** {@code fenced} is how many transfers have been settled by a fence. */
-  public static List<String> of(Store store, long fenced) {
+  public static List<String> of(Store store) {
     List<String> notes = new ArrayList<>();
     BiConsumer<Predicate<CopyKind>, String> note =
         (kinds, text) -> {
@@ -79,13 +77,8 @@ public final class BlindSpots {
         "a receipt of a stream that this run never had was taken for an earlier run's if it was"
             + " exactly as this run's seed draws it. One that was made up so can have been missed.");
     note.accept(
-        kind -> fenced > 0 && borrows(kind) && !followed.test(kind),
-        String.format(
-            Locale.ROOT,
-            "a fence replaced the receipt of each commit whose reply had not come: at most %,d. If it"
-                + " skipped one of those, and both accounts were written again before a snapshot,"
-                + " that can have been missed.",
-            fenced));
+        kind -> !KeptReceipts.areUsedOn(store) && borrows(kind) && !followed.test(kind),
+        "a fence replaces the receipt of each commit whose reply has not come, as the store has shards. If it skipped one of those, and both accounts were written again before a snapshot, that can have been missed.");
     return notes;
   }
 }

@@ -207,7 +207,7 @@ class InventionsTest {
       long heartbeat = audit(1500);
       assertThat(model.scanned(store, heartbeat)).contains(model.source.at(heartbeat));
       assertThat(model.strangers).isEmpty();
-      assertThat(BlindSpots.of(model, 0))
+      assertThat(BlindSpots.of(model))
           .anyMatch(text -> text.contains("exactly as this run's seed draws it"));
     }
   }

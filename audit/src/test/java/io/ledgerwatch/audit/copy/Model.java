@@ -14,6 +14,7 @@ import io.ledgerwatch.api.LatestRows;
 import io.ledgerwatch.api.Promise;
 import io.ledgerwatch.api.RowHistory;
 import io.ledgerwatch.api.Rows;
+import io.ledgerwatch.api.ShardLogs;
 import io.ledgerwatch.api.Snapshots;
 import io.ledgerwatch.api.Snapshots.Snapshot;
 import io.ledgerwatch.api.Store;
@@ -419,5 +420,10 @@ final class Model extends ForwardingStore implements Notebook {
       longestSnapshotMillis = Math.max(longestSnapshotMillis, clock.now - openedAt);
       applyHeldUp();
     }
+  }
+
+  @Override
+  public Optional<ShardLogs> shards() {
+    return Optional.empty();
   }
 }

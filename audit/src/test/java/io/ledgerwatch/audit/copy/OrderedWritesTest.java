@@ -122,7 +122,7 @@ class OrderedWritesTest {
     Model derived = new Model(1, 512, MIRROR);
     derived.primary = new CopyKind(CopyKind.History.NONE, true, true, false);
     for (Model unchecked : List.of(new Model(1, 512, anyOrder), derived)) {
-      assertThat(String.join(" ", BlindSpots.of(unchecked, 0)))
+      assertThat(String.join(" ", BlindSpots.of(unchecked)))
           .contains("healed between two snapshots")
           .doesNotContain("heartbeats");
     }

@@ -254,7 +254,7 @@ class RolledBackReadsTest {
   void aStoreOfPlainMembersIsLeftAloneAndOneWithNoPastIsRefused() {
     Model model = new Model(1, 64, CopyKind.MEMBER);
     assertThat(model.uniform()).isSameAs(model);
-    assertThat(BlindSpots.of(model, 0)).isEmpty();
+    assertThat(BlindSpots.of(model)).isEmpty();
     CopyKind blind = new CopyKind(History.NONE, false, true, false);
     Model none = new Model(1, 64, blind);
     none.primary = blind;

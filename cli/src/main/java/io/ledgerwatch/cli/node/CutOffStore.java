@@ -219,6 +219,11 @@ final class CutOffStore extends ForwardingStore {
     }
 
     @Override
+    public Optional<String> excluded() {
+      return inner.excluded();
+    }
+
+    @Override
     public CompletableFuture<Optional<String>> doubt() {
       return call(inner::doubt);
     }

@@ -205,7 +205,7 @@ class GaleraNeighboursIT {
     assertThat(end).isEqualTo(start + 1);
     patiently(() -> assertThat(history("primary", end)).isEmpty());
     assertThat(store.mishaps("primary", start).join()).isEqualTo(Mishaps.NONE);
-    assertThat(BlindSpots.of(store, 0))
+    assertThat(BlindSpots.of(store))
         .singleElement()
         .asString()
         .contains("primary", "A write that was kept out of that log, and undone");

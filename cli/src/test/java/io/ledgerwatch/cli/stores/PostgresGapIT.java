@@ -224,7 +224,7 @@ class PostgresGapIT {
   }
 
   @Test
-  void aSoundSwapOfTheTableAndPgUpgradePass() throws Exception {
+  void aSoundSwapOfTheTableIsVerifiedAndPgUpgradeLosesHistory() throws Exception {
     tool(
         "initdb",
         "-NUpostgres",
@@ -244,8 +244,11 @@ class PostgresGapIT {
       start(0);
       goOn(run);
 
-      assertThat(run.finish().expectPass().get("not_checked").toString())
-          .containsOnlyOnce("was checked by snapshot only");
+      run.finish().expectLostHistory();
+      assertThat(run.report().get("violations")).isEmpty();
+      assertThat(run.report().get("reasons").toString()).containsOnlyOnce("no member's history");
+      assertThat(run.report().at("/verified_through/primary").asLong())
+          .isGreaterThanOrEqualTo(swapped);
     }
   }
 

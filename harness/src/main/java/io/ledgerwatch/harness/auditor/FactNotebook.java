@@ -11,6 +11,7 @@ import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.Progress;
 import io.ledgerwatch.harness.facts.RunEpochs;
+import io.ledgerwatch.harness.facts.SnapshotOnly;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.util.Map;
@@ -72,11 +73,11 @@ final class FactNotebook implements Notebook {
 
   @Override
   public void writesLost(String follower, boolean wasReplaced) {
-    String replaced = "%s was replaced, so its last writes before that were not checked.";
+
     String collected =
         "%s dropped history before each write in it was checked. Let it keep a few minutes of history.";
     if (wasReplaced) {
-      loop.execute(() -> keeper.skipped(replaced.formatted(follower)));
+      loop.execute(() -> keeper.learn(SnapshotOnly.ofFollower(follower)));
     } else {
       object(ReasonCode.HISTORY_LOST, collected.formatted(follower));
     }

@@ -93,7 +93,9 @@ public final class Audit {
     ledger =
         new LedgerAudit(
             scope, auditors, windows, keeper, from, spec.slots(), heartbeatsSent, this::advance);
-    balances = new LoggedBalances(scope, auditors, windows, keeper, log, ledger, heartbeatsSent);
+    balances =
+        new LoggedBalances(
+            scope, auditors, windows, keeper, log, ledger, heartbeatsSent, spec.maxPause());
     pieces = new PieceAudit(windows, parts, balances, keeper, this::advance);
     checks = new Checks(spec.bank(), layout, windows, reads, parts, pieces, keeper, loop::nanoTime);
     for (String copy : layout.copies()) {
@@ -357,7 +359,10 @@ public final class Audit {
     if (totals != null) {
       Tally rows = end.snapshots.values().iterator().next().total().rows();
       keeper.learn(
-          Facts.of(checks.coveredThrough(end, join.transfers() - progress.join().transfers())));
+          Facts.of(
+              checks
+                  .coveredThrough(end, join.transfers() - progress.join().transfers())
+                  .counted(progress, end.ordinal())));
       progress =
           new Progress(
               end.heartbeat,

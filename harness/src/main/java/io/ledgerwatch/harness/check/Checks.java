@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /** The total, commit, continuity and agreement checks, on tallies. */
 final class Checks {
@@ -134,17 +135,21 @@ final class Checks {
     CopyCoverage sinceSnapshot = CopyCoverage.NONE;
     List<String> replacements = new ArrayList<>();
     long unread = transfers;
+    Predicate<String> complete = member -> transfersShown(member, end) >= transfers;
     for (Window window : windows.unverified()) {
       TalliedRead reading = window.histories.get(copy);
       if (window.ordinal() > end.ordinal() || reading == null) {
         continue;
       }
-      if (!reading.covers()) {
+      if (!reading.covers() || !wasShownByAMember(copy, window, complete)) {
         // No snapshot will follow from the history before a loss.
         sinceSnapshot = CopyCoverage.NONE;
         for (Hole hole :
             reading.holes().stream().filter(one -> !one.replaced()).limit(1).toList()) {
           covered = covered.merge(CopyCoverage.refused(window.ordinal(), hole.refusal()));
+        }
+        if (reading.covers()) {
+          covered = covered.merge(CopyCoverage.refused(window.ordinal(), CopyCoverage.UNSHOWN));
         }
       } else {
         Window start = windows.commonStart(window, List.of(copy));
@@ -161,6 +166,53 @@ final class Checks {
         ? covered
         : covered.merge(
             CopyCoverage.of(new Replaced(end.ordinal(), before.unread() + unread, replacements)));
+  }
+
+  /** Whether each commit that a copy's history lacks up to a heartbeat was in some member's. */
+  private boolean wasShownByAMember(String copy, Window end, Predicate<String> complete) {
+    if (end.history(copy).holes().isEmpty()) {
+      return true;
+    }
+    Window before = windows.commonStart(end, List.of(copy));
+    for (Window window : windows.after(before.ordinal())) {
+      if (window.ordinal() <= end.ordinal() && isLackedByEveryMember(window, complete)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private long transfersShown(String member, Window end) {
+    return windows.unverified().stream()
+        .filter(window -> window.ordinal() <= end.ordinal())
+        .map(window -> window.histories.getOrDefault(member, TalliedRead.GAP))
+        .mapToLong(reading -> reading.total().transfers().count())
+        .sum();
+  }
+
+  /**
+   * Members that number commits alike may each have shown a part of the window.
+   *
+   * @param complete whether a member's history showed as many transfers as the log has
+   */
+  private boolean isLackedByEveryMember(Window window, Predicate<String> complete) {
+    List<List<Hole>> numbered = new ArrayList<>();
+    for (String member : layout.members()) {
+      // A member that lacks this heartbeat has the window in its next reading.
+      List<Hole> holes =
+          windows.after(window.ordinal() - 1).stream()
+              .filter(one -> one.histories.containsKey(member))
+              .findFirst()
+              .orElseThrow()
+              .history(member)
+              .holes();
+      if (holes.isEmpty() || (Hole.isOnlyABreak(holes) && complete.test(member))) {
+        return false;
+      } else if (layout.isNumbered(member)) {
+        numbered.add(holes);
+      }
+    }
+    return numbered.stream().reduce(Hole::common).map(left -> !left.isEmpty()).orElse(true);
   }
 
   private Point point(Window window) {

@@ -6,6 +6,7 @@ import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.wire.Loop;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
@@ -258,22 +259,27 @@ final class CopyAudit {
       accountsRead = this::takeSnapshot;
     }
     Piece accounts = Piece.snapshot(copy, KeyRange.table(Keys.ACCOUNTS), window.own(copy));
+    List<TalliedRead> first = new ArrayList<>();
     reader.read(
         accounts,
+        first::add,
         reading -> {
           long took = loop.nanoTime() - startedAt;
           usualNanos = Math.min(snapshotNanos, took);
           snapshotNanos = took;
           if (reading.isGap() && reader.auditors().layout().split(accounts).size() > 1) {
             PartSnapshot.gather(
-                reader, accounts, part -> accountsRead.accept(judged(window, part)));
+                reader, accounts, part -> accountsRead.accept(judged(window, first, part)));
           } else {
             accountsRead.accept(reading);
           }
         });
   }
 
-  private TalliedRead judged(Window window, PartSnapshot part) {
+  private TalliedRead judged(Window window, List<TalliedRead> first, PartSnapshot part) {
+    first.stream()
+        .filter(answer -> !part.repeats(answer))
+        .forEach(answer -> checks.pieceOfSnapshot(copy, window, answer));
     TalliedRead whole = part.whole();
     if (whole.isGap()) {
       part.served().forEach(piece -> checks.pieceOfSnapshot(copy, window, piece));

@@ -142,14 +142,20 @@ public final class CopyReader {
 
   /** Gives a gap for a snapshot that is gone, and of a history whatever is left. */
   public void read(Piece whole, Consumer<TalliedRead> done) {
+    read(whole, part -> {}, done);
+  }
+
+  /** The same, which also hands on each part as it is tallied, whatever becomes of the rest. */
+  void read(Piece whole, Consumer<TalliedRead> parts, Consumer<TalliedRead> done) {
     openReads++;
-    new Reading(whole, done.andThen(reading -> openReads--)).start();
+    new Reading(whole, parts, done.andThen(reading -> openReads--)).start();
   }
 
   /** One try at some work. Parts that were read around different holes would not add up. */
   private final class Reading {
     private final ClosableLoop attempt = new ClosableLoop(scope);
     private final Piece whole;
+    private final Consumer<TalliedRead> parts;
     private final Consumer<TalliedRead> done;
     private final List<Hole> missing;
     private final List<Piece> pieces;
@@ -157,8 +163,9 @@ public final class CopyReader {
     private PieceTally total = PieceTally.ZERO;
     private int tallied;
 
-    Reading(Piece whole, Consumer<TalliedRead> done) {
+    Reading(Piece whole, Consumer<TalliedRead> parts, Consumer<TalliedRead> done) {
       this.whole = whole;
+      this.parts = parts;
       this.done = done;
       missing = holes.in(whole);
       pieces =
@@ -194,6 +201,7 @@ public final class CopyReader {
               yes ->
                   single ? searchingIfGone(set.first(), auditors.tally(set)) : auditors.tally(set)),
           tally -> {
+            parts.accept(new TalliedRead(set.pieces(), tally));
             total = total.plus(tally);
             tallied += set.pieces().size();
             scanned += whole.snapshot() ? set.pieces().size() : 0;
@@ -203,7 +211,7 @@ public final class CopyReader {
           failure -> {
             if (!holes.in(whole).equals(missing)) {
               attempt.close();
-              new Reading(whole, done).start();
+              new Reading(whole, parts, done).start();
             } else if (whole.snapshot() && isCollected(failure)) {
               finish(TalliedRead.GAP);
             } else if (!single && isCollected(failure)) {

@@ -3,11 +3,14 @@ package io.ledgerwatch.harness.check;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Ledger;
+import io.ledgerwatch.audit.Reason;
+import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.WrongReads;
 import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.capture.Layout;
+import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.join.Join;
 import io.ledgerwatch.audit.join.PossibleBalances;
 import io.ledgerwatch.audit.judge.Exhibit;
@@ -31,10 +34,10 @@ import java.util.function.IntSupplier;
  * Holds a piece of a snapshot against the intent log, where no copy has a past left to judge it.
  */
 final class LoggedBalances {
-  private static final int TRIES = 10;
+
   private static final Duration BETWEEN_TRIES = Duration.ofMillis(500);
 
-  private record Owed(String copy, Window window, TalliedRead piece, Runnable done) {}
+  private record Owed(String copy, Window window, Piece piece, Runnable done) {}
 
   private final Loop loop;
   private final Auditors auditors;
@@ -43,6 +46,7 @@ final class LoggedBalances {
   private final Ledger log;
   private final LedgerAudit ledger;
   private final IntSupplier heartbeatsSent;
+  private final Duration patience;
   private final List<Owed> waiting = new ArrayList<>();
 
   /** By how many heartbeats had been sent, how far each stream's outcomes were known. */
@@ -55,7 +59,9 @@ final class LoggedBalances {
       FactKeeper keeper,
       Ledger log,
       LedgerAudit ledger,
-      IntSupplier heartbeatsSent) {
+      IntSupplier heartbeatsSent,
+      Duration patience) {
+    this.patience = patience;
     this.loop = loop;
     this.auditors = auditors;
     this.windows = windows;
@@ -74,7 +80,7 @@ final class LoggedBalances {
     decided.put(heartbeatsSent.getAsInt(), ledger.decided());
   }
 
-  void judge(String copy, Window window, TalliedRead piece, Runnable done) {
+  void judge(String copy, Window window, Piece piece, Runnable done) {
     waiting.add(new Owed(copy, window, piece, done));
   }
 
@@ -91,7 +97,7 @@ final class LoggedBalances {
         waiting.remove(owed);
         Join.State join = ledger.savedAt(later).orElseThrow();
         if (balances.test(later, join)) {
-          compare(owed, later, join, TRIES);
+          compare(owed, later, join, loop.nanoTime() + patience.toNanos());
         } else {
           loop.execute(owed.done);
         }
@@ -99,8 +105,8 @@ final class LoggedBalances {
     }
   }
 
-  private void compare(Owed owed, Window later, Join.State join, int tries) {
-    KeyRange range = owed.piece.pieces().get(0).range();
+  private void compare(Owed owed, Window later, Join.State join, long giveUpAt) {
+    KeyRange range = owed.piece.range();
     Map<Long, Long> before = new HashMap<>(owed.window.decidedBefore);
     ledger
         .savedAt(windows.verified())
@@ -108,7 +114,7 @@ final class LoggedBalances {
             start ->
                 start.floors().forEach((stream, floor) -> before.merge(stream, floor, Math::max)));
 
-    CompletableFuture<Capture> served = auditors.captured(owed.piece.pieces(), range);
+    CompletableFuture<Capture> served = auditors.captured(List.of(owed.piece), range);
     CompletableFuture<Capture> sound =
         auditors.captured(Objects.requireNonNull(later.snapshots.get(owed.copy)).pieces(), range);
     CompletableFuture<Optional<PossibleBalances>> possible =
@@ -123,13 +129,15 @@ final class LoggedBalances {
                     .join()
                     .orElseThrow()
                     .contradicted(served.join().rowsIn(range), sound.join().rowsIn(range)));
-          } else if (tries > 1) {
-            loop.schedule(BETWEEN_TRIES, () -> compare(owed, later, join, tries - 1));
+          } else if (loop.nanoTime() - giveUpAt < 0) {
+            loop.schedule(BETWEEN_TRIES, () -> compare(owed, later, join, giveUpAt));
             return;
           } else {
-            keeper.skipped(
-                "Part of a snapshot of %s was read where every copy then lost its history, and the nodes that had those rows, or the transfers since, were out of reach. Only later snapshots check them."
-                    .formatted(owed.copy));
+            keeper.ruleOutPass(
+                new Reason(
+                    ReasonCode.HISTORY_LOST,
+                    "Part of a snapshot of %s could not be judged. No copy has the history for it, and the nodes that had those rows, or the transfers since, stayed out of reach."
+                        .formatted(owed.copy)));
           }
           owed.done.run();
         });

@@ -8,7 +8,7 @@ import java.util.function.Consumer;
 
 /** What a copy has served of a snapshot that it then called collected, piece by piece. */
 record PartSnapshot(List<TalliedRead> pieces) {
-  /** The auditors still have the first answer for each piece that was served. */
+  /** The auditors that are still up have the first answer for each piece that was served. */
   static void gather(CopyReader reader, Piece whole, Consumer<PartSnapshot> done) {
     List<Piece> all = reader.auditors().layout().split(whole);
     List<TalliedRead> read = new ArrayList<>();
@@ -34,5 +34,14 @@ record PartSnapshot(List<TalliedRead> pieces) {
 
   List<TalliedRead> served() {
     return pieces.stream().filter(piece -> !piece.isGap()).toList();
+  }
+
+  /** Whether an earlier answer is among these. If its auditor is gone, only its tally is left. */
+  boolean repeats(TalliedRead earlier) {
+    return served().stream()
+        .filter(piece -> earlier.pieces().containsAll(piece.pieces()))
+        .reduce(TalliedRead::plus)
+        .filter(again -> again.total().rows().equals(earlier.total().rows()))
+        .isPresent();
   }
 }

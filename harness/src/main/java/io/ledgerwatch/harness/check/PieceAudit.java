@@ -9,6 +9,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * Judges what a copy served of a snapshot that it then called collected. Such a piece must be the
@@ -17,11 +19,7 @@ import java.util.Map;
  * not sound. Where no copy has either, the intent log judges it.
  */
 final class PieceAudit {
-  private record Served(String copy, Window window, TalliedRead piece) {
-    KeyRange range() {
-      return piece.pieces().get(0).range();
-    }
-  }
+  private record Served(String copy, Window window, TalliedRead piece) {}
 
   private final Windows windows;
   private final PartAudit parts;
@@ -58,11 +56,13 @@ final class PieceAudit {
 
   private void byItsPast(String copy, Served served, Runnable ifGone) {
     long start = windows.lastSnapshot(served.window, copy).own(copy);
-    parts.tally(
-        Piece.snapshot(copy, served.range(), start),
+    tally(
+        served,
+        range -> Piece.snapshot(copy, range, start),
         was ->
-            parts.tally(
-                Piece.history(copy, served.range(), start, served.window.own(copy)),
+            tally(
+                served,
+                range -> Piece.history(copy, range, start, served.window.own(copy)),
                 since -> {
                   if (was.isGap() || since.isGap()) {
                     ifGone.run();
@@ -72,6 +72,21 @@ final class PieceAudit {
                     requireByAPeersPast(served, was.plus(since).total().rows());
                   }
                 }));
+  }
+
+  /** Tallies the same keys as were served. One answer may have had several ranges of them. */
+  private void tally(Served served, Function<KeyRange, Piece> work, Consumer<TalliedRead> done) {
+    List<TalliedRead> read = new ArrayList<>();
+    for (Piece piece : served.piece.pieces()) {
+      parts.tally(
+          work.apply(piece.range()),
+          one -> {
+            read.add(one);
+            if (read.size() == served.piece.pieces().size()) {
+              done.accept(read.stream().reduce(TalliedRead::plus).orElseThrow());
+            }
+          });
+    }
   }
 
   /** Takes the window through which every copy has been read. */
@@ -102,8 +117,9 @@ final class PieceAudit {
       return;
     }
     String peer = peers.get(0);
-    parts.tally(
-        Piece.snapshot(peer, served.range(), served.window.own(peer)),
+    tally(
+        served,
+        range -> Piece.snapshot(peer, range, served.window.own(peer)),
         theirs -> {
           if (theirs.isGap()) {
             byItsPast(peer, served, () -> ask(served, peers.subList(1, peers.size())));
@@ -134,7 +150,11 @@ final class PieceAudit {
   }
 
   private void byTheLog(Served served) {
-    logged.judge(served.copy, served.window, served.piece, () -> done(served));
+    for (Piece piece : served.piece.pieces()) {
+      served.window.partsOwed++;
+      logged.judge(served.copy, served.window, piece, () -> done(served));
+    }
+    done(served);
   }
 
   private void done(Served served) {

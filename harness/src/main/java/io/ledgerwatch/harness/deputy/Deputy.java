@@ -33,13 +33,21 @@ public final class Deputy {
   private final Network network;
   private final Loop loop;
   private final LogKeeper log;
+  private final boolean keepsReceipts;
   private final RandomGenerator random;
   private final Map<Post, GroupJoin> joins = new HashMap<>();
 
   private final Set<Integer> settling = new HashSet<>();
 
   /** Starts serving, on the loop of the log keeper. {@code random} must differ between lives. */
-  public Deputy(RunSpec spec, Network network, Loop loop, LogKeeper log, RandomGenerator random) {
+  public Deputy(
+      RunSpec spec,
+      Network network,
+      Loop loop,
+      LogKeeper log,
+      boolean keepsReceipts,
+      RandomGenerator random) {
+    this.keepsReceipts = keepsReceipts;
     this.spec = spec;
     this.network = network;
     this.loop = loop;
@@ -87,6 +95,7 @@ public final class Deputy {
         new GroupJoin(
             id,
             join,
+            keepsReceipts,
             loop,
             from -> log.outcomes(cell, from),
             stretch -> ReceiptSource.fetch(network, stretch.sources(), cell, stretch.tallied())));

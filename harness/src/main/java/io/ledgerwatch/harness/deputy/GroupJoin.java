@@ -45,6 +45,10 @@ final class GroupJoin {
 
   final long id;
   private final Join join;
+
+  /** Whether a transfer that was settled as committed has no fence to look for. */
+  private final boolean keepsReceipts;
+
   private final Loop loop;
   private final Function<Map<Long, Long>, CompletableFuture<Ledger.Page>> outcomes;
   private final Function<Stretch, CompletableFuture<List<Receipts>>> receipts;
@@ -70,11 +74,13 @@ final class GroupJoin {
   GroupJoin(
       long id,
       Join join,
+      boolean keepsReceipts,
       Loop loop,
       Function<Map<Long, Long>, CompletableFuture<Ledger.Page>> outcomes,
       Function<Stretch, CompletableFuture<List<Receipts>>> receipts) {
     this.id = id;
     this.join = join;
+    this.keepsReceipts = keepsReceipts;
     this.loop = loop;
     this.outcomes = outcomes;
     this.receipts = receipts;
@@ -174,7 +180,9 @@ final class GroupJoin {
       Map<Long, Boolean> found = fences.getOrDefault(part.stream(), Map.of());
       Map<Long, Boolean> settled = new LinkedHashMap<>();
       for (int i = 0; i < part.states().length; i++) {
-        if (Ledger.Outcomes.isSettled(part.states()[i])) {
+        if (keepsReceipts
+            ? part.states()[i] == Ledger.Outcomes.FENCED
+            : Ledger.Outcomes.isSettled(part.states()[i])) {
           settled.put(part.first() + i, found.getOrDefault(part.first() + i, false));
         }
       }

@@ -26,6 +26,9 @@ public record CopyCoverage(
     Map<Long, String> refusals) {
   public static final CopyCoverage NONE = new CopyCoverage(List.of(), Map.of(), Replaced.NEVER);
 
+  /** In place of a refusal, where the history was replaced and no member had those commits. */
+  public static final String UNSHOWN = "(replaced)";
+
   static final int MAX_TOKENS = 32;
   private static final int MAX_REFUSALS = 4;
 

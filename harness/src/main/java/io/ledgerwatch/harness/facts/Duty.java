@@ -12,13 +12,16 @@ public enum Duty {
   /** Reads of single rows. Every auditor lists this one as it starts its readers. */
   READS,
   /** A follower's own count of the changes that it left out. */
-  DROPS;
+  DROPS,
+  /** The total that the store itself gives, asked for after the load, and all before it. */
+  OWN_TOTAL;
 
   /** Why the facts do not show this check as done on a copy. No facts at all is such a reason. */
   List<Reason> undone(String copy, Setting setting, Facts facts) {
     return switch (this) {
       case HISTORY -> facts.part(HistoryCoverage.NONE).undone(copy, facts);
       case READS -> facts.part(Reading.NONE).doubts(setting, facts);
+      case OWN_TOTAL -> facts.part(OwnSums.NONE).undone(copy);
       case DROPS -> facts.part(DropCounts.NONE).undone(copy, facts);
     };
   }

@@ -42,6 +42,10 @@ public final class FactFiles implements FactKeeper.Shelf {
           .add(Deeds.class, "applications", List.of())
           .add(EpochRange.class, "seen", null)
           .add(Join.State.class, "slots", SlotSum.ZERO)
+          .add(HistoryCoverage.class, "transfersBefore", Map.of())
+          .add(OwnSums.class, "right", Map.of())
+          .add(OwnSums.class, "troubles", Map.of())
+          .add(SnapshotOnly.class, "followers", List.of())
           .add(Progress.class, "slots", SlotTotals.UNKNOWN)
           .add(RunClock.class, "deadMillis", 0L)
           .add(RunClock.class, "outages", List.of())
@@ -68,6 +72,16 @@ public final class FactFiles implements FactKeeper.Shelf {
   @Override
   public Optional<Saved> load() {
     try {
+      return read();
+    } catch (IOException e) {
+      LOG.warn("Cannot read {}, so the facts will come from other nodes: {}", file, e.getMessage());
+      return Optional.empty();
+    }
+  }
+
+  /** Empty if none were ever saved here. It throws if some were, and cannot be read. */
+  public Optional<Saved> read() throws IOException {
+    try {
       byte[] bytes = Files.readAllBytes(file);
       if (isDamaged(bytes)) {
         throw new IOException("it does not match its checksum");
@@ -75,9 +89,8 @@ public final class FactFiles implements FactKeeper.Shelf {
       return Optional.of(STORED.readValue(bytes, Saved.class));
     } catch (NoSuchFileException e) {
       return Optional.empty();
-    } catch (IOException | JacksonException e) {
-      LOG.warn("Cannot read {}, so the facts will come from other nodes: {}", file, e.getMessage());
-      return Optional.empty();
+    } catch (JacksonException e) {
+      throw new IOException(e.getMessage(), e);
     }
   }
 

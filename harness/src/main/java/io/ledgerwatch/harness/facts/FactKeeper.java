@@ -164,7 +164,7 @@ public final class FactKeeper {
 
   public void skipped(String sentence) {
     LOG.info("{}", sentence);
-    learn(Facts.skipping(sentence));
+    learn(Facts.excluding(sentence));
   }
 
   /** A write that fails is tried at the next news. */

@@ -91,7 +91,8 @@ public final class Facts {
     return NONE.with(facts -> facts.suspicion = reason);
   }
 
-  static Facts skipping(String sentence) {
+  /** For the opening alone. What goes missing after it is {@link Owed}, and never excused. */
+  public static Facts excluding(String sentence) {
     return NONE.with(facts -> facts.skipped = List.of(new Encoded<>(sentence)));
   }
 
@@ -135,7 +136,7 @@ public final class Facts {
     return suspicion;
   }
 
-  /** Sentences on stretches of history that a copy could not give. */
+  /** Sentences on what the opening has excluded from the checks. */
   public List<String> skipped() {
     return skipped.stream().map(Encoded::value).toList();
   }

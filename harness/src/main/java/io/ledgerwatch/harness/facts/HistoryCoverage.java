@@ -9,15 +9,25 @@ import io.ledgerwatch.harness.facts.CopyCoverage.Stretch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
  * Which windows are covered on each copy. Nobody files a gap: it is what no leader has covered, so
  * one that could not read a stretch is overruled by one that could.
+ *
+ * @param transfersBefore by window, how many transfers were verified shortly before the first gaps
  */
-public record HistoryCoverage(Map<String, CopyCoverage> copies) implements Part<HistoryCoverage> {
+public record HistoryCoverage(Map<String, CopyCoverage> copies, Map<Long, Long> transfersBefore)
+    implements Part<HistoryCoverage> {
   public static final HistoryCoverage NONE = new HistoryCoverage(Map.of());
+
+  private static final int MAX_COUNTS = 16;
+
+  private HistoryCoverage(Map<String, CopyCoverage> copies) {
+    this(copies, Map.of());
+  }
 
   public static HistoryCoverage of(String copy, CopyCoverage known) {
     return new HistoryCoverage(Map.of(copy, known));
@@ -41,7 +51,33 @@ public record HistoryCoverage(Map<String, CopyCoverage> copies) implements Part<
   public HistoryCoverage merge(HistoryCoverage other) {
     Map<String, CopyCoverage> both = new TreeMap<>(copies);
     other.copies.forEach((copy, known) -> both.merge(copy, known, CopyCoverage::merge));
-    return new HistoryCoverage(both);
+    TreeMap<Long, Long> counts = new TreeMap<>(transfersBefore);
+    other.transfersBefore.forEach((window, count) -> counts.merge(window, count, Math::min));
+    counts.keySet().stream().skip(MAX_COUNTS).toList().forEach(counts::remove);
+    return new HistoryCoverage(both, counts);
+  }
+
+  /** Of what one step of the progress covers: notes where the step began, if it leaves a gap. */
+  public HistoryCoverage counted(Progress from, long toWindow) {
+    CopyCoverage before = CopyCoverage.covering(Point.START, end(from));
+    boolean whole =
+        copies.values().stream()
+            .allMatch(one -> one.merge(before).gaps(new Point(toWindow, 0)).isEmpty());
+    return whole
+        ? this
+        : new HistoryCoverage(copies, Map.of(from.window(), from.join().transfers()));
+  }
+
+  /** How many of the transfers that the audit went through came before the first gap, at least. */
+  long verifiedOf(long audited, Facts facts) {
+    OptionalLong first =
+        gaps(facts).values().stream().mapToLong(its -> its.get(0).after().window()).min();
+    // A folder of an earlier release has no counts, and keeps its figure.
+    if (first.isEmpty() || transfersBefore.isEmpty()) {
+      return audited;
+    }
+    Map.Entry<Long, Long> before = new TreeMap<>(transfersBefore).floorEntry(first.getAsLong());
+    return before == null ? 0 : Math.min(audited, before.getValue());
   }
 
   /** See {@link Duty#HISTORY}. */
@@ -90,6 +126,12 @@ public record HistoryCoverage(Map<String, CopyCoverage> copies) implements Part<
 
   /** Why a gap between two of the members' positions bars a pass, with the store's words if any. */
   public Reason lost(String copy, long after, long through, String refusal) {
+    if (refusal.equals(CopyCoverage.UNSHOWN)) {
+      return new Reason(
+          ReasonCode.HISTORY_LOST,
+          "The history of %s was replaced between versions %d and %d, and no member's history showed all of those commits."
+              .formatted(copy, after, through));
+    }
     String cause =
         on(copy).served().isEmpty()
             ? "Its adapter cannot tell whether that history was replaced or lost; give the copy a"

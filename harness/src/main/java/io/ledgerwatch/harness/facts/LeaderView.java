@@ -71,7 +71,7 @@ public record LeaderView(
         unanswered,
         unbroken,
         checked,
-        verifiedTransfers,
+        facts.part(HistoryCoverage.NONE).verifiedOf(verifiedTransfers, facts),
         loadStartedAt == null ? reads : reads.plus(facts.part(Reading.NONE).counts(loadStartedAt)),
         findings,
         Stoppages.of(facts),

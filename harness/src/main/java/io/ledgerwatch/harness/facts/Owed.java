@@ -2,6 +2,7 @@ package io.ledgerwatch.harness.facts;
 
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.judge.Setting;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -27,10 +28,15 @@ import java.util.stream.Stream;
  * @param duties the copies on which each check is owed
  * @param debts by id, the open ones, each with the reason to give if it stays open
  * @param paid the ids of the debts that are done
+ * @param maxPauseMillis the load is owed too, with no longer pause than this
  */
-public record Owed(Map<Duty, List<String>> duties, Map<String, Reason> debts, List<String> paid)
+public record Owed(
+    Map<Duty, List<String>> duties,
+    Map<String, Reason> debts,
+    List<String> paid,
+    long maxPauseMillis)
     implements Part<Owed> {
-  public static final Owed NONE = new Owed(Map.of(), Map.of(), List.of());
+  public static final Owed NONE = new Owed(Map.of(), Map.of(), List.of(), Long.MAX_VALUE);
 
   /** What stands between a closing proof and a pass. */
   public static List<Reason> undone(Setting setting, Facts facts) {
@@ -41,15 +47,19 @@ public record Owed(Map<Duty, List<String>> duties, Map<String, Reason> debts, Li
   }
 
   public static Owed duty(Duty duty, List<String> copies) {
-    return new Owed(Map.of(duty, union(copies, List.of())), Map.of(), List.of());
+    return new Owed(Map.of(duty, union(copies, List.of())), Map.of(), List.of(), Long.MAX_VALUE);
+  }
+
+  public static Owed noPauseOver(Duration limit) {
+    return new Owed(Map.of(), Map.of(), List.of(), limit.toMillis());
   }
 
   static Owed debt(String id, Reason reason) {
-    return new Owed(Map.of(), Map.of(id, reason), List.of());
+    return new Owed(Map.of(), Map.of(id, reason), List.of(), Long.MAX_VALUE);
   }
 
   static Owed payment(String id) {
-    return new Owed(Map.of(), Map.of(), List.of(id));
+    return new Owed(Map.of(), Map.of(), List.of(id), Long.MAX_VALUE);
   }
 
   @Override
@@ -57,6 +67,7 @@ public record Owed(Map<Duty, List<String>> duties, Map<String, Reason> debts, Li
     List<Reason> undone = new ArrayList<>(debts.values());
     duties.forEach(
         (duty, copies) -> copies.forEach(copy -> undone.addAll(duty.undone(copy, setting, facts))));
+    Stoppages.tooLong(facts, maxPauseMillis).ifPresent(undone::add);
     return undone;
   }
 
@@ -75,7 +86,7 @@ public record Owed(Map<Duty, List<String>> duties, Map<String, Reason> debts, Li
         (id, reason) ->
             open.merge(id, reason, BinaryOperator.minBy(Comparator.comparing(Reason::toString))));
     done.forEach(open::remove);
-    return new Owed(planned, open, done);
+    return new Owed(planned, open, done, Math.min(maxPauseMillis, other.maxPauseMillis));
   }
 
   private static List<String> union(List<String> some, List<String> others) {

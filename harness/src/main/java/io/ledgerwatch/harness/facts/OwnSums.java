@@ -17,10 +17,30 @@ import java.util.function.BinaryOperator;
  *
  * @param through a position before the last snapshot whose sum was judged
  * @param wrong the last sum that was not the bank's. It bars a pass until it is filed or excused
+ * @param right the last sum that was the bank's
+ * @param troubles why a copy gave none at the close
  */
-public record OwnSums(Map<String, Long> through, Map<String, Wrong> wrong)
+public record OwnSums(
+    Map<String, Long> through,
+    Map<String, Wrong> wrong,
+    Map<String, Right> right,
+    Map<String, String> troubles)
     implements Part<OwnSums> {
-  public static final OwnSums NONE = new OwnSums(Map.of(), Map.of());
+  public static final OwnSums NONE = new OwnSums(Map.of(), Map.of(), Map.of(), Map.of());
+
+  /**
+   * A right sum.
+   *
+   * @param closing whether it was asked for after the load
+   * @param window the latest heartbeat when it came
+   * @param tokens the copy's life and history when it was asked for
+   */
+  public record Right(boolean closing, long window, String tokens) {
+    private static final Comparator<Right> LATER =
+        Comparator.comparing(Right::closing)
+            .thenComparingLong(Right::window)
+            .thenComparing(Right::tokens);
+  }
 
   /**
    * A wrong sum, which waits for the audit to show whether the stored rows were right.
@@ -40,11 +60,37 @@ public record OwnSums(Map<String, Long> through, Map<String, Wrong> wrong)
   }
 
   public static Facts judged(String name, long position) {
-    return Facts.of(new OwnSums(Map.of(name, position), Map.of()));
+    return Facts.of(new OwnSums(Map.of(name, position), Map.of(), Map.of(), Map.of()));
   }
 
   public static Facts of(String name, Wrong sum) {
-    return Facts.of(new OwnSums(Map.of(), Map.of(name, sum)));
+    return Facts.of(new OwnSums(Map.of(), Map.of(name, sum), Map.of(), Map.of()));
+  }
+
+  public static Facts of(String name, Right sum) {
+    return Facts.of(new OwnSums(Map.of(), Map.of(), Map.of(name, sum), Map.of()));
+  }
+
+  public static Facts trouble(String name, String words) {
+    return Facts.of(new OwnSums(Map.of(), Map.of(), Map.of(), Map.of(name, words)));
+  }
+
+  /** Whether a copy has given the right sum after the load. */
+  public boolean isClosed(String name) {
+    Right last = right.get(name);
+    return last != null && last.closing;
+  }
+
+  /** See {@link Duty#OWN_TOTAL}. */
+  List<Reason> undone(String name) {
+    return isClosed(name)
+        ? List.of()
+        : List.of(
+            new Reason(
+                ReasonCode.CLOSING_INCOMPLETE,
+                "The total that %s itself gives could not be checked: %s."
+                    .formatted(
+                        name, troubles.getOrDefault(name, "it gave no right one after the load"))));
   }
 
   public Optional<Wrong> open(String name) {
@@ -57,7 +103,17 @@ public record OwnSums(Map<String, Long> through, Map<String, Wrong> wrong)
     other.through.forEach((name, position) -> positions.merge(name, position, Math::max));
     Map<String, Wrong> sums = new TreeMap<>(wrong);
     other.wrong.forEach((name, sum) -> sums.merge(name, sum, BinaryOperator.maxBy(Wrong.LATER)));
-    return new OwnSums(positions, sums);
+    Map<String, Right> rights = new TreeMap<>(right);
+    other.right.forEach((name, sum) -> rights.merge(name, sum, BinaryOperator.maxBy(Right.LATER)));
+    Map<String, String> words = new TreeMap<>(troubles);
+    other.troubles.forEach(
+        (name, why) -> words.merge(name, why, BinaryOperator.maxBy(Comparator.naturalOrder())));
+    return new OwnSums(positions, sums, rights, words);
+  }
+
+  @Override
+  public boolean objects() {
+    return !wrong.isEmpty();
   }
 
   @Override

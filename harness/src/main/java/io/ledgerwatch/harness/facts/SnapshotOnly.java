@@ -8,9 +8,17 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
-/** For each copy, the stretches of replaced history that only a later snapshot checks, in order. */
-public record SnapshotOnly(Map<String, List<Between>> copies) implements Part<SnapshotOnly> {
-  static final SnapshotOnly NONE = new SnapshotOnly(Map.of());
+/**
+ * Where a copy's own history was replaced before it was read. That can pass only because a member's
+ * history showed the same commits, which {@link HistoryCoverage} requires.
+ *
+ * @param copies for each, the stretches that only a later snapshot of it checks, in order
+ * @param followers those that borrow a member's history, and whose own writes have no positions in
+ *     it
+ */
+public record SnapshotOnly(Map<String, List<Between>> copies, List<String> followers)
+    implements Part<SnapshotOnly> {
+  static final SnapshotOnly NONE = new SnapshotOnly(Map.of(), List.of());
 
   /** Beyond these, the oldest are told as one, with what lies between them. */
   private static final int MAX_STRETCHES = 20;
@@ -19,24 +27,34 @@ public record SnapshotOnly(Map<String, List<Between>> copies) implements Part<Sn
   public record Between(long after, long through) {}
 
   public static Facts of(String copy, long after, long through) {
-    return Facts.of(new SnapshotOnly(Map.of(copy, List.of(new Between(after, through)))));
+    return Facts.of(
+        new SnapshotOnly(Map.of(copy, List.of(new Between(after, through))), List.of()));
+  }
+
+  public static Facts ofFollower(String follower) {
+    return Facts.of(new SnapshotOnly(Map.of(), List.of(follower)));
   }
 
   @Override
   public SnapshotOnly merge(SnapshotOnly other) {
     Map<String, List<Between>> both = new TreeMap<>(copies);
     other.copies.forEach((copy, its) -> both.merge(copy, its, SnapshotOnly::union));
-    return new SnapshotOnly(both);
+    return new SnapshotOnly(
+        both,
+        Stream.concat(followers.stream(), other.followers.stream()).distinct().sorted().toList());
   }
 
   Stream<String> sentences() {
     String text =
         "%s had no history from version %d to %d, so that stretch of it was checked by snapshot only.";
-    return copies.entrySet().stream()
-        .flatMap(
-            its ->
-                its.getValue().stream()
-                    .map(one -> text.formatted(its.getKey(), one.after, one.through)));
+    return Stream.concat(
+        copies.entrySet().stream()
+            .flatMap(
+                its ->
+                    its.getValue().stream()
+                        .map(one -> text.formatted(its.getKey(), one.after, one.through))),
+        followers.stream()
+            .map("%s was replaced, so its last writes before that were not checked."::formatted));
   }
 
   private static List<Between> union(List<Between> some, List<Between> others) {

@@ -21,7 +21,12 @@ public final class Verdicts {
     Stream<Reason> obstacles =
         facts.obstacles().stream().filter(one -> !(facts.proven() && one.code().yieldsToProof()));
     // Without a proof much is owed as a matter of course, and the leader has said why it gave up.
-    List<Reason> open = facts.proven() ? Owed.undone(setting, facts) : ending.reasons();
+    List<Reason> open =
+        facts.proven()
+            ? Owed.undone(setting, facts)
+            : Stream.concat(
+                    ending.reasons().stream(), facts.part(Owed.NONE).debts().values().stream())
+                .toList();
     Stream<Reason> suspicion = Stream.ofNullable(findings.isEmpty() ? facts.suspicion() : null);
     return Ending.of(
         findings,

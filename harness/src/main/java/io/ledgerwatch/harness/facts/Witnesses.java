@@ -37,7 +37,7 @@ public record Witnesses(
     implements Part<Witnesses> {
   public static final Witnesses NONE = new Witnesses(0, List.of(), List.of(), List.of(), List.of());
 
-  private static final int MAX_OUTLIVED = 256;
+  private static final int MAX_OUTLIVED = 4096;
   private static final int MAX_MARKS = 64;
   private static final Comparator<TransferId> LATEST =
       Comparator.<TransferId>comparingInt(id -> Streams.epoch(id.stream()))
@@ -63,6 +63,16 @@ public record Witnesses(
 
   public static Facts deaf(String node) {
     return Facts.of(new Witnesses(0, List.of(), List.of(), List.of(), List.of(node)));
+  }
+
+  /**
+   * Whether a worker may have been known to hold this transfer's reply. A full list has dropped its
+   * earliest entries, so it says yes of whatever could have been one of them.
+   */
+  public boolean mayHaveOutlived(TransferId transfer) {
+    return outlived.contains(transfer)
+        || (outlived.size() == MAX_OUTLIVED
+            && LATEST.compare(transfer, outlived.get(MAX_OUTLIVED - 1)) > 0);
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
+import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.capture.Auditors;
@@ -61,10 +62,7 @@ record DropWatch(
         drops.blindSpot(),
         (words, failure) -> {
           if (failure == null) {
-            words
-                .map(some -> copy + " " + some)
-                .filter(sentence -> !keeper.facts().skipped().contains(sentence))
-                .ifPresent(keeper::skipped);
+            words.ifPresent(some -> barPass("blind spot", copy + " " + some));
           }
         });
   }
@@ -145,9 +143,18 @@ record DropWatch(
           // After a failure the next reading asks again, and none has vouched for a pass.
           if (failure == null) {
             String text = own.map(words -> copy + " " + words).orElse(usual);
-            keeper.ruleOutPass(new Reason(ReasonCode.UNEXPLAINED, text));
+            barPass("drops", text);
           }
         });
+  }
+
+  /** The load goes on, as it may yet show a violation. The close need not wait for an answer. */
+  private void barPass(String subject, String text) {
+    Reason reason = new Reason(ReasonCode.UNEXPLAINED, text);
+    keeper.owe(subject + " of " + copy, reason);
+    if (keeper.facts().phase() == RunState.Phase.CLOSING) {
+      keeper.ruleOutPass(reason);
+    }
   }
 
   private void learn(Seen seen) {

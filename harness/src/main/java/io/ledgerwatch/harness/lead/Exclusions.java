@@ -1,5 +1,6 @@
 package io.ledgerwatch.harness.lead;
 
+import io.ledgerwatch.api.Drops;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.copy.BlindSpots;
 import io.ledgerwatch.harness.RunSpec;
@@ -13,8 +14,11 @@ import java.util.List;
 final class Exclusions {
   private Exclusions() {}
 
-  static List<String> of(RunSpec spec, Store store, long fenced) {
-    List<String> all = new ArrayList<>(BlindSpots.of(store, fenced));
+  static List<String> of(RunSpec spec, Store store) {
+    List<String> all = new ArrayList<>(BlindSpots.of(store));
+    for (String copy : store.copies()) {
+      store.drops(copy).flatMap(Drops::excluded).ifPresent(words -> all.add(copy + " " + words));
+    }
     if (!spec.checks().isEmpty()) {
       all.add(
           "The plan's checks ran now and then, and only on the members. Rows that came and went between two runs of one can have been missed.");

@@ -113,7 +113,7 @@ public final class Leader {
     this.auditors = auditors;
     this.lastCall = lastCall;
     this.inherited = inherited;
-    keeper.learn(Facts.of(Duties.of(auditors.layout().store())));
+    keeper.learn(Facts.of(Duties.of(spec, auditors.layout().store())));
     workers = new HeardWorkers(scope, tools.patienceNanos());
     log =
         new LogWatch(
@@ -336,7 +336,11 @@ public final class Leader {
       headway = -1;
     }
     current.audit.hurry();
-    waited(millis, stalled, closing.headway(current.audit, current.searches));
+    waited(
+        millis,
+        stalled,
+        closing.headway(current.audit, current.searches)
+            + totals.stream().mapToLong(TotalWatch::headway).sum());
     if (heartbeats.reachesStore()) {
       closing
           .ending(current.audit, current.searches, current.searches.endAtAFork())

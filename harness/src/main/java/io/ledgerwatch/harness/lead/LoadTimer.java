@@ -2,7 +2,6 @@ package io.ledgerwatch.harness.lead;
 
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
-import io.ledgerwatch.audit.RunState.Pause;
 import io.ledgerwatch.audit.RunState.Phase;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.facts.FactKeeper;
@@ -22,9 +21,6 @@ final class LoadTimer {
   private static final long HEARING_MILLIS = 2000;
 
   private static final long ASLEEP_MILLIS = 1000;
-
-  /** Whatever the plan allows, a pause that lasts still may be word on its way for so long. */
-  private static final long UNTOLD_MILLIS = 4000;
 
   /** How long one that has the time only from a disk waits for a launcher to tell it. */
   private static final long ASKING_MILLIS = 3000;
@@ -49,11 +45,6 @@ final class LoadTimer {
   private final LateFaults faults;
   private long ledMillis;
   private long informedMillis;
-
-  /** What holds the load up besides full slots, and for how long something has. */
-  private @Nullable Reason besides;
-
-  private long besidesMillis;
 
   LoadTimer(RunSpec spec, FactKeeper keeper, RunTime time, Blackout blackout, LateFaults faults) {
     this.blackout = blackout;
@@ -104,8 +95,6 @@ final class LoadTimer {
     ledMillis = millis > ASLEEP_MILLIS ? 0 : ledMillis + millis;
     informedMillis =
         reachesStore && workers.up() > 0 ? Math.min(informedMillis + millis, ledMillis) : 0;
-    besides = hindrance == null || isForSlots(hindrance) ? null : hindrance;
-    besidesMillis = besides == null ? 0 : Math.min(besidesMillis + millis, ledMillis);
     Effort told = workers.takeEffort();
     time.hear(told.end());
     RunClock clock = clock();
@@ -133,46 +122,28 @@ final class LoadTimer {
         || !(closing || informedMillis > HEARS_RIVAL_MILLIS || clock.stalledMillis() > limit)) {
       return;
     }
-    long paused = clock.elapsedMillis() - clock.loadMillis();
-    for (Pause pause : Stoppages.of(keeper.facts())) {
-      Reason why = whyTooLong(pause, pause.ongoing() ? Math.max(limit, UNTOLD_MILLIS) : limit);
-      if (why != null) {
-        ruleOutPass(why, "for longer than the plan allows", verifiedVersion);
-        return;
-      }
-      paused -= isForSlots(pause.reason()) ? pause.millis() : 0;
+    Reason tooLong = Stoppages.tooLong(keeper.facts(), limit).orElse(null);
+    if (tooLong != null) {
+      ruleOutPass(tooLong, verifiedVersion);
+      return;
     }
+    long paused = clock.elapsedMillis() - clock.loadMillis();
     if (!closing
         && paused
             > MOST_STRETCH * (Math.max(spec.duration().toMillis(), clock.loadMillis()) + limit)) {
-      Reason why = new Reason(ReasonCode.LOAD_LOST, "Transfers commit only now and then.");
-      ruleOutPass(why, "nearly all the time", verifiedVersion);
+      Reason why =
+          new Reason(
+              ReasonCode.LOAD_LOST,
+              "Load was paused nearly all the time. Transfers commit only now and then.");
+      ruleOutPass(why, verifiedVersion);
     }
   }
 
-  /**
-   * With more slots the load would have gone on until something else held it up, such as the
-   * audit's lag. Only that time counts against the plan.
-   */
-  private @Nullable Reason whyTooLong(Pause pause, long limit) {
-    if (!isForSlots(pause.reason())) {
-      return pause.millis() > limit ? pause.reason() : null;
-    }
-    if (pause.millis() > limit + Pacing.MAX_LAG.plus(spec.auditDelay()).toMillis()) {
-      return pause.reason();
-    }
-    return pause.ongoing() && besidesMillis > limit ? besides : null;
-  }
-
-  private static boolean isForSlots(Reason why) {
-    return why.code() == ReasonCode.SLOTS_FULL;
-  }
-
-  private void ruleOutPass(Reason why, String howLong, long verifiedVersion) {
+  private void ruleOutPass(Reason why, long verifiedVersion) {
     keeper.ruleOutPass(
         new Reason(
             why.code(),
-            "Load was paused %s. %s Every check had passed through version %d."
-                .formatted(howLong, why.text(), verifiedVersion)));
+            "%s Every check had passed through version %d."
+                .formatted(why.text(), verifiedVersion)));
   }
 }

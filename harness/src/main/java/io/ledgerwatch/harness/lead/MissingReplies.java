@@ -151,14 +151,14 @@ final class MissingReplies {
 
   /** The streams in which a missing reply bars a pass. */
   static List<Long> atRisk(LogStatus status, Facts facts) {
-    List<TransferId> held = facts.part(Witnesses.NONE).outlived();
+    Witnesses witnesses = facts.part(Witnesses.NONE);
     return status.unheard().stream()
         .filter(
             closure ->
                 closure.unheard().stream()
                     .anyMatch(
                         settled ->
-                            held.contains(TransferId.of(settled))
+                            witnesses.mayHaveOutlived(TransferId.of(settled))
                                 || (!closure.excused() && settled.outcome() == Outcome.ABORTED)))
         .map(Closure::stream)
         .toList();

@@ -256,8 +256,9 @@ final class Opening {
           keeper.learn(
               Facts.of(new RunEpochs(EpochRange.avoiding(taken, shown.nonce()), !taken.isEmpty())));
           if (!taken.isEmpty()) {
-            keeper.skipped(
-                "Earlier runs had left receipts on a follower, so the followers' slots outside this run's epochs were not judged.");
+            keeper.learn(
+                Facts.excluding(
+                    "Earlier runs had left receipts on a follower, so the followers' slots outside this run's epochs were not judged."));
           }
           next.run();
         });

@@ -27,6 +27,9 @@ final class Prover {
   /** Stands for the number of transfers while a stream is open. */
   static final long OPEN = -1;
 
+  /** A plan that asks for all the load that the store takes asks for so much a second at least. */
+  private static final long LEAST_RATE_AT_MAX = 10;
+
   private final Loop loop;
   private final RunSpec spec;
   private final FactKeeper keeper;
@@ -133,7 +136,8 @@ final class Prover {
               "The log counts %d committed transfers, and the audit verified %d."
                   .formatted(counts.committed(), verified)));
     }
-    double needed = Math.max(1, spec.minLoad() * spec.rate() * spec.duration().toMillis() / 1000);
+    long rate = spec.rate() == 0 ? LEAST_RATE_AT_MAX : spec.rate();
+    double needed = Math.max(1, spec.minLoad() * rate * spec.duration().toMillis() / 1000);
     if (counts.committed() < needed) {
       gaps.add(
           new Reason(

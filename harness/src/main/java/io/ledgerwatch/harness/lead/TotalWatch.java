@@ -1,11 +1,16 @@
 package io.ledgerwatch.harness.lead;
 
+import io.ledgerwatch.api.CopyKind;
+import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.api.OwnTotal;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Check;
+import io.ledgerwatch.audit.Explanation;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Heartbeat;
+import io.ledgerwatch.audit.Reason;
+import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.capture.Layout;
 import io.ledgerwatch.audit.judge.Exhibit;
@@ -20,8 +25,9 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks one copy for its own total, again and again under load. A wrong one is filed only when the
- * audit has verified the stored rows beyond it. If those are wrong, other checks say more.
+ * Asks one copy for its own total, again and again under load, and once more after it. The close
+ * waits for the one under way and for that last one. A wrong one is filed only when the audit has
+ * verified the stored rows beyond it. If those are wrong, other checks say more.
  */
 final class TotalWatch {
   private static final Duration PERIOD = Duration.ofMillis(100);
@@ -38,24 +44,28 @@ final class TotalWatch {
   /** A sum calls every partition, so the least rest is longer for each so many. */
   private static final int PARTITIONS_FOR_A_REST = 16;
 
+  /** How many sums in a row must lack accounts on a follower that shows no sign of a reload. */
+  private static final int SHORT_SUMS = 2;
+
   private final Loop loop;
   private final FactKeeper keeper;
   private final Layout layout;
   private final OwnTotal total;
   private final String name;
   private @Nullable CompletableFuture<Void> unwanted;
-  private @Nullable String tokens;
-  private String trouble = "it gave none while load ran";
+  private long askedAt;
+  private boolean askedAfterLoad;
+  private long longestNanos;
+  private int shortInARow;
   private long dueAt;
   private long lastNanos;
-  private boolean over;
 
   private TotalWatch(Loop loop, FactKeeper keeper, Layout layout, OwnTotal total) {
     this.loop = loop;
     this.keeper = keeper;
     this.layout = layout;
     this.total = total;
-    name = Objects.requireNonNullElse(total.copy(), "the store");
+    name = name(total);
     dueAt = loop.nanoTime();
     loop.every(PERIOD, this::tick);
   }
@@ -64,6 +74,15 @@ final class TotalWatch {
     return OwnTotal.promisedBy(layout.store()).stream()
         .map(total -> new TotalWatch(loop, keeper, layout, total))
         .toList();
+  }
+
+  static String name(OwnTotal total) {
+    return Objects.requireNonNullElse(total.copy(), "the store");
+  }
+
+  /** Grows while a sum that the close waits for has taken longer than any earlier try. */
+  long headway() {
+    return longestNanos;
   }
 
   /** Gives up the sum that is under way. */
@@ -76,32 +95,34 @@ final class TotalWatch {
   private void tick() {
     Facts facts = keeper.facts();
     OwnSums sums = facts.part(OwnSums.NONE);
-    if (!over && facts.phase().compareTo(RunState.Phase.LOAD) > 0) {
-      over = true;
+    boolean owed = facts.phase() == RunState.Phase.CLOSING && facts.clean() && !sums.isClosed(name);
+    boolean wanted = owed || facts.phase() == RunState.Phase.LOAD;
+    long waited = loop.nanoTime() - askedAt;
+    if (!wanted || waited > OwnTotal.LIMIT.toNanos()) {
       stop();
-      if (facts.clean()
-          && facts.clock().loadStartedAt() != null
-          && !sums.through().containsKey(name)) {
-        keeper.skipped(
-            "The total that %s itself gives was not checked: %s.".formatted(name, trouble));
-      }
+    } else if (owed && unwanted != null) {
+      longestNanos = Math.max(longestNanos, waited);
+    } else if (owed && !askedAfterLoad) {
+      dueAt = loop.nanoTime();
     }
     if (unwanted != null || loop.nanoTime() - dueAt < 0) {
       return;
     }
 
     OwnSums.Wrong wrong = sums.open(name).orElse(null);
-    if (wrong == null && facts.phase() == RunState.Phase.LOAD) {
-      ask();
+    if (wrong == null && wanted) {
+      ask(owed);
     } else if (wrong != null && facts.verifiedWindow() >= wrong.window() && !isFiled(wrong)) {
       settle(wrong);
     }
   }
 
-  private void ask() {
+  private void ask(boolean afterLoad) {
+    longestNanos = askedAfterLoad ? longestNanos : 0;
+    askedAfterLoad = afterLoad;
     CompletableFuture<Void> mine = new CompletableFuture<>();
     unwanted = mine;
-    long askedAt = loop.nanoTime();
+    askedAt = loop.nanoTime();
     CompletableFuture<String> before = tokens();
     loop.when(
         before.thenCompose(known -> total.query().ask(mine)),
@@ -111,11 +132,17 @@ final class TotalWatch {
           rest(restNanos(Math.min(took, lastNanos), keeper.judge().setting().bank().accounts()));
           lastNanos = took;
           if (failure != null) {
-            trouble = String.valueOf(StoreException.of(failure).getMessage());
+            gaveNone(String.valueOf(StoreException.of(failure).getMessage()));
           } else if (keeper.facts().ending() == null) {
             take(answer, before.join());
           }
         });
+  }
+
+  private void gaveNone(String why) {
+    if (askedAfterLoad) {
+      keeper.learn(OwnSums.trouble(name, Explanation.printable(why)));
+    }
   }
 
   static long restNanos(long tookNanos, long accounts) {
@@ -134,15 +161,6 @@ final class TotalWatch {
     Bank bank = keeper.judge().setting().bank();
     String copy = total.copy();
     Heartbeat shown = Heartbeat.parse(Objects.requireNonNullElse(answer.marker(), ""));
-    // A follower's tables are loaded one by one, so its heartbeat may come before its accounts.
-    if (shown.floor() == 0
-        || (answer.accounts() < bank.accounts()
-            && copy != null
-            && layout.kind(copy).downstream())) {
-      trouble = "it never had all of the bank";
-      return;
-    }
-
     boolean placed =
         answer.version() > 0
             && layout.promisesPositions(Objects.requireNonNullElse(copy, layout.members().get(0)))
@@ -157,38 +175,66 @@ final class TotalWatch {
             Math.min(
                 shown.floor(), keeper.facts().part(OwnSums.NONE).through().getOrDefault(name, 0L)),
             placed ? answer.version() : Finding.UNBOUNDED);
-    keeper.learn(OwnSums.judged(name, shown.floor()));
-    tokens = tokens == null || sum.isOf(bank) ? tokensBefore : tokens;
-    if (!sum.isOf(bank)) {
-      // The next heartbeat may be on its way already.
-      long window = Math.max(shown.ordinal(), keeper.facts().heartbeat().ordinal()) + 2;
-      keeper.learn(OwnSums.of(name, new OwnSums.Wrong(sum, window, tokens, false)));
-      rest(0);
+    if (sum.isOf(bank) && shown.floor() == 0) {
+      gaveNone("its snapshot is from before the load");
+      return;
     }
+    keeper.learn(OwnSums.judged(name, shown.floor()));
+    long latest = keeper.facts().heartbeat().ordinal();
+    if (sum.isOf(bank)) {
+      shortInARow = 0;
+      keeper.learn(OwnSums.of(name, new OwnSums.Right(askedAfterLoad, latest, tokensBefore)));
+      return;
+    }
+    // The opening has seen the whole bank on every copy, so even an empty answer is a wrong one.
+    OwnSums.Right last = keeper.facts().part(OwnSums.NONE).right().get(name);
+    // The next heartbeat may be on its way already.
+    long window = Math.max(shown.ordinal(), latest) + 2;
+    keeper.learn(
+        OwnSums.of(
+            name,
+            new OwnSums.Wrong(sum, window, last == null ? tokensBefore : last.tokens(), false)));
+    rest(0);
   }
 
-  /** A member may lack rows while it is loaded anew, and its tokens then change. */
   private void settle(OwnSums.Wrong wrong) {
-    if (wrong.sum().accounts() >= keeper.judge().setting().bank().accounts()) {
+    String copy = total.copy();
+    if (copy == null || wrong.sum().accounts() >= keeper.judge().setting().bank().accounts()) {
       file(wrong.sum());
       return;
     }
-
     unwanted = new CompletableFuture<>();
     loop.when(
-        tokens(),
+        layout.store().state(copy),
         (now, failure) -> {
           rest(0);
-          if (failure == null && now.equals(wrong.tokens())) {
-            file(wrong.sum());
-          } else if (failure == null) {
-            keeper.skipped(
-                "A total that %s gave lacked some accounts. It was not judged, as that copy then restarted or was replaced."
-                    .formatted(name));
-            keeper.learn(OwnSums.of(name, wrong.excuse()));
-            tokens = now;
+          if (failure == null) {
+            settleShort(wrong, layout.kind(copy), now);
           }
         });
+  }
+
+  /**
+   * A copy lacks accounts while it is loaded anew, and its tokens then change. A follower with no
+   * history can be emptied and filled with no such sign, so it is asked again, now that the audit
+   * has seen it whole.
+   */
+  private void settleShort(OwnSums.Wrong wrong, CopyKind kind, CopyState now) {
+    boolean ownHistory = kind.history() == CopyKind.History.OWN;
+    boolean unchanged = tokens(now).equals(wrong.tokens());
+    if (unchanged && (ownHistory || !kind.downstream() || ++shortInARow >= SHORT_SUMS)) {
+      file(wrong.sum());
+    } else if (ownHistory
+        && !now.history().isEmpty()
+        && wrong.tokens().endsWith(" " + now.history())) {
+      keeper.ruleOutPass(
+          new Reason(
+              ReasonCode.UNEXPLAINED,
+              "A total that %s gave lacked some accounts. That copy restarted, but nothing shows that it was loaded anew."
+                  .formatted(name)));
+    } else {
+      keeper.learn(OwnSums.of(name, wrong.excuse()));
+    }
   }
 
   private boolean isFiled(OwnSums.Wrong wrong) {
@@ -212,6 +258,10 @@ final class TotalWatch {
     String copy = total.copy();
     return copy == null
         ? CompletableFuture.completedFuture("")
-        : layout.store().state(copy).thenApply(state -> state.life() + " " + state.history());
+        : layout.store().state(copy).thenApply(TotalWatch::tokens);
+  }
+
+  private static String tokens(CopyState state) {
+    return state.life() + " " + state.history();
   }
 }

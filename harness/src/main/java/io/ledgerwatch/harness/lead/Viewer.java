@@ -18,7 +18,7 @@ record Viewer(
   LeaderView view(
       String self, LeaderView before, @Nullable Progress progress, @Nullable AuditStatus audit) {
     long verified = progress == null ? 0 : progress.join().transfers();
-    List<String> gaps = Exclusions.of(spec, layout.store(), log.status().fenced());
+    List<String> gaps = Exclusions.of(spec, layout.store());
     if (audit == null) {
       return new LeaderView(
           self,

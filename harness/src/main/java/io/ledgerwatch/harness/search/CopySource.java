@@ -11,6 +11,8 @@ import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Explanation;
 import io.ledgerwatch.audit.Kind;
 import io.ledgerwatch.audit.Ledger;
+import io.ledgerwatch.audit.Reason;
+import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.capture.PieceTally;
@@ -127,9 +129,7 @@ record CopySource(
     String sentence =
         "The history of %s was not whole once it had %s."
             .formatted(copy, Explanation.printable(unfit));
-    if (!keeper.facts().skipped().contains(sentence)) {
-      keeper.skipped(sentence);
-    }
+    keeper.owe("whole history of " + copy, new Reason(ReasonCode.HISTORY_LOST, sentence));
   }
 
   CompletableFuture<Optional<String>> life(String copy) {

@@ -269,7 +269,11 @@ public final class Searches {
       Optional<String> refusal = audit.windows().firstRefusal();
       toldOfLostHistory = refusal.isPresent();
       refusal.ifPresent(
-          why -> keeper.skipped("Some commits could not be read. The store said: " + why));
+          why ->
+              keeper.ruleOutPass(
+                  new Reason(
+                      ReasonCode.HISTORY_LOST,
+                      "Some commits could not be read. The store said: " + why)));
     }
   }
 

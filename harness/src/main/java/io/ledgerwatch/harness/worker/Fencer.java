@@ -5,10 +5,13 @@ import io.ledgerwatch.api.LatestRows;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.Transactions;
+import io.ledgerwatch.audit.Hash;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.copy.KeptReceipts;
+import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.log.Settler;
 import io.ledgerwatch.wire.Loop;
@@ -17,6 +20,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A read alone settles nothing. It may be stale, or show a commit that nobody was told of, which
  * a failover may take back. So either outcome is final only when this settler's own fence, written
- * on the condition that the slot is as it was read, has been acknowledged. Thread-safe.
+ * on the condition that the slot is as it was read, has been acknowledged. Beside a copy that
+ * borrows its history, a receipt is not fenced but confirmed by {@link KeptReceipts}. Thread-safe.
  */
 public final class Fencer implements Settler {
   /** A fence that loses needs one more read; the other tries outlast a stale one. */
@@ -35,17 +41,26 @@ public final class Fencer implements Settler {
 
   private static final Duration FIRST_RETRY = Duration.ofMillis(5);
 
-  /** A transfer, and its settlement if the fence that was sent for it is acknowledged. */
+  /** A transfer, and its settlement if the write that was sent for it is acknowledged. */
   private record Fenced(Transfer open, Transfer settlement) {}
 
   private final int slots;
   private final Store store;
   private final Loop loop;
+  private final boolean keepsReceipts;
+  private final KeptReceipts receipts;
 
   public Fencer(RunSpec spec, Store store, Loop loop) {
     this.slots = spec.slots();
     this.store = store;
     this.loop = loop;
+    keepsReceipts = KeptReceipts.areUsedOn(store);
+    receipts = new KeptReceipts(store, time -> Futures.after(loop, time));
+  }
+
+  /** Whether a settlement with this outcome leaves a fence in the slot. */
+  boolean fences(Outcome outcome) {
+    return outcome != Outcome.COMMITTED || !keepsReceipts;
   }
 
   @Override
@@ -88,6 +103,8 @@ public final class Fencer implements Settler {
       List<Transfer> open, LatestRows read, BiPredicate<Transfer, @Nullable Receipt> mayFence) {
     Map<Transfer, Transfer> settled = new HashMap<>();
     List<Fenced> fenced = new ArrayList<>();
+    List<Fenced> kept = new ArrayList<>();
+    SortedMap<Long, Receipt> seen = new TreeMap<>();
     Transactions fences = new Transactions(open.size());
     byte[] text = new byte[Receipt.MAX_LENGTH];
     for (int i = 0; i < open.size(); i++) {
@@ -96,12 +113,31 @@ public final class Fencer implements Settler {
       if (held == null ? !read.values().isAbsent(i) : held.sequence() > transfer.sequence()) {
         settled.put(transfer, as(transfer, Outcome.UNKNOWN, 0));
       } else if (mayFence.test(transfer, held)) {
+        Transfer settlement = settlement(transfer, held, read.writtenAt().get(i));
+        if (held != null && !fences(settlement.outcome())) {
+          seen.put(slotKey(transfer), held);
+          kept.add(new Fenced(transfer, settlement));
+          continue;
+        }
         int length = Receipt.fence(transfer.sequence(), held).write(text);
         fences.write(slotKey(transfer), read, i, text, length);
         fences.end();
-        fenced.add(new Fenced(transfer, settlement(transfer, held, read.writtenAt().get(i))));
+        fenced.add(new Fenced(transfer, settlement));
       }
     }
+    return commit(fences, fenced, settled)
+        .thenCombine(
+            receipts.confirm(seen, Hash.mix(loop.nanoTime(), seen.hashCode())),
+            (all, staying) -> {
+              kept.stream()
+                  .filter(one -> staying.contains(slotKey(one.open())))
+                  .forEach(one -> all.put(one.open(), one.settlement()));
+              return all;
+            });
+  }
+
+  private CompletableFuture<Map<Transfer, Transfer>> commit(
+      Transactions fences, List<Fenced> fenced, Map<Transfer, Transfer> settled) {
     if (fenced.isEmpty()) {
       return CompletableFuture.completedFuture(settled);
     }

@@ -120,7 +120,12 @@ final class UnknownOutcomes {
   }
 
   private void resolve(Unknown unknown, Transfer settlement) {
-    unknown.stream().settled(unknown.sequence(), settlement.outcome(), settlement.version());
+    unknown.stream()
+        .settled(
+            unknown.sequence(),
+            settlement.outcome(),
+            settlement.version(),
+            fencer.fences(settlement.outcome()));
     health.waited(loop.nanoTime() - unknown.drawnAt(), 1);
     if (settlement.outcome() == Outcome.ABORTED) {
       pacer.abortedAfterAll();

@@ -145,9 +145,11 @@ final class WorkerStream {
     append(sequence, outcome, position);
   }
 
-  void settled(long sequence, Outcome outcome, long position) {
+  void settled(long sequence, Outcome outcome, long position, boolean byFence) {
     inDoubt--;
-    fenced[slot(sequence)] = sequence;
+    if (byFence) {
+      fenced[slot(sequence)] = sequence;
+    }
     stuck = false;
     append(sequence, outcome, position);
   }

@@ -61,6 +61,7 @@ class ChecksTest {
   @BeforeEach
   void open() {
     when(layout.copies()).thenReturn(COPIES);
+    when(layout.members()).thenReturn(List.of("a", "b"));
     when(layout.split(any())).thenReturn(SERVED);
     when(layout.hasMembersPositions(any())).thenReturn(true);
     when(layout.promisesPositions(any())).thenReturn(true);
@@ -258,11 +259,55 @@ class ChecksTest {
   @Test
   void transfersThatAReplacementHidAreCountedOnce() {
     checks.history("a", first, REPLACED);
+    checks.history("b", first, HISTORY);
     CopyCoverage.Replaced counted = checks.coveredThrough(first, 9).on("a").replaced();
     assertThat(counted).isEqualTo(new CopyCoverage.Replaced(1, 9, List.of("a new history")));
 
     when(keeper.facts()).thenReturn(Facts.of(HistoryCoverage.of("a", CopyCoverage.of(counted))));
     assertThat(checks.coveredThrough(first, 9).on("a").replaced().unread()).isZero();
+  }
+
+  @Test
+  void aReplacedHistoryIsCoveredOnlyIfMembersShowedEveryCommit() {
+    TalliedRead later = beside(new Hole(105, 108, "a crash", ""));
+
+    assertThat(isCovered(REPLACED, HISTORY)).isTrue();
+    assertThat(isCovered(REPLACED, later)).isTrue();
+    assertThat(isCovered(REPLACED, beside(new Hole(104, 108, "a crash", "")))).isFalse();
+    assertThat(isCovered(REPLACED, LOST)).isFalse();
+    assertThat(checks.coveredThrough(windows.last(), 1).on("a").refusals())
+        .containsValue(CopyCoverage.UNSHOWN);
+    assertThat(checks.coveredThrough(windows.last(), 1).on("b").refusals())
+        .containsEntry(windows.last().ordinal(), "");
+    assertThat(checks.coveredThrough(windows.last(), 1).on("c").refusals()).isEmpty();
+    when(layout.isNumbered("b")).thenReturn(false);
+    assertThat(isCovered(REPLACED, later)).isFalse();
+    assertThat(isCovered(REPLACED, HISTORY)).isTrue();
+    assertThat(checks.coveredThrough(windows.last(), 1).on("a").covered()).hasSize(2);
+  }
+
+  @Test
+  void aBreakThatHidesNoTransferIsCoveredThoughEveryMemberHasIt() {
+    Hole crash = new Hole(104, 105, "a crash", "");
+    TalliedRead broken = new TalliedRead(SERVED, HISTORY.total(), List.of(crash));
+
+    assertThat(isCovered(broken, broken)).isTrue();
+    checks.history("a", next(), HISTORY);
+    assertThat(checks.coveredThrough(first, 2).on("a").covered()).isEmpty();
+    TalliedRead wide = new TalliedRead(SERVED, HISTORY.total(), REPLACED.holes());
+    COPIES.forEach(copy -> checks.history(copy, first, wide));
+    assertThat(checks.coveredThrough(first, 1).on("a").covered()).isEmpty();
+  }
+
+  /** The follower c has all of the window, which excuses no member. */
+  private boolean isCovered(TalliedRead onA, TalliedRead onB) {
+    Window window = next();
+    checks.history("a", window, onA);
+    checks.history("b", window, onB);
+    checks.history("c", window, HISTORY);
+    window.snapshots.put("a", SNAPSHOT);
+    return checks.coveredThrough(window, 1).on("a").covered().stream()
+        .anyMatch(one -> one.through().window() == window.ordinal());
   }
 
   private boolean disagree(TalliedRead onA, TalliedRead onB, long slip) {

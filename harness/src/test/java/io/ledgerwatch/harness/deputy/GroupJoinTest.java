@@ -40,6 +40,7 @@ class GroupJoinTest {
       new GroupJoin(
           1,
           new Join(BANK, 64, 0, Join.State.opening(0)),
+          false,
           node,
           from -> CompletableFuture.completedFuture(page()),
           stretch -> {
@@ -92,7 +93,8 @@ class GroupJoinTest {
   @Test
   void twoLeadersHaveTheirOwnJoinsAndALateAppointmentPassesForNone() {
     RunSpec spec = Specs.of(BANK, 1, 10, 1, 1, 1);
-    new Deputy(spec, node, node, new LogKeeper(spec, node, node, open -> null), world.random());
+    new Deputy(
+        spec, node, node, new LogKeeper(spec, node, node, open -> null), false, world.random());
     SimNode one = world.start("one");
     SimNode other = world.start("other");
     long first = appoint(one);

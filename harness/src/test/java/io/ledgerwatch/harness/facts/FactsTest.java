@@ -60,7 +60,7 @@ class FactsTest {
             term(3000, 1), 1000,
             Witnesses.counted(1 << 20), 1000,
             Facts.of(night.part(Deeds.NONE).beat()), 1000,
-            Facts.skipping("Unheard."), 1000,
+            Facts.excluding("Unheard."), 1000,
             wrong(99), 1500,
             kill(3001), 10_000,
             marker(3001), 10_000,
@@ -83,7 +83,7 @@ class FactsTest {
         Stream.of(
                 Facts.obstacle(why),
                 Facts.suspected(why),
-                Facts.skipping("Unheard."),
+                Facts.excluding("Unheard."),
                 filed(new Exhibit.Reads(new WrongReads("primary", 1, 0, List.of(row)), 4, 5)))
             .reduce(Facts.NONE, FactsTest::merge);
     Facts mine = merge(merge(notes, wrong(2)), Facts.of(PROGRESS));
@@ -167,7 +167,7 @@ class FactsTest {
                 Facts.of(HistoryCoverage.openedAt(PROGRESS)),
                 Facts.of(new Tails(Map.of("primary", "t"), beat(1))),
                 Facts.of(Deeds.of(Deeds.Step.HOOK_BEGUN)),
-                Facts.skipping("Passed over."),
+                Facts.excluding("Passed over."),
                 wrong(5)),
             IntStream.rangeClosed(Math.max(1, faults - 70), faults).mapToObj(FactsTest::kill))
         .reduce(Facts.NONE, FactsTest::merge);

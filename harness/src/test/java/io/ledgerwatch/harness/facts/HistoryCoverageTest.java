@@ -90,6 +90,34 @@ class HistoryCoverageTest {
   }
 
   @Test
+  void nothingFromTheFirstGapOnCountsAsVerified() {
+    HistoryCoverage whole = all(on("a", 3, 5), on("b", 3, 5));
+    HistoryCoverage broken = all(on("a", 5, 9), on("b", 5, 6), on("b", 7, 9));
+    Facts facts = Facts.of(progress(9));
+    HistoryCoverage known = all(OPENED, whole, broken.counted(progress(5), 9));
+
+    assertThat(whole.counted(progress(3), 5)).isEqualTo(whole);
+    assertThat(known.verifiedOf(9, facts)).isEqualTo(5);
+    assertThat(known.merge(on("b", 6, 7)).verifiedOf(9, facts)).isEqualTo(9);
+    assertThat(all(OPENED, broken.counted(progress(5), 9)).verifiedOf(9, facts)).isZero();
+    assertThat(all(OPENED, whole, broken).verifiedOf(9, facts))
+        .as("an earlier release's")
+        .isEqualTo(9);
+  }
+
+  @Test
+  void aStretchThatNoMemberShowedIsNamedAsSuch() {
+    assertThat(OPENED.lost("a", 1, 2, CopyCoverage.UNSHOWN).text()).contains("no member's history");
+  }
+
+  @Test
+  void aCopyThatTheProgressOrTheCoverageLacksWasNeverAudited() {
+    assertThat(OPENED.undone("a", Facts.of(progress(3)))).isEmpty();
+    assertThat(HistoryCoverage.NONE.undone("a", Facts.of(progress(3)))).hasSize(1);
+    assertThat(on("c", 0, 3).undone("c", Facts.of(progress(3)))).hasSize(1);
+  }
+
+  @Test
   void onlyTheFirstRefusalsAreKept() {
     CopyCoverage all = CopyCoverage.NONE;
     for (long window = 9; window > 0; window--) {

@@ -10,6 +10,7 @@ import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
+import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.RunState.Ending;
 import io.ledgerwatch.audit.RunState.Phase;
 import io.ledgerwatch.audit.Streams;
@@ -26,12 +27,14 @@ import io.ledgerwatch.audit.judge.Setting;
 import io.ledgerwatch.harness.log.Testimony;
 import io.ledgerwatch.harness.reads.Reading;
 import io.ledgerwatch.wire.Json;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -136,6 +139,37 @@ class VerdictsTest {
     Facts paused = Facts.obstacle(reason(ReasonCode.QUORUM_LOST));
     assertVerdict(List.of(ReasonCode.QUORUM_LOST, ReasonCode.CLOSING_INCOMPLETE), GAVE_UP, paused);
     assertVerdict(List.of(), PROVEN, paused);
+  }
+
+  @Test
+  void aPauseThatWasTooLongStandsWhoeverElseProves() {
+    Facts plan = Facts.of(Owed.noPauseOver(Duration.ofSeconds(2)));
+    Reason why = reason(ReasonCode.QUORUM_LOST);
+
+    assertVerdict(List.of(), PROVEN, plan, paused(new RunState.Pause(0, 2000, why, false)));
+    assertVerdict(List.of(), PROVEN, plan, paused(new RunState.Pause(0, 4000, why, true)));
+    assertVerdict(
+        List.of(why.code()),
+        PROVEN,
+        plan,
+        Facts.obstacle(why),
+        paused(new RunState.Pause(0, 2001, why, false)));
+  }
+
+  private static Facts paused(RunState.Pause pause) {
+    return Facts.of(new Stoppages(List.of(pause)));
+  }
+
+  @Test
+  void aHeldReplyIsNotForgottenAmongMany() {
+    List<TransferId> held =
+        IntStream.range(0, 5000)
+            .mapToObj(worker -> new TransferId(Streams.id(worker, 1), 7))
+            .toList();
+    Witnesses all = Witnesses.NONE.merge(Witnesses.told(held, List.of()).part(Witnesses.NONE));
+
+    assertThat(held).allMatch(all::mayHaveOutlived);
+    assertThat(all.mayHaveOutlived(new TransferId(Streams.id(0, 2), 7))).isFalse();
   }
 
   @Test
@@ -326,7 +360,7 @@ class VerdictsTest {
                 Facts.of(beat(4, 4), SearchExtent.NONE),
                 WRONG,
                 Facts.obstacle(reason(ReasonCode.RECORDS_LOST)),
-                Facts.skipping("Unheard."))
+                Facts.excluding("Unheard."))
             .facts();
 
     assertThat(known.phase()).isEqualTo(Phase.CLOSING);

@@ -42,6 +42,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * A leader's close, with a log, a store and a worker whose answers a test sets. As made, it passes.
@@ -52,8 +53,7 @@ final class Close implements LedgerKeeper, FactKeeper.Shelf {
 
   private static final Bank BANK = new Bank(7, 3, 301, 0, 5);
 
-  /** A pass needs 80 commits. */
-  private static final RunSpec SPEC = Specs.of(BANK, 1, 1000, 1, 1, 1);
+  private final RunSpec spec;
 
   Map<Long, Long> ends = Map.of(STREAM, 100L);
   final Map<String, String> tails = new HashMap<>(Map.of("a", "first", "b", "first"));
@@ -86,7 +86,13 @@ final class Close implements LedgerKeeper, FactKeeper.Shelf {
   private Heartbeat heartbeat = Heartbeat.NONE;
   private Progress progress;
 
+  /** A pass needs 80 commits. */
   Close() {
+    this(bank -> Specs.of(bank, 1, 1000, 1, 1, 1));
+  }
+
+  Close(Function<Bank, RunSpec> plan) {
+    spec = plan.apply(BANK);
     Setting setting = new Setting(BANK, List.of("a", "b"), false, true);
     keeper = new FactKeeper(node, setting, this, Clock.fixed(Instant.EPOCH, ZoneOffset.UTC));
     verify(1);
@@ -116,13 +122,13 @@ final class Close implements LedgerKeeper, FactKeeper.Shelf {
   }
 
   void startClosing() {
-    witnesses = new RollCall(term, SPEC, keeper, log, workers);
-    prover = new Prover(term, SPEC, keeper, log, witnesses, lastCall());
+    witnesses = new RollCall(term, spec, keeper, log, workers);
+    prover = new Prover(term, spec, keeper, log, witnesses, lastCall());
   }
 
   /** A whole closing, in place of the prover alone. */
   Closing closing() {
-    return new Closing(term, SPEC, keeper, log, workers, lastCall());
+    return new Closing(term, spec, keeper, log, workers, lastCall());
   }
 
   private LastCall lastCall() {

@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.Drops;
 import io.ledgerwatch.audit.Finding;
+import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
+import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.judge.Grouping;
 import io.ledgerwatch.audit.judge.SearchExtent;
 import io.ledgerwatch.harness.facts.Duty;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.Owed;
+import io.ledgerwatch.harness.facts.RunClock;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -34,13 +37,13 @@ class DropWatchTest {
   }
 
   @Test
-  void whatTheCountCannotSeeIsStatedThoughItIsGoneByTheClose() {
+  void whatTheCountCannotSeeBarsThePassThoughItIsGoneByTheClose() {
     watch();
     blindSpot = Optional.of("has a trigger.");
     close.run(1);
     blindSpot = Optional.empty();
-    assertThat(close.finish(5)).contains(Close.PASS);
-    assertThat(close.keeper.facts().skipped()).containsExactly("b has a trigger.");
+    assertThat(close.finish(5)).isEmpty();
+    assertThat(close.prover.owed()).extracting(Reason::text).containsExactly("b has a trigger.");
   }
 
   @Test
@@ -98,6 +101,8 @@ class DropWatchTest {
     close.run(1);
     count++;
     assertThat(close.finish(5)).isEmpty();
+    assertThat(close.keeper.facts().clean()).as("the load goes on").isTrue();
+    endLoad();
     assertThat(close.obstacles()).containsExactly(ReasonCode.UNEXPLAINED);
     assertThat(findings()).isEmpty();
   }
@@ -110,9 +115,15 @@ class DropWatchTest {
     close.run(1);
     count++;
     assertThat(close.finish(5)).isEmpty();
+    endLoad();
     assertThat(close.keeper.facts().obstacles())
         .extracting(reason -> reason.text())
         .containsExactly("b has other writers.");
+  }
+
+  private void endLoad() {
+    close.keeper.learn(Facts.of(RunState.Phase.CLOSING, RunClock.ZERO));
+    close.run(1);
   }
 
   private List<Finding> findings() {

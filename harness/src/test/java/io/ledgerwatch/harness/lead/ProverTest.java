@@ -15,6 +15,8 @@ import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.HistoryCoverage;
 import io.ledgerwatch.harness.facts.Proof;
 import io.ledgerwatch.harness.facts.Witnesses;
+import io.ledgerwatch.harness.sim.Specs;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -57,6 +59,16 @@ class ProverTest {
   void nothingPassesWithout(Consumer<Close> change) {
     change.accept(close);
     assertThat(close.finish(8)).isEmpty();
+  }
+
+  @Test
+  void aTrickleIsTooLittleLoadAtTheHighestRateToo() {
+    Close trickle =
+        new Close(bank -> Specs.lasting(Specs.of(bank, 1, 0, 1, 1, 1), Duration.ofHours(1)));
+
+    assertThat(trickle.finish(1).orElseThrow().reasons())
+        .extracting(Reason::code)
+        .containsExactly(ReasonCode.TOO_LITTLE_LOAD);
   }
 
   static Stream<Object[]> gaps() {

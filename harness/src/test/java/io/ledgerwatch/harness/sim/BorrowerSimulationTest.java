@@ -2,11 +2,9 @@ package io.ledgerwatch.harness.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.ForwardingStore;
 import io.ledgerwatch.api.Store;
-import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Streams;
@@ -18,9 +16,6 @@ import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.Plant;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -64,13 +59,13 @@ class BorrowerSimulationTest {
   }
 
   @Test
-  void suchALagIsOnlyAPauseThatMayOutlastThePlansLongest() {
-    Schedules.requireAllHold(2, seed -> new Burst(-seed, false, Duration.ofSeconds(5)));
+  void suchALagIsOnlyAPauseOfTheLoad() {
+    Schedules.requireAllHold(2, seed -> new Burst(-seed, false, Duration.ofSeconds(60)));
   }
 
   @Test
-  void whatWouldHavePausedTheLoadAnywayStillCounts() {
-    Schedules.requireAllHold(1, seed -> new Stuck(-seed));
+  void thatPauseMayNotOutlastThePlansLongest() {
+    Schedules.requireAllHold(2, seed -> new Stuck(-seed));
   }
 
   @ParameterizedTest
@@ -83,8 +78,31 @@ class BorrowerSimulationTest {
   }
 
   @Test
-  void aSkipThatItsOwnFenceHidesIsCountedInTheReport() {
-    assertThat(Schedules.requireAllHold(4, seed -> new Unanswered(-seed))).containsKey("fenced");
+  void aCommitWhoseReplyIsLostIsSettledWithNoFenceOverItsReceipt() {
+    assertThat(Schedules.requireAllHold(4, seed -> new Unanswered(-seed))).containsKey("settled");
+  }
+
+  @Test
+  void soASkipOfItIsNamed() {
+    assertThat(
+            Schedules.requireAllHold(
+                8,
+                seed ->
+                    new BugSchedule(-seed) {
+                      @Override
+                      void plan() {
+                        underLoad(
+                            1000,
+                            3000,
+                            () -> {
+                              Plant skip = new Plant(Bug.SKIPPED_ENTRY, "follower", 1);
+                              cluster.unanswered =
+                                  commit -> commit.isTransfer() && !skip.hasStruck();
+                              arm(skip);
+                            });
+                      }
+                    }))
+        .containsKey("named SKIPPED_ENTRY");
   }
 
   @Test
@@ -143,61 +161,37 @@ class BorrowerSimulationTest {
     void judge(RunState report) {
       super.judge(report);
       long fenced = cluster.transfersAfter(0).stream().filter(cluster::isFenced).count();
-      Matcher told =
-          Pattern.compile("On follower a fence replaced [^.]* at most (\\d+)")
-              .matcher(String.join(" ", report.notChecked()));
-      if (fenced > 0) {
-        world.mark("fenced");
-        require(
-            told.find() && Long.parseLong(told.group(1)) >= fenced,
-            Invariant.PASS_EARNED,
-            fenced + " were fenced: " + report.notChecked(),
-            report);
+      require(fenced == 0, Invariant.PASS_EARNED, fenced + " receipts were replaced", report);
+      if (report.counts().wereUnknown() > 0) {
+        world.mark("settled");
       }
     }
   }
 
-  /** The follower stalls. Once the slots are full, the store stops for longer than is allowed. */
+  /** The follower stalls, so that the slots are full for longer than a pause may last. */
   static final class Stuck extends RunSchedule {
-    private boolean stopped;
-
     Stuck(long seed) {
       super(
           seed,
           false,
           spec ->
-              Specs.lasting(Specs.with(spec, false, Duration.ofSeconds(5)), Duration.ofMinutes(5)));
+              Specs.lasting(
+                  Specs.with(spec, false, Duration.ofSeconds(5)), Duration.ofSeconds(40)));
       troubled = false;
       reading = false;
     }
 
     @Override
     void plan() {
-      underLoad(1000, 1100, () -> cluster.copy("follower").stall(60_000 * World.MILLISECOND));
-      world.after(40_000 * World.MILLISECOND, () -> stopped = true);
-      world.after(55_000 * World.MILLISECOND, () -> stopped = false);
-    }
-
-    @Override
-    Store connect(SimNode node) {
-      return new ForwardingStore(super.connect(node)) {
-        @Override
-        public CompletableFuture<Commits> commit(Transactions batch) {
-          return stopped
-              ? node.askStore(() -> CompletableFuture.completedFuture(new Commits(batch.size())))
-              : super.commit(batch);
-        }
-      };
+      underLoad(1000, 1100, () -> cluster.copy("follower").stall(50_000 * World.MILLISECOND));
     }
 
     @Override
     void judge(RunState report) {
       require(
-          report.pauses().get(0).reason().code() == ReasonCode.SLOTS_FULL
-              && report.ending().reasons().stream()
-                  .anyMatch(one -> one.code() == ReasonCode.STORE_UNAVAILABLE),
-          Invariant.SETTLES,
-          "the store's stop did not end it",
+          report.ending().reasons().stream().anyMatch(one -> one.code() == ReasonCode.SLOTS_FULL),
+          Invariant.PASS_EARNED,
+          "the pause did not end it",
           report);
     }
   }

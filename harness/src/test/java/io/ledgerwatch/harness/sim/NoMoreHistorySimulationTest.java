@@ -5,6 +5,7 @@ import io.ledgerwatch.api.RowHistory;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.audit.Finding;
+import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.harness.sim.Broken.Invariant;
@@ -90,10 +91,11 @@ class NoMoreHistorySimulationTest {
               void judge(RunState report) {
                 require(
                     !report.findings().isEmpty()
-                        && report.notChecked().stream()
+                        && report.ending().reasons().stream()
+                            .map(Reason::text)
                             .anyMatch(line -> line.endsWith("The store said: gone")),
                     Invariant.RIGHT_FINDING,
-                    "no entry, or no cause in " + report.notChecked(),
+                    "no entry, or no cause",
                     report);
               }
             });

@@ -8,6 +8,7 @@ import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Finding;
+import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.sim.store.Mode;
@@ -55,8 +56,9 @@ class OwnTotalSimulationTest {
   }
 
   @Test
-  void aSumThatOutlastsTheLoadIsGivenUp() {
-    Schedules.requireAllHold(1, Slow::new);
+  void aSumThatOutlastsTheLoadIsAwaited() {
+    Schedules.requireAllHold(1, seed -> new Slow(seed, 0));
+    Schedules.requireAllHold(1, seed -> new Slow(seed, 1));
   }
 
   enum Strike {
@@ -64,7 +66,9 @@ class OwnTotalSimulationTest {
     TORN_AND_ITS_LEADER_DIES(true),
     TORN_AS_LOAD_ENDS(true),
     ROWS_LEFT_OUT(true),
-    NOT_OPEN_YET(false),
+    TORN_AFTER_THE_LOAD(true),
+    NO_MARKER(true),
+    FOLLOWER_ALWAYS_SHORT(true),
     MEMBER_REPLACED(false),
     FOLLOWER_RELOADED(false),
     FOLLOWER_NOT_ATOMIC(false),
@@ -100,20 +104,26 @@ class OwnTotalSimulationTest {
       long at = strike == Strike.TORN_AS_LOAD_ENDS ? Specs.LOAD.toMillis() - 600 : 2000;
       underLoad(at, at + 100, () -> armed = true);
       armed = strike == Strike.REFUSED;
-      cluster.summing = (copy, right) -> armed && copy.equals(victim) ? odd(right) : right;
+      cluster.summing =
+          (copy, right) -> armed && isDue() && copy.equals(victim) ? odd(right) : right;
+    }
+
+    private boolean isDue() {
+      return strike != Strike.TORN_AFTER_THE_LOAD
+          || states().stream().anyMatch(state -> state.phase() == RunState.Phase.CLOSING);
     }
 
     private OwnTotal.Answer odd(OwnTotal.Answer right) {
       world.mark("struck");
       if (strike == Strike.REFUSED) {
         throw new StoreException(StoreException.Kind.UNAVAILABLE, "permission denied");
-      } else if (strike == Strike.MEMBER_REPLACED) {
+      } else if (strike == Strike.MEMBER_REPLACED || strike == Strike.FOLLOWER_RELOADED) {
         cluster.copy(victim).reseed(500 * World.MILLISECOND);
       } else if (strike == Strike.TORN_AND_ITS_LEADER_DIES) {
         world.after(300 * World.MILLISECOND, world.node(leader().orElseThrow())::kill);
       }
 
-      armed = false;
+      armed = strike == Strike.FOLLOWER_ALWAYS_SHORT;
       position = cluster.copy("primary").positionOf(cluster.copy(victim).version());
       boolean torn = strike.name().startsWith("TORN") || strike == Strike.FOLLOWER_NOT_ATOMIC;
       return new OwnTotal.Answer(
@@ -121,17 +131,21 @@ class OwnTotalSimulationTest {
           right.version(),
           right.accounts() - (torn ? 0 : 1),
           right.sum().subtract(BigDecimal.ONE),
-          strike == Strike.NOT_OPEN_YET ? null : right.marker());
+          strike == Strike.NO_MARKER ? null : right.marker());
     }
 
     @Override
     void judge(RunState report) {
+      if (strike == Strike.REFUSED) {
+        assertThat(report.ending().reasons())
+            .extracting(Reason::text)
+            .containsExactly(
+                "The total that replica-1 itself gives could not be checked: permission denied.");
+        return;
+      }
       if (!strike.fails) {
         requirePass(report);
         assertThat(report.checkedThrough()).containsKey(Check.SUM);
-        assertThat(report.notChecked())
-            .filteredOn(line -> line.contains("total that replica-1"))
-            .hasSize(strike == Strike.REFUSED || strike == Strike.MEMBER_REPLACED ? 1 : 0);
         return;
       }
 
@@ -143,12 +157,17 @@ class OwnTotalSimulationTest {
     }
   }
 
-  /** Each sum of the primary takes 6 s, so the second is under way when the load ends. */
+  /**
+   * Each sum of the primary takes longer than a close may stand still, so the first is under way
+   * when the load ends.
+   */
   private static final class Slow extends RunSchedule {
     private final List<CompletionStage<?>> asked = new ArrayList<>();
+    private final long error;
 
-    Slow(long seed) {
+    Slow(long seed, long error) {
       super(seed, false);
+      this.error = error;
       troubled = false;
       reading = false;
     }
@@ -160,7 +179,11 @@ class OwnTotalSimulationTest {
     Store connect(SimNode node) {
       OwnTotal.Answer right =
           new OwnTotal.Answer(
-              "sum", 0, spec.bank().accounts(), BigDecimal.valueOf(spec.bank().total()), "1 1 1");
+              "sum",
+              0,
+              spec.bank().accounts(),
+              BigDecimal.valueOf(spec.bank().total() + error),
+              "1 1 1");
       return new ForwardingStore(super.connect(node)) {
         @Override
         public List<OwnTotal> ownTotals() {
@@ -169,7 +192,7 @@ class OwnTotalSimulationTest {
                   "primary",
                   unwanted -> {
                     asked.add(unwanted);
-                    return Futures.after(node, Duration.ofSeconds(6)).thenApply(due -> right);
+                    return Futures.after(node, Duration.ofSeconds(70)).thenApply(due -> right);
                   }));
         }
       };
@@ -177,10 +200,14 @@ class OwnTotalSimulationTest {
 
     @Override
     void judge(RunState report) {
+      if (error != 0) {
+        assertThat(report.findings()).extracting(Finding::kind).containsExactly("wrong-read");
+        return;
+      }
       requirePass(report);
       assertThat(asked)
           .extracting(one -> one.toCompletableFuture().isDone())
-          .containsExactly(false, true);
+          .containsExactly(false, false);
     }
   }
 }

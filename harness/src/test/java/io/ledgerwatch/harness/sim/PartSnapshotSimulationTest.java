@@ -11,8 +11,10 @@ import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Verdict;
+import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.sim.store.Cluster;
 import io.ledgerwatch.harness.sim.store.Mode;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -57,10 +59,72 @@ class PartSnapshotSimulationTest {
   }
 
   @Test
-  void aRightOneThenPassesWithNothingLeftUnchecked() {
+  void aRightOneThenBarsNothing() {
     assertThat(Schedules.requireAllHold(8, seed -> new Stranded(seed, false, Cluster.COPIES)))
-        .containsKey("served")
-        .doesNotContainKey("listed");
+        .containsKey("served");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aWrongPieceBarsThePassThoughItsAuditorDies(int atRefusal) {
+    assertThat(Schedules.requireAllHold(6, seed -> new Orphaned(seed, atRefusal)))
+        .containsKey("barred");
+  }
+
+  /**
+   * The auditor with the wrong piece dies once the leader has its tally, and no copy has the rows.
+   */
+  private static final class Orphaned extends HalfCollected {
+    private final int atRefusal;
+    private SimNode reader;
+    private int refusals;
+    private boolean killed;
+
+    Orphaned(long seed, int atRefusal) {
+      super(seed, true, true);
+      this.atRefusal = atRefusal;
+    }
+
+    @Override
+    boolean serves(String copy, KeyRange range) {
+      return !killed && copy.equals("replica-1") && range.contains(0);
+    }
+
+    @Override
+    void servedTo(SimNode node) {
+      reader = node;
+    }
+
+    @Override
+    CompletableFuture<Void> refuse(SimNode node, String copy) {
+      return Futures.after(node, Duration.ofMillis(300))
+          .thenCompose(
+              due -> {
+                if (copy.equals("replica-1")
+                    && ++refusals == atRefusal
+                    && reader != null
+                    && !reader.self().equals(leader().orElseThrow())) {
+                  killed = true;
+                  world.after(atRefusal == 1 ? 0 : 600 * World.MILLISECOND, reader::kill);
+                  world.after(
+                      500 * World.MILLISECOND,
+                      () -> cluster.copy(copy).reseed(300 * World.MILLISECOND));
+                }
+                return super.refuse(node, copy);
+              });
+    }
+
+    @Override
+    void judge(RunState report) {
+      require(
+          !killed || report.ending().verdict() != Verdict.PASS,
+          Broken.Invariant.PASS_EARNED,
+          "a wrong row was read",
+          report);
+      if (killed) {
+        world.mark("barred");
+      }
+    }
   }
 
   /** Only the replica serves any of that snapshot, and some copies then lose their history. */
@@ -84,9 +148,6 @@ class PartSnapshotSimulationTest {
 
     @Override
     void judge(RunState report) {
-      if (report.notChecked().stream().anyMatch(one -> one.startsWith("Part of a snapshot"))) {
-        world.mark("listed");
-      }
       if (report.findings().toString().contains("the intent log give")) {
         world.mark("named by the log");
       }
@@ -134,12 +195,20 @@ class PartSnapshotSimulationTest {
           }
           boolean served = serves(copy, range);
           world.mark(served ? "served" : "collected");
-          return served
-              ? super.scan(copy, version, range, page -> pages.accept(victim ? told(page) : page))
-              : CompletableFuture.failedFuture(
-                  new StoreException(StoreException.Kind.COLLECTED, "too old"));
+          if (!served) {
+            return refuse(node, copy);
+          }
+          servedTo(node);
+          return super.scan(copy, version, range, page -> pages.accept(victim ? told(page) : page));
         }
       };
+    }
+
+    void servedTo(SimNode node) {}
+
+    CompletableFuture<Void> refuse(SimNode node, String copy) {
+      return CompletableFuture.failedFuture(
+          new StoreException(StoreException.Kind.COLLECTED, "too old"));
     }
 
     boolean serves(String copy, KeyRange range) {

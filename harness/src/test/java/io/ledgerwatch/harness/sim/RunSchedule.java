@@ -5,6 +5,7 @@ import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Verdict;
+import io.ledgerwatch.audit.copy.KeptReceipts;
 import io.ledgerwatch.audit.evidence.Evidence;
 import io.ledgerwatch.audit.evidence.Replay;
 import io.ledgerwatch.audit.evidence.UnreadableEvidenceException;
@@ -38,6 +39,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A whole run, from the opening to the verdict, with the real members on a store of four copies. A
@@ -171,11 +173,18 @@ abstract class RunSchedule extends Schedule {
     return choices.get(world.random().nextInt(choices.size()));
   }
 
-  /** A sound store passes, unless a worker's disk went with replies that nobody else had. */
+  /**
+   * A sound store passes, unless a worker's disk went with replies that nobody else had, or every
+   * member's history was replaced.
+   */
   final void requirePass(RunState report) {
     require(report.findings().isEmpty(), Invariant.NO_FALSE_ALARM, "accused", report);
     if (lacksOnlyReplies(report)) {
       world.mark("inconclusive: replies lost");
+      return;
+    }
+    if (lacksOnlyWhatNoMemberKept(report)) {
+      world.mark("inconclusive: no member kept its history");
       return;
     }
     require(report.ending().verdict() == Verdict.PASS, Invariant.SETTLES, "no pass", report);
@@ -184,6 +193,18 @@ abstract class RunSchedule extends Schedule {
 
   final boolean hasLostReplies() {
     return spec.workerNodes().stream().anyMatch(forgotten::contains);
+  }
+
+  private boolean lacksOnlyWhatNoMemberKept(RunState report) {
+    List<Reason> reasons = report.ending().reasons();
+    return Stream.of("primary", "replica-1", "replica-2")
+            .allMatch(member -> cluster.copy(member).wasReseeded())
+        && !reasons.isEmpty()
+        && reasons.stream()
+            .allMatch(
+                one ->
+                    one.code() == ReasonCode.HISTORY_LOST
+                        && one.text().contains("no member's history"));
   }
 
   private boolean lacksOnlyReplies(RunState report) {
@@ -225,7 +246,7 @@ abstract class RunSchedule extends Schedule {
     if (Roster.of(spec).all().contains(node.self())) {
       Store store = connect(node);
       LogKeeper log = new LogKeeper(spec, node, node, new Fencer(spec, store, node));
-      new Deputy(spec, node, node, log, world.random());
+      new Deputy(spec, node, node, log, KeptReceipts.areUsedOn(store), world.random());
       AuditorNode.Tools tools =
           new AuditorNode.Tools(
               store,

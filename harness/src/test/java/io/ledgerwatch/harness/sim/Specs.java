@@ -71,7 +71,7 @@ public final class Specs {
         spec, spec.keepLog(), spec.maxPause(), spec.auditDelay(), spec.duration(), likelyRate);
   }
 
-  static RunSpec lasting(RunSpec spec, Duration load) {
+  public static RunSpec lasting(RunSpec spec, Duration load) {
     return with(spec, spec.keepLog(), spec.maxPause(), spec.auditDelay(), load, spec.likelyRate());
   }
 

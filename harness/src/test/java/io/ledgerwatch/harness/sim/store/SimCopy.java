@@ -61,6 +61,7 @@ public final class SimCopy {
   private final NavigableMap<Long, Long> positions = new TreeMap<>(Map.of(0L, 0L));
 
   private final Deque<Due> pending = new ArrayDeque<>();
+  private boolean reseeded;
   private long batchNanos;
   private long slip;
   private long collectedBelow;
@@ -131,6 +132,7 @@ public final class SimCopy {
 
   /** Goes down, and comes back with the rows of that moment and no history. */
   public void reseed(long nanos) {
+    reseeded = true;
     goDown(nanos);
     world.after(
         nanos - 1,
@@ -373,5 +375,9 @@ public final class SimCopy {
       cell = cell.previous;
     }
     return cell;
+  }
+
+  public boolean wasReseeded() {
+    return reseeded;
   }
 }
