@@ -62,6 +62,7 @@ public final class Reporter {
   private WorkerRecords.Extent extent = WorkerRecords.Extent.ALL_WORKERS;
   private @Nullable RunState state;
   private List<Finding> findings = List.of();
+  private List<Violation> recalled = List.of();
   private List<String> nodesDown = List.of();
   private Resources resources = Resources.NONE;
   private Resources peaks = Resources.NONE;
@@ -155,6 +156,17 @@ public final class Reporter {
   public synchronized List<AppliedFault> faults() {
     List<AppliedFault> listed = faults.entries().faults();
     return timed ? listed : listed.stream().map(fault -> fault.with("", null, null, null)).toList();
+  }
+
+  /** Takes an earlier report's violations, which fail the run even if no state has them. */
+  public synchronized void recall(List<Violation> violations) {
+    recalled = List.copyOf(violations);
+  }
+
+  /** Whether the last state ended in the auditors' pass. */
+  public synchronized boolean isProven() {
+    RunState.Ending ending = state == null ? null : state.ending();
+    return ending != null && ending.verdict() == Verdict.PASS;
   }
 
   /** Takes a polled state. */
@@ -261,7 +273,7 @@ public final class Reporter {
       List<Reason> reasons = new ArrayList<>(causes);
       reasons.addAll(ending == null ? List.of() : ending.reasons());
       reasons.addAll(objections);
-      boolean proven = ending != null && ending.verdict() == Verdict.PASS;
+      boolean proven = isProven();
       if (!proven && reasons.isEmpty()) {
         reasons.add(UNFINISHED);
       }
@@ -277,14 +289,16 @@ public final class Reporter {
 
   private Report report(List<Reason> reasons, boolean proven, boolean ended) {
     List<Violation> violations =
-        findings.stream().map(this::violation).sorted(Violation.ORDER).toList();
+        findings.isEmpty()
+            ? recalled
+            : findings.stream().map(this::violation).sorted(Violation.ORDER).toList();
     RunState known = state == null ? NoState.YET : state;
     Counts counts = known.counts();
     FaultBook.Entries entries = faults.entries();
     List<Outage> outages = timed ? entries.outages() : null;
     return new Report(
         Report.FORMAT,
-        RunState.Ending.of(findings, reasons, proven).verdict(),
+        recalled.isEmpty() ? RunState.Ending.of(findings, reasons, proven).verdict() : Verdict.FAIL,
         violations.isEmpty() ? reasons : withViolations(reasons, violations),
         known.loadStartedAt(),
         new Report.Transfers(

@@ -24,6 +24,7 @@ import io.ledgerwatch.hosted.Strike;
 import io.ledgerwatch.report.Report;
 import io.ledgerwatch.report.Reporter;
 import io.ledgerwatch.report.View;
+import io.ledgerwatch.report.Violation;
 import io.ledgerwatch.report.WorkerRecords;
 import io.ledgerwatch.report.view.ReportFiles;
 import io.ledgerwatch.wire.Json;
@@ -35,6 +36,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.slf4j.Logger;
@@ -48,6 +50,10 @@ public final class Collector {
   private record Word(RunFolder folder, boolean ended, long elapsedMillis, List<Reason> reasons) {
     static Word of(RunFolder folder, Report report) {
       return new Word(folder, report.ended(), report.progress().elapsedMillis(), report.reasons());
+    }
+
+    boolean failed() {
+      return reasons.stream().anyMatch(reason -> reason.code() == ReasonCode.VIOLATION);
     }
   }
 
@@ -86,8 +92,8 @@ public final class Collector {
             view.show(report);
           }
         };
-    Reporter reporter =
-        new Reporter(setup, InstantSource.system(), List.of(new ReportFiles(dir), lastOnly));
+    ReportFiles files = new ReportFiles(dir);
+    Reporter reporter = new Reporter(setup, InstantSource.system(), List.of(files, lastOnly));
     fullest.ifPresent(reporter::resume);
     state.ifPresent(reporter::state);
     saved
@@ -110,7 +116,11 @@ public final class Collector {
         .filter(Dues::stands)
         .distinct()
         .forEach(objections::add);
-    if (findings.isEmpty()) {
+    Optional<Word> failed =
+        reports.stream().filter(Word::failed).max(Comparator.comparingLong(Word::elapsedMillis));
+    if (findings.isEmpty() && failed.isPresent()) {
+      recallViolations(failed.get().folder(), out, reporter);
+    } else if (findings.isEmpty()) {
       objections.addAll(BugPlanter.unfound(plan, strikes));
     }
     Deeds heard = saved.map(all -> all.facts().part(Deeds.NONE)).orElse(Deeds.NONE);
@@ -120,25 +130,43 @@ public final class Collector {
         deeds
             .map(known -> known.steps().contains(Deeds.Step.FINISHED))
             .orElseGet(() -> reports.stream().anyMatch(Word::ended));
-    if (deeds.isPresent()) {
-      Dues dues = new Dues(plan, folders.get(0).root(), deeds.get());
-      objections.addAll(deeds.get().reasons());
-      objections.addAll(dues.inForce(node -> true));
-      objections.addAll(verdict.orElse(null) == Verdict.PASS ? dues.unproven() : List.of());
+    Optional<Dues> dues = deeds.map(known -> new Dues(plan, folders.get(0).root(), known));
+    deeds.ifPresent(known -> objections.addAll(known.reasons()));
+    dues.ifPresent(owed -> objections.addAll(owed.inForce(node -> true)));
+    if (verdict.isEmpty() || !finished || plan.fleet() == null) {
+      // No other launcher has made up for what these gave up on.
+      reports.stream()
+          .filter(Word::ended)
+          .flatMap(word -> word.reasons().stream())
+          .filter(reason -> reason.code().yieldsToProof())
+          .forEach(objections::add);
     }
     if (verdict.isEmpty()) {
-      // No proof has discharged what made these launchers give up.
-      reports.stream().filter(Word::ended).map(Word::reasons).forEach(objections::addAll);
       objections.add(
           new Reason(ReasonCode.UNFINISHED, "None of these folders holds the end of the run."));
-    } else if (!finished) {
-      objections.add(
-          new Reason(ReasonCode.UNFINISHED, "No launcher of these folders finished the run."));
     }
     reporter.measure(Survivors.records(folders, WorkerRecords.Extent.ALL_WORKERS));
-    Report report = reporter.finish(objections);
+    Report report = new RunVerdict(plan, folders, dues, finished).give(reporter, objections);
     saved.ifPresent(all -> evidence.write(findings, all::evidence));
-    return report;
+    return RunVerdict.requireWritten(report, files);
+  }
+
+  /** Takes violations whose facts are lost from the report that has them, with their evidence. */
+  private static void recallViolations(RunFolder from, RunFolder out, Reporter reporter)
+      throws IOException {
+    List<Violation> violations = Report.read(from.root()).violations();
+    reporter.recall(violations);
+    for (Violation violation : violations) {
+      Path file = Path.of(Objects.requireNonNullElse(violation.evidence(), "")).normalize();
+      if (file.startsWith("evidence")) {
+        try {
+          Files.createDirectories(out.root().resolve(file).getParent());
+          Files.copy(from.root().resolve(file), out.root().resolve(file));
+        } catch (IOException e) {
+          LOG.warn("Going on without the evidence {}: {}", file, e.toString());
+        }
+      }
+    }
   }
 
   /** A host that lost power may have left a torn report. Its nodes' files still count. */

@@ -3,7 +3,6 @@ package io.ledgerwatch.cli.launch;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
-import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.cli.fault.DeedBook;
 import io.ledgerwatch.cli.fault.Dues;
 import io.ledgerwatch.cli.fault.Leftovers;
@@ -140,11 +139,7 @@ public final class Launcher {
       LOG.error("The launcher failed", failure);
       objections.add(new Reason(ReasonCode.INTERNAL_ERROR, "The launcher failed: " + failure));
     }
-    Report report = conclude(deployment, objections, interrupt);
-    if (report.verdict() == Verdict.PASS && !files.written()) {
-      throw new IOException("the run passed, but its report could not be written");
-    }
-    return report;
+    return RunVerdict.requireWritten(conclude(deployment, objections, interrupt), files);
   }
 
   private Report conclude(Deployment deployment, List<Reason> objections, Interrupt interrupt) {
@@ -168,7 +163,12 @@ public final class Launcher {
     if (watch == null || !watch.passed() || !objections.isEmpty()) {
       deployment.space().shortage().ifPresent(reporter()::cause);
     }
-    Report report = reporter().finish(objections);
+    Optional<Dues> dues =
+        Optional.ofNullable(book)
+            .map(deeds -> new Dues(plan, deployment.folder().root(), deeds.known()));
+    Report report =
+        new RunVerdict(plan, List.of(deployment.folder()), dues, hasFinished(objections))
+            .give(reporter(), objections);
     // The evidence holds the report, which is only now final.
     writeEvidence.run();
     return report;
@@ -208,14 +208,16 @@ public final class Launcher {
     if (plan.fleet() != null && interrupt.happened()) {
       // The other hosts have not been heard out, and may yet do all that they owe.
       others.stream().findAny().ifPresent(any -> objections.add(Interrupt.REASON));
-    } else if (passed) {
-      objections.addAll(others);
-    } else {
+    } else if (!passed) {
       others.forEach(reason -> reporter().warn(reason.text()));
     }
-    if (watch != null && watch.ended()) {
+    if (hasFinished(objections)) {
       deeds.keep(Deeds.of(Deeds.Step.FINISHED));
     }
+  }
+
+  private boolean hasFinished(List<Reason> objections) {
+    return watch != null && watch.ended() && !RunVerdict.gaveUp(objections);
   }
 
   private void keep(Deployment deployment, List<Reason> objections, Interrupt interrupt) {

@@ -2,6 +2,8 @@ package io.ledgerwatch.cli.node;
 
 import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Intents;
+import io.ledgerwatch.audit.Reason;
+import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.harness.facts.FactFiles;
 import io.ledgerwatch.harness.facts.Saved;
 import io.ledgerwatch.harness.log.Testimony;
@@ -13,6 +15,7 @@ import io.ledgerwatch.harness.worker.ReplyFile;
 import io.ledgerwatch.report.WorkerRecords;
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -36,7 +39,7 @@ public final class Survivors {
   /** The furthest state of all, with the faults of all. */
   public static Optional<Saved> load(List<RunFolder> folders) {
     return folders.stream()
-        .flatMap(folder -> Stream.concat(dataFolders(folder), Stream.of(folder.state())))
+        .flatMap(Survivors::disks)
         .flatMap(dir -> files(dir).load().stream())
         .reduce(Saved::merge);
   }
@@ -61,6 +64,32 @@ public final class Survivors {
     return all;
   }
 
+  /**
+   * A reason against a pass for each disk whose records are there and cannot be read. They may hold
+   * what no other node has heard of. Call it once the nodes have stopped.
+   */
+  public static List<Reason> unreadable(List<RunFolder> folders, Bank bank) {
+    List<Reason> reasons = new ArrayList<>();
+    for (Path dir :
+        folders.stream().flatMap(Survivors::disks).filter(Files::isDirectory).toList()) {
+      String what = "facts";
+      try {
+        files(dir).read();
+        what = "replies";
+        new ReplyFile(dir).read();
+        what = "intent log";
+        LogMarks.read(new FileDisk(dir), new Intents(bank));
+      } catch (IOException e) {
+        reasons.add(
+            new Reason(
+                ReasonCode.RECORDS_LOST,
+                "The %s in %s cannot be read, and may speak against a pass: %s."
+                    .formatted(what, dir, e.getMessage())));
+      }
+    }
+    return reasons;
+  }
+
   /** What the worker nodes of these folders wrote down of each tenth of a second. */
   public static WorkerRecords records(List<RunFolder> folders, WorkerRecords.Extent extent) {
     return new WorkerRecords(
@@ -69,6 +98,10 @@ public final class Survivors {
                 .flatMap(RunFolder::tenths)
                 .flatMap(file -> new TenthsFile(file).read()),
         extent);
+  }
+
+  private static Stream<Path> disks(RunFolder folder) {
+    return Stream.concat(dataFolders(folder), Stream.of(folder.state()));
   }
 
   private static Stream<Path> dataFolders(RunFolder folder) {
