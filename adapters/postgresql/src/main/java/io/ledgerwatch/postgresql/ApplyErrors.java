@@ -27,10 +27,11 @@ final class ApplyErrors {
         JOIN pg_subscription_rel ON srsubid = subid
       WHERE srrelid = to_regclass(?)""";
 
-  /** Only from release 18 has the view that column. */
+  /** The view has the first of these columns from release 18, and the second from 19. */
   private static final String MISSED =
       """
       SELECT coalesce(sum((to_jsonb(stats) ->> 'confl_update_missing')::bigint), 0)
+        + coalesce(sum((to_jsonb(stats) ->> 'confl_update_deleted')::bigint), 0)
       FROM pg_stat_subscription_stats stats WHERE subid IN (
         SELECT srsubid FROM pg_subscription_rel JOIN pg_class ON oid = srrelid
         WHERE relnamespace = to_regnamespace(?) AND relname IN ('account', 'receipt', 'marker'))""";
@@ -61,22 +62,27 @@ final class ApplyErrors {
         FROM pg_subscription_rel JOIN pg_class ON oid = srrelid)
       SELECT count(*) FROM fed WHERE NOT ours AND srsubid IN (SELECT srsubid FROM fed WHERE ours)""";
 
-  /** What the subscription's own writes set off, on the run's tables and their partitions. */
-  private static final String HOOKS =
+  /**
+   * What a subscription's own writes set off, on the run's tables and their partitions. They set
+   * off no rule, and only triggers for each row, which have the lowest bit of the type.
+   */
+  private static final String TRIGGERS =
       """
       WITH ours AS (
         SELECT c.oid FROM pg_class c JOIN pg_class root ON root.oid = coalesce(pg_partition_root(c.oid), c.oid)
-        WHERE root.relnamespace = to_regnamespace(?) AND root.relname IN ('account', 'receipt', 'marker'))
-      SELECT format('the trigger %I on %s', tgname, tgrelid::regclass) FROM pg_trigger
-        WHERE tgrelid IN (TABLE ours) AND tgenabled IN ('R', 'A') AND NOT tgisinternal
-      UNION ALL SELECT format('the rule %I on %s', rulename, ev_class::regclass) FROM pg_rewrite
-        WHERE ev_class IN (TABLE ours) AND ev_enabled IN ('R', 'A')
-      ORDER BY 1""";
+        WHERE root.relnamespace = to_regnamespace(?) AND root.relname IN ('account', 'receipt', 'marker')
+          AND EXISTS (SELECT FROM pg_subscription_rel WHERE srrelid IN (c.oid, root.oid)))
+      SELECT string_agg(format('the trigger %I on %s', tgname, tgrelid::regclass), ' and ' ORDER BY oid)
+      FROM pg_trigger
+      WHERE tgrelid IN (TABLE ours) AND tgenabled IN ('R', 'A') AND NOT tgisinternal AND tgtype & 1 = 1""";
 
-  private static final String HOOKED =
-      "has %s, enabled for replication. An update that is left out or changed that way is in no"
-          + " count, and was missed if the next one mended the row. With history = true every write"
-          + " is checked.";
+  /** Rises with each transaction that writes, whatever statistics the server keeps. */
+  private static final String TRANSACTIONS = "SELECT pg_snapshot_xmax(pg_current_snapshot())::text";
+
+  private static final String TRIGGERED =
+      "has applied commits through %s, enabled for replication. A trigger can leave an update out or"
+          + " change it, and the next one mends the row unseen. Let the run read its history, or"
+          + " disable the trigger.";
 
   private record Errors(String subscription, long count, boolean disabled) {}
 
@@ -86,6 +92,9 @@ final class ApplyErrors {
   private Optional<String> heartbeat = Optional.empty();
 
   private long countThen = Long.MAX_VALUE;
+
+  /** The last that were found. A rise that they caused may be asked about once they are gone. */
+  private volatile Optional<String> triggers = Optional.empty();
 
   ApplyErrors(PostgresServer server) {
     this.server = server;
@@ -112,39 +121,49 @@ final class ApplyErrors {
         });
   }
 
-  /** Counts the updates for which its subscriptions found no row, which is no error to them. */
+  /**
+   * Counts the updates for which its subscriptions found no row, which is no error to them. The
+   * server does not count what a trigger leaves out, so beside one every commit counts, as a doubt.
+   */
   Drops missedUpdates(Pool questions) {
     return new Drops() {
       @Override
       public CompletableFuture<Long> count() {
-        return questions.call(() -> countsMisses() ? number(MISSED) : localUpdates());
+        return questions.call(
+            () ->
+                triggeredCommits()
+                    .orElseGet(() -> countsMisses() ? number(MISSED) : localUpdates()));
       }
 
       @Override
       public CompletableFuture<Boolean> countsOnlyTheRun() {
-        return questions.call(() -> countsMisses() && number(OTHER_TABLES) == 0);
-      }
-
-      @Override
-      public CompletableFuture<Optional<String>> blindSpot() {
-        return questions.call(ApplyErrors.this::hooks);
+        return questions.call(
+            () -> triggers.isEmpty() && countsMisses() && number(OTHER_TABLES) == 0);
       }
 
       @Override
       public CompletableFuture<Optional<String>> doubt() {
-        return questions.call(() -> countsMisses() ? Optional.empty() : Optional.of(UNCOUNTED));
+        return questions.call(
+            () ->
+                triggers
+                    .map(TRIGGERED::formatted)
+                    .or(() -> countsMisses() ? Optional.empty() : Optional.of(UNCOUNTED)));
       }
     };
   }
 
-  private Optional<String> hooks() {
+  private Optional<Long> triggeredCommits() {
     String schema = SchemaNames.quote(server.layout().schema());
-    List<String> hooks =
-        server.call(
-            PostgresServer.QUICK, on -> Sql.list(on, row -> row.getString(1), HOOKS, schema));
-    return hooks.isEmpty()
-        ? Optional.empty()
-        : Optional.of(HOOKED.formatted(String.join(" and ", hooks)));
+    return server.call(
+        PostgresServer.QUICK,
+        on -> {
+          Optional<String> found = Sql.text(on, TRIGGERS, schema);
+          if (found.isEmpty()) {
+            return Optional.<Long>empty();
+          }
+          triggers = found;
+          return Sql.text(on, TRANSACTIONS).map(Long::valueOf);
+        });
   }
 
   /** The middle one of three readings, as one may fall between the two tables' counts. */

@@ -79,13 +79,22 @@ class MissedUpdatesTest {
 
   @Test
   @Order(2)
-  void aTriggerCanLeaveAnUpdateOutUncountedSoItIsNamed() throws SQLException {
+  void anUpdateThatATriggerLeavesOutRaisesTheCountAsADoubt() throws SQLException {
     Sql.execute(
         subscriber,
         """
         CREATE TRIGGER local BEFORE UPDATE ON ledgerwatch.account
-          FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger()""");
-    assertThat(drops.blindSpot().join()).isEmpty();
+          FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger();
+        CREATE RULE keep AS ON UPDATE TO ledgerwatch.account DO INSTEAD NOTHING;
+        ALTER TABLE ledgerwatch.account ENABLE ALWAYS RULE keep""");
+    long harmless = drops.count().join();
+    transfer();
+    String balance = "SELECT balance FROM ledgerwatch.account WHERE id = 1";
+    assertThat(Sql.text(subscriber, balance))
+        .as("a subscription heeds no rule")
+        .isEqualTo(Sql.text(primary, balance));
+    assertThat(drops.count().join()).isEqualTo(harmless);
+
     Sql.execute(
         subscriber,
         """
@@ -94,18 +103,11 @@ class MissedUpdatesTest {
         ALTER TABLE ledgerwatch.account ENABLE REPLICA TRIGGER skip""");
     long before = drops.count().join();
     transfer();
-    assertThat(drops.count().join()).isLessThanOrEqualTo(before);
-    assertThat(drops.blindSpot().join())
-        .get()
-        .asString()
-        .contains("has the trigger skip on ", "account, enabled", "history = true");
+    assertThat(drops.count().join()).isGreaterThan(before);
 
-    Sql.execute(
-        subscriber,
-        """
-        CREATE RULE keep AS ON DELETE TO ledgerwatch.receipt DO INSTEAD NOTHING;
-        ALTER TABLE ledgerwatch.receipt ENABLE ALWAYS RULE keep""");
-    assertThat(drops.blindSpot().join()).get().asString().contains("rule keep", "trigger skip");
+    Sql.execute(subscriber, "DROP TRIGGER skip ON ledgerwatch.account");
+    assertThat(drops.countsOnlyTheRun().join()).isFalse();
+    assertThat(drops.doubt().join()).get().asString().contains("the trigger skip on ", "history");
   }
 
   private static void updateLocally() throws SQLException {
