@@ -105,6 +105,30 @@ class OwnChecksTest extends OnASharedServer {
     assertThat(rows.rows().get(0)).endsWith(null, "x".repeat(197) + "...");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE kept ALTER amount TYPE bigint",
+        "TRUNCATE kept; INSERT INTO kept VALUES (1, 5)",
+        "ALTER TABLE kept DETACH PARTITION part",
+        "DROP TABLE part",
+        "CREATE TABLE new AS TABLE kept; GRANT SELECT ON new TO PUBLIC; DROP TABLE kept; ALTER TABLE new RENAME TO kept"
+      })
+  void aTableThatIsReplacedAfterTheSnapshotGivesNoAnswer(String migration) throws Exception {
+    server.execute(
+        "DROP TABLE IF EXISTS kept, part; CREATE TABLE kept (n int, amount int) PARTITION BY LIST (n);"
+            + " CREATE TABLE part PARTITION OF kept DEFAULT; INSERT INTO kept VALUES (1, 5); GRANT SELECT ON kept TO PUBLIC");
+    String count = "select count(*) from kept";
+    assertThat(rows("primary", count).rows()).containsExactly(List.of("1"));
+    try (Snapshot snapshot = snapshot("primary")) {
+      server.execute(migration);
+
+      assertThatThrownBy(snapshot.check(query(count))::join)
+          .hasMessageContaining("after the snapshot");
+    }
+    assertThat(rows("primary", count).rows()).hasSize(1);
+  }
+
   @Test
   void anErrorOrATimeoutIsNoAnswer() {
     assertThatThrownBy(() -> rows("primary", "select 1 / 0"))

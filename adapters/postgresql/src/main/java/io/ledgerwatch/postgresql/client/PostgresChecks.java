@@ -6,6 +6,7 @@ import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlChecks;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Optional;
 import org.postgresql.util.PSQLException;
 import org.postgresql.util.ServerErrorMessage;
 
@@ -28,6 +29,22 @@ record PostgresChecks(String searchPath) implements SqlChecks {
   private static final String PREPARE =
       "DO $$ BEGIN EXECUTE 'PREPARE ledgerwatch AS '"
           + " || pg_catalog.current_setting('ledgerwatch.query'); END $$";
+
+  /**
+   * A table that the query has locked, and that is not as the snapshot has it. To an older
+   * snapshot, one that was rewritten, emptied, refreshed or swapped in looks empty, and a partition
+   * that was dropped or detached is left out. The catalogs are read in the snapshot; the functions
+   * see the present.
+   */
+  private static final String REPLACED =
+      """
+      WITH locked AS (SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND relation >= 16384)
+      SELECT relation::regclass::text FROM locked LEFT JOIN pg_class ON oid = relation
+        WHERE oid IS NULL OR (relkind IN ('r', 'm') AND relfilenode <> pg_relation_filenode(oid))
+          OR (NOT relispartition AND pg_partition_root(oid) <> oid)
+      UNION ALL SELECT inhparent::regclass::text FROM pg_inherits JOIN pg_class ON oid = inhrelid
+        WHERE inhparent IN (TABLE locked) AND relispartition AND NOT inhdetachpending
+          AND pg_partition_root(oid) IS DISTINCT FROM pg_partition_root(inhparent)""";
 
   /** The class of errors about values, which planning can meet and preparing need not. */
   private static final String DATA_EXCEPTION = "22";
@@ -55,6 +72,11 @@ record PostgresChecks(String searchPath) implements SqlChecks {
     CheckRows rows =
         SqlChecks.firstRows(
             snapshot, "FETCH " + (CheckRows.MAX_ROWS + 1) + " FROM ledgerwatch", query.limit());
+    Optional<String> replaced = Sql.text(snapshot, REPLACED);
+    if (replaced.isPresent()) {
+      throw new SQLException(
+          replaced.get() + " was rewritten or replaced after the snapshot was taken");
+    }
     Sql.execute(snapshot, "ROLLBACK TO unchecked");
     return rows;
   }
