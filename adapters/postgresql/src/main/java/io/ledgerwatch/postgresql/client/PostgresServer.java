@@ -2,6 +2,7 @@ package io.ledgerwatch.postgresql.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.kit.Endpoint;
 import io.ledgerwatch.api.kit.Options.Login;
@@ -53,12 +54,18 @@ public final class PostgresServer implements AutoCloseable {
   /** No two servers start in the same microsecond. */
   private static final String WHO = "SELECT extract(epoch FROM pg_postmaster_start_time())::text";
 
+  private static final String TAKES_NO_CONNECTIONS = "57P03";
+
   private final Endpoint endpoint;
   private final PostgresOptions options;
   private final SchemaNames layout;
   private final Properties properties = new Properties();
   private final Connections reads;
   private final Connections writes;
+  private volatile long senderBusyAt = System.nanoTime() - SLOW.toNanos();
+
+  /** Whether the last call found it shutting down, or starting. */
+  private volatile boolean stopping;
 
   public PostgresServer(
       Endpoint endpoint, PostgresOptions options, SchemaNames layout, Optional<Login> login) {
@@ -149,11 +156,36 @@ public final class PostgresServer implements AutoCloseable {
   }
 
   public <T extends @Nullable Object> T call(Duration silence, Connections.Work<T> work) {
-    return reads.call(
-        connection -> {
-          limit(connection, silence);
-          return work.on(connection);
-        });
+    try {
+      T result =
+          reads.call(
+              connection -> {
+                limit(connection, silence);
+                return work.on(connection);
+              });
+      stopping = false;
+      return result;
+    } catch (StoreException e) {
+      stopping = Connections.state(e).equals(TAKES_NO_CONNECTIONS);
+      throw e;
+    }
+  }
+
+  /** Asks nothing: {@link Members} calls each server several times a second. */
+  public void requireNotStopping() {
+    if (stopping) {
+      throw new StoreException(StoreException.Kind.UNAVAILABLE, endpoint + " is shutting down");
+    }
+  }
+
+  /** Takes note that one of its WAL senders has been silent for long. */
+  public void noteBusySender() {
+    senderBusyAt = System.nanoTime();
+  }
+
+  /** Whether that was in the last minute. */
+  public boolean hadBusySender() {
+    return System.nanoTime() - senderBusyAt < SLOW.toNanos();
   }
 
   /** Like {@link #call}, with no result. */

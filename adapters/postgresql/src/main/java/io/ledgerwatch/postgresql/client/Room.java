@@ -48,6 +48,33 @@ public record Room(int connections, int slots, int walSenders) {
           WHERE NOT starts_with(slot_name, current_setting('application_name'))),
         current_setting('max_wal_senders')::int - (SELECT count(*) FROM pg_stat_replication)""";
 
+  /**
+   * Slots and WAL senders that a run leaves free once it has what it needs. A base backup takes two
+   * senders.
+   */
+  public static final int SPARE_STREAMS = 2;
+
+  /** Whether the run has more slots or senders than it needs, and leaves too few. */
+  private static final String CROWDS =
+      """
+      WITH run AS (SELECT current_setting('application_name') AS name)
+      SELECT 'max_replication_slots' FROM pg_replication_slots, run
+        HAVING count(*) FILTER (WHERE starts_with(slot_name, name) AND slot_type = 'logical') > %d + 1
+          AND count(*) + %d > current_setting('max_replication_slots')::int
+      UNION ALL SELECT 'max_wal_senders' FROM pg_stat_replication, run
+        HAVING count(*) FILTER (WHERE application_name = name) > %1$d
+          AND count(*) + %2$d > current_setting('max_wal_senders')::int"""
+          .formatted(FEEDS, SPARE_STREAMS);
+
+  /** Fails on a new replication connection that, with its slot, takes what is spare. */
+  public static void requireSpareStreams(Connection connection) throws SQLException {
+    Optional<String> setting = Sql.text(connection, CROWDS);
+    if (setting.isPresent()) {
+      throw new SQLException(
+          "one more reader of the WAL would leave others too little of " + setting.get());
+    }
+  }
+
   /** What the server has free for this login now. */
   public static Room on(Connection connection) throws SQLException {
     return Sql.list(connection, row -> new Room(row.getInt(1), row.getInt(2), row.getInt(3)), FREE)

@@ -76,11 +76,7 @@ final class RawWal implements AutoCloseable {
 
   /** Keeps the connection alive while nothing is read. */
   void idle() {
-    try {
-      sender.report(position(), false);
-    } catch (SQLException e) {
-      throw server.reads().failed(e);
-    }
+    sender.idle(position());
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.ledgerwatch.postgresql.history;
 
 import io.ledgerwatch.postgresql.client.PostgresServer;
+import io.ledgerwatch.postgresql.client.Room;
 import io.ledgerwatch.sql.Connections;
 import java.nio.ByteBuffer;
 import java.sql.Connection;
@@ -21,26 +22,43 @@ final class Sender implements AutoCloseable {
   /** A data message starts with its type, two LSNs and a time. */
   static final int DATA_HEADER = 25;
 
-  /** The server drops a reader that is silent this long, and asks for a word after half of it. */
-  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+  /**
+   * The server drops a reader that is silent this long, and asks for a word after half of it. It
+   * does not shut down until each reader has answered or is dropped, so this is the longest that a
+   * paused one can hold a switchover up.
+   */
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
-  private static final Duration BETWEEN_REPORTS = Duration.ofSeconds(1);
+  /**
+   * How long a sender may be silent, as while it decodes someone's large transaction. The driver
+   * cannot write while it waits to read, so on such a server this replaces {@link #TIMEOUT}.
+   */
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
 
+  /** A sender that only waits for WAL is never silent this long. */
+  private static final Duration BUSY = TIMEOUT.multipliedBy(3).dividedBy(4);
+
+  private static final Duration BETWEEN_REPORTS = Duration.ofMillis(200);
+
+  private final PostgresServer server;
   private final Connection connection;
   private final CopyDual stream;
   private long reportedAt = System.nanoTime();
 
-  private Sender(Connection connection, String command) throws SQLException {
+  private Sender(PostgresServer server, Connection connection, String command) throws SQLException {
+    this.server = server;
     this.connection = connection;
     stream = connection.unwrap(PGConnection.class).getCopyAPI().copyDual(command);
   }
 
   /** {@code command} may use the connection first, and gives the command that starts the stream. */
   static Sender open(PostgresServer server, Connections.Work<String> command) throws SQLException {
-    Connection connection = server.replication(TIMEOUT);
+    Connection connection = server.replication(server.hadBusySender() ? PATIENCE : TIMEOUT);
     try {
-      PostgresServer.limit(connection, TIMEOUT);
-      return new Sender(connection, command.on(connection));
+      PostgresServer.limit(connection, PATIENCE);
+      String start = command.on(connection);
+      Room.requireSpareStreams(connection);
+      return new Sender(server, connection, start);
     } catch (SQLException | RuntimeException e) {
       Connections.discard(connection);
       throw e;
@@ -52,11 +70,28 @@ final class Sender implements AutoCloseable {
   }
 
   byte[] read() throws SQLException {
-    byte[] message = stream.readFromCopy();
-    if (message == null) {
-      throw new SQLException("the server ended the replication stream");
+    long since = System.nanoTime();
+    try {
+      byte[] message = stream.readFromCopy();
+      if (message == null) {
+        throw new SQLException("the server ended the replication stream");
+      }
+      return message;
+    } finally {
+      if (System.nanoTime() - since > BUSY.toNanos()) {
+        server.noteBusySender();
+      }
     }
-    return message;
+  }
+
+  /** Keeps the stream while nothing is read, but fails if a shutdown would wait for it. */
+  void idle(long received) {
+    try {
+      report(received, false);
+    } catch (SQLException e) {
+      throw server.reads().failed(e);
+    }
+    server.requireNotStopping();
   }
 
   /** Says how far the reader has got, if that is due or the message asks for it. */
@@ -64,7 +99,7 @@ final class Sender implements AutoCloseable {
     report(received, isKeepalive(message) && message[17] != 0);
   }
 
-  void report(long received, boolean asked) throws SQLException {
+  private void report(long received, boolean asked) throws SQLException {
     if (!asked && System.nanoTime() - reportedAt < BETWEEN_REPORTS.toNanos()) {
       return;
     }

@@ -118,6 +118,14 @@ final class WalFeed implements Feed {
   }
 
   private void look() {
+    if (successor != null && successor.hasArrived()) {
+      try {
+        successor.arrived().stream().idle();
+      } catch (StoreException e) {
+        dropSuccessor();
+        missed = true;
+      }
+    }
     long now = System.nanoTime();
     if (now - lookedAt < BETWEEN_LOOKS.toNanos()) {
       return;
@@ -132,14 +140,6 @@ final class WalFeed implements Feed {
       missed = true;
     }
     held().ifPresent(held -> replaceIfDue(held, now));
-    if (successor != null && successor.hasArrived()) {
-      try {
-        successor.arrived().stream().idle();
-      } catch (StoreException e) {
-        dropSuccessor();
-        missed = true;
-      }
-    }
   }
 
   private void replaceIfDue(Held held, long now) {

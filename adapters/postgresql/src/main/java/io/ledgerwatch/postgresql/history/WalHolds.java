@@ -20,12 +20,16 @@ import java.util.List;
 final class WalHolds implements AutoCloseable {
   private static final String NAME = "? || '_hold_' || pg_backend_pid()";
 
-  /** It takes none of the slots that the server would need as the primary. */
+  /**
+   * It takes none of the slots that the server would need as the primary, and a second hold takes
+   * no spare one.
+   */
   private static final String TAKE =
       """
       SELECT pg_create_physical_replication_slot(name, true, true) FROM CAST(%s AS text) AS name
       WHERE (SELECT count(*) FILTER (WHERE slot_type = 'physical' OR NOT starts_with(slot_name, ?))
-            + ? < current_setting('max_replication_slots')::int
+            + ? + ? * (count(*) FILTER (WHERE starts_with(slot_name, ? || '_hold_')) > 0)::int
+            < current_setting('max_replication_slots')::int
           AND count(*) FILTER (WHERE slot_name = name) = 0 FROM pg_replication_slots)"""
           .formatted(NAME);
 
@@ -73,7 +77,14 @@ final class WalHolds implements AutoCloseable {
   private boolean renew(Connection on, long from) throws SQLException {
     // A call that timed out would end the session, and the hold with it.
     PostgresServer.limit(on, PostgresServer.USUAL.multipliedBy(4));
-    Sql.text(on, TAKE, slot.name(), slot.name(), Room.withHistory(0).slots());
+    Sql.text(
+        on,
+        TAKE,
+        slot.name(),
+        slot.name(),
+        Room.withHistory(0).slots(),
+        Room.SPARE_STREAMS,
+        slot.name());
     String goal = Lsn.text(from);
     String move = "SELECT pg_replication_slot_advance(slot_name, ?::pg_lsn)";
     return Sql.text(on, move + OWN + " AND restart_lsn < ?::pg_lsn", goal, slot.name(), goal)

@@ -114,11 +114,7 @@ final class WalStream implements Feed {
 
   @Override
   public void idle() {
-    try {
-      sender.report(received, false);
-    } catch (SQLException e) {
-      throw server.reads().failed(e);
-    }
+    sender.idle(received);
   }
 
   @Override
