@@ -64,6 +64,9 @@ final class CommitRoute implements AutoCloseable {
     this.style = style;
     commitSeats = members.servers().stream().map(one -> new Seats(one, connections(one))).toList();
     commits = new Writers(options.inFlight(), this::moreWriters, MAX_WAIT);
+    if (via != Via.POOLER) {
+      members.watchDeposed(member -> commitSeats.get(member).giveUp());
+    }
   }
 
   CompletableFuture<Commits> commit(Transactions batch) {
@@ -130,7 +133,8 @@ final class CommitRoute implements AutoCloseable {
       group.forEach(transaction -> answers.sentTo(transaction, index));
     }
     Optional<String> isolation = Optional.of(options.isolation()).filter(any -> via != Via.OWN);
-    for (int at = 0; at < group.size() && System.nanoTime() - deadline < 0; at += size) {
+    int at = 0;
+    while (at < group.size() && System.nanoTime() - deadline < 0) {
       RoundTrip trip =
           new RoundTrip(
               batch, group.subList(at, Math.min(group.size(), at + size)), style, isolation);
@@ -147,6 +151,7 @@ final class CommitRoute implements AutoCloseable {
       } finally {
         sinceError.updateAndGet(count -> trip.failed() ? 0 : count + size);
       }
+      at += trip.tried();
     }
     return (int) group.stream().filter(t -> answers.status(t) == Commits.Status.COMMITTED).count();
   }

@@ -22,6 +22,7 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
+import java.sql.Types;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -59,12 +60,14 @@ final class RoundTrip {
   private final @Nullable String[] olds;
   private final @Nullable String[] news;
   private int steps;
+  private int tried;
   private boolean failed;
 
   /** {@code isolation} is given for a connection that has none of the run's settings. */
   RoundTrip(
       Transactions batch, List<Integer> transactions, Style style, Optional<String> isolation) {
     this.transactions = transactions;
+    tried = transactions.size();
     guest = isolation.isPresent();
     int room =
         transactions.stream()
@@ -92,6 +95,13 @@ final class RoundTrip {
     return failed;
   }
 
+  /**
+   * How many the server has tried, once it has answered. The others are refused, until sent again.
+   */
+  int tried() {
+    return tried;
+  }
+
   /** Sends them once. After an exception, those that may have committed are unknown. */
   void send(Connection connection, SchemaNames layout, PostgresOptions options, Commits answers)
       throws SQLException {
@@ -99,7 +109,11 @@ final class RoundTrip {
     try (PreparedStatement call =
         connection.prepareStatement(
             Seats.tag(connection) + "CALL " + layout.procedure() + "(?, ?, ?, ?, ?, ?, '{}')")) {
-      call.setBoolean(1, options.waitsForEach() || ends.length == 1);
+      if (options.waitsForEach() && options.all().text("batch").isPresent()) {
+        call.setNull(1, Types.BOOLEAN);
+      } else {
+        call.setBoolean(1, options.waitsForEach() || ends.length == 1);
+      }
       call.setObject(2, ends);
       call.setObject(3, Arrays.copyOf(codes, steps));
       call.setObject(4, Arrays.copyOf(ids, steps));
@@ -116,8 +130,15 @@ final class RoundTrip {
           setAll(answers, Status.COMMITTED);
         }
         for (int number : refused) {
-          answers.set(transactions.get(number - 1), Status.REFUSED, 0);
+          if (number < 0) {
+            tried = -number;
+          } else {
+            answers.set(transactions.get(number - 1), Status.REFUSED, 0);
+          }
         }
+        transactions
+            .subList(tried, ends.length)
+            .forEach(left -> answers.set(left, Status.REFUSED, 0));
       }
     } catch (SQLException e) {
       failed = true;

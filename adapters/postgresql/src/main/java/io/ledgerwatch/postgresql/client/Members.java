@@ -6,10 +6,12 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -27,6 +29,8 @@ public final class Members implements AutoCloseable {
   private final Seen[] seen;
   private final CountDownLatch firstAnswers;
   private final ScheduledExecutorService polls;
+
+  private final List<IntConsumer> watchers = new CopyOnWriteArrayList<>();
 
   private record Seen(boolean writable, long timeline, long atNanos, String state) {}
 
@@ -90,6 +94,11 @@ public final class Members implements AutoCloseable {
         .findFirst();
   }
 
+  /** From now on, names each member that is behind a writable one's timeline, at every poll. */
+  public void watchDeposed(IntConsumer watcher) {
+    watchers.add(watcher);
+  }
+
   /** Fails as "unavailable" for a deposed primary: its WAL is no longer the cluster's. */
   public Position requireCurrent(PostgresServer server, Position position) {
     if (position.writable() && !server.equals(primary())) {
@@ -115,6 +124,10 @@ public final class Members implements AutoCloseable {
               .formatted(
                   server.endpoint(), at.writable() ? "writable" : "a standby", at.timeline());
       note(member, new Seen(at.writable(), at.timeline(), System.nanoTime(), state));
+      Seen[] all = lastSeen();
+      IntStream.range(0, all.length)
+          .filter(other -> at.writable() && all[other].timeline < at.timeline())
+          .forEach(other -> watchers.forEach(watcher -> watcher.accept(other)));
     } catch (RuntimeException e) {
       Seen last = lastSeen()[member];
       note(member, new Seen(false, last.timeline, last.atNanos, String.valueOf(e.getMessage())));

@@ -8,7 +8,9 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.postgresql.PGConnection;
 
 /**
@@ -18,6 +20,10 @@ import org.postgresql.PGConnection;
  */
 public final class Seats {
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(100);
+
+  /** A deposed primary that still acknowledges commits is heard: they are what a run looks for. */
+  private static final Duration LAST_WORD = Duration.ofMillis(250);
+
   private static final String STILL_BUSY =
       """
       SELECT seat FROM pg_stat_activity, unnest(?) AS seat
@@ -27,6 +33,10 @@ public final class Seats {
   private final PostgresServer server;
   private final Connections connections;
   private final Set<Integer> abandoned = new HashSet<>();
+
+  /** The connections that wait for an answer, and since when. */
+  private final Map<Connection, Long> waiting = new ConcurrentHashMap<>();
+
   private int calls;
   private boolean looking;
   private long lookedAt = System.nanoTime() - BETWEEN_LOOKS.toNanos();
@@ -52,12 +62,23 @@ public final class Seats {
     }
   }
 
+  /** Fails the calls that hang, as if they had timed out, so that their threads are free. */
+  public void giveUp() {
+    waiting.forEach(
+        (connection, since) -> {
+          if (System.nanoTime() - since > LAST_WORD.toNanos()) {
+            Connections.abort(connection);
+          }
+        });
+  }
+
   public void close() {
     connections.close();
   }
 
   private boolean watched(Connection connection, PostgresServer.Step step) throws SQLException {
     int backend = connection.unwrap(PGConnection.class).getBackendPID();
+    waiting.put(connection, System.nanoTime());
     try {
       step.on(connection);
       return true;
@@ -66,6 +87,8 @@ public final class Seats {
         abandon(backend);
       }
       throw e;
+    } finally {
+      waiting.remove(connection);
     }
   }
 
