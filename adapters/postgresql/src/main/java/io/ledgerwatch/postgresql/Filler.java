@@ -6,6 +6,7 @@ import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.kit.Pool;
+import io.ledgerwatch.postgresql.client.LedgerCalls;
 import io.ledgerwatch.postgresql.client.Members;
 import io.ledgerwatch.postgresql.client.Position;
 import io.ledgerwatch.postgresql.client.PostgresServer;
@@ -119,10 +120,9 @@ final class Filler implements AutoCloseable {
       throws SQLException {
     PostgresServer.limit(connection, PostgresServer.SLOW);
     Sql.execute(connection, "BEGIN; SET LOCAL lock_timeout = 0");
-    layout.enter(connection);
-    int opened = Sql.update(connection, layout.openAccounts(), balance, first, last);
+    boolean opened = new LedgerCalls(layout).open(connection, first, last, balance);
     Sql.execute(connection, "COMMIT");
-    return opened > 0;
+    return opened;
   }
 
   /** Takes a third of the time of an insert that looks for conflicts, and half the WAL. */

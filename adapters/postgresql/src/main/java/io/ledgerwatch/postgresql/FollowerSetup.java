@@ -11,6 +11,7 @@ import io.ledgerwatch.postgresql.client.Publication;
 import io.ledgerwatch.postgresql.client.Room;
 import io.ledgerwatch.postgresql.client.SchemaNames;
 import io.ledgerwatch.postgresql.client.Subscription;
+import io.ledgerwatch.postgresql.history.FileListing;
 import io.ledgerwatch.postgresql.history.Slot;
 import io.ledgerwatch.postgresql.history.SlotGuard;
 import io.ledgerwatch.sql.Sql;
@@ -56,7 +57,8 @@ final class FollowerSetup {
           settings,
           (server, connection) -> {
             unready(server, connection);
-            Publication.of(server.layout()).publish(connection, server.layout());
+            Publication.of(server.layout()).publish(connection, server.layout(), true);
+            FileListing.update(connection, server.layout());
             PostgresServer.limit(connection, SchemaClaim.SLOT_MAKING);
             Slot.of(server.layout()).ensure(connection);
             SlotGuard.ensure(server);

@@ -14,6 +14,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
+import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.Payment;
 import io.ledgerwatch.api.Snapshots;
 import io.ledgerwatch.api.StoreSettings;
@@ -22,10 +23,12 @@ import io.ledgerwatch.api.Transactions;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -148,6 +151,35 @@ class OwnLedgerTest extends OnASharedServer {
     assertThat(server.column("SELECT to_regnamespace('repeats')")).containsOnlyNulls();
   }
 
+  /** At a higher level the server refuses the second payment to any client, so none is hidden. */
+  @ParameterizedTest
+  @CsvSource({"read-committed, COMMITTED, 114", "repeatable-read, REFUSED, 107"})
+  void aRepeatThatRacesWithItsOriginalEndsAsForAnyClient(
+      String level, Commits.Status outcome, String balance) throws Exception {
+    StoreSettings settings =
+        custom("racing", TABLE + "CREATE SEQUENCE paid;" + function("PERFORM nextval('paid');"))
+            .withOptions(Map.of("isolation", level));
+    try (Bank bank = OwnLedger.open(settings)) {
+      Transactions repeat = new Transactions(1);
+      Bank.write(repeat, slot(99), null, "2 1 2 0 1");
+      repeat.end(new Payment("p-7", 1, 2, 7, 0, 0, new Payment.Original(slot(7), "1 1 2 7")));
+      server.execute(
+          "BEGIN; SET LOCAL search_path = racing; SELECT transfer('p-7', 1, 2, 7), setval('paid', 1);"
+              + " INSERT INTO receipt VALUES (7, '1 1 2 7')");
+      CompletableFuture<Commits> answer = bank.store().commit(repeat);
+      Bank.soon()
+          .until(() -> !server.column("SELECT 1 FROM pg_locks WHERE locktype = 'tuple'").isEmpty());
+      server.execute("COMMIT");
+
+      assertThat(answer.join().status(0)).isEqualTo(outcome);
+      assertThat(bank.latest(account(2))).isEqualTo(balance);
+      assertThat(server.column("SELECT last_value FROM racing.paid"))
+          .as("calls that got as far as paying")
+          .containsExactly(outcome == COMMITTED ? "2" : "1");
+    }
+    ADAPTER.release(settings);
+  }
+
   @Test
   void aFileAsPeopleWriteItRunsAndIsRemovedWhole() throws Exception {
     String dump =
@@ -210,6 +242,7 @@ class OwnLedgerTest extends OnASharedServer {
     assertThat(server.column("SELECT tablename FROM pg_tables WHERE schemaname = 'later'"))
         .containsExactly("notes");
     assertThatThrownBy(() -> ADAPTER.claim(settings, NEEDS)).hasMessageContaining("such as notes");
+    server.execute("DROP SCHEMA later CASCADE");
   }
 
   static Stream<Arguments> badSetups() {
@@ -235,9 +268,7 @@ class OwnLedgerTest extends OnASharedServer {
         arguments(
             sound.replace("RETURNS boolean", "RETURNS text"), "line 2: transfer returns text"),
         arguments(TABLE + function("DELETE FROM nowhere;"), "\"nowhere\" does not exist"),
-        arguments(
-            "DROP TABLE IF EXISTS precious;" + sound,
-            "table public.precious, which is not the run's"),
+        arguments("DROP TABLE IF EXISTS precious;" + sound, "must be owner of table precious"),
         arguments(sound + "DELETE FROM precious", "table public.precious, which is not the run's"),
         arguments(TABLE + function("DELETE FROM precious;"), "writes to public.precious"));
   }
@@ -246,7 +277,7 @@ class OwnLedgerTest extends OnASharedServer {
   @MethodSource("badSetups")
   void aBadSetupIsRefusedAndLeavesNothing(String setup, String message) throws Exception {
     server.execute(
-        "CREATE TABLE IF NOT EXISTS public.precious AS SELECT 1 AS n; ALTER TABLE public.precious OWNER TO postgres");
+        "CREATE TABLE IF NOT EXISTS public.precious AS SELECT 1 AS n; GRANT ALL ON public.precious TO postgres");
     List<String> before = server.column(EVERYTHING);
     StoreSettings settings = custom("bad", setup);
 

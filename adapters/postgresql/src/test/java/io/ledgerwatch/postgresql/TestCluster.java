@@ -19,7 +19,6 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executors;
@@ -43,11 +42,14 @@ final class TestCluster implements AutoCloseable {
   private final ScheduledExecutorService tending = Executors.newSingleThreadScheduledExecutor();
 
   TestCluster(Path dir, String prefix, Map<String, String> serverSettings) throws IOException {
+    this(dir, prefix, serverSettings, System.getProperty("postgres"));
+  }
+
+  /** {@code binary} is the server's program, or null for the system's. */
+  TestCluster(Path dir, String prefix, Map<String, String> serverSettings, String binary)
+      throws IOException {
     this.dir = dir;
-    Map<String, String> options = new HashMap<>();
-    if (System.getProperty("postgres") != null) {
-      options.put("binary", System.getProperty("postgres"));
-    }
+    Map<String, String> options = binary == null ? Map.of() : Map.of("binary", binary);
     StoreSettings plan =
         new StoreSettings(List.of(), prefix, true, options, serverSettings, Style.CONDITIONAL);
     try {

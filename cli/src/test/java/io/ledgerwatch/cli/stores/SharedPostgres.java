@@ -23,6 +23,9 @@ final class SharedPostgres {
   private static final List<String> DATABASES = List.of("shop", "postgres");
   private static final String ORDERS = "CREATE TABLE orders (id serial PRIMARY KEY)";
 
+  /** The lines that differ between any two dumps. */
+  private static final String RANDOM_KEY = "\\\\(un)?restrict .*";
+
   /** What no dump has. */
   private static final String STOCK =
       """
@@ -40,14 +43,21 @@ final class SharedPostgres {
   private volatile int primary;
 
   SharedPostgres(Path dir) throws Exception {
-    String server = System.getProperty("postgres");
-    bin =
-        server == null
-            ? Path.of(Program.start(dir, "pg_config", "--bindir").expect(0).strip())
-            : Path.of(server).getParent();
+    this(dir, systemBin(dir));
+  }
+
+  SharedPostgres(Path dir, Path bin) throws Exception {
+    this.bin = bin;
     folder = new ServerFolder(dir);
     folder.write("password", password);
     folder.write(".pgpass", "127.0.0.1:*:*:postgres:" + password);
+  }
+
+  private static Path systemBin(Path dir) throws Exception {
+    String server = System.getProperty("postgres");
+    return server == null
+        ? Path.of(Program.start(dir, "pg_config", "--bindir").expect(0).strip())
+        : Path.of(server).getParent();
   }
 
   void start() throws Exception {
@@ -139,11 +149,25 @@ final class SharedPostgres {
           tool("pg_dumpall", "--schema-only", "--no-password", "-d", link(server, "postgres"));
       (dump + sql(server, STOCK))
           .lines()
-          // A dump has a random key in it.
-          .filter(line -> !line.isEmpty() && !line.matches("\\\\(un)?restrict .*"))
+          .filter(line -> !line.isEmpty() && !line.matches(RANDOM_KEY))
           .forEach(line -> stock.add(name + line));
     }
     return stock;
+  }
+
+  /** The primary's objects, privileges and rows, but for a run's schema and publication. */
+  List<String> dumpWithout(String schema) throws Exception {
+    return tool(
+            "pg_dump",
+            "--create",
+            "--no-publications",
+            "-N",
+            schema,
+            "-d",
+            link(primary, "postgres"))
+        .lines()
+        .filter(line -> !line.matches(RANDOM_KEY))
+        .toList();
   }
 
   String log(int server) throws IOException {

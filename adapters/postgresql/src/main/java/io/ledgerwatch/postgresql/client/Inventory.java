@@ -15,6 +15,14 @@ import java.util.stream.Stream;
 public record Inventory(SchemaNames layout) {
   private static final String HEAD = "Made by the setup of Ledgerwatch: ";
 
+  /** A query for the catalog and OID of all that any run's setup has made in the database. */
+  static final String OF_ALL_RUNS =
+      """
+      SELECT class, id FROM pg_proc, jsonb_to_recordset(
+        substring(obj_description(oid, 'pg_proc') FROM '^%s(.*)')::jsonb) AS m (class oid, id oid)
+      WHERE proname = 'write_rows'"""
+          .formatted(HEAD);
+
   /** Every object that is no part of another, apart from those that came with the server. */
   private static final String OBJECTS =
       Stream.of(
@@ -74,14 +82,13 @@ public record Inventory(SchemaNames layout) {
               AND part.relispartition AND part.relnamespace <> whole.relnamespace))
       """;
 
-  /**
-   * Runs a setup and lists what it made.
-   *
-   * @return an object that was there before, and that it has changed; the caller must roll back
-   */
-  Optional<String> take(Connection connection, PostgresServer.Step setup) throws SQLException {
-    String before = Sql.text(connection, BEFORE).orElseThrow();
-    setup.on(connection);
+  /** The objects that are there now, for {@link #changed} and {@link #record}. */
+  String survey(Connection connection) throws SQLException {
+    return Sql.text(connection, BEFORE).orElseThrow();
+  }
+
+  /** Lists what this transaction has made since a survey. */
+  void record(Connection connection, String before) throws SQLException {
     String made =
         """
         SELECT coalesce(jsonb_agg(m), '[]') FROM (SELECT class, id, type, identity
@@ -93,27 +100,19 @@ public record Inventory(SchemaNames layout) {
         connection,
         "COMMENT ON PROCEDURE %s IS %s"
             .formatted(Write.signature(layout), SchemaNames.literal(HEAD + list)));
+  }
+
+  /**
+   * An object of a survey that this transaction has changed since. The {@link LedgerRole} can do
+   * that through a grant to everyone, or through a {@code SECURITY DEFINER} of the user's.
+   */
+  Optional<String> changed(Connection connection, String before) throws SQLException {
     String changed =
         """
         SELECT name FROM old WHERE (class, id) IN (TABLE written UNION SELECT * FROM %s)
           AND (class, id) <> ('pg_namespace'::regclass, to_regnamespace(?))"""
             .formatted(LOCKED);
     return Sql.text(connection, WRITTEN + changed, before, SchemaNames.quote(layout.schema()));
-  }
-
-  /** A table outside the run that this transaction has written to. */
-  Optional<String> strangerWritten(Connection connection) throws SQLException {
-    String query =
-        """
-        SELECT oid::regclass::text FROM pg_class
-        WHERE (tableoid, oid) IN (SELECT * FROM %s EXCEPT TABLE ours) AND oid >= 16384
-          AND relkind = 'r' AND relpersistence <> 't' AND relnamespace <> to_regnamespace(?)"""
-            .formatted(LOCKED);
-    return Sql.text(
-        connection,
-        OURS + query,
-        list(connection).orElse("[]"),
-        SchemaNames.quote(layout.schema()));
   }
 
   public boolean exists(Connection connection) throws SQLException {

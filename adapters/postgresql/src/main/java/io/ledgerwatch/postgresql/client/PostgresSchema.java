@@ -21,8 +21,8 @@ public record PostgresSchema(SchemaNames layout) {
   private static final Pattern MARK =
       Pattern.compile("\n?(" + IN_USE + "|" + FREE + ")(?:" + ACCOUNTS + "([0-9]{1,18}))?\\z");
 
-  /** The comment on a schema or a table that Ledgerwatch made. */
-  private static final String MADE_HERE = "Made by Ledgerwatch";
+  /** The comment on a schema, a table or a role that Ledgerwatch made. */
+  static final String MADE_HERE = "Made by Ledgerwatch";
 
   /**
    * The last line of the marker table's comment, which says that a run has used the tables.
@@ -45,12 +45,8 @@ public record PostgresSchema(SchemaNames layout) {
     Optional<PostgresSetup> setup = PostgresSetup.of(layout);
     if (setup.isPresent() && !new Inventory(layout).exists(connection)) {
       createSchema(connection);
-      boolean made = madeSchema(connection);
       Sql.execute(connection, Write.createProcedure(layout));
       setup.get().run(connection);
-      if (made) {
-        signSchema(connection); // A dump may have a comment of its own for it.
-      }
     }
     createMissing(connection);
   }
@@ -58,7 +54,7 @@ public record PostgresSchema(SchemaNames layout) {
   private void createMissing(Connection connection) throws SQLException {
     createTables(connection);
     Sql.execute(connection, Write.createProcedure(layout));
-    Publication.of(layout).publish(connection, layout);
+    Publication.of(layout).publish(connection, layout, false);
   }
 
   /** The same in mid-run. Only new tables are published here: others may have a past. */
@@ -85,17 +81,9 @@ public record PostgresSchema(SchemaNames layout) {
     String schema = SchemaNames.quote(layout.schema());
     if (Sql.text(connection, "SELECT to_regnamespace(?)::text", schema).isEmpty()) {
       Sql.execute(connection, "CREATE SCHEMA " + schema);
-      signSchema(connection);
+      Sql.execute(
+          connection, "COMMENT ON SCHEMA " + schema + " IS " + SchemaNames.literal(MADE_HERE));
     }
-  }
-
-  private void signSchema(Connection connection) throws SQLException {
-    Sql.execute(
-        connection,
-        "COMMENT ON SCHEMA "
-            + SchemaNames.quote(layout.schema())
-            + " IS "
-            + SchemaNames.literal(MADE_HERE));
   }
 
   public void createTables(Connection connection) throws SQLException {
@@ -190,6 +178,7 @@ public record PostgresSchema(SchemaNames layout) {
         comment(connection, SqlTable.MARKER, unmarked(connection, SqlTable.MARKER));
       }
     }
+    new LedgerRole(layout).drop(connection);
     String used =
         "SELECT 1 FROM pg_depend"
             + " WHERE refclassid = 'pg_namespace'::regclass AND refobjid = to_regnamespace(?)";

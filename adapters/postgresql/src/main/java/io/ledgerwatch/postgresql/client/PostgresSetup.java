@@ -15,12 +15,28 @@ import org.postgresql.copy.CopyIn;
 import org.postgresql.util.PSQLException;
 import org.postgresql.util.ServerErrorMessage;
 
-/** Runs a user's setup inside the caller's transaction, so that a failure leaves nothing. */
+/**
+ * Runs a user's setup as the {@link LedgerRole}, inside the caller's transaction, so that a failure
+ * leaves nothing.
+ */
 public record PostgresSetup(SchemaNames layout, Script script) {
   private static final Duration FOR_A_STATEMENT = Duration.ofMinutes(10);
 
+  private static final String DENIED = "42501";
+
   /** What the one transaction makes needless. */
   private static final String SKIPPED = "begin|start transaction|commit|end|vacuum";
+
+  /**
+   * All that a setup makes belongs to the ledger's role. A dump also comments on what that does not
+   * own.
+   */
+  private static final String OF_OTHER_OWNERS =
+      "(re)?set (session |local )?(role|session authorization)|comment on (schema|extension)"
+          + "|alter [^,(]*(\\(.*\\))? owner to (\\w+|\"[^\"]+\")$";
+
+  /** No function can run these, and they run none of the user's code. */
+  private static final String SAVEPOINTS = "savepoint|release|rollback";
 
   private static final String ENDS_TRANSACTION =
       "(rollback|abort)(?!( work| transaction)? to)|prepare transaction";
@@ -39,12 +55,10 @@ public record PostgresSetup(SchemaNames layout, Script script) {
 
   /** The schema and the run's procedure must be there. */
   void run(Connection connection) throws SQLException {
-    Optional<String> changed = new Inventory(layout).take(connection, this::runAll);
-    if (changed.isPresent()) {
-      throw script.refusal(
-          "it changes or drops %s, which is not the run's, so it was rolled back"
-              .formatted(changed.get()));
-    }
+    Inventory inventory = new Inventory(layout);
+    String before = inventory.survey(connection);
+    new LedgerRole(layout).run(connection, script, this::runAll);
+    inventory.record(connection, before);
     new AccountTable(layout, script).adopt(connection);
   }
 
@@ -54,8 +68,13 @@ public record PostgresSetup(SchemaNames layout, Script script) {
       throw failure;
     }
     return details(failure)
-        .map(said -> said.getMessage() + (said.getDetail() == null ? "" : ". " + said.getDetail()))
-        .orElse(String.valueOf(failure.getMessage()));
+            .map(
+                said ->
+                    said.getMessage() + (said.getDetail() == null ? "" : ". " + said.getDetail()))
+            .orElse(String.valueOf(failure.getMessage()))
+        + (DENIED.equals(failure.getSQLState())
+            ? " (a ledger's role has rights only to what its setup makes)"
+            : "");
   }
 
   static Optional<ServerErrorMessage> details(SQLException failure) {
@@ -64,26 +83,34 @@ public record PostgresSetup(SchemaNames layout, Script script) {
         : Optional.empty();
   }
 
-  /** Leaves the session with the role and the settings that it had. */
+  /** Leaves the session with the settings that it had. */
   private void runAll(Connection connection) throws SQLException {
-    String role = Sql.text(connection, "SELECT quote_ident(current_user)").orElseThrow();
+    Inventory inventory = new Inventory(layout);
+    LedgerCalls calls = new LedgerCalls(layout);
+    String before = inventory.survey(connection);
     Duration usual = Duration.ofMillis(connection.getNetworkTimeout());
     PostgresServer.limit(connection, FOR_A_STATEMENT);
-    layout.enter(connection);
+    calls.beforeSetup(connection);
+    Sql.execute(connection, "SET LOCAL search_path = " + layout.searchPath());
     for (Command command : script.commands()) {
       if (command.is(ENDS_TRANSACTION)) {
         throw script.refusal(
             command.offset(), "a setup runs as one transaction, and may not end it");
       }
-      if (!command.is(SKIPPED) && !command.is(makingOwnSchema())) {
+      if (!command.is(SKIPPED) && !command.is(OF_OTHER_OWNERS) && !command.is(makingOwnSchema())) {
         execute(connection, command);
       }
     }
     execute(
         connection, new Command(script.text().length() - 1, "SET CONSTRAINTS ALL IMMEDIATE", ""));
-    Sql.execute(
-        connection,
-        "RESET SESSION AUTHORIZATION; RESET ROLE; RESET ALL; DISCARD TEMP; SET LOCAL ROLE " + role);
+    Sql.execute(connection, "RESET ALL; DISCARD TEMP");
+    Optional<String> changed = inventory.changed(connection, before);
+    if (changed.isPresent()) {
+      throw script.refusal(
+          "it changes or drops %s, which is not the run's, so it was rolled back"
+              .formatted(changed.get()));
+    }
+    calls.afterSetup(connection);
     PostgresServer.limit(connection, usual);
   }
 
@@ -102,11 +129,17 @@ public record PostgresSetup(SchemaNames layout, Script script) {
         CopyIn copy = connection.unwrap(PGConnection.class).getCopyAPI().copyIn(sql);
         copy.writeToCopy(rows, 0, rows.length);
         copy.endCopy();
-      } else {
+      } else if (command.is(SAVEPOINTS)) {
         Sql.execute(connection, sql);
+      } else {
+        new LedgerCalls(layout).execute(connection, sql);
       }
     } catch (SQLException e) {
-      int position = details(e).map(ServerErrorMessage::getPosition).orElse(0);
+      int position =
+          details(e)
+              .filter(said -> String.valueOf(said.getInternalQuery()).startsWith(sql))
+              .map(ServerErrorMessage::getInternalPosition)
+              .orElse(0);
       int within =
           sql.codePoints().limit(Math.max(0, position - 1)).map(Character::charCount).sum();
       throw script.refusal(command.offset() + within, said(connection, e));

@@ -13,6 +13,11 @@ import java.util.Optional;
  * wrote its rows in the catalog. Any later change breaks it, also one that is undone. The second
  * line is a note on the slot of the same name, the third its {@link Origin}, and the fourth lists
  * the files that its tables have had.
+ *
+ * <p>From release 18, a table with {@code REPLICA IDENTITY FULL} takes no update while a
+ * publication leaves a generated column of it out, and a virtual one cannot be published. So the
+ * publication may be silent: it names the tables and publishes nothing, and the history comes from
+ * the raw WAL.
  */
 public record Publication(String name) {
   private static final String SEAL =
@@ -43,6 +48,10 @@ public record Publication(String name) {
           + " AND (leaf.relreplident <> 'f' OR leaf.relpersistence <> 'p'))"
           + " AND pg_has_role(relowner, 'USAGE') AND";
 
+  /** A condition on the table {@code c}. */
+  private static final String HAS_VIRTUAL_COLUMN =
+      "EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated = 'v')";
+
   /** What a role lacks unless it {@link #canPublish}. */
   public static final String NEEDS =
       "needs to own the three tables, with REPLICA IDENTITY FULL, and CREATE on the database";
@@ -54,7 +63,7 @@ public record Publication(String name) {
    */
   private static final String STATE =
       """
-      WITH p AS (SELECT oid, xmin, xmax FROM pg_publication WHERE pubname = ?),
+      WITH p AS (SELECT oid, xmin, xmax, pubupdate FROM pg_publication WHERE pubname = ?),
         r AS (SELECT prrelid, r.xmin, r.xmax FROM p JOIN pg_publication_rel r ON prpubid = p.oid),
         seal AS (SELECT split_part({comment}, E'\\n', 1) || ' ' AS text FROM p)
       SELECT CASE
@@ -69,11 +78,14 @@ public record Publication(String name) {
           WHERE CASE WHEN writer = '0' THEN false
             ELSE EXISTS (SELECT FROM pg_locks WHERE transactionid = writer) END)
           THEN 'open'
+        WHEN pubupdate AND has_virtual THEN 'virtual'
         ELSE 'whole' END, {origin}
       FROM p, seal, LATERAL (
         SELECT min(relname::text) FILTER (WHERE strpos(text, ' ' || c.oid || '/') = 0),
-          bool_or((strpos(text, ' ' || prrelid || '/' || r.xmin || ' ') > 0) IS NOT TRUE)
-        FROM pg_class c LEFT JOIN r ON prrelid = c.oid WHERE {tables}) AS now (swapped, unsealed)"""
+          bool_or((strpos(text, ' ' || prrelid || '/' || r.xmin || ' ') > 0) IS NOT TRUE),
+          bool_or({virtual})
+        FROM pg_class c LEFT JOIN r ON prrelid = c.oid WHERE {tables}) AS now (swapped, unsealed, has_virtual)"""
+          .replace("{virtual}", HAS_VIRTUAL_COLUMN)
           .replace("{copied}", COPIED)
           .replace("{origin}", ORIGIN)
           .replace("{comment}", COMMENT);
@@ -99,26 +111,47 @@ public record Publication(String name) {
   }
 
   /** Makes it, or gives it the tables that have been made again, and seals it. */
-  public void publish(Connection connection, SchemaNames layout) throws SQLException {
+  public void publish(Connection connection, SchemaNames layout, boolean onFollower)
+      throws SQLException {
     if (exists(connection)) {
       Sql.execute(connection, "ALTER PUBLICATION " + name + " SET TABLE " + layout.tablesAlone());
       setLine(connection, 1, seal(connection, SEAL));
     } else {
-      create(connection, layout, "", new Origin(cluster(connection), 0, 0, ""));
+      create(connection, layout, onFollower, "", new Origin(cluster(connection), 0, 0, ""));
     }
   }
 
-  /** Makes it, with the note on its slot and its {@link Origin}. */
-  public void create(Connection connection, SchemaNames layout, String note, Origin origin)
+  /**
+   * Makes it, with the note on its slot and its {@link Origin}. On a follower it is silent before
+   * there is any virtual column, as one refused update can stop the user's subscription for good.
+   */
+  public void create(
+      Connection connection, SchemaNames layout, boolean onFollower, String note, Origin origin)
       throws SQLException {
+    String options = "publish_via_partition_root";
+    if (mindsGeneratedColumns(connection)) {
+      String virtual =
+          "SELECT 1 FROM pg_class c WHERE " + HAS_VIRTUAL_COLUMN + " AND" + layout.inCatalog();
+      options +=
+          onFollower || Sql.text(connection, virtual).isPresent()
+              ? ", publish = ''"
+              : ", publish_generated_columns = stored";
+    }
     Sql.execute(
         connection,
-        "CREATE PUBLICATION "
-            + name
-            + " FOR TABLE "
-            + layout.tablesAlone()
-            + " WITH (publish_via_partition_root)");
+        "CREATE PUBLICATION %s FOR TABLE %s WITH (%s)"
+            .formatted(name, layout.tablesAlone(), options));
     comment(connection, seal(connection, SEAL), note, origin.line(), "");
+  }
+
+  /** Whether the server's publications must have their tables' generated columns. */
+  public static boolean mindsGeneratedColumns(Connection connection) throws SQLException {
+    return connection.getMetaData().getDatabaseMajorVersion() >= 18;
+  }
+
+  /** False if it is silent, or gone. */
+  public boolean givesChanges(Connection connection) throws SQLException {
+    return Sql.text(connection, "SELECT 1" + ITSELF + " AND pubupdate", name).isPresent();
   }
 
   /** The system identifier of the server's cluster. */
@@ -185,6 +218,7 @@ public record Publication(String name) {
         switch (state) {
           case "whole", "open" -> "";
           case "altered" -> altered();
+          case "virtual" -> "a table has got a virtual column, which cannot be published";
           case "copied" -> Subscription.RELOADED;
           default ->
               "the table " + state + " was swapped for another, whose changes were not published";

@@ -3,15 +3,16 @@ package io.ledgerwatch.postgresql.client;
 import io.ledgerwatch.api.StoreAdapter.Needs;
 import io.ledgerwatch.api.Style;
 import io.ledgerwatch.sql.Sql;
+import io.ledgerwatch.sql.SqlTable;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.Optional;
 import java.util.stream.LongStream;
 import org.postgresql.util.ServerErrorMessage;
 
 /**
  * Opens a few accounts and makes one payment in a setup's tables, and rolls that back. The server
- * finds most mistakes in a function only when it runs.
+ * finds most mistakes in a function only when it runs. This gives an early refusal; what keeps a
+ * ledger from harm is its {@link LedgerRole}.
  */
 public record Rehearsal(PostgresSetup setup, Needs needs, Style style) {
   /**
@@ -24,18 +25,12 @@ public record Rehearsal(PostgresSetup setup, Needs needs, Style style) {
   public void on(Connection connection) throws SQLException {
     SchemaNames layout = setup.layout();
     Sql.execute(connection, "BEGIN; SET LOCAL statement_timeout = '20s'");
-    layout.enter(connection);
     setup.script().requireEmpty(connection, layout);
     open(connection, layout);
     if (style == Style.CUSTOM) {
       pay(connection, layout);
-    }
-    Sql.execute(connection, "SET LOCAL search_path = pg_catalog");
-    Optional<String> stranger = new Inventory(layout).strangerWritten(connection);
-    if (stranger.isPresent()) {
-      throw setup
-          .script()
-          .refusal("its ledger writes to " + stranger.get() + ", which is not the run's");
+    } else {
+      update(connection);
     }
     Sql.execute(connection, "ROLLBACK");
   }
@@ -48,7 +43,7 @@ public record Rehearsal(PostgresSetup setup, Needs needs, Style style) {
             .toArray()) {
       try {
         Sql.execute(connection, "SAVEPOINT unopened");
-        Sql.update(connection, layout.openAccounts(), 1000L, id, id);
+        new LedgerCalls(layout).open(connection, id, id, 1000);
       } catch (SQLException e) {
         // A row that fits no partition has the state of a failed check, and names none.
         if (!"23514".equals(e.getSQLState())
@@ -62,6 +57,25 @@ public record Rehearsal(PostgresSetup setup, Needs needs, Style style) {
         Sql.execute(connection, "ROLLBACK TO unopened");
       }
     }
+  }
+
+  private void update(Connection connection) throws SQLException {
+    try {
+      take(connection, new Write(SqlTable.ACCOUNT, Write.Kind.RELATIVE).code(), "0", "1");
+    } catch (SQLException e) {
+      throw setup
+          .script()
+          .refusal("an update of a balance fails: " + PostgresSetup.said(connection, e));
+    }
+  }
+
+  /** Takes one step as a transfer would, and fails if that shows a mistake. */
+  private void take(Connection connection, int code, String ids, String value) throws SQLException {
+    Sql.tries(
+        connection,
+        "SELECT %s(1, 1, '{%d}', '{%s}', '{}', '{%s}')"
+            .formatted(new LedgerCalls(setup.layout()).writer(), code, ids, value),
+        state -> !state.matches(MISTAKES));
   }
 
   private void pay(Connection connection, SchemaNames layout) throws SQLException {
@@ -81,10 +95,7 @@ public record Rehearsal(PostgresSetup setup, Needs needs, Style style) {
       throw setup.script().wrongSignature("transfer returns " + type, needs.fees());
     }
     try {
-      Sql.tries(
-          connection,
-          "SELECT WHERE " + call + "; SET CONSTRAINTS ALL IMMEDIATE",
-          state -> !state.matches(MISTAKES));
+      take(connection, Write.PAY, needs.fees() ? "0,1,1,1,1" : "0,1,1,0,0", "rehearsal");
     } catch (SQLException e) {
       throw setup
           .script()

@@ -91,20 +91,6 @@ public record SchemaNames(String database, String schema, LedgerNames columns) i
     return quote(schema) + ", public";
   }
 
-  /** Readies the open transaction for a user's SQL. */
-  public void enter(Connection connection) throws SQLException {
-    Sql.execute(connection, "SET LOCAL search_path = " + searchPath());
-  }
-
-  /** A plain insert, given a balance, of those ids from a first to a last that have no row. */
-  public String openAccounts() {
-    return """
-        INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT new.n, ? FROM generate_series(?, ?) AS new (n)
-        WHERE (SELECT 1 FROM %1$s AS old WHERE old.%3$s = new.n LIMIT 1) IS NULL"""
-        .formatted(
-            name(SqlTable.ACCOUNT), quotedPair(SqlTable.ACCOUNT), quotedId(SqlTable.ACCOUNT));
-  }
-
   /** The same schema, with the tables that Ledgerwatch makes itself. */
   public SchemaNames plain() {
     return new SchemaNames(database, schema, LedgerNames.PLAIN);

@@ -57,27 +57,44 @@ public record Write(SqlTable table, Kind kind) {
    */
   public static final int PAY = -2;
 
-  /** An isolation level can be set only at once. The function is planned as in any session. */
-  private static final String OTHER_STEPS =
+  /** An isolation level can be set only at once. */
+  private static final String ENTERING =
       """
-      IF codes[w] = %d THEN
-        IF current_setting('transaction_isolation') = news[w] THEN
-        ELSIF news[w] = 'serializable' THEN ROLLBACK; SET TRANSACTION ISOLATION LEVEL SERIALIZABLE;
-        ELSIF news[w] = 'repeatable read' THEN ROLLBACK; SET TRANSACTION ISOLATION LEVEL REPEATABLE READ;
-        ELSE ROLLBACK; SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
+      IF current_setting('transaction_isolation') = news[w] THEN
+      ELSIF news[w] = 'serializable' THEN ROLLBACK; SET TRANSACTION ISOLATION LEVEL SERIALIZABLE;
+      ELSIF news[w] = 'repeatable read' THEN ROLLBACK; SET TRANSACTION ISOLATION LEVEL REPEATABLE READ;
+      ELSE ROLLBACK; SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
+      END IF;
+      FOUND := num_nulls(set_config('search_path', %s, true), set_config('lock_timeout', '2s', true),
+        set_config('client_min_messages', 'warning', true), set_config('jit', 'off', true),
+        set_config('enable_seqscan', 'off', true)) = 0;""";
+
+  /** With a setup, a transaction that has entered takes its other steps as the ledger's role. */
+  private static final String HANDING_OVER =
+      " FOUND := %s(w + 1, ends[t], codes, ids, olds, news); w := ends[t];";
+
+  static final String STEP_PARAMETERS =
+      "(w integer, last integer, codes integer[], ids bigint[], olds text[], news text[])";
+
+  /** The setup's function is planned as in any session. */
+  private static final String LEDGER_STEPS =
+      """
+      WHILE w <= last LOOP
+        IF codes[w] = %d THEN
+          FOUND := set_config('enable_seqscan', NULL, true) IS NOT NULL;
+          IF ids[w + 4] = 0 THEN
+            FOUND := %s(news[w], ids[w], ids[w + 1], ids[w + 2]) IS TRUE;
+          ELSE
+            FOUND := %2$s(news[w], ids[w], ids[w + 1], ids[w + 2], ids[w + 3], ids[w + 4]) IS TRUE;
+          END IF;
+          w := w + 4;
+        ELSIF %3$s
         END IF;
-        FOUND := num_nulls(set_config('search_path', %s, true), set_config('lock_timeout', '2s', true),
-          set_config('client_min_messages', 'warning', true), set_config('jit', 'off', true),
-          set_config('enable_seqscan', 'off', true)) = 0;
-      ELSE
-        FOUND := set_config('enable_seqscan', NULL, true) IS NOT NULL;
-        IF ids[w + 4] = 0 THEN
-          FOUND := %s(news[w], ids[w], ids[w + 1], ids[w + 2]) IS TRUE;
-        ELSE
-          FOUND := %3$s(news[w], ids[w], ids[w + 1], ids[w + 2], ids[w + 3], ids[w + 4]) IS TRUE;
+        IF NOT FOUND THEN
+          RETURN false;
         END IF;
-        w := w + 4;
-      END IF;""";
+        w := w + 1;
+      END LOOP;""";
 
   /** The procedure tests for them in this order, so the frequent ones come first. */
   private static final List<Write> ALL = all();
@@ -93,12 +110,18 @@ public record Write(SqlTable table, Kind kind) {
    *
    * <p>A lone transaction is committed by the end of the call. So nothing can fail after its
    * commit.
+   *
+   * <p>Nothing is acknowledged until the call ends, so slow commits in a row would look like an
+   * outage. After 200 ms it stops, and ends {@code refused} with minus the number that it has
+   * tried. With {@code wait_for_each} null, each waits and it never stops: the plan has fixed the
+   * number.
    */
   private static final String BODY =
       """
       #variable_conflict use_variable
       DECLARE
         w integer := 1;
+        began timestamptz := clock_timestamp();
         result numeric;
       BEGIN
         IF NOT wait_for_each THEN
@@ -107,6 +130,10 @@ public record Write(SqlTable table, Kind kind) {
         END IF;
         <<transactions>>
         FOR t IN 1 .. cardinality(ends) LOOP
+          IF t > 1 AND wait_for_each AND clock_timestamp() - began > interval '200 ms' THEN
+            refused := refused || (1 - t);
+            EXIT;
+          END IF;
           WHILE w <= ends[t] LOOP
             IF codes[w] < 0 THEN %2$s
             ELSIF %1$s
@@ -135,19 +162,26 @@ public record Write(SqlTable table, Kind kind) {
   }
 
   static String createProcedure(SchemaNames layout) {
-    String branches =
-        IntStream.range(0, ALL.size())
-            .mapToObj(code -> "codes[w] = " + code + " THEN " + ALL.get(code).statements(layout))
-            .collect(Collectors.joining("\n      ELSIF "));
+    String entering = ENTERING.formatted(SchemaNames.literal(layout.searchPath()));
+    if (layout.columns().setup().isPresent()) {
+      entering += HANDING_OVER.formatted(new LedgerCalls(layout).writer());
+    }
     return "CREATE OR REPLACE PROCEDURE %s%s LANGUAGE plpgsql AS %s"
         .formatted(
             layout.procedure(),
             PARAMETERS,
-            SchemaNames.literal(
-                BODY.formatted(
-                    branches,
-                    OTHER_STEPS.formatted(
-                        ENTER, SchemaNames.literal(layout.searchPath()), layout.function()))));
+            SchemaNames.literal(BODY.formatted(branches(layout), entering)));
+  }
+
+  /** The statements of a function with the {@link #STEP_PARAMETERS}. */
+  static String ledgerSteps(SchemaNames layout) {
+    return LEDGER_STEPS.formatted(PAY, layout.function(), branches(layout));
+  }
+
+  private static String branches(SchemaNames layout) {
+    return IntStream.range(0, ALL.size())
+        .mapToObj(code -> "codes[w] = " + code + " THEN " + ALL.get(code).statements(layout))
+        .collect(Collectors.joining("\n      ELSIF "));
   }
 
   static String signature(SchemaNames layout) {

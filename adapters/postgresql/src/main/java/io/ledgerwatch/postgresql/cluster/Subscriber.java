@@ -4,6 +4,7 @@ import io.ledgerwatch.postgresql.client.PostgresSchema;
 import io.ledgerwatch.postgresql.client.PostgresServer;
 import io.ledgerwatch.postgresql.client.Publication;
 import io.ledgerwatch.postgresql.client.SchemaNames;
+import io.ledgerwatch.postgresql.history.FileListing;
 import io.ledgerwatch.postgresql.history.Slot;
 import io.ledgerwatch.sql.Connections;
 import io.ledgerwatch.sql.Sql;
@@ -41,6 +42,7 @@ record Subscriber(ManagedServer node, int gatePort) {
           if (Sql.text(to, "SELECT 1 FROM pg_subscription").isEmpty()) {
             subscribe(primary.asRun(), to);
           }
+          FileListing.update(to, own.layout());
           Slot.of(own.layout()).ensure(to);
         });
     node.admitRun();
@@ -48,6 +50,11 @@ record Subscriber(ManagedServer node, int gatePort) {
 
   private void subscribe(PostgresServer primary, Connection to) throws SQLException {
     SchemaNames layout = primary.layout();
+    if (!primary.call(PostgresServer.USUAL, Publication.of(layout)::givesChanges)) {
+      throw new IllegalArgumentException(
+          "PostgreSQL cannot publish the old rows of a table with a virtual generated column; make"
+              + " the column STORED, or set store.options.subscriber = \"none\"");
+    }
     PostgresSchema schema = new PostgresSchema(layout);
     schema.begin(to);
     schema.createTables(to);
@@ -59,7 +66,14 @@ record Subscriber(ManagedServer node, int gatePort) {
           "ALTER TABLE %s ADD IF NOT EXISTS %s text"
               .formatted(layout.name(SqlTable.ACCOUNT), column));
     }
-    Publication.of(layout).publish(to, layout);
+    Publication.of(layout).publish(to, layout, true);
+    if (!Publication.of(layout).givesChanges(to)) {
+      // A reader of the raw WAL lists the tables' files in the publication's comment.
+      Sql.execute(
+          to,
+          "ALTER PUBLICATION %s OWNER TO %s"
+              .formatted(layout.runName(), PostgresServer.DEFAULT_USER));
+    }
     // The subscription runs as its tables' owner or above, so the run's role must not own them.
     Sql.execute(
         to,
@@ -93,8 +107,9 @@ record Subscriber(ManagedServer node, int gatePort) {
         connection,
         row -> row.getString(1),
         "SELECT quote_ident(attname) FROM pg_attribute WHERE attrelid = to_regclass(?)"
-            + " AND attnum > 0 AND NOT attisdropped AND attgenerated = '' ORDER BY attnum",
-        table);
+            + " AND attnum > 0 AND NOT attisdropped AND attgenerated::text IN ('', ?) ORDER BY attnum",
+        table,
+        Publication.mindsGeneratedColumns(connection) ? "s" : "");
   }
 
   /** Returns the LSN from which the commits are not in the copied rows. */

@@ -67,13 +67,18 @@ final class Renewal {
 
   /**
    * {@code CREATE TABLE ... LIKE} copies no replica identity. The listing tells readers that it was
-   * missing. Only a follower, whose tables are never altered, has the option {@code history}.
+   * missing. A follower's tables are never altered.
    */
   private void logOldRows(Connection on) throws SQLException {
-    if (isInUse(on) && !primary.options().history().equals("true")) {
+    if (isInUse(on) && !isFollower()) {
       FileListing.update(on, layout);
       new PostgresSchema(layout).logOldRows(on);
     }
+  }
+
+  /** Only a follower has the option {@code history}. */
+  private boolean isFollower() {
+    return primary.options().history().equals("true");
   }
 
   /** Whether the raw WAL has what the publication has missed. */
@@ -158,6 +163,7 @@ final class Renewal {
     publication.create(
         on,
         layout,
+        isFollower(),
         note,
         cause.isEmpty()
             ? new Origin(cluster, Math.max(era, last.start()), era + start, last.cause())

@@ -120,7 +120,8 @@ public final class WalSource implements FeedSource, AutoCloseable {
     long start = primary.call(PostgresServer.USUAL, Slot.of(layout)::start).orElse(Long.MAX_VALUE);
     if (!state.breach().isEmpty()
         || state.origin().published() > state.origin().era() + after
-        || start > after + 1) {
+        || start > after + 1
+        || !primary.call(PostgresServer.USUAL, Publication.of(layout)::givesChanges)) {
       return Optional.empty();
     }
     try {

@@ -1,0 +1,121 @@
+package io.ledgerwatch.postgresql.client;
+
+import io.ledgerwatch.sql.Sql;
+import io.ledgerwatch.sql.SqlTable;
+import java.sql.Connection;
+import java.sql.SQLException;
+
+/**
+ * The functions through which a run sets off a user's code. Each is a {@code SECURITY DEFINER} of
+ * the {@link LedgerRole}. The server lets nothing inside one change its role, so that code cannot
+ * get the login's rights back.
+ */
+public record LedgerCalls(SchemaNames layout) {
+  /** A condition on {@code pg_class}, given the run's schema: it is a lasting one of the user's. */
+  private static final String OTHERS =
+      """
+      oid >= 16384 AND relkind IN ('r', 'p', 'v', 'm', 'f', 'S') AND relpersistence <> 't'
+        AND pg_get_userbyid(relowner) <> current_user AND relnamespace <> to_regnamespace(%s)""";
+
+  /** No role can be denied what is granted to {@code PUBLIC}, as every function is at first. */
+  private static final String REACHES_OTHERS =
+      """
+      SELECT 1 FROM pg_class WHERE %s AND CASE relkind
+        WHEN 'S' THEN has_sequence_privilege(oid, 'USAGE')
+        ELSE has_table_privilege(oid, 'DELETE, TRUNCATE, TRIGGER')
+          OR has_any_column_privilege(oid, 'INSERT, UPDATE, REFERENCES') END
+      UNION ALL SELECT 1 FROM pg_proc WHERE prosecdef AND has_function_privilege(oid, 'EXECUTE')
+        AND pg_get_userbyid(proowner) <> current_user
+      LIMIT 1""";
+
+  /** Fails a transaction that has written there. It is slow, so it is left out if none can. */
+  private static final String GUARD =
+      """
+      FOR stranger IN SELECT (SELECT relnamespace::regnamespace || '.' || relname
+        FROM pg_class WHERE oid = relation AND %s)
+        FROM pg_locks WHERE pid = pg_backend_pid() AND mode !~ '^(AccessShare|RowShare|SIRead)'
+      LOOP
+        CONTINUE WHEN stranger IS NULL;
+        RAISE insufficient_privilege
+          USING MESSAGE = 'the ledger writes to ' || stranger || ', which is not the run''s';
+      END LOOP;""";
+
+  /** A deferred trigger would otherwise fire at the commit, outside the function. */
+  private static final String BODY =
+      """
+      #variable_conflict use_variable
+      DECLARE
+        result numeric;
+        stranger text;
+        done boolean;
+      BEGIN
+        %s
+        done := FOUND;
+        SET CONSTRAINTS ALL IMMEDIATE;
+        %s
+        RETURN done;
+      END""";
+
+  private static final String OPEN =
+      """
+      INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT new.n, $1 FROM generate_series($2, $3) AS new (n)
+      WHERE (SELECT 1 FROM %1$s AS old WHERE old.%3$s = new.n LIMIT 1) IS NULL;""";
+
+  /** Gives a balance to those ids that have no row, and says whether there were any. */
+  public boolean open(Connection connection, long first, long last, long balance)
+      throws SQLException {
+    String call = "SELECT 1 WHERE " + name("open") + "(?, ?, ?)";
+    return Sql.text(connection, call, balance, first, last).isPresent();
+  }
+
+  /** The function that takes one transaction's steps; see {@link Write}. */
+  String writer() {
+    return name("write");
+  }
+
+  /** Runs one statement of a setup, between {@link #beforeSetup} and {@link #afterSetup}. */
+  void execute(Connection connection, String statement) throws SQLException {
+    // EXECUTE takes a SELECT INTO only if another statement follows it.
+    Sql.text(connection, "SELECT " + name("setup") + "(?)", statement + "\n; SELECT");
+  }
+
+  /** The connection must have the ledger's role. */
+  void beforeSetup(Connection connection) throws SQLException {
+    create(connection, name("setup") + "(text)", "RETURNS void", "BEGIN EXECUTE $1; END");
+  }
+
+  /** The connection must have the ledger's role. */
+  void afterSetup(Connection connection) throws SQLException {
+    Sql.execute(connection, "DROP FUNCTION " + name("setup") + "(text)");
+    String others = OTHERS.formatted(SchemaNames.literal(SchemaNames.quote(layout.schema())));
+    String guard =
+        Sql.text(connection, REACHES_OTHERS.formatted(others)).isPresent()
+            ? GUARD.formatted(others)
+            : "";
+    String traits = "RETURNS boolean SET search_path = " + layout.searchPath();
+    SqlTable table = SqlTable.ACCOUNT;
+    String open =
+        OPEN.formatted(layout.name(table), layout.quotedPair(table), layout.quotedId(table));
+    create(
+        connection, name("open") + "(bigint, bigint, bigint)", traits, BODY.formatted(open, guard));
+    create(
+        connection,
+        writer() + Write.STEP_PARAMETERS,
+        traits,
+        BODY.formatted(Write.ledgerSteps(layout), guard));
+  }
+
+  /** A setup that is a dump of a run's schema has made the function already. */
+  private static void create(Connection connection, String signature, String traits, String body)
+      throws SQLException {
+    Sql.execute(
+        connection,
+        "CREATE OR REPLACE FUNCTION %s %s LANGUAGE plpgsql SECURITY DEFINER AS %s"
+            .formatted(signature, traits, SchemaNames.literal(body)));
+    Sql.execute(connection, "REVOKE ALL ON FUNCTION " + signature + " FROM PUBLIC");
+  }
+
+  private String name(String job) {
+    return SchemaNames.quote(layout.schema()) + ".ledgerwatch_" + job;
+  }
+}

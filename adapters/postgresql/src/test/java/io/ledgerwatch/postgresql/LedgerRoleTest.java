@@ -1,0 +1,245 @@
+package io.ledgerwatch.postgresql;
+
+import static io.ledgerwatch.api.Commits.Status.COMMITTED;
+import static io.ledgerwatch.api.Commits.Status.REFUSED;
+import static io.ledgerwatch.postgresql.OwnLedger.TABLE;
+import static io.ledgerwatch.postgresql.OwnLedger.account;
+import static io.ledgerwatch.postgresql.OwnLedger.function;
+import static io.ledgerwatch.postgresql.OwnLedger.pay;
+import static io.ledgerwatch.postgresql.TestCluster.ADAPTER;
+import static io.ledgerwatch.postgresql.TestCluster.NEEDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.ledgerwatch.api.StoreSettings;
+import io.ledgerwatch.api.Style;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Careless setups and ledgers, in a database that has a team's real objects. */
+class LedgerRoleTest extends OnASharedServer {
+  private static final String SUPERUSER = "admin";
+  private static final String PLAIN = "postgres";
+
+  private static final String THEIRS =
+      """
+      SET synchronous_commit = off;
+      DROP SCHEMA public CASCADE; CREATE SCHEMA public; GRANT USAGE ON SCHEMA public TO PUBLIC;
+      CREATE TYPE mood AS ENUM ('calm');
+      CREATE DOMAIN size AS int CONSTRAINT big CHECK (VALUE > 0);
+      CREATE SEQUENCE invoice;
+      CREATE TABLE events (n int); INSERT INTO events VALUES (1); GRANT SELECT ON events TO PUBLIC;
+      CREATE TABLE parts (n int) PARTITION BY LIST (n);
+      CREATE TABLE open (n int); GRANT ALL ON open TO PUBLIC;
+      CREATE FUNCTION emit() RETURNS void SECURITY DEFINER LANGUAGE sql
+        AS 'INSERT INTO public.events VALUES (2)'""";
+
+  private static final String STATE =
+      """
+      SELECT 'event ' || n FROM events UNION ALL SELECT 'open ' || n FROM open
+      UNION ALL SELECT concat(last_value, is_called) FROM invoice
+      UNION ALL SELECT enumlabel FROM pg_enum
+      UNION ALL SELECT concat(oid::regclass, relacl, obj_description(oid)) FROM pg_class WHERE oid >= 16384
+      UNION ALL SELECT pg_describe_object(classid, objid, 0) FROM pg_depend WHERE objid >= 16384
+      UNION ALL SELECT concat(nspname, nspacl) FROM pg_namespace WHERE nspname !~ '^pg_'
+      UNION ALL SELECT concat(datname, datacl) FROM pg_database
+      UNION ALL SELECT concat(rolname, rolconnlimit) FROM pg_roles
+      UNION ALL SELECT setconfig::text FROM pg_db_role_setting
+      UNION ALL SELECT defaclacl::text FROM pg_default_acl""";
+
+  private List<String> before;
+
+  @BeforeEach
+  void makeTheirs() throws SQLException {
+    server.execute(THEIRS);
+    before = server.column(STATE);
+  }
+
+  @AfterEach
+  void theirsIsAsItWas() throws IOException, SQLException {
+    ADAPTER.remove(settings(SUPERUSER, Style.CUSTOM, ""));
+    assertThat(server.column(STATE)).containsExactlyInAnyOrderElementsOf(before);
+  }
+
+  private static StoreSettings settings(String login, Style style, String setup)
+      throws IOException {
+    String user = Files.writeString(dir.resolve(login), login).toString();
+    return OwnLedger.settings(server.settings("run"), dir, style, setup)
+        .withOptions(Map.of("user_file", user));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TYPE mood RENAME VALUE 'calm' TO 'wild'",
+        "ALTER DOMAIN size DROP CONSTRAINT big",
+        "SELECT setval('invoice', 99)",
+        "CREATE TABLE more () INHERITS (events); INSERT INTO more VALUES (3)",
+        "CREATE TABLE part (n int); ALTER TABLE parts ATTACH PARTITION part DEFAULT",
+        "COMMENT ON TABLE events IS 'mine'",
+        "REVOKE SELECT ON events FROM PUBLIC",
+        "CREATE ROLE app",
+        "ALTER ROLE postgres CONNECTION LIMIT 300",
+        "ALTER DATABASE postgres SET work_mem = '5MB'",
+        "RESET ROLE; ALTER TYPE mood ADD VALUE 'wild'",
+        "DO $$ BEGIN RESET ROLE; ALTER TYPE mood ADD VALUE 'wild'; END $$",
+        "SELECT set_config('session_authorization', 'admin', false); ALTER TYPE mood ADD VALUE 'wild'",
+        "INSERT INTO open VALUES (1)",
+        "SELECT emit()"
+      })
+  void aSuperusersSetupChangesNothingElse(String statements) throws IOException {
+    StoreSettings settings = settings(SUPERUSER, Style.RELATIVE, TABLE + statements);
+
+    assertThatThrownBy(() -> ADAPTER.claim(settings, NEEDS))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageMatching(
+            ".*(must be (owner|superuser)|permission denied|cannot set|not the run's).*");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO events VALUES (2);",
+        "PERFORM nextval('invoice');",
+        "SET LOCAL ROLE admin; INSERT INTO events VALUES (2);",
+        "INSERT INTO open VALUES (2);",
+        "PERFORM emit();"
+      })
+  void aRareBranchOfALedgerWritesNowhereElse(String write) throws IOException {
+    String trigger =
+        """
+        CREATE FUNCTION tell() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN %s RETURN NULL; END $$;
+        CREATE CONSTRAINT TRIGGER tell AFTER INSERT OR UPDATE ON account INITIALLY DEFERRED
+          FOR EACH ROW WHEN (%s) EXECUTE FUNCTION tell();""";
+    String setup =
+        TABLE
+            + function("IF amount = 7 THEN " + write + " END IF;")
+            + trigger.formatted(write, "NEW.balance = 13");
+    StoreSettings settings = settings(SUPERUSER, Style.CUSTOM, setup);
+    try (Bank bank = OwnLedger.open(settings)) {
+      assertThat(pay(bank, 6, 7)).containsExactly(COMMITTED, REFUSED);
+      assertThat(bank.put(account(9), "100", "13")).isEqualTo(REFUSED);
+      assertThat(bank.put(account(9), "100", "14")).isEqualTo(COMMITTED);
+    }
+    ADAPTER.release(settings);
+
+    StoreSettings opening =
+        settings(SUPERUSER, Style.RELATIVE, TABLE + trigger.formatted(write, "NEW.id = 50"));
+    ADAPTER.claim(opening, NEEDS);
+    try (Bank bank = new Bank(ADAPTER.open(opening))) {
+      assertThatThrownBy(() -> OwnLedger.fill(bank))
+          .hasMessageFindingMatch("permission denied|cannot set|not the run's");
+    }
+  }
+
+  @Test
+  void aTriggerThatAlwaysWritesElsewhereIsRefusedAtOnce() throws IOException {
+    String setup =
+        """
+        CREATE FUNCTION tell() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN DELETE FROM events; RETURN NULL; END';
+        CREATE TRIGGER tell AFTER UPDATE ON account FOR EACH ROW EXECUTE FUNCTION tell()""";
+    StoreSettings settings = settings(SUPERUSER, Style.RELATIVE, TABLE + setup);
+
+    assertThatThrownBy(() -> ADAPTER.claim(settings, NEEDS))
+        .hasMessageContaining("permission denied for table events");
+  }
+
+  @Test
+  void aSuperusersMigrationsStillRun() throws IOException {
+    String more =
+        """
+        SET ROLE admin;
+        ALTER TABLE account OWNER TO nobody_here;
+        ALTER FUNCTION transfer(text, bigint, bigint, bigint) OWNER TO "Nobody, here";
+        CREATE EXTENSION citext WITH SCHEMA public;
+        CREATE SCHEMA side;
+        SAVEPOINT first; CREATE TABLE side.copy (); ROLLBACK TO first; RELEASE first;
+        SELECT last_value INTO side.copy FROM invoice;
+        COMMENT ON SCHEMA run IS 'the books';
+        GRANT USAGE ON SCHEMA run TO postgres;
+        ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO postgres;""";
+    try (Bank bank =
+        OwnLedger.open(settings(SUPERUSER, Style.CUSTOM, TABLE + function("") + more))) {
+      assertThat(pay(bank, 1)).containsExactly(COMMITTED);
+    }
+  }
+
+  @Test
+  void aLoginThatMayMakeRolesMakesOne() throws Exception {
+    server.execute("ALTER ROLE postgres CREATEROLE; ALTER TYPE mood OWNER TO postgres");
+    try {
+      paysAndCannotAlterMood();
+    } finally {
+      server.execute("ALTER ROLE postgres NOCREATEROLE");
+    }
+  }
+
+  @Test
+  void aLoginThatOwnsMoreIsToldWhichRoleToAskFor() throws Exception {
+    server.execute("ALTER TYPE mood OWNER TO postgres");
+    StoreSettings settings = settings(PLAIN, Style.RELATIVE, TABLE);
+    String role = SharedServer.runName(settings);
+    String remedy =
+        "CREATE ROLE %s ROLE postgres; GRANT CREATE ON DATABASE \"postgres\" TO %1$s"
+            .formatted(role);
+    assertThatThrownBy(() -> ADAPTER.claim(settings, NEEDS))
+        .hasMessageContainingAll("postgres owns the type public.mood", remedy);
+
+    server.execute(remedy);
+    paysAndCannotAlterMood();
+    server.execute("REVOKE CREATE ON DATABASE postgres FROM %s; DROP ROLE %1$s".formatted(role));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "UPDATE ON invoice, '', may set the sequence public.invoice",
+    "pg_write_server_files, '', is a member of pg_write_server_files",
+    "pg_monitor, SELECT pg_drop_replication_slot('theirs'), may drop any replication slot"
+  })
+  void soIsOneWithARightThatNoRollbackUndoes(String right, String statement, String message)
+      throws Exception {
+    StoreSettings settings = settings(PLAIN, Style.RELATIVE, TABLE + statement);
+    server.execute("GRANT " + right + " TO postgres");
+    try {
+      assertThatThrownBy(() -> ADAPTER.claim(settings, NEEDS)).hasMessageContaining(message);
+    } finally {
+      server.execute("REVOKE " + right + " FROM postgres;" + THEIRS);
+    }
+  }
+
+  @Test
+  void aLoginMayOwnWhatItsOtherRunsHaveMade() throws IOException {
+    StoreSettings other =
+        OwnLedger.settings(
+            server.settings("other"),
+            dir,
+            Style.RELATIVE,
+            TABLE + "CREATE SCHEMA side CREATE TABLE t (n serial)");
+    ADAPTER.claim(other, NEEDS);
+    try (Bank bank = OwnLedger.open(settings(PLAIN, Style.CUSTOM, TABLE + function("")))) {
+      assertThat(pay(bank, 1)).containsExactly(COMMITTED);
+    } finally {
+      ADAPTER.remove(other);
+    }
+  }
+
+  private static void paysAndCannotAlterMood() throws IOException {
+    StoreSettings settings = settings(PLAIN, Style.CUSTOM, TABLE + function(""));
+    try (Bank bank = OwnLedger.open(settings)) {
+      assertThat(pay(bank, 1)).containsExactly(COMMITTED);
+    }
+    ADAPTER.release(settings);
+    StoreSettings careless =
+        settings(PLAIN, Style.RELATIVE, TABLE + "ALTER TYPE mood ADD VALUE 'wild'");
+    assertThatThrownBy(() -> ADAPTER.claim(careless, NEEDS)).hasMessageContaining("must be owner");
+  }
+}

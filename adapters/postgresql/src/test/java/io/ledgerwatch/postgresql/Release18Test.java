@@ -1,0 +1,133 @@
+package io.ledgerwatch.postgresql;
+
+import static io.ledgerwatch.api.Commits.Status.COMMITTED;
+import static io.ledgerwatch.postgresql.Bank.soon;
+import static io.ledgerwatch.postgresql.OwnLedger.TABLE;
+import static io.ledgerwatch.postgresql.OwnLedger.function;
+import static io.ledgerwatch.postgresql.OwnLedger.pay;
+import static io.ledgerwatch.postgresql.TestCluster.ADAPTER;
+import static io.ledgerwatch.postgresql.TestCluster.NEEDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ledgerwatch.api.Store;
+import io.ledgerwatch.api.StoreSettings;
+import io.ledgerwatch.api.Style;
+import io.ledgerwatch.sql.Sql;
+import io.ledgerwatch.testing.Postgresql18;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What differs from release 18 on: generated columns, and the counts of skipped updates. */
+class Release18Test {
+  private static final String ADD =
+      "ALTER TABLE %s.account ADD twice_%s numeric GENERATED ALWAYS AS (2 * balance) %2$s;";
+
+  @TempDir static Path dir;
+  private static TestCluster cluster;
+  private static Connection primary;
+  private static Connection subscriber;
+
+  @BeforeAll
+  static void start() throws Exception {
+    cluster = new TestCluster(dir, "ledgerwatch/", Map.of(), Postgresql18.bin() + "/postgres");
+    primary = cluster.asSuperuser(0);
+    subscriber = cluster.asSuperuser(TestCluster.SUBSCRIBER);
+    ADAPTER.claim(cluster.settings, NEEDS);
+  }
+
+  @AfterAll
+  static void stop() throws SQLException {
+    if (cluster != null) {
+      primary.close();
+      subscriber.close();
+      cluster.close();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"stored", "virtual"})
+  void aLedgersAccountsMayHaveAGeneratedColumn(String kind) throws Exception {
+    String setup = TABLE + ADD.formatted(kind, kind) + function("");
+    StoreSettings settings = OwnLedger.settings(users(kind), dir, Style.CUSTOM, setup);
+    try (Bank bank = OwnLedger.open(settings)) {
+      long start = bank.newest("primary");
+
+      assertThat(pay(bank, 5)).containsExactly(COMMITTED);
+      assertThat(history(bank, start))
+          .containsExactlyInAnyOrder("100>95", "100>105", "null>1 1 2 5");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"stored", "virtual"})
+  void oneMayBeAddedInMidRun(String kind) throws Exception {
+    StoreSettings settings = users("later_" + kind);
+    ADAPTER.claim(settings, NEEDS);
+    try (Bank bank = new Bank(ADAPTER.open(settings))) {
+      long start = bank.newest("primary");
+      bank.insist(1, "1");
+      assertThat(history(bank, start)).containsExactly("null>1");
+
+      Sql.execute(primary, ADD.formatted("later_" + kind, kind));
+
+      assertThat(history(bank, start)).containsExactly("null>1");
+      assertThat(bank.put(1, "1", "2")).isEqualTo(COMMITTED);
+      assertThat(history(bank, start)).containsExactly("null>1", "1>2");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"stored", "virtual"})
+  void aSubscriberThatGetsOneMeetsNoErrorAndKeepsItsHistory(String kind) throws Exception {
+    try (Bank bank = new Bank(ADAPTER.open(cluster.settings));
+        Bank follower = new Bank(ADAPTER.openFollower(cluster.follower()))) {
+      bank.insist(1, "1");
+      soon().until(() -> "1".equals(follower.now("primary", 1)));
+      long start = follower.newest("primary");
+
+      Sql.execute(subscriber, ADD.formatted("ledgerwatch", kind));
+      Sql.execute(subscriber, "UPDATE ledgerwatch.account SET balance = 0 WHERE id < 0");
+      bank.insist(1, "2");
+
+      soon().until(() -> history(follower, start).contains("1>2"));
+    }
+  }
+
+  /** Release 19's view is stood in for by release 18's with one more column. */
+  @Test
+  void anUpdateOfARowThatWasDeletedThereCountsAsLeftOut() throws Exception {
+    String view =
+        Sql.text(subscriber, "SELECT pg_get_viewdef('pg_stat_subscription_stats')").orElseThrow();
+    Sql.execute(
+        subscriber,
+        "SET allow_system_table_mods = on; CREATE OR REPLACE VIEW pg_catalog.pg_stat_subscription_stats AS"
+            + view.replaceFirst("FROM", ", 3::bigint AS confl_update_deleted FROM"));
+    try (Store follower =
+        ADAPTER.openFollower(cluster.follower().withOptions(Map.of("history", "false")))) {
+      assertThat(follower.drops("primary").orElseThrow().count().join()).isEqualTo(3);
+    }
+  }
+
+  private static StoreSettings users(String schema) {
+    Map<String, String> login = new HashMap<>(cluster.settings.options());
+    login.remove("binary");
+    return new StoreSettings(cluster.settings.endpoints(), schema, false, login);
+  }
+
+  private static List<String> history(Bank bank, long start) {
+    return soon().until(() -> bank.changes("primary", start), Objects::nonNull).stream()
+        .map(change -> change.before() + ">" + change.after())
+        .toList();
+  }
+}

@@ -1,0 +1,27 @@
+# PostgreSQL itself confines a setup and its ledger
+
+A setup ran with the login's rights, often a superuser's. It was guarded by a comparison of some catalogs and by one trial payment. Testers [changed a real type](bugs/postgresql-setup-alters-a-type.md) and [filled a real outbox](bugs/postgresql-ledger-fills-an-outbox.md). The server already knows who may change what, so the user's code now runs as a role that owns nothing else.
+
+## Options
+
+These were weighed by reading; only the last was built.
+
+- **A second login.** Nothing can switch back from it. But `pg_hba.conf` and a pooler's list of users would both have to know it.
+- **`SET LOCAL ROLE`.** It works through poolers, but `RESET ROLE` undoes it, and migrations do say that.
+- **`SECURITY DEFINER` functions of the role.** The server refuses any change of role inside them. One runs each statement of the setup, one opens accounts, and one takes a transfer's steps. The procedure that commits cannot be one, so it calls the last. Each ends with `SET CONSTRAINTS ALL IMMEDIATE`, or deferred triggers would fire outside it. `COPY FROM STDIN` cannot run in a function, and has only `SET LOCAL ROLE`.
+
+## Which role
+
+The manual's login may not make roles, and to ask for `CREATEROLE` would give it more power than it takes away. So a login that owns nothing of the user's, by `pg_shdepend`, is the role itself. It keeps `REPLICATION`, with which it could drop an idle slot, and no grant separates the two. That one right is guarded by a word in the setup's text.
+
+## What no role prevents
+
+Nobody can be denied what `PUBLIC` has, and every function is executable by `PUBLIC` at first. To refuse each database with a `SECURITY DEFINER` function would refuse most real ones. So the old comparison stays behind the role, for the setup. For the ledger, each transaction reads its own locks, but only if such a right existed at the start.
+
+## Checks
+
+They stay with the login, in a read-only transaction that is rolled back, in which the server refuses writes and `setval`. Under another role, row security and the statistics views would silently show a check fewer rows, and a check that finds no row passes. A superuser's check can still call a function such as `pg_terminate_backend`.
+
+## Repeats at repeatable read
+
+On MySQL, a stale look at the original's receipt rolled double payments back. PostgreSQL has the same look, but the second payment updates a row that the original changed after its snapshot, and so fails for any client first. `OwnLedgerTest` shows both levels.
